@@ -1,9 +1,10 @@
 package dev.shunter.server;
 
 import dev.shunter.cluster.TlsFiles;
-import dev.shunter.core.catalog.Table;
 import dev.shunter.core.catalog.View;
 import dev.shunter.core.connector.Connector;
+import dev.shunter.core.connector.Discovery;
+import dev.shunter.core.connector.RelationFilter;
 import dev.shunter.server.catalog.CatalogSnapshot;
 import dev.shunter.server.catalog.ViewColumns;
 import dev.shunter.server.configuration.BackendConfiguration;
@@ -64,8 +65,8 @@ final class CheckConfigCommand implements Callable<Integer> {
     return failureCount == 0 ? 0 : 1;
   }
 
-  private List<Table> checkBackends(Map<String, BackendConfiguration> backends) {
-    Map<String, CompletableFuture<List<Table>>> discoveries = new LinkedHashMap<>();
+  private List<Discovery> checkBackends(Map<String, BackendConfiguration> backends) {
+    Map<String, CompletableFuture<Discovery>> discoveries = new LinkedHashMap<>();
     backends.forEach(
         (name, backend) ->
             discoveries.put(
@@ -73,27 +74,36 @@ final class CheckConfigCommand implements Callable<Integer> {
                 CompletableFuture.supplyAsync(
                         () -> discoverTables(name, backend), Thread::startVirtualThread)
                     .orTimeout(BACKEND_TIMEOUT_SECONDS, TimeUnit.SECONDS)));
-    List<Table> tables = new ArrayList<>(new SystemConnector().discoverTables());
+    List<Discovery> results = new ArrayList<>();
+    results.add(new SystemConnector().discoverRelations(RelationFilter.ALL));
     discoveries.forEach(
         (name, discovery) ->
             runCheck(
                 "backend " + name,
                 () -> {
-                  tables.addAll(discovery.join());
-                  return discovery.join().size() + " tables";
+                  results.add(discovery.join());
+                  return discovery.join().tables().size() + " tables";
                 }));
-    return tables;
+    results.stream()
+        .flatMap(result -> result.unservedRelations().stream())
+        .forEach(
+            relation ->
+                specification
+                    .commandLine()
+                    .getOut()
+                    .println("warning " + relation.formatMessage()));
+    return results;
   }
 
-  private static List<Table> discoverTables(String name, BackendConfiguration backend) {
+  private static Discovery discoverTables(String name, BackendConfiguration backend) {
     try (Connector connector = backend.createConnector(name)) {
-      return connector.discoverTables();
+      return connector.discoverRelations(RelationFilter.ALL);
     }
   }
 
-  private void checkViews(ServerConfiguration configuration, List<Table> tables) {
+  private void checkViews(ServerConfiguration configuration, List<Discovery> discoveries) {
     List<View> views = configuration.createViews();
-    CatalogSnapshot catalog = new CatalogSnapshot(0, List.of(), tables, views, Map.of());
+    CatalogSnapshot catalog = new CatalogSnapshot(0, List.of(), discoveries, views, Map.of());
     StatementAnalyzer analyzer = new StatementAnalyzer(SystemFunctions.createRegistry());
     for (View view : views) {
       runCheck(

@@ -17,11 +17,20 @@ public interface Connector extends AutoCloseable {
   Duration HEALTH_TIMEOUT = Duration.ofSeconds(3);
 
   /**
-   * Reads the current tables, keys and capabilities from the backend.
+   * Reads the current tables, keys and capabilities from the backend. A relation that cannot be
+   * served is reported with its reason, and does not affect the others.
    *
+   * @param filter lets the connector skip work; the server also applies it to the result
    * @throws BackendUnavailableException if the backend is unreachable
    */
-  List<Table> discoverTables();
+  default Discovery discoverRelations(RelationFilter filter) {
+    return new Discovery(discoverTables());
+  }
+
+  /** Returns all tables that {@link #discoverRelations} serves. */
+  default List<Table> discoverTables() {
+    return discoverRelations(RelationFilter.ALL).tables();
+  }
 
   /**
    * Translates a fragment, or returns null unless the backend can evaluate all of it with exactly

@@ -4,6 +4,7 @@ import dev.shunter.core.catalog.Table;
 import dev.shunter.core.catalog.View;
 import dev.shunter.core.connector.BackendUnavailableException;
 import dev.shunter.core.connector.Connector;
+import dev.shunter.core.connector.Discovery;
 import dev.shunter.executor.Backend;
 import dev.shunter.server.PeriodicTask;
 import dev.shunter.server.catalog.CatalogSnapshot;
@@ -29,7 +30,7 @@ public final class BackendRegistry implements BackendDirectory, AutoCloseable {
   private static final int SYSTEM_CONNECTION_LIMIT = 4096;
 
   private final Backend systemBackend;
-  private final List<Table> systemTables;
+  private final Discovery systemTables;
   private final PeriodicTask scheduler = new PeriodicTask("backend-availability");
   private volatile Map<String, ManagedBackend> backends = Map.of();
   private volatile CatalogSnapshot catalog;
@@ -39,8 +40,8 @@ public final class BackendRegistry implements BackendDirectory, AutoCloseable {
   public BackendRegistry(Connector systemConnector) {
     systemBackend = new Backend(SYSTEM_BACKEND, systemConnector);
     systemBackend.setConnectionLimit(SYSTEM_CONNECTION_LIMIT);
-    systemTables = systemConnector.discoverTables();
-    catalog = new CatalogSnapshot(0, List.of(), systemTables, views, Map.of());
+    systemTables = new Discovery(systemConnector.discoverTables());
+    catalog = new CatalogSnapshot(0, List.of(), List.of(systemTables), views, Map.of());
     scheduler.start(
         AVAILABILITY_INTERVAL,
         () -> backends.values().forEach(managed -> managed.health.updateAvailability()));
@@ -111,7 +112,9 @@ public final class BackendRegistry implements BackendDirectory, AutoCloseable {
 
   @Override
   public List<Table> listTables() {
-    return backends.values().stream().flatMap(managed -> managed.getTables().stream()).toList();
+    return backends.values().stream()
+        .flatMap(managed -> managed.getRelations().tables().stream())
+        .toList();
   }
 
   @Override
@@ -154,7 +157,7 @@ public final class BackendRegistry implements BackendDirectory, AutoCloseable {
     Map<String, Supplier<String>> undiscovered = new HashMap<>();
     backends.forEach(
         (name, managed) -> {
-          if (managed.discovery.getTables() == null) {
+          if (managed.discovery.getResult() == null) {
             undiscovered.put(
                 name,
                 () ->
@@ -162,11 +165,15 @@ public final class BackendRegistry implements BackendDirectory, AutoCloseable {
                         managed.getStatus().error(), "its tables have not been read yet"));
           }
         });
-    List<Table> tables = new ArrayList<>(systemTables);
-    tables.addAll(listTables());
+    List<Discovery> discoveries = new ArrayList<>(List.of(systemTables));
+    backends.values().forEach(managed -> discoveries.add(managed.getRelations()));
     catalog =
         new CatalogSnapshot(
-            catalog.getVersion() + 1, List.copyOf(backends.keySet()), tables, views, undiscovered);
+            catalog.getVersion() + 1,
+            List.copyOf(backends.keySet()),
+            discoveries,
+            views,
+            undiscovered);
   }
 
   private static void waitForRuns(Stream<CompletableFuture<?>> runs, Duration timeout) {

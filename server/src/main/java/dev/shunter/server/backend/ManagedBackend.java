@@ -1,6 +1,6 @@
 package dev.shunter.server.backend;
 
-import dev.shunter.core.catalog.Table;
+import dev.shunter.core.connector.Discovery;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.executor.Backend;
 import dev.shunter.server.configuration.BackendConfiguration;
@@ -48,8 +48,8 @@ final class ManagedBackend implements AutoCloseable {
         Math.max(1, configuration.commonKeys().maxConnections() / memberCount - 1));
   }
 
-  List<Table> getTables() {
-    return Objects.requireNonNullElse(discovery.getTables(), List.of());
+  Discovery getRelations() {
+    return Objects.requireNonNullElse(discovery.getResult(), new Discovery(List.of()));
   }
 
   BackendStatus getStatus() {
@@ -57,9 +57,9 @@ final class ManagedBackend implements AutoCloseable {
     return new BackendStatus(
         backend.getName(),
         configuration.commonKeys().type(),
-        outageReason == null && discovery.getTables() != null,
+        outageReason == null && discovery.getResult() != null,
         outageReason != null ? outageReason : discovery.getFailureReason(),
-        getTables().size(),
+        getRelations().tables().size(),
         backend.getConnectionLimit(),
         backend.getActiveCount(),
         backend.getQueuedCount(),

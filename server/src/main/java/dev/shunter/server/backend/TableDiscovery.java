@@ -1,10 +1,13 @@
 package dev.shunter.server.backend;
 
 import dev.shunter.core.catalog.Table;
+import dev.shunter.core.catalog.UnservedRelation;
+import dev.shunter.core.connector.Discovery;
+import dev.shunter.core.connector.RelationFilter;
 import dev.shunter.executor.Backend;
 import java.time.Duration;
 import java.util.Comparator;
-import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
@@ -31,7 +34,7 @@ final class TableDiscovery implements AutoCloseable {
   private final CompletableFuture<@Nullable Void> firstRun = new CompletableFuture<>();
   private final Thread thread;
   private volatile CompletableFuture<@Nullable Void> nextRun = firstRun;
-  private volatile @Nullable List<Table> tables;
+  private volatile @Nullable Discovery result;
   private volatile @Nullable String failureReason;
   private volatile boolean isClosed;
 
@@ -42,9 +45,9 @@ final class TableDiscovery implements AutoCloseable {
     thread = Thread.ofVirtual().name("discovery-" + backend.getName()).start(this::runLoop);
   }
 
-  /** Returns the tables of the last successful run, or null if there was none. */
-  @Nullable List<Table> getTables() {
-    return tables;
+  /** Returns the result of the last successful run, or null if there was none. */
+  @Nullable Discovery getResult() {
+    return result;
   }
 
   /** Returns why the last run failed, or null if it did not. */
@@ -84,14 +87,19 @@ final class TableDiscovery implements AutoCloseable {
 
   private void discoverTables() {
     try {
-      List<Table> newTables =
-          backend.getConnector().discoverTables().stream()
-              .sorted(Comparator.comparing(Table::schema).thenComparing(Table::name))
-              .toList();
+      Discovery found = backend.getConnector().discoverRelations(RelationFilter.ALL);
+      Discovery newResult =
+          new Discovery(
+              found.tables().stream()
+                  .sorted(Comparator.comparing(Table::schema).thenComparing(Table::name))
+                  .toList(),
+              found.unservedRelations().stream()
+                  .sorted(Comparator.comparing(UnservedRelation::formatMessage))
+                  .toList());
       failureReason = null;
-      if (!newTables.equals(tables)) {
-        LOGGER.info("Backend {} has {} tables", backend.getName(), newTables.size());
-        tables = newTables;
+      if (!newResult.equals(result)) {
+        logChanges(newResult);
+        result = newResult;
         onChange.run();
       }
     } catch (RuntimeException exception) {
@@ -101,6 +109,18 @@ final class TableDiscovery implements AutoCloseable {
         LOGGER.debug("Discovery failed", exception);
       }
       failureReason = reason;
+    }
+  }
+
+  private void logChanges(Discovery newResult) {
+    LOGGER.info("Backend {} has {} tables", backend.getName(), newResult.tables().size());
+    Discovery previous = result;
+    Set<UnservedRelation> logged =
+        previous == null ? Set.of() : Set.copyOf(previous.unservedRelations());
+    for (UnservedRelation relation : newResult.unservedRelations()) {
+      if (!logged.contains(relation)) {
+        LOGGER.warn("Backend {}: {}", backend.getName(), relation.formatMessage());
+      }
     }
   }
 

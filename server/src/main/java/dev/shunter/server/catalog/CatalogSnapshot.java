@@ -2,8 +2,12 @@ package dev.shunter.server.catalog;
 
 import dev.shunter.core.catalog.Catalog;
 import dev.shunter.core.catalog.Table;
+import dev.shunter.core.catalog.UnservedRelation;
 import dev.shunter.core.catalog.View;
 import dev.shunter.core.connector.BackendUnavailableException;
+import dev.shunter.core.connector.Discovery;
+import dev.shunter.core.error.SqlException;
+import dev.shunter.core.error.SqlState;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
@@ -36,6 +40,7 @@ public final class CatalogSnapshot implements Catalog {
   private final Map<String, Long> schemaOids = new TreeMap<>();
   private final Map<String, Map<String, Relation>> relationsBySchema = new HashMap<>();
   private final Map<Long, Relation> relationsByOid = new LinkedHashMap<>();
+  private final Map<List<String>, UnservedRelation> unservedRelations = new HashMap<>();
   private final Set<Long> usedOids = new HashSet<>();
 
   /**
@@ -46,7 +51,7 @@ public final class CatalogSnapshot implements Catalog {
   public CatalogSnapshot(
       long version,
       List<String> backendNames,
-      List<Table> tables,
+      List<Discovery> discoveries,
       List<View> views,
       Map<String, Supplier<String>> undiscoveredBackends) {
     this.version = version;
@@ -55,7 +60,12 @@ public final class CatalogSnapshot implements Catalog {
     schemaOids.putAll(
         Map.of("pg_catalog", PG_CATALOG_OID, "public", 2200L, "information_schema", 13_000L));
     backendNames.forEach(this::addSchema);
-    tables.forEach(table -> addRelation(table.schema(), table.name(), table, null));
+    for (Discovery discovery : discoveries) {
+      discovery.tables().forEach(table -> addRelation(table.schema(), table.name(), table, null));
+      for (UnservedRelation relation : discovery.unservedRelations()) {
+        unservedRelations.put(List.of(relation.schema(), relation.name()), relation);
+      }
+    }
     views.forEach(view -> addRelation(view.schema(), view.name(), null, view));
   }
 
@@ -79,6 +89,10 @@ public final class CatalogSnapshot implements Catalog {
     Relation relation = findRelation(schema, name);
     if (relation != null) {
       return relation.table();
+    }
+    UnservedRelation unserved = unservedRelations.get(List.of(schema, name));
+    if (unserved != null) {
+      throw new SqlException(SqlState.UNDEFINED_TABLE, unserved.formatMessage());
     }
     Map.Entry<String, Supplier<String>> backend = findUndiscoveredBackend(schema);
     if (backend != null) {

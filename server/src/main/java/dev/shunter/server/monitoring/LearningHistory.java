@@ -4,7 +4,7 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.shunter.planner.Policy;
 import dev.shunter.server.query.QueryEngine;
-import dev.shunter.server.query.QueryRecord;
+import dev.shunter.server.query.report.QueryRecord;
 import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -6,7 +6,7 @@ import dev.shunter.cluster.MemberStatus;
 import dev.shunter.server.NodeServices;
 import dev.shunter.server.backend.BackendStatus;
 import dev.shunter.server.configuration.ServerConfiguration;
-import dev.shunter.server.query.BackendUsage;
+import dev.shunter.server.query.report.BackendUsage;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;

@@ -1,8 +1,8 @@
 package dev.shunter.server.monitoring;
 
-import dev.shunter.server.query.PlanDescription;
 import dev.shunter.server.query.QueryEngine;
-import dev.shunter.server.query.QueryRecord;
+import dev.shunter.server.query.report.PlanDescription;
+import dev.shunter.server.query.report.QueryRecord;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;

@@ -1,6 +1,6 @@
 package dev.shunter.server.monitoring;
 
-import dev.shunter.server.query.QueryRecord;
+import dev.shunter.server.query.report.QueryRecord;
 import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

@@ -5,6 +5,14 @@ import dev.shunter.model.Model;
 import dev.shunter.planner.Decision;
 import dev.shunter.planner.Planner;
 import dev.shunter.planner.estimation.ValueHasher;
+import dev.shunter.server.query.admission.AdmissionControl;
+import dev.shunter.server.query.execution.PlanRunner;
+import dev.shunter.server.query.execution.QueryRequest;
+import dev.shunter.server.query.probe.ProbeScheduler;
+import dev.shunter.server.query.race.CongestionMonitor;
+import dev.shunter.server.query.race.Explorer;
+import dev.shunter.server.query.race.PlanGuard;
+import dev.shunter.server.query.report.QueryLog;
 import java.util.function.Supplier;
 
 /** The long-lived parts that every query of a node shares. */

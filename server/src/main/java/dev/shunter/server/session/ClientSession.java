@@ -19,7 +19,7 @@ import dev.shunter.pgwire.StatementRegistry;
 import dev.shunter.pgwire.StatementResult;
 import dev.shunter.server.NodeServices;
 import dev.shunter.server.query.QueryResult;
-import dev.shunter.server.query.SessionProfile;
+import dev.shunter.server.query.execution.SessionProfile;
 import dev.shunter.server.security.User;
 import dev.shunter.server.settings.SessionSettings;
 import dev.shunter.server.settings.Setting;

@@ -1,0 +1,296 @@
+package dev.shunter.server.query.execution;
+
+import dev.shunter.core.concurrent.CancellationToken;
+import dev.shunter.core.connector.PushdownRejectedException;
+import dev.shunter.core.connector.SnapshotChangedException;
+import dev.shunter.core.error.SqlException;
+import dev.shunter.core.error.SqlState;
+import dev.shunter.core.expression.Expression;
+import dev.shunter.core.expression.ExpressionCompiler;
+import dev.shunter.core.function.EvaluationContext;
+import dev.shunter.core.vector.BatchSource;
+import dev.shunter.executor.CapExceededException;
+import dev.shunter.executor.Execution;
+import dev.shunter.executor.ExecutionStatistics;
+import dev.shunter.executor.FragmentControl;
+import dev.shunter.executor.FragmentStatistics;
+import dev.shunter.model.Factor;
+import dev.shunter.model.RowSample;
+import dev.shunter.model.training.CardinalityTrainer;
+import dev.shunter.planner.PlanningSubject;
+import dev.shunter.planner.Policy;
+import dev.shunter.planner.search.PhysicalPlan;
+import dev.shunter.planner.search.PlanAnnotation.RowBound;
+import dev.shunter.planner.search.PlanAnnotation.Statement;
+import dev.shunter.planner.search.PushdownLevel;
+import dev.shunter.planner.search.Restrictions;
+import dev.shunter.planner.search.StallSet;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs one plan to a complete result, changing the plan if it meets far more rows than expected,
+ * loses its snapshot, or is rejected by a backend. Used once, by one thread.
+ */
+public final class Attempt {
+  private static final int MAXIMUM_ADAPTATION_COUNT = 6;
+  private static final int MAXIMUM_SNAPSHOT_RETRY_COUNT = 12;
+  private static final long SNAPSHOT_BACKOFF_NANOS = 2_000_000;
+
+  /**
+   * The limits of an attempt.
+   *
+   * @param backgroundRowCap if positive, the attempt is an experiment: it never waits for a
+   *     connection, never changes its plan, and fails when a statement moves more rows than this
+   * @param isSerial whether each statement runs on one connection, without parallel ranges
+   */
+  public record Limits(
+      long deadlineNanos, CancellationToken cancellation, long backgroundRowCap, boolean isSerial) {
+    public Limits(long deadlineNanos, CancellationToken cancellation, long backgroundRowCap) {
+      this(deadlineNanos, cancellation, backgroundRowCap, false);
+    }
+  }
+
+  private record RunningPlan(PhysicalPlan plan, Execution execution) {}
+
+  private final PlanRunner runner;
+  private final PlanningSubject subject;
+  private final EvaluationContext context;
+  private final Policy policy;
+  private final Limits limits;
+  private final RunTrace trace;
+  private final Map<Long, Factor> learnedFactors = new HashMap<>();
+  private final PhysicalPlan firstPlan;
+  private PhysicalPlan plan;
+  private volatile @Nullable RunningPlan running;
+  private boolean hasFailed;
+  private Restrictions restrictions = Restrictions.NONE;
+  private int adaptationCount;
+  private int snapshotRetryCount;
+
+  public Attempt(
+      PlanRunner runner,
+      PlanningSubject subject,
+      PhysicalPlan plan,
+      EvaluationContext context,
+      Policy policy,
+      Limits limits) {
+    this.runner = runner;
+    this.subject = subject;
+    this.plan = plan;
+    firstPlan = plan;
+    this.context = context;
+    this.policy = policy;
+    this.limits = limits;
+    trace = new RunTrace(plan);
+  }
+
+  public RunTrace getTrace() {
+    return trace;
+  }
+
+  public PhysicalPlan getFirstPlan() {
+    return firstPlan;
+  }
+
+  /** Tests whether the attempt ended with an error other than a cancellation or a timeout. */
+  public boolean hasFailed() {
+    return hasFailed;
+  }
+
+  /** Keeps the plans that replace the first one from using {@code stalls}. */
+  public void avoidStalls(StallSet stalls) {
+    restrictions = restrictions.withStalls(stalls);
+  }
+
+  /** Lists the statements that the attempt is waiting for. Callable from any thread. */
+  public List<Statement> listPendingStatements() {
+    RunningPlan current = running;
+    if (current == null) {
+      return List.of();
+    }
+    ExecutionStatistics statistics = current.execution().getStatistics();
+    List<Statement> pending = new ArrayList<>();
+    for (Statement statement : current.plan().getStatements()) {
+      FragmentStatistics fragment = statistics.findFragment(statement.remote().fragmentId());
+      if (fragment != null && fragment.isPending()) {
+        pending.add(statement);
+      }
+    }
+    return pending;
+  }
+
+  public BatchSource run() {
+    try {
+      return runWithRetries();
+    } catch (RuntimeException failure) {
+      hasFailed =
+          !(failure instanceof SqlException error && error.getState() == SqlState.QUERY_CANCELED);
+      throw failure;
+    }
+  }
+
+  private BatchSource runWithRetries() {
+    while (true) {
+      try {
+        BatchSource rows = runWithSnapshots();
+        if (rows != null) {
+          return rows;
+        }
+      } catch (SnapshotChangedException change) {
+        prepareSnapshotRetry(change);
+      } catch (PushdownRejectedException rejection) {
+        if (isBackground()
+            || restrictions.getPushdownLevel(rejection.getBackend()) == PushdownLevel.SCANS) {
+          throw rejection;
+        }
+        restrictions = restrictions.withRejection(rejection.getBackend(), plan, context.timeZone());
+        replan();
+      } catch (SqlException error) {
+        // A partial aggregate can overflow on rows that a later join would have removed.
+        boolean isDataError = error.getState().getCode().startsWith("22");
+        if (isBackground() || !isDataError || !plan.hasPartialAggregation()) {
+          throw error;
+        }
+        restrictions = restrictions.withoutReductions();
+        replan();
+      }
+    }
+  }
+
+  /** Returns null if the plan was changed to one that needs a new execution. */
+  private @Nullable BatchSource runWithSnapshots() {
+    RowBound bound = plan.getRowBound();
+    long fetchCount = bound == null ? 0 : getFetchCount(bound);
+    EvaluationContext extended =
+        bound == null ? context : addParameter(bound.parameterIndex(), fetchCount);
+    try (Execution execution =
+        runner.createExecution(
+            extended, limits.deadlineNanos(), limits.cancellation(), isBackground())) {
+      while (true) {
+        BatchSource rows = runPlan(execution);
+        if (rows == null) {
+          if (bound != null || plan.getRowBound() != null) {
+            return null;
+          }
+        } else if (bound == null || hasEnoughRows(bound, fetchCount, rows, execution)) {
+          return rows;
+        } else {
+          rows.close();
+          restrictions = restrictions.withoutReductions();
+          replan();
+          return null;
+        }
+      }
+    }
+  }
+
+  /** Returns null if a fragment exceeded its cap, after planning again with what was measured. */
+  private @Nullable BatchSource runPlan(Execution execution) {
+    PlanRunner.CompiledPlan compiled = runner.compilePlan(plan);
+    running = new RunningPlan(plan, execution);
+    long startNanos = System.nanoTime();
+    BatchSource rows = null;
+    List<RowSample> samples;
+    try {
+      rows = execution.run(compiled.executable(), fragmentId -> getControl(compiled, fragmentId));
+    } catch (CapExceededException exceeded) {
+      if (isBackground()) {
+        throw exceeded;
+      }
+    } finally {
+      ExecutionStatistics statistics = execution.getStatistics();
+      compiled.recordCompletions(statistics);
+      samples =
+          trace.addRun(
+              plan, statistics, subject.valuation(), System.nanoTime() - startNanos, rows != null);
+    }
+    if (rows == null) {
+      adaptationCount++;
+      CardinalityTrainer trainer =
+          new CardinalityTrainer(
+              subject.valuation().model(), learnedFactors, System.currentTimeMillis());
+      samples.forEach(trainer::addOverridingSample);
+      replan();
+    }
+    return rows;
+  }
+
+  private FragmentControl getControl(PlanRunner.CompiledPlan compiled, int fragmentId) {
+    FragmentControl control = compiled.controls().getOrDefault(fragmentId, FragmentControl.DEFAULT);
+    if (limits.isSerial()) {
+      control = new FragmentControl(control.rowCap(), control.inputCap(), 1, control.isHeavy());
+    }
+    if (isBackground()) {
+      return FragmentControls.replaceCaps(control, limits.backgroundRowCap());
+    }
+    boolean isAdaptive = policy.kind() == Policy.Kind.LEARNED || policy.kind() == Policy.Kind.PRIOR;
+    if (!isAdaptive || adaptationCount >= MAXIMUM_ADAPTATION_COUNT) {
+      return FragmentControls.replaceCaps(control, FragmentControl.NO_CAP);
+    }
+    boolean isFirstRun = subject.valuation().model().histories().find(subject.classKey()) == null;
+    return isFirstRun
+        ? FragmentControls.tightenInputCap(control, plan.getStatement(fragmentId))
+        : control;
+  }
+
+  private void prepareSnapshotRetry(SnapshotChangedException change) {
+    runner.getBackends().requestDiscovery(change.getBackend());
+    if (isBackground() || ++snapshotRetryCount > MAXIMUM_SNAPSHOT_RETRY_COUNT) {
+      throw change;
+    }
+    if (restrictions.unstableBackends().contains(change.getBackend())) {
+      LockSupport.parkNanos(
+          ThreadLocalRandom.current().nextLong(snapshotRetryCount * SNAPSHOT_BACKOFF_NANOS));
+    } else {
+      restrictions = restrictions.withUnstableBackend(change.getBackend());
+      replan();
+    }
+  }
+
+  private void replan() {
+    plan =
+        subject
+            .withValuation(subject.valuation().withOverrides(learnedFactors))
+            .replan(policy, restrictions);
+  }
+
+  /** The cut input decides the result only if it was not really cut, or the result is full. */
+  private boolean hasEnoughRows(
+      RowBound bound, long fetchCount, BatchSource rows, Execution execution) {
+    FragmentStatistics input = execution.getStatistics().findFragment(bound.fragmentId());
+    return !bound.isSpeculative()
+        || rows.getRowCount() == evaluateCount(bound.count(), Long.MAX_VALUE)
+        || (input != null && input.isComplete() && input.rowCount() < fetchCount);
+  }
+
+  private long getFetchCount(RowBound bound) {
+    long limit = Long.MAX_VALUE / 2;
+    long count = Math.min(limit, evaluateCount(bound.count(), limit));
+    return bound.getFetchCount(count + Math.clamp(evaluateCount(bound.offset(), 0), 0, limit));
+  }
+
+  private long evaluateCount(Expression expression, long valueForNull) {
+    return ExpressionCompiler.evaluateConstant(expression, context) instanceof Long count
+        ? count
+        : valueForNull;
+  }
+
+  private EvaluationContext addParameter(int index, long value) {
+    List<@Nullable Object> parameters = new ArrayList<>(context.parameters());
+    while (parameters.size() <= index) {
+      parameters.add(null);
+    }
+    parameters.set(index, value);
+    return context.withParameters(parameters);
+  }
+
+  private boolean isBackground() {
+    return limits.backgroundRowCap() > 0;
+  }
+}

@@ -1,0 +1,23 @@
+package dev.shunter.server.query.execution;
+
+import dev.shunter.core.concurrent.CancellationToken;
+import dev.shunter.core.function.EvaluationContext;
+import dev.shunter.planner.Policy;
+import dev.shunter.sql.QueryTemplate;
+import java.time.Duration;
+
+/**
+ * One execution of a query.
+ *
+ * @param context holds the value of every parameter of the template
+ * @param timeout zero for none
+ */
+public record QueryRequest(
+    QueryTemplate template,
+    EvaluationContext context,
+    String text,
+    String user,
+    SessionProfile session,
+    Policy policy,
+    Duration timeout,
+    CancellationToken cancellation) {}

@@ -1,0 +1,166 @@
+package dev.shunter.server.query.execution;
+
+import dev.shunter.executor.ExecutionStatistics;
+import dev.shunter.executor.FragmentStatistics;
+import dev.shunter.model.Model;
+import dev.shunter.model.Observation;
+import dev.shunter.model.PlanSample;
+import dev.shunter.model.RowSample;
+import dev.shunter.model.WorkSample;
+import dev.shunter.planner.PlanningSubject;
+import dev.shunter.planner.estimation.Valuation;
+import dev.shunter.planner.search.BlockPlan;
+import dev.shunter.planner.search.PhysicalPlan;
+import dev.shunter.planner.search.PlanAnnotation.Statement;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** The measurements of one attempt, over all the plans that it ran. Not thread-safe. */
+public final class RunTrace {
+  /** What an attempt asked of one backend. */
+  public record Usage(long statementCount, long transferredRows, long busyNanos) {
+    public Usage add(Usage other) {
+      return new Usage(
+          statementCount + other.statementCount,
+          transferredRows + other.transferredRows,
+          busyNanos + other.busyNanos);
+    }
+  }
+
+  /**
+   * One run of one plan.
+   *
+   * @param counts the measured value of each of the plan's counts, or -1
+   */
+  public record Run(
+      PhysicalPlan plan,
+      List<FragmentStatistics> fragments,
+      long[] counts,
+      long elapsedNanos,
+      long workNanos) {}
+
+  private final List<RowSample> rowSamples = new ArrayList<>();
+  private final List<WorkSample> workSamples = new ArrayList<>();
+  private final Map<String, Usage> usages = new HashMap<>();
+  private Run lastRun;
+  private int runCount;
+  private long elapsedNanos;
+  private long workNanos;
+
+  public RunTrace(PhysicalPlan plan) {
+    lastRun = new Run(plan, List.of(), new long[0], 0, 0);
+  }
+
+  /** Adds a run and returns its row samples. */
+  List<RowSample> addRun(
+      PhysicalPlan plan,
+      ExecutionStatistics statistics,
+      Valuation valuation,
+      long runNanos,
+      boolean isComplete) {
+    SampleCollector collector = new SampleCollector(plan, statistics, valuation);
+    List<RowSample> newRowSamples = collector.collectRowSamples();
+    SampleCollector.addBounded(rowSamples, newRowSamples);
+    SampleCollector.addBounded(workSamples, collector.collectWorkSamples(isComplete));
+    long runWorkNanos = statistics.busyNanos();
+    long waitNanos = 0;
+    for (Statement statement : plan.getStatements()) {
+      FragmentStatistics fragment = statistics.findFragment(statement.remote().fragmentId());
+      if (fragment != null && fragment.statementCount() > 0) {
+        long rowCount = fragment.rowCount() + fragment.sentRowCount();
+        for (long keyCount : fragment.keyCounts()) {
+          rowCount += keyCount;
+        }
+        usages.merge(
+            statement.remote().backend(),
+            new Usage(fragment.statementCount(), rowCount, fragment.backendNanos()),
+            Usage::add);
+        runWorkNanos += fragment.backendNanos();
+        waitNanos += fragment.slotWaitNanos();
+      }
+    }
+    // Waiting for a connection says nothing about the plan.
+    long activeNanos = Math.max(runNanos - waitNanos, Math.min(runNanos, runWorkNanos));
+    lastRun =
+        new Run(plan, statistics.fragments(), collector.collectCounts(), activeNanos, runWorkNanos);
+    runCount++;
+    elapsedNanos += activeNanos;
+    workNanos += runWorkNanos;
+    return newRowSamples;
+  }
+
+  /** Returns the time for which the last runs of {@code traces} occupied each backend. */
+  public static Map<String, Duration> sumBusyTime(List<RunTrace> traces) {
+    Map<String, Duration> busyTime = new HashMap<>();
+    for (RunTrace trace : traces) {
+      Run run = trace.getLastRun();
+      for (FragmentStatistics fragment : run.fragments()) {
+        // Each parallel range of a statement occupies a connection for all its duration.
+        Statement statement = run.plan().getStatement(fragment.fragmentId());
+        busyTime.merge(
+            statement.remote().backend(),
+            Duration.ofNanos(fragment.backendNanos() * statement.work().splitCount()),
+            Duration::plus);
+      }
+    }
+    return busyTime;
+  }
+
+  public Run getLastRun() {
+    return lastRun;
+  }
+
+  public int getRunCount() {
+    return runCount;
+  }
+
+  public Map<String, Usage> getUsages() {
+    return usages;
+  }
+
+  public long getElapsedNanos() {
+    return elapsedNanos;
+  }
+
+  public long getCostNanos() {
+    return (long) BlockPlan.combineCost(elapsedNanos, workNanos);
+  }
+
+  /** Creates the sample that charges the whole attempt, retries included, to {@code plan}. */
+  public PlanSample createPlanSample(
+      PlanningSubject subject,
+      PhysicalPlan plan,
+      boolean isLowerBound,
+      long pairedPlanId,
+      long pairedCostNanos) {
+    return new PlanSample(
+        subject.templateId(),
+        subject.classKey(),
+        plan.getPlanId(),
+        plan.getRecipe(),
+        getCostNanos(),
+        elapsedNanos,
+        getLogLoad(subject.valuation().model()),
+        isLowerBound,
+        pairedPlanId,
+        pairedCostNanos);
+  }
+
+  private float getLogLoad(Model model) {
+    double weightedSum = 0;
+    double busyNanos = 1;
+    for (Map.Entry<String, Usage> usage : usages.entrySet()) {
+      weightedSum += model.getLogLoad(usage.getKey()) * usage.getValue().busyNanos();
+      busyNanos += usage.getValue().busyNanos();
+    }
+    return (float) (weightedSum / busyNanos);
+  }
+
+  public Observation createObservation(boolean isDiagnostic, List<PlanSample> plans) {
+    return new Observation(
+        System.currentTimeMillis(), isDiagnostic, plans, rowSamples, workSamples, List.of());
+  }
+}

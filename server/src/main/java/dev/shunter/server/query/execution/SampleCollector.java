@@ -1,0 +1,123 @@
+package dev.shunter.server.query.execution;
+
+import dev.shunter.core.plan.PlanNode.KeySet;
+import dev.shunter.executor.ExecutionStatistics;
+import dev.shunter.executor.FragmentStatistics;
+import dev.shunter.executor.NodeStatistics;
+import dev.shunter.model.RowSample;
+import dev.shunter.model.WorkSample;
+import dev.shunter.planner.estimation.Gauge;
+import dev.shunter.planner.estimation.Valuation;
+import dev.shunter.planner.search.PhysicalPlan;
+import dev.shunter.planner.search.PlanAnnotation.Count;
+import dev.shunter.planner.search.PlanAnnotation.Statement;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Turns the executor's statistics of one run into training samples. */
+final class SampleCollector {
+  /** Bounds the size of an observation. */
+  private static final int MAXIMUM_SAMPLE_COUNT = 48;
+
+  /** A count per execution of its operator. */
+  private record Reading(long count, boolean isComplete) {}
+
+  private final PhysicalPlan plan;
+  private final ExecutionStatistics statistics;
+  private final Valuation valuation;
+
+  SampleCollector(PhysicalPlan plan, ExecutionStatistics statistics, Valuation valuation) {
+    this.plan = plan;
+    this.statistics = statistics;
+    this.valuation =
+        valuation.withMeasurements(
+            gauge -> {
+              Reading reading = readGauge(gauge);
+              return reading == null || !reading.isComplete() ? Double.NaN : reading.count();
+            });
+  }
+
+  static <T> void addBounded(List<T> samples, List<T> added) {
+    samples.addAll(added.subList(0, Math.min(added.size(), MAXIMUM_SAMPLE_COUNT - samples.size())));
+  }
+
+  List<RowSample> collectRowSamples() {
+    List<RowSample> samples = new ArrayList<>(plan.getCounts().size());
+    for (Count count : plan.getCounts()) {
+      Reading reading = readGauge(count.gauge());
+      if (reading != null) {
+        samples.add(
+            count.estimate().createSample(valuation, reading.count(), !reading.isComplete()));
+      }
+    }
+    return samples;
+  }
+
+  List<WorkSample> collectWorkSamples(boolean isComplete) {
+    List<WorkSample> samples = new ArrayList<>();
+    for (Statement statement : plan.getStatements()) {
+      FragmentStatistics fragment = statistics.findFragment(statement.remote().fragmentId());
+      if (fragment != null && fragment.statementCount() > 0) {
+        long nanos = fragment.backendNanos() / getRepetitions(statement, fragment);
+        samples.add(statement.work().createSample(valuation, nanos, !fragment.isComplete()));
+      }
+    }
+    if (isComplete) {
+      samples.add(plan.getCentralWork().createSample(valuation, statistics.busyNanos(), false));
+    }
+    return samples;
+  }
+
+  /** Returns the measured rows of each of the plan's counts, or -1 where there are none. */
+  long[] collectCounts() {
+    long[] counts = new long[plan.getCounts().size()];
+    for (int index = 0; index < counts.length; index++) {
+      Reading reading = readGauge(plan.getCounts().get(index).gauge());
+      counts[index] = reading == null ? -1 : reading.count();
+    }
+    return counts;
+  }
+
+  private @Nullable Reading readGauge(Gauge gauge) {
+    return switch (gauge) {
+      case Gauge.FragmentRows(int fragmentId) -> {
+        FragmentStatistics fragment = statistics.findFragment(fragmentId);
+        yield fragment == null || (fragment.statementCount() == 0 && !fragment.isReused())
+            ? null
+            : new Reading(
+                fragment.rowCount() / getRepetitions(plan.getStatement(fragmentId), fragment),
+                fragment.isComplete());
+      }
+      case Gauge.KeyCount(int parameterIndex) -> readKeyCount(parameterIndex);
+      case Gauge.NodeRows(var node) -> {
+        NodeStatistics rows = statistics.findNode(node);
+        yield rows == null || rows.executionCount() == 0
+            ? null
+            : new Reading(rows.rowCount() / rows.executionCount(), rows.isComplete());
+      }
+    };
+  }
+
+  private @Nullable Reading readKeyCount(int parameterIndex) {
+    for (Statement statement : plan.getStatements()) {
+      List<KeySet> keySets = statement.remote().keySets();
+      for (int index = 0; index < keySets.size(); index++) {
+        if (keySets.get(index).parameterIndex() == parameterIndex) {
+          FragmentStatistics fragment = statistics.findFragment(statement.remote().fragmentId());
+          if (fragment != null
+              && index < fragment.keyCounts().size()
+              && fragment.keyCounts().get(index) > 0) {
+            return new Reading(
+                fragment.keyCounts().get(index) / getRepetitions(statement, fragment), true);
+          }
+        }
+      }
+    }
+    return null;
+  }
+
+  private static int getRepetitions(Statement statement, FragmentStatistics fragment) {
+    return statement.isRepeated() ? Math.max(1, fragment.statementCount()) : 1;
+  }
+}

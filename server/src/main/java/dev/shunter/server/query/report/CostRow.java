@@ -1,0 +1,13 @@
+package dev.shunter.server.query.report;
+
+/**
+ * A row of {@code shunter.costs}: the learned cost of one unit of work at one site.
+ *
+ * @param uncertaintyFactor one standard deviation, as a factor
+ */
+public record CostRow(
+    String backend,
+    String operator,
+    double unitMicroseconds,
+    double uncertaintyFactor,
+    double loadFactor) {}

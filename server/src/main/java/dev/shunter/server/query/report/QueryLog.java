@@ -1,0 +1,165 @@
+package dev.shunter.server.query.report;
+
+import dev.shunter.core.error.SqlState;
+import dev.shunter.planner.Decision;
+import dev.shunter.planner.Planner;
+import dev.shunter.planner.search.PhysicalPlan;
+import dev.shunter.server.query.execution.QueryRequest;
+import dev.shunter.server.query.execution.RunTrace;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import org.jspecify.annotations.Nullable;
+
+/** This node's most recent executions, and its totals per backend. Thread-safe. */
+public final class QueryLog {
+  private static final int CAPACITY = 1 << 14;
+  private static final int MAXIMUM_TEXT_LENGTH = 2048;
+  private static final double NANOS_PER_MILLI = 1e6;
+
+  /** How a query ended. */
+  public record Completion(
+      String reason,
+      long modelVersion,
+      @Nullable String observationId,
+      long elapsedNanos,
+      long planningNanos,
+      long durabilityNanos,
+      long rowCount,
+      @Nullable SqlState error) {}
+
+  /** Holds no parameter values and no results, so its size is bounded by the text and the plan. */
+  public record Entry(
+      long queryId,
+      long finishTime,
+      String user,
+      String text,
+      String policy,
+      long templateId,
+      long classKey,
+      double bestKnownNanos,
+      RunTrace.Run run,
+      int runCount,
+      long executionNanos,
+      RunTrace.Usage usage,
+      Completion completion) {}
+
+  private final AtomicReferenceArray<@Nullable Entry> entries =
+      new AtomicReferenceArray<>(CAPACITY);
+  private final AtomicLong nextQueryId = new AtomicLong(1);
+  private final Map<String, RunTrace.Usage> totals = new ConcurrentHashMap<>();
+
+  static String formatId(long id) {
+    return HexFormat.of().toHexDigits(id);
+  }
+
+  public static String formatReason(Decision.Reason reason) {
+    return reason.name().toLowerCase(Locale.ROOT);
+  }
+
+  public void addQuery(
+      QueryRequest request, Decision decision, RunTrace trace, Completion completion) {
+    // A large plan displaces several entries, which bounds the memory that the log retains.
+    int weight = Math.min(CAPACITY, Planner.getWeight(request.template()));
+    long queryId = nextQueryId.getAndAdd(weight);
+    for (int offset = 1; offset < weight; offset++) {
+      entries.set((int) ((queryId + offset) % CAPACITY), null);
+    }
+    RunTrace.Usage usage = new RunTrace.Usage(0, 0, 0);
+    for (RunTrace.Usage each : trace.getUsages().values()) {
+      usage = usage.add(each);
+    }
+    String text = request.text();
+    entries.set(
+        (int) (queryId % CAPACITY),
+        new Entry(
+            queryId,
+            System.currentTimeMillis(),
+            request.user(),
+            text.length() > MAXIMUM_TEXT_LENGTH ? text.substring(0, MAXIMUM_TEXT_LENGTH) : text,
+            request.policy().toString(),
+            decision.subject().templateId(),
+            decision.subject().classKey(),
+            decision.bestKnownNanos(),
+            trace.getLastRun(),
+            trace.getRunCount(),
+            trace.getElapsedNanos(),
+            usage,
+            completion));
+  }
+
+  public void addExperiment(
+      QueryRequest request, Decision decision, RunTrace trace, long version, boolean isComplete) {
+    addUsage(trace);
+    SqlState error = isComplete ? null : SqlState.QUERY_CANCELED;
+    addQuery(
+        request,
+        decision,
+        trace,
+        new Completion("experiment", version, null, trace.getElapsedNanos(), 0, 0, 0, error));
+  }
+
+  public void addUsage(RunTrace trace) {
+    trace
+        .getUsages()
+        .forEach((backend, usage) -> totals.merge(backend, usage, RunTrace.Usage::add));
+  }
+
+  public Map<String, RunTrace.Usage> getTotals() {
+    return totals;
+  }
+
+  public @Nullable Entry findEntry(long queryId) {
+    Entry entry = entries.get(Math.floorMod(queryId, CAPACITY));
+    return entry != null && entry.queryId() == queryId ? entry : null;
+  }
+
+  /** Returns the entries, oldest first. */
+  public List<Entry> listEntriesAfter(long lastSeenId) {
+    long endId = nextQueryId.get();
+    List<Entry> recent = new ArrayList<>();
+    for (long queryId = Math.max(lastSeenId + 1, endId - CAPACITY); queryId < endId; queryId++) {
+      Entry entry = findEntry(queryId);
+      if (entry != null) {
+        recent.add(entry);
+      }
+    }
+    return recent;
+  }
+
+  public static QueryRecord createRecord(Entry entry, String placement) {
+    Completion completion = entry.completion();
+    PhysicalPlan plan = entry.run().plan();
+    return new QueryRecord(
+        entry.queryId(),
+        Instant.ofEpochMilli(entry.finishTime()),
+        entry.user(),
+        entry.text(),
+        completion.observationId(),
+        formatId(entry.templateId()),
+        formatId(entry.classKey()),
+        formatId(plan.getPlanId()),
+        placement,
+        entry.policy(),
+        completion.reason(),
+        completion.modelVersion(),
+        completion.reason().equals("experiment"),
+        completion.elapsedNanos() / NANOS_PER_MILLI,
+        completion.planningNanos() / NANOS_PER_MILLI,
+        entry.executionNanos() / NANOS_PER_MILLI,
+        completion.durabilityNanos() / NANOS_PER_MILLI,
+        plan.getLatencyNanos() / NANOS_PER_MILLI,
+        Double.isNaN(entry.bestKnownNanos()) ? null : entry.bestKnownNanos() / NANOS_PER_MILLI,
+        completion.rowCount(),
+        entry.usage().statementCount(),
+        entry.usage().transferredRows(),
+        Math.max(0, entry.runCount() - 1),
+        completion.error() == null ? null : completion.error().getCode());
+  }
+}

@@ -1,0 +1,40 @@
+package dev.shunter.server.query.report;
+
+import java.time.Instant;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A row of {@code shunter.queries}: one recent execution or experiment on this node.
+ *
+ * @param reason why the plan ran: predicted, best_known, trial, guard, hedge, fallback, forced or
+ *     experiment
+ * @param elapsedMs the time in the engine, from planning to the durable observation
+ * @param executionMs the part of it spent running plans, without waits for connections
+ * @param bestKnownMs the expected execution time of the class's best-known plan, if there was one
+ * @param replanCount how often the plan was changed while the query ran
+ */
+public record QueryRecord(
+    long queryId,
+    Instant finishedAt,
+    String userName,
+    String text,
+    @Nullable String observationId,
+    String templateId,
+    String classId,
+    String planId,
+    String placement,
+    String policy,
+    String reason,
+    long modelVersion,
+    boolean isExploration,
+    double elapsedMs,
+    double planningMs,
+    double executionMs,
+    double durabilityMs,
+    double predictedMs,
+    @Nullable Double bestKnownMs,
+    long rowCount,
+    long statementCount,
+    long transferredRows,
+    int replanCount,
+    @Nullable String errorCode) {}

@@ -6,9 +6,16 @@ import org.jspecify.annotations.Nullable;
 /**
  * The application's model, which the cluster trains and replicates as opaque bytes.
  *
+ * <p>Records, deltas and encoded models share one format number. A method that reads them accepts
+ * every format up to {@link #getNewestFormat}, and throws {@link UnreadableDataException} for any
+ * other. A method that writes them is given a format that every member reads.
+ *
  * @param <M> an immutable model
  */
 public interface ModelMachine<M> {
+  /** Returns the newest format that this release reads and writes, which is at least 2. */
+  int getNewestFormat();
+
   /** Returns the model of version 0, which must be equal on every node. */
   M createInitialModel();
 
@@ -16,7 +23,7 @@ public interface ModelMachine<M> {
   M applyDelta(M model, long version, byte[] delta);
 
   /** Encodes a checkpoint. Equal models must have equal encodings: checksums are taken of it. */
-  byte[] encodeModel(M model);
+  byte[] encodeModel(M model, int writeFormat);
 
   M decodeModel(byte[] encoded);
 
@@ -25,5 +32,5 @@ public interface ModelMachine<M> {
    * nothing. Runs on the leader only, on one thread. The result is discarded if leadership is lost,
    * so it must depend on the arguments alone.
    */
-  byte @Nullable [] train(M current, List<byte[]> records);
+  byte @Nullable [] train(M current, List<byte[]> records, int writeFormat);
 }

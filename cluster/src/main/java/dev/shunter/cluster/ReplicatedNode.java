@@ -104,6 +104,11 @@ final class ReplicatedNode<M> implements ClusterNode<M> {
   }
 
   @Override
+  public int getWriteFormat() {
+    return getReplica().getActiveState().getWriteFormat();
+  }
+
+  @Override
   public void appendAsync(byte[] record) {
     checkRecordSize(record);
     if (supervisor.getIncarnation().getQueue().getSize() < MAXIMUM_QUEUE_SIZE_FOR_ASYNC_RECORDS) {

@@ -18,6 +18,11 @@ public final class CountingMachine implements ModelMachine<SortedMap<Long, Integ
   }
 
   @Override
+  public int getNewestFormat() {
+    return 3;
+  }
+
+  @Override
   public SortedMap<Long, Integer> createInitialModel() {
     return new TreeMap<>();
   }
@@ -33,7 +38,7 @@ public final class CountingMachine implements ModelMachine<SortedMap<Long, Integ
   }
 
   @Override
-  public byte[] encodeModel(SortedMap<Long, Integer> model) {
+  public byte[] encodeModel(SortedMap<Long, Integer> model, int writeFormat) {
     ByteBuffer output = ByteBuffer.allocate(model.size() * (Long.BYTES + Integer.BYTES));
     model.forEach((record, count) -> output.putLong(record).putInt(count));
     return output.array();
@@ -45,7 +50,7 @@ public final class CountingMachine implements ModelMachine<SortedMap<Long, Integ
   }
 
   @Override
-  public byte[] train(SortedMap<Long, Integer> current, List<byte[]> records) {
+  public byte[] train(SortedMap<Long, Integer> current, List<byte[]> records, int writeFormat) {
     SortedMap<Long, Integer> counts = new TreeMap<>();
     for (byte[] record : records) {
       long value = decodeRecord(record);
@@ -54,6 +59,6 @@ public final class CountingMachine implements ModelMachine<SortedMap<Long, Integ
       }
       counts.merge(value, 1, Integer::sum);
     }
-    return encodeModel(counts);
+    return encodeModel(counts, writeFormat);
   }
 }

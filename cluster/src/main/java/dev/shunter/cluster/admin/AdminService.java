@@ -20,6 +20,7 @@ import dev.shunter.cluster.state.Command.RestoreModel;
 import dev.shunter.cluster.state.Command.SetExplorationPaused;
 import dev.shunter.cluster.state.Command.SetMembers;
 import dev.shunter.cluster.state.Command.StageModel;
+import dev.shunter.cluster.state.Formats;
 import dev.shunter.cluster.state.View;
 import dev.shunter.cluster.storage.Frames;
 import dev.shunter.cluster.storage.ModelHistory.SavedModel;
@@ -194,7 +195,7 @@ public final class AdminService<M> {
     }
     byte[] model =
         version == 0
-            ? machine.encodeModel(machine.createInitialModel())
+            ? machine.encodeModel(machine.createInitialModel(), Formats.OLDEST.application())
             : supervisor.getHistory().readModel(version);
     for (int index = 0; index <= model.length / MODEL_CHUNK_SIZE; index++) {
       int start = index * MODEL_CHUNK_SIZE;

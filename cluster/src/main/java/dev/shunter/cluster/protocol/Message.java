@@ -5,11 +5,13 @@ import dev.shunter.cluster.BudgetStatus;
 import dev.shunter.cluster.MemberStatus.State;
 import dev.shunter.cluster.state.BatchSet;
 import dev.shunter.cluster.state.Command;
+import dev.shunter.cluster.state.Formats;
 import dev.shunter.cluster.state.RecordBatch;
 import dev.shunter.cluster.state.View;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -26,8 +28,13 @@ public sealed interface Message {
       long epoch,
       State state,
       long appliedVersion,
-      RaftStatus raft)
-      implements Message {}
+      RaftStatus raft,
+      Formats readableFormats)
+      implements Message {
+    public Status {
+      readableFormats = Objects.requireNonNullElse(readableFormats, Formats.OLDEST);
+    }
+  }
 
   /** The reply to a message from an earlier view. */
   record ViewUpdate(View view) implements Message {}

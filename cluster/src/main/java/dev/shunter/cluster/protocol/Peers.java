@@ -4,6 +4,7 @@ import dev.shunter.cluster.MemberStatus.State;
 import dev.shunter.cluster.protocol.Message.Proposal;
 import dev.shunter.cluster.protocol.Message.Status;
 import dev.shunter.cluster.state.Command;
+import dev.shunter.cluster.state.Formats;
 import dev.shunter.cluster.state.View;
 import java.util.List;
 import java.util.Map;
@@ -17,6 +18,7 @@ public final class Peers {
 
   private final String localName;
   private final long incarnation;
+  private final Formats readableFormats;
   private final Environment environment;
   private final Map<String, Heartbeat> heartbeats = new TreeMap<>();
   private View view;
@@ -25,10 +27,11 @@ public final class Peers {
 
   private record Heartbeat(Status status, long tick) {}
 
-  Peers(String localName, View view, Environment environment) {
+  Peers(String localName, Formats readableFormats, View view, Environment environment) {
     this.localName = localName;
     this.incarnation = environment.nextRandomLong();
     this.view = view;
+    this.readableFormats = readableFormats;
     this.environment = environment;
   }
 
@@ -82,6 +85,20 @@ public final class Peers {
   /** Returns the nodes that send heartbeats, including those that wait to become members. */
   Set<String> getHeartbeatSenders() {
     return heartbeats.keySet();
+  }
+
+  Formats getReadableFormats() {
+    return readableFormats;
+  }
+
+  /** Returns the newest formats that every member is known to read. */
+  Formats findCommonFormats() {
+    Map<String, Status> reachable = getReachableMembers();
+    return reachable.size() + 1 < view.members().size()
+        ? Formats.OLDEST
+        : reachable.values().stream()
+            .map(Status::readableFormats)
+            .reduce(readableFormats, Formats::intersect);
   }
 
   long countRecoveredPeers() {

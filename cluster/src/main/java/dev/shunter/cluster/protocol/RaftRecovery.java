@@ -134,6 +134,7 @@ final class RaftRecovery {
         isVerified,
         environment.getWallMillis(),
         configuredMembers,
-        hashKey.array());
+        hashKey.array(),
+        peers.findCommonFormats());
   }
 }

@@ -22,8 +22,10 @@ import dev.shunter.cluster.protocol.Message.Status;
 import dev.shunter.cluster.protocol.Message.ViewUpdate;
 import dev.shunter.cluster.state.AppliedState;
 import dev.shunter.cluster.state.BatchSet;
+import dev.shunter.cluster.state.Command.SetFormats;
 import dev.shunter.cluster.state.Command.SetMembers;
 import dev.shunter.cluster.state.ControlState;
+import dev.shunter.cluster.state.Formats;
 import dev.shunter.cluster.state.RecordBatch;
 import dev.shunter.cluster.state.View;
 import java.util.List;
@@ -70,7 +72,12 @@ public final class Replica<M> {
       Environment environment) {
     this.environment = environment;
     applied = AppliedState.create(ControlState.INITIAL, machine.createInitialModel());
-    peers = new Peers(localName, View.createInitial(configuredMembers), environment);
+    peers =
+        new Peers(
+            localName,
+            Formats.createNewest(machine.getNewestFormat()),
+            View.createInitial(configuredMembers),
+            environment);
     raftRecovery = new RaftRecovery(peers, environment, configuredMembers);
     store = new BatchStore(environment, durableBatches);
     collector = new BatchCollector(peers, store);
@@ -244,6 +251,7 @@ public final class Replica<M> {
     status = computeStatus();
     if (status.state() != previousState || peers.getTickCount() % HEARTBEAT_TICKS == 1) {
       sendHeartbeat();
+      raiseFormats();
     }
     pacer.handleTick(environment.getNanoTime());
     committer.handleTick();
@@ -274,6 +282,13 @@ public final class Replica<M> {
     }
   }
 
+  private void raiseFormats() {
+    Formats common = peers.findCommonFormats();
+    if (isRecovered && peers.isLeader() && !applied.control().formats().includes(common)) {
+      environment.appendCommand(new SetFormats(peers.getView().epoch(), common));
+    }
+  }
+
   private void sendHeartbeat() {
     View view = peers.getView();
     Set<String> recipients = new TreeSet<>(peers.getHeartbeatSenders());
@@ -287,7 +302,8 @@ public final class Replica<M> {
             view.epoch(),
             status.state(),
             applied.getVersion(),
-            peers.getRaftStatus()));
+            peers.getRaftStatus(),
+            peers.getReadableFormats()));
   }
 
   private ReplicaStatus computeStatus() {

@@ -60,11 +60,7 @@ final class Trainer<M> {
         tick + (ids.size() < untrained.size() ? BACKLOG_INTERVAL_TICKS : INTERVAL_TICKS);
     isTraining = true;
     environment.computeInBackground(
-        () ->
-            new Publish(
-                state.getVersion(),
-                BatchSet.copyOf(ids),
-                trainRecords(state.model().model(), records)),
+        () -> new Publish(state.getVersion(), BatchSet.copyOf(ids), trainRecords(state, records)),
         publish -> {
           isTraining = false;
           proposedBaseVersion = publish.baseVersion();
@@ -74,39 +70,39 @@ final class Trainer<M> {
   }
 
   /** Leaves out the records that the machine rejects, which would otherwise stop all learning. */
-  private byte @Nullable [] trainRecords(M model, List<byte[]> records) {
+  private byte @Nullable [] trainRecords(AppliedState<M> state, List<byte[]> records) {
     try {
-      return machine.train(model, records);
+      return machine.train(state.model().model(), records, state.getWriteFormat());
     } catch (RuntimeException e) {
-      List<byte[]> accepted = findAcceptedRecords(model, records);
+      List<byte[]> accepted = findAcceptedRecords(state, records);
       LOGGER.error(
           "Training failed; skipping {} of {} records",
           records.size() - accepted.size(),
           records.size(),
           e);
-      return accepted.isEmpty() ? null : trainAccepted(model, accepted);
+      return accepted.isEmpty() ? null : trainAccepted(state, accepted);
     }
   }
 
-  private byte @Nullable [] trainAccepted(M model, List<byte[]> accepted) {
+  private byte @Nullable [] trainAccepted(AppliedState<M> state, List<byte[]> accepted) {
     try {
-      return machine.train(model, accepted);
+      return machine.train(state.model().model(), accepted, state.getWriteFormat());
     } catch (RuntimeException e) {
       LOGGER.error("Training failed again; skipping the other {} records", accepted.size(), e);
       return null;
     }
   }
 
-  private List<byte[]> findAcceptedRecords(M model, List<byte[]> records) {
+  private List<byte[]> findAcceptedRecords(AppliedState<M> state, List<byte[]> records) {
     try {
-      machine.train(model, records);
+      machine.train(state.model().model(), records, state.getWriteFormat());
       return records;
     } catch (RuntimeException _) {
       List<byte[]> accepted = new ArrayList<>();
       if (records.size() > 1) {
         int middle = records.size() / 2;
-        accepted.addAll(findAcceptedRecords(model, records.subList(0, middle)));
-        accepted.addAll(findAcceptedRecords(model, records.subList(middle, records.size())));
+        accepted.addAll(findAcceptedRecords(state, records.subList(0, middle)));
+        accepted.addAll(findAcceptedRecords(state, records.subList(middle, records.size())));
       }
       return accepted;
     }

@@ -144,7 +144,7 @@ final class ModelStateMachine<M> extends BaseStateMachine {
   public long takeSnapshot() throws IOException {
     TermIndex position = getLastAppliedTermIndex();
     Path file = storage.getSnapshotFile(position.getTerm(), position.getIndex()).toPath();
-    var checkpoint = new Checkpoint(state.control(), machine.encodeModel(state.model().model()));
+    var checkpoint = new Checkpoint(state.control(), state.encodeModel(machine));
     checkpoint.writeFile(file);
     history.retainCheckpoint(file, state.getVersion());
     var fileInfo = new FileInfo(file, MD5FileUtil.computeAndSaveMd5ForFile(file.toFile()));

@@ -7,6 +7,7 @@ import dev.shunter.cluster.ModelMachine;
 import dev.shunter.cluster.VersionedModel;
 import dev.shunter.cluster.protocol.Replica;
 import dev.shunter.cluster.protocol.ReplicaStatus;
+import dev.shunter.cluster.state.AppliedState;
 import dev.shunter.cluster.state.Codec;
 import dev.shunter.cluster.storage.Frames;
 import dev.shunter.cluster.transport.Calls;
@@ -44,11 +45,12 @@ public final class MemberInspector<M> {
 
   private synchronized Report createReport() {
     Replica<M> replica = supervisor.getIncarnation().getReplica();
-    VersionedModel<M> model = replica.getActiveState().model();
+    AppliedState<M> state = replica.getActiveState();
+    VersionedModel<M> model = state.model();
     long checksum =
         model.version() == lastReport.version()
             ? lastReport.checksum()
-            : Integer.toUnsignedLong(Frames.computeChecksum(machine.encodeModel(model.model())));
+            : Integer.toUnsignedLong(Frames.computeChecksum(state.encodeModel(machine)));
     lastReport = new Report(replica.getStatus().state(), model.version(), checksum);
     return lastReport;
   }

@@ -8,6 +8,7 @@ import dev.shunter.cluster.state.Command.PermitLease;
 import dev.shunter.cluster.state.Command.Publish;
 import dev.shunter.cluster.state.Command.RestoreModel;
 import dev.shunter.cluster.state.Command.SetExplorationPaused;
+import dev.shunter.cluster.state.Command.SetFormats;
 import dev.shunter.cluster.state.Command.SetMembers;
 import dev.shunter.cluster.state.Command.StageModel;
 import dev.shunter.cluster.state.ControlState.Origin;
@@ -38,10 +39,19 @@ public record AppliedState<M>(ControlState control, VersionedModel<M> model) {
     return control.version();
   }
 
+  public int getWriteFormat() {
+    return control.formats().application();
+  }
+
+  public byte[] encodeModel(ModelMachine<M> machine) {
+    return machine.encodeModel(model.model(), getWriteFormat());
+  }
+
   public AppliedState<M> applyCommand(Command command, ModelMachine<M> machine) {
     return switch (command) {
       case Join join -> create(applyJoin(join), model.model());
       case Publish publish -> applyPublish(publish, machine);
+      case SetFormats change -> create(applySetFormats(change), model.model());
       case PermitLease lease -> new AppliedState<>(control.withPermitLease(lease), model);
       case SetMembers change -> new AppliedState<>(applySetMembers(change), model);
       case SetExplorationPaused pause ->
@@ -54,10 +64,12 @@ public record AppliedState<M>(ControlState control, VersionedModel<M> model) {
   private ControlState applyJoin(Join join) {
     View view = control.view();
     if (view.clusterId() == 0) {
-      return control.withView(
-          new Origin(join.wallMillis(), join.hashKey()),
-          new View(join.incarnation(), 1, 0, join.members()),
-          Map.of(join.name(), join.incarnation()));
+      return control
+          .withFormats(join.formats())
+          .withView(
+              new Origin(join.wallMillis(), join.hashKey()),
+              new View(join.incarnation(), 1, 0, join.members()),
+              Map.of(join.name(), join.incarnation()));
     }
     Map<String, Long> incarnations = new HashMap<>(control.incarnations());
     Long previous = incarnations.put(join.name(), join.incarnation());
@@ -79,6 +91,13 @@ public record AppliedState<M>(ControlState control, VersionedModel<M> model) {
     }
     return control.withView(
         control.origin(), new View(view.clusterId(), epoch, version, members), incarnations);
+  }
+
+  private ControlState applySetFormats(SetFormats change) {
+    return change.baseEpoch() != control.view().epoch()
+            || control.formats().includes(change.formats())
+        ? control
+        : control.withFormats(change.formats()).withNextVersion(BatchSet.EMPTY);
   }
 
   private ControlState applySetMembers(SetMembers change) {

@@ -3,6 +3,7 @@ package dev.shunter.cluster.state;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.shunter.cluster.Member;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** An entry of the Raft log. Each is idempotent, because proposals are retried. */
@@ -14,6 +15,7 @@ public sealed interface Command {
    * @param isVerified false if the member may have voted with entries missing from its log
    * @param members the node's configuration: its own address, and the members of a new cluster
    * @param hashKey the cluster's secret, if this command creates the cluster
+   * @param formats the write formats, if this command creates the cluster
    */
   record Join(
       String name,
@@ -21,8 +23,16 @@ public sealed interface Command {
       boolean isVerified,
       long wallMillis,
       List<Member> members,
-      byte[] hashKey)
-      implements Command {}
+      byte[] hashKey,
+      Formats formats)
+      implements Command {
+    public Join {
+      formats = Objects.requireNonNullElse(formats, Formats.OLDEST);
+    }
+  }
+
+  /** Raises the write formats, in a new version; ignored unless {@code baseEpoch} is current. */
+  record SetFormats(long baseEpoch, Formats formats) implements Command {}
 
   /**
    * Commits a delta with the batches that it covers; ignored unless {@code baseVersion} is current.

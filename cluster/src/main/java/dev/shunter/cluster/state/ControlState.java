@@ -3,6 +3,7 @@ package dev.shunter.cluster.state;
 import dev.shunter.cluster.state.Command.PermitLease;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 
 /**
  * The replicated state apart from the model.
@@ -10,6 +11,7 @@ import java.util.Map;
  * @param trained the batches that the model of {@code version} includes
  * @param incarnations per member, the incarnation that joined last
  * @param stagedModel the chunks so far of a model that an operator is republishing
+ * @param formats the formats that members write
  */
 public record ControlState(
     Origin origin,
@@ -18,7 +20,8 @@ public record ControlState(
     BatchSet trained,
     Map<String, Long> incarnations,
     Exploration exploration,
-    List<byte[]> stagedModel) {
+    List<byte[]> stagedModel,
+    Formats formats) {
 
   public static final ControlState INITIAL =
       new ControlState(
@@ -28,7 +31,12 @@ public record ControlState(
           BatchSet.EMPTY,
           Map.of(),
           new Exploration(new PermitLease(0, 0, 0), false),
-          List.of());
+          List.of(),
+          Formats.OLDEST);
+
+  public ControlState {
+    formats = Objects.requireNonNullElse(formats, Formats.OLDEST);
+  }
 
   /** The constants that are chosen when the cluster is created. */
   public record Origin(long creationMillis, byte[] hashKey) {}
@@ -38,12 +46,26 @@ public record ControlState(
 
   ControlState withView(Origin newOrigin, View newView, Map<String, Long> newIncarnations) {
     return new ControlState(
-        newOrigin, newView, newView.version(), trained, newIncarnations, exploration, stagedModel);
+        newOrigin,
+        newView,
+        newView.version(),
+        trained,
+        newIncarnations,
+        exploration,
+        stagedModel,
+        formats);
   }
 
   ControlState withNextVersion(BatchSet batches) {
     return new ControlState(
-        origin, view, version + 1, trained.add(batches), incarnations, exploration, stagedModel);
+        origin,
+        view,
+        version + 1,
+        trained.add(batches),
+        incarnations,
+        exploration,
+        stagedModel,
+        formats);
   }
 
   ControlState withPermitLease(PermitLease lease) {
@@ -55,10 +77,17 @@ public record ControlState(
   }
 
   private ControlState withExploration(Exploration next) {
-    return new ControlState(origin, view, version, trained, incarnations, next, stagedModel);
+    return new ControlState(
+        origin, view, version, trained, incarnations, next, stagedModel, formats);
   }
 
   ControlState withStagedModel(List<byte[]> chunks) {
-    return new ControlState(origin, view, version, trained, incarnations, exploration, chunks);
+    return new ControlState(
+        origin, view, version, trained, incarnations, exploration, chunks, formats);
+  }
+
+  ControlState withFormats(Formats next) {
+    return new ControlState(
+        origin, view, version, trained, incarnations, exploration, stagedModel, next);
   }
 }

@@ -10,6 +10,11 @@ import java.util.List;
 /** Lets the cluster, which knows only bytes, train and replicate the model. */
 public final class ModelAdapter implements ModelMachine<Model> {
   @Override
+  public int getNewestFormat() {
+    return 2;
+  }
+
+  @Override
   public Model createInitialModel() {
     return Model.EMPTY;
   }
@@ -20,7 +25,7 @@ public final class ModelAdapter implements ModelMachine<Model> {
   }
 
   @Override
-  public byte[] encodeModel(Model model) {
+  public byte[] encodeModel(Model model, int writeFormat) {
     return ModelCodec.encodeDelta(model.toDelta());
   }
 
@@ -30,7 +35,7 @@ public final class ModelAdapter implements ModelMachine<Model> {
   }
 
   @Override
-  public byte[] train(Model current, List<byte[]> records) {
+  public byte[] train(Model current, List<byte[]> records, int writeFormat) {
     return ModelCodec.encodeDelta(
         Trainer.trainModel(
             current, records.stream().map(ObservationCodec::decodeObservation).toList()));

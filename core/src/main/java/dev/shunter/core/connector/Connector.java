@@ -32,6 +32,11 @@ public interface Connector extends AutoCloseable {
     return discoverRelations(RelationFilter.ALL).tables();
   }
 
+  /** Returns null unless the connector infers columns from the data. */
+  default @Nullable InferredSchema findInferredSchema() {
+    return null;
+  }
+
   /**
    * Translates a fragment, or returns null unless the backend can evaluate all of it with exactly
    * PostgreSQL's semantics. This is the only declaration of capabilities: the planner probes with

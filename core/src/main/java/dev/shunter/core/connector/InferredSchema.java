@@ -1,0 +1,63 @@
+package dev.shunter.core.connector;
+
+import dev.shunter.core.catalog.Table;
+import java.util.Collection;
+import java.util.NavigableSet;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.ConcurrentSkipListSet;
+
+/**
+ * What is known about the fields of a backend without a schema: a grow-only set of facts, each of
+ * which gives a field of a table one attribute, such as a type that was seen in it. The connector
+ * derives its columns from the set alone, and the server replicates the set, so all planners have
+ * the same columns. Thread-safe.
+ */
+public final class InferredSchema {
+  /** Looks for a field that sampling has missed. */
+  @FunctionalInterface
+  public interface ColumnSearch {
+    /** Adds the facts of the field that would be {@code columnName}, if {@code table} has one. */
+    void searchColumn(Table table, String columnName, long deadlineNanos);
+  }
+
+  /** No engine allows this character in a name. */
+  private static final String SEPARATOR = "\0";
+
+  private final NavigableSet<String> facts = new ConcurrentSkipListSet<>();
+  private final ColumnSearch columnSearch;
+
+  public InferredSchema(ColumnSearch columnSearch) {
+    this.columnSearch = columnSearch;
+  }
+
+  public ColumnSearch getColumnSearch() {
+    return columnSearch;
+  }
+
+  /** Returns all facts in their stored form. */
+  public Set<String> getFacts() {
+    return Set.copyOf(facts);
+  }
+
+  /** Adds facts in the form of {@link #getFacts}, and returns whether any was new. */
+  public boolean addFacts(Collection<String> storedFacts) {
+    return facts.addAll(storedFacts);
+  }
+
+  public void addAttribute(String table, String field, String attribute) {
+    facts.add(String.join(SEPARATOR, table, field, attribute));
+  }
+
+  /** Returns a modifiable copy of the attributes of each field of {@code table}. */
+  public SortedMap<String, Set<String>> getAttributes(String table) {
+    SortedMap<String, Set<String>> attributes = new TreeMap<>();
+    for (String fact : facts.subSet(table + SEPARATOR, table + "\1")) {
+      String[] parts = fact.split(SEPARATOR, -1);
+      attributes.computeIfAbsent(parts[1], _ -> new TreeSet<>()).add(parts[2]);
+    }
+    return attributes;
+  }
+}

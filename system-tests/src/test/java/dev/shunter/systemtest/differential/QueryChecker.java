@@ -1,6 +1,5 @@
 package dev.shunter.systemtest.differential;
 
-import dev.shunter.sandbox.data.DatasetSchema;
 import dev.shunter.sandbox.data.Sql;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -17,8 +16,7 @@ import org.postgresql.PGConnection;
 
 /** Runs generated queries in the reference and in Shunter over one pair of connections. */
 final class QueryChecker implements AutoCloseable {
-  private static final List<String> OTHER_POLICIES =
-      List.of("learned", "pull", "push", "bind", "prior");
+  static final List<String> OTHER_POLICIES = List.of("learned", "pull", "push", "bind", "prior");
   private static final int RANDOM_RUN_COUNT = 3;
   private static final int MAXIMUM_DRAW_COUNT = 3;
   private static final int MAXIMUM_SHRINK_ATTEMPT_COUNT = 300;
@@ -49,14 +47,14 @@ final class QueryChecker implements AutoCloseable {
     }
   }
 
-  private final DatasetSchema schema;
+  private final List<Relation> tables;
   private final Connection reference;
   private final Connection shunter;
   private final Counters counters;
 
-  QueryChecker(DatasetSchema schema, Connection reference, Connection shunter, Counters counters)
+  QueryChecker(List<Relation> tables, Connection reference, Connection shunter, Counters counters)
       throws SQLException {
-    this.schema = schema;
+    this.tables = tables;
     this.reference = reference;
     this.shunter = shunter;
     this.counters = counters;
@@ -86,7 +84,7 @@ final class QueryChecker implements AutoCloseable {
   private Choices drawChoices(long seed) {
     for (int attempt = 1; ; attempt++) {
       Choices choices = Choices.createRandom(seed * MAXIMUM_DRAW_COUNT + attempt);
-      Outcome outcome = Outcome.execute(reference, QueryGenerator.generate(schema, choices, 0));
+      Outcome outcome = Outcome.execute(reference, QueryGenerator.generate(tables, choices, 0));
       if (attempt == MAXIMUM_DRAW_COUNT || outcome.getRowCount() > 0 || outcome.isDataException()) {
         return choices;
       }
@@ -104,7 +102,7 @@ final class QueryChecker implements AutoCloseable {
     while (candidates.hasNext() && attemptedTexts.size() < MAXIMUM_SHRINK_ATTEMPT_COUNT) {
       Choices candidate = candidates.next();
       String sql =
-          QueryGenerator.generate(schema, candidate.createReplay(), original.literalOffset()).sql();
+          QueryGenerator.generate(tables, candidate.createReplay(), original.literalOffset()).sql();
       if (sql.length() < smallest.sql().length() && attemptedTexts.add(sql)) {
         Optional<Mismatch> mismatch =
             check(candidate, original.literalOffset(), policies, new Counters());
@@ -122,7 +120,7 @@ final class QueryChecker implements AutoCloseable {
       Choices choices, int literalOffset, List<String> policies, Counters totals)
       throws SQLException {
     Choices replay = choices.createReplay();
-    QueryGenerator.Query query = QueryGenerator.generate(schema, replay, literalOffset);
+    QueryGenerator.Query query = QueryGenerator.generate(tables, replay, literalOffset);
     Outcome expected = Outcome.execute(reference, query);
     if (expected.sqlState() != null && !(query.isFallible() && expected.isDataException())) {
       totals.referenceRejections().increment();

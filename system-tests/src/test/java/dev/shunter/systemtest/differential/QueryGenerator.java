@@ -1,8 +1,8 @@
 package dev.shunter.systemtest.differential;
 
-import dev.shunter.sandbox.data.DatasetSchema;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -28,26 +28,16 @@ final class QueryGenerator {
   private final int literalOffset;
   private int aliasCount;
 
-  private QueryGenerator(DatasetSchema schema, int literalOffset) {
+  private QueryGenerator(List<Relation> tables, int literalOffset) {
     this.literalOffset = literalOffset;
-    tables =
-        schema.tables().stream()
-            .map(
-                table ->
-                    new Relation(
-                        table.getQualifiedName(),
-                        table.columns().stream()
-                            .map(
-                                column -> new Term(column.name(), ValueKind.classify(column), true))
-                            .toList()))
-            .toList();
+    this.tables = tables;
   }
 
   /**
    * The same choices with another {@code literalOffset} give the same query with other literals.
    */
-  static Query generate(DatasetSchema schema, Choices choices, int literalOffset) {
-    return new QueryGenerator(schema, literalOffset).generateStatement(choices);
+  static Query generate(List<Relation> tables, Choices choices, int literalOffset) {
+    return new QueryGenerator(tables, literalOffset).generateStatement(choices);
   }
 
   List<Relation> getTables() {
@@ -108,13 +98,10 @@ final class QueryGenerator {
   }
 
   private String generateWith(Choices choices) {
-    if (choices.drawChance(20)) {
-      Relation lanes =
-          tables.stream()
-              .filter(table -> table.sql().equals("routes.lanes"))
-              .findFirst()
-              .orElseThrow()
-              .withAlias("routes.lanes", createAlias("t"));
+    Optional<Relation> lanesTable =
+        tables.stream().filter(table -> table.sql().equals("routes.lanes")).findFirst();
+    if (choices.drawChance(20) && lanesTable.isPresent()) {
+      Relation lanes = lanesTable.get().withAlias("routes.lanes", createAlias("t"));
       String condition =
           new ExpressionGenerator(this, lanes.columns(), 0).generatePredicate(choices.fork(), 1);
       commonTables.add(

@@ -11,6 +11,7 @@ import dev.shunter.sandbox.support.Tasks;
 import dev.shunter.systemtest.support.SharedFixtures;
 import java.sql.SQLException;
 import java.util.Collection;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -59,6 +60,18 @@ class RandomQueryTest {
     checkQueries(Engines.REAL);
   }
 
+  private static List<Relation> listRelations() {
+    return dataset.getTables().stream()
+        .map(
+            table ->
+                new Relation(
+                    table.getQualifiedName(),
+                    table.columns().stream()
+                        .map(column -> new Term(column.name(), ValueKind.classify(column), true))
+                        .toList()))
+        .toList();
+  }
+
   private static void checkQueries(Engines engines) throws Exception {
     SandboxOptions options =
         SandboxOptions.createBuilder(SharedFixtures.createDirectory("differential"))
@@ -77,7 +90,7 @@ class RandomQueryTest {
           _ -> {
             try (QueryChecker checker =
                 new QueryChecker(
-                    dataset.schema(),
+                    listRelations(),
                     reference.openConnection(),
                     SharedFixtures.openConnection(sandbox, 0),
                     counters)) {

@@ -13,7 +13,8 @@ ORDER BY shuffle(order_id) LIMIT 200000;
 
 -- name: shipment
 -- zipf_exponent: 0.8
-SELECT shipment_id AS id, ship_date AS date
+SELECT shipment_id AS id, ship_date AS date, strftime(ship_date, '%Y-%m') AS month,
+       strftime(ship_date + INTERVAL 1 MONTH, '%Y-%m') AS next_month
 FROM warehouse.shipments
 WHERE ship_date >= last_order_day() - 60 OR hash(shipment_id) % 50 = 0
 ORDER BY shuffle(shipment_id) LIMIT 200000;

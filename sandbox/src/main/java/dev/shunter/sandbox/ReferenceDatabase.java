@@ -5,6 +5,7 @@ import dev.shunter.sandbox.data.DatasetSchema;
 import dev.shunter.sandbox.data.Sql;
 import dev.shunter.sandbox.engine.PostgresServer;
 import dev.shunter.sandbox.engine.ServerAddress;
+import dev.shunter.sandbox.engine.WriteSession;
 import dev.shunter.sandbox.process.PortAllocator;
 import dev.shunter.sandbox.support.LocalFiles;
 import dev.shunter.sandbox.support.Tasks;
@@ -75,6 +76,10 @@ public final class ReferenceDatabase implements AutoCloseable {
     Connection connection = server.openConnection();
     Sql.executeStatement(connection, "SET TIME ZONE 'UTC'");
     return connection;
+  }
+
+  public WriteSession openWriteSession() throws SQLException {
+    return server.openWriteSession();
   }
 
   /** Appends rows, such as those that {@link Sandbox#grow} returns. */

@@ -2,9 +2,13 @@ package dev.shunter.sandbox;
 
 import dev.shunter.sandbox.data.Dataset;
 import dev.shunter.sandbox.data.DatasetGrower;
+import dev.shunter.sandbox.data.DatasetSchema;
+import dev.shunter.sandbox.data.FreightGenerator;
+import dev.shunter.sandbox.data.TableDefinition;
 import dev.shunter.sandbox.engine.BackendServer;
 import dev.shunter.sandbox.engine.ManagedServer;
 import dev.shunter.sandbox.engine.StandinServer;
+import dev.shunter.sandbox.engine.WriteSession;
 import dev.shunter.sandbox.network.NetworkConditions;
 import dev.shunter.sandbox.process.PortAllocator;
 import dev.shunter.sandbox.profile.Operator;
@@ -13,6 +17,7 @@ import dev.shunter.sandbox.support.LocalFiles;
 import dev.shunter.sandbox.support.Tasks;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -26,6 +31,9 @@ import java.util.Objects;
  */
 public final class Sandbox implements AutoCloseable {
   private static final Duration MAJORITY_TIMEOUT = Duration.ofSeconds(30);
+
+  /** How many keys above the largest one {@link #grow} leaves to writers. */
+  private static final long WRITER_KEY_COUNT = 100_000_000;
 
   private final SandboxLayout layout;
 
@@ -66,6 +74,29 @@ public final class Sandbox implements AutoCloseable {
   /** Returns the initial rows, without those that {@link #grow} added. */
   public Dataset getDataset() {
     return layout.getDataset();
+  }
+
+  /** Returns the initial rows of all backends, and first generates those that are not local. */
+  public Dataset completeDataset() {
+    Dataset dataset = getDataset();
+    DatasetSchema schema = dataset.schema();
+    // A machine holds only its own backends' files, and the generator is deterministic.
+    LocalFiles.runWithLock(
+        getDirectory().resolve(".generate.lock"),
+        () -> {
+          List<TableDefinition> missingTables =
+              schema.tables().stream()
+                  .filter(table -> !Files.exists(dataset.getFile(table)))
+                  .toList();
+          if (!missingTables.isEmpty() && getSpecification().dataDirectory() == null) {
+            FreightGenerator.generate(
+                new Dataset(
+                    new DatasetSchema(schema.backends(), missingTables), dataset.directory()),
+                getSpecification().scale(),
+                getSpecification().seed());
+          }
+        });
+    return dataset;
   }
 
   /** Returns the rows that {@link #grow} has added so far, as one dataset per grown backend. */
@@ -182,6 +213,16 @@ public final class Sandbox implements AutoCloseable {
     return rows;
   }
 
+  /** Opens a session that writes directly to a backend, on any machine. */
+  public WriteSession openWriteSession(String backend) throws SQLException {
+    return layout.getServer(layout.getBackends(), "backend", backend).openWriteSession();
+  }
+
+  /** Returns the file in which writers record the keys that they have used. */
+  public Path getWriterStateFile() {
+    return layout.getWriterStateFile();
+  }
+
   /** Sets an operator's unit cost in a stand-in to {@code factor} times that of its profile. */
   public void slow(String backend, String operator, double factor) {
     getStandin(backend).setSlowdown(Operator.parse(operator), factor);
@@ -230,7 +271,9 @@ public final class Sandbox implements AutoCloseable {
         dataset.getTables().stream()
             .noneMatch(table -> table.sourceName().equals(table.getQualifiedName()));
     return new DatasetGrower(
-        dataset, isCopy ? layout.getAddedDirectory().resolve(backend) : layout.getAddedDirectory());
+        dataset,
+        isCopy ? layout.getAddedDirectory().resolve(backend) : layout.getAddedDirectory(),
+        Files.exists(getWriterStateFile()) ? WRITER_KEY_COUNT : 0);
   }
 
   private boolean canHaveMajority() {

@@ -78,6 +78,10 @@ final class SandboxLayout {
     return directory.resolve("cluster.json");
   }
 
+  Path getWriterStateFile() {
+    return directory.resolve("writers.state");
+  }
+
   Path getAddedDirectory() {
     return directory.resolve("added");
   }
@@ -95,7 +99,8 @@ final class SandboxLayout {
 
   /** Returns what the sandbox writes, and therefore may delete, besides its state file. */
   List<Path> getOwnedPaths() {
-    List<Path> paths = new ArrayList<>(List.of(getClusterFile(), getAddedDirectory()));
+    List<Path> paths =
+        new ArrayList<>(List.of(getClusterFile(), getAddedDirectory(), getWriterStateFile()));
     getLocalServers().forEach(server -> paths.add(server.getAddress().directory()));
     if (specification.dataDirectory() == null) {
       paths.add(getDataset().directory());

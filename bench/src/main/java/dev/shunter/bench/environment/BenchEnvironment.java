@@ -39,7 +39,7 @@ public final class BenchEnvironment implements AutoCloseable {
   private final boolean isTpch;
   private final Deque<AutoCloseable> resources = new ConcurrentLinkedDeque<>();
   private final Sandbox sandbox;
-  private @Nullable Dataset dataset;
+
   private @Nullable ReferenceDatabase reference;
   private @Nullable ParameterDomains domains;
 
@@ -100,11 +100,8 @@ public final class BenchEnvironment implements AutoCloseable {
   }
 
   /** Returns the sandbox's initial rows, including those of backends on other machines. */
-  public synchronized Dataset getDataset() {
-    if (dataset == null) {
-      dataset = findOrGenerateDataset(sandbox.getDataset().schema());
-    }
-    return dataset;
+  public Dataset getDataset() {
+    return sandbox.completeDataset();
   }
 
   /** Returns the initial rows of {@code schema}, which are generated if a file is not local. */

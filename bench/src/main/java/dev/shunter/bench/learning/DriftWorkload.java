@@ -49,7 +49,7 @@ final class DriftWorkload {
     for (int index = IDLE_RATIO - 1;
         index < PeakWorkload.getWeights().size();
         index += IDLE_RATIO) {
-      idleNames.add(PeakWorkload.getTemplateNames().get(index));
+      idleNames.add(peak.getTemplateNames().get(index));
     }
   }
 
@@ -77,7 +77,7 @@ final class DriftWorkload {
   }
 
   Query drawLookup() {
-    return peak.drawQuery(PeakWorkload.getTemplateNames().getFirst());
+    return peak.drawQuery(peak.getTemplateNames().getFirst());
   }
 
   /** Returns one query of each fixed template, always with the same values. */

@@ -1,5 +1,7 @@
 package dev.shunter.bench.peak;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.shunter.bench.answer.AnswerCheck;
 import dev.shunter.bench.environment.BenchEnvironment;
 import dev.shunter.bench.environment.EnvironmentOptions;
@@ -13,6 +15,7 @@ import dev.shunter.bench.load.Timeline;
 import dev.shunter.bench.report.ErrorReport;
 import dev.shunter.bench.report.TextTable;
 import dev.shunter.bench.trino.TrinoServer;
+import dev.shunter.bench.workload.Mix;
 import dev.shunter.bench.workload.PeakWorkload;
 import dev.shunter.sandbox.SandboxException;
 import dev.shunter.sandbox.SandboxOptions;
@@ -20,6 +23,7 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicReference;
@@ -39,9 +43,18 @@ public final class PeakCommand implements Callable<Integer> {
 
   private enum TargetKind {
     SHUNTER,
+    PULL,
+    PUSH,
+    BIND,
+    ORDERED,
+    PRIOR,
     POSTGRESQL,
     TRINO,
-    TRINO_REORDERED
+    TRINO_REORDERED;
+
+    boolean isTrino() {
+      return this == TRINO || this == TRINO_REORDERED;
+    }
   }
 
   @Mixin private EnvironmentOptions environmentOptions = new EnvironmentOptions();
@@ -51,11 +64,17 @@ public final class PeakCommand implements Callable<Integer> {
       split = ",",
       paramLabel = "TARGET",
       description =
-          "The systems to measure in turn: shunter, postgresql (one server with all the data), trino, trino_reordered (joins ordered by hand).")
+          "The systems to measure in turn: shunter, a fixed policy (pull, push, bind, ordered, prior), postgresql (one server with all the data), trino, trino_reordered (joins ordered by hand).")
   private List<TargetKind> targetKinds = List.of(TargetKind.SHUNTER);
 
   @Option(names = "--policy", description = "The value of shunter.policy.")
   private String policy = "learned";
+
+  @Option(names = "--mix", paramLabel = "peak|validation", description = "The templates.")
+  private Mix mix = Mix.PEAK;
+
+  @Option(names = "--no-writers", description = "Write to no backend during the run.")
+  private boolean isStatic;
 
   @Mixin private LoadOptions loadOptions = new LoadOptions();
 
@@ -86,8 +105,14 @@ public final class PeakCommand implements Callable<Integer> {
   @Option(
       names = "--step-duration",
       paramLabel = "SECONDS",
-      description = "The length of each step of that search.")
-  private int stepSeconds = 20;
+      description = "The length of the steps that locate that rate.")
+  private int stepSeconds = 8;
+
+  @Option(
+      names = "--confirm-duration",
+      paramLabel = "SECONDS",
+      description = "How long that rate must then hold.")
+  private int confirmationSeconds = 60;
 
   @Option(
       names = "--saturate",
@@ -106,9 +131,12 @@ public final class PeakCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws SQLException {
-    loadOptions.validateOptions(durationSeconds, stepSeconds);
+    loadOptions.validateOptions(durationSeconds, stepSeconds, confirmationSeconds);
     if (warmUpSeconds < 0 || saturationSeconds < 0 || !(profileSeconds >= 0)) {
       throw new SandboxException("--warm-up, --saturate and --profile must not be negative");
+    }
+    if (!isStatic && environmentOptions.rotation != 0) {
+      throw new SandboxException("--rotate-backends needs --no-writers");
     }
     List<String> resultLines = new ArrayList<>();
     boolean isCorrect = true;
@@ -118,12 +146,13 @@ public final class PeakCommand implements Callable<Integer> {
       for (TargetKind kind : targetKinds) {
         Target target =
             switch (kind) {
-              case SHUNTER -> Target.createShunter(environment, policy);
+              case SHUNTER, PULL, PUSH, BIND, ORDERED, PRIOR ->
+                  Target.createShunter(environment, getPolicy(kind));
               case POSTGRESQL -> Target.createPostgres(environment);
               case TRINO, TRINO_REORDERED ->
                   prepareTrino(environment, kind == TargetKind.TRINO_REORDERED);
             };
-        isCorrect &= measureTarget(environment, target, resultLines::add);
+        isCorrect &= measureTarget(environment, kind, target, resultLines::add);
       }
     }
     resultLines.forEach(System.out::println);
@@ -139,7 +168,8 @@ public final class PeakCommand implements Callable<Integer> {
       try (ClosedLoop loop =
           new ClosedLoop(target.endpoints(), Runtime.getRuntime().availableProcessors() / 2 + 1)) {
         loop.runQueries(
-            new PeakWorkload(environment.getDomains(), ~environmentOptions.seed, target.rewrite()),
+            new PeakWorkload(
+                mix, environment.getDomains(), ~environmentOptions.seed, target.rewrite()),
             Duration.ofSeconds(trinoWarmUpSeconds));
       }
     }
@@ -147,63 +177,78 @@ public final class PeakCommand implements Callable<Integer> {
   }
 
   private void omitUnusedProcesses(SandboxOptions.Builder builder) {
-    if (!targetKinds.contains(TargetKind.SHUNTER)) {
+    if (targetKinds.stream().allMatch(kind -> kind.isTrino() || kind == TargetKind.POSTGRESQL)) {
       builder.plannerCount(0);
     }
   }
 
-  /** Returns whether the measurement had no error, and no answer was wrong. */
+  private String getPolicy(TargetKind kind) {
+    return kind == TargetKind.SHUNTER ? policy : kind.name().toLowerCase(Locale.ROOT);
+  }
+
+  /** Returns whether the measurement had no error, and no answer was wrong or stale. */
   private boolean measureTarget(
-      BenchEnvironment environment, Target target, Consumer<String> resultLines)
+      BenchEnvironment environment, TargetKind kind, Target target, Consumer<String> resultLines)
       throws SQLException {
-    PeakWorkload workload =
-        new PeakWorkload(environment.getDomains(), environmentOptions.seed, target.rewrite());
-    double rate = loadOptions.rate;
-    int connectionCount = loadOptions.connectionCount;
+    var workload =
+        new PeakWorkload(mix, environment.getDomains(), environmentOptions.seed, target.rewrite());
     List<QueryRecord> checkedRecords = new ArrayList<>();
-    List<QueryRecord> records;
-    ResourceUsage usage;
-    double highestRate = Double.NaN;
+    Measurement measurement;
+    Measurement fastest = Measurement.NONE;
+    MemoryUsage memory;
     System.out.printf(
-        "%n%s: %.0f queries/s over %d connections; %d s of warm-up, then %d s measured%n",
-        target.name(), rate, connectionCount, warmUpSeconds, durationSeconds);
-    try (LoadDriver driver =
-        new LoadDriver(
-            target.endpoints(),
-            connectionCount,
-            LoadDriver.DEFAULT_TIMEOUT,
-            environmentOptions.seed)) {
-      try (Timeline timeline = new Timeline(TIMELINE_INTERVAL)) {
+        "%n%s: %.0f queries/s over %d connections, %s writers; %d s of warm-up, then %d s measured%n",
+        kind.name().toLowerCase(Locale.ROOT),
+        loadOptions.rate,
+        loadOptions.connectionCount,
+        isStatic ? "without" : "with",
+        warmUpSeconds,
+        durationSeconds);
+    // Trino reads a static copy of the graph and a fixed list of lake partitions, so it reads no
+    // ledgers.
+    WriteLoad writes = isStatic ? null : new WriteLoad(environment, target, !kind.isTrino());
+    try (writes) {
+      try (var driver =
+          new LoadDriver(
+              target.endpoints(),
+              loadOptions.connectionCount,
+              LoadDriver.DEFAULT_TIMEOUT,
+              environmentOptions.seed)) {
+        try (Timeline timeline = new Timeline(TIMELINE_INTERVAL)) {
+          checkedRecords.addAll(
+              driver.runLoad(
+                  workload,
+                  loadOptions.createWarmUpRate(warmUpSeconds),
+                  Duration.ofSeconds(warmUpSeconds),
+                  timeline));
+          measurement =
+              Measurement.measureLoad(
+                  target,
+                  loadOptions.rate,
+                  () ->
+                      driver.runLoad(
+                          workload,
+                          _ -> loadOptions.rate,
+                          Duration.ofSeconds(durationSeconds),
+                          timeline));
+        }
+        memory = MemoryUsage.readUsage(target);
+        checkedRecords.addAll(measurement.records());
+        ErrorReport.printErrors(checkedRecords);
+        if (findsHighestRate) {
+          fastest = findHighestRate(target, driver, workload, measurement, checkedRecords);
+        }
+      }
+      if (saturationSeconds > 0) {
         checkedRecords.addAll(
-            driver.runLoad(
-                workload,
-                loadOptions.createWarmUpRate(warmUpSeconds),
-                Duration.ofSeconds(warmUpSeconds),
-                timeline));
-        ResourceUsage start = ResourceUsage.readUsage(target);
-        records =
-            driver.runLoad(workload, _ -> rate, Duration.ofSeconds(durationSeconds), timeline);
-        usage = ResourceUsage.readUsage(target).subtractUsage(start).divideBy(records.size());
+            SaturationReport.measureSaturation(
+                target, workload, Duration.ofSeconds(saturationSeconds), fastest.rate()));
       }
-      checkedRecords.addAll(records);
-      ErrorReport.printErrors(checkedRecords);
-      if (findsHighestRate) {
-        System.out.println("\nSearching for the highest rate with p99 <= 1 s");
-        AtomicReference<List<QueryRecord>> fastestStep = new AtomicReference<>(List.of());
-        highestRate =
-            RateSearch.findHighestRate(
-                driver, workload, rate, Duration.ofSeconds(stepSeconds), fastestStep::set);
-        checkedRecords.addAll(fastestStep.get());
-      }
-    }
-    if (saturationSeconds > 0) {
-      checkedRecords.addAll(
-          SaturationReport.measureSaturation(
-              target, workload, Duration.ofSeconds(saturationSeconds), highestRate));
     }
     PeakReport.printReport(
-        records,
-        usage,
+        workload.getTemplateNames(),
+        measurement.records(),
+        measurement.usage(),
         profileSeconds == 0
             ? Map.of()
             : TemplateProfiler.profileTemplates(
@@ -211,41 +256,83 @@ public final class PeakCommand implements Callable<Integer> {
     AnswerCheck check =
         AnswerCheck.checkAnswers(checkedRecords, environment.getReference()::openConnection);
     check.printSummary();
-    LatencySummary summary = LatencySummary.summarizeRecords(records);
+    AnswerCheck ledgerCheck =
+        writes == null ? new AnswerCheck(0, List.of()) : writes.checkLedgers();
+    List<QueryRecord> ledgerRecords = writes == null ? List.of() : writes.getLedgerRecords();
+    if (writes != null) {
+      ErrorReport.printErrors(ledgerRecords);
+      System.out.print("Ledgers. ");
+      ledgerCheck.printSummary();
+    }
+    LatencySummary summary = measurement.summarizeLatency();
     resultLines.accept(
         TextTable.formatResultLine(
-            "target",
-            target.name(),
-            "policy",
-            target.hasBackendCounters() ? policy : "none",
-            "rate",
-            Math.round(rate),
-            "queries",
-            summary.queryCount(),
-            "errors",
-            summary.errorCount(),
-            "checked_answers",
-            check.checkedCount(),
-            "wrong_answers",
-            check.failures().size(),
-            "mean_ms",
-            summary.meanMillis(),
-            "p50_ms",
-            summary.p50Millis(),
-            "p99_ms",
-            summary.p99Millis(),
-            "p999_ms",
-            summary.p999Millis(),
-            "max_ms",
-            summary.maximumMillis(),
-            "rows_per_query",
-            usage.transferredRowCount(),
-            "cpu_ms_per_query",
-            usage.getServerCpuMillis(),
-            "planner_cpu_ms_per_query",
-            usage.cpuMillis().getOrDefault("planners", Double.NaN),
-            "max_rate",
-            highestRate));
-    return summary.errorCount() == 0 && check.failures().isEmpty();
+            List.of(
+                "target",
+                target.name(),
+                "policy",
+                target.hasBackendCounters() ? getPolicy(kind) : "none"),
+            List.of("rate", Math.round(loadOptions.rate)),
+            List.of("queries", summary.queryCount(), "errors", summary.errorCount()),
+            List.of(
+                "checked_answers", check.checkedCount(), "wrong_answers", check.failures().size()),
+            List.of("mean_ms", summary.meanMillis(), "p50_ms", summary.p50Millis()),
+            List.of("p99_ms", summary.p99Millis(), "p999_ms", summary.p999Millis()),
+            List.of("max_ms", summary.maximumMillis()),
+            List.of("rows_per_query", measurement.usage().transferredRowCount()),
+            measurement.listCpuResults(""),
+            List.of("max_rate", fastest.rate(), "mix", mix.getLabel(), "writers", !isStatic),
+            List.of(
+                "write_lag_ms",
+                writes == null ? Double.NaN : writes.computeWriteLagMillis(measurement.records())),
+            List.of(
+                "ledger_answers",
+                ledgerCheck.checkedCount(),
+                "ledger_violations",
+                ledgerCheck.failures().size()),
+            List.of(
+                "ledger_unanswered", LatencySummary.summarizeRecords(ledgerRecords).errorCount()),
+            List.of("planner_rss_mb", memory.residentMegabytes()),
+            List.of("planner_peak_rss_mb", MemoryUsage.readUsage(target).peakResidentMegabytes()),
+            fastest.listCpuResults("max_rate_"),
+            List.of(
+                "max_rate_write_lag_ms",
+                writes == null ? Double.NaN : writes.computeWriteLagMillis(fastest.records()))));
+    return summary.errorCount() == 0
+        && check.failures().isEmpty()
+        && ledgerCheck.failures().isEmpty();
+  }
+
+  /** Returns the period that confirmed the highest rate, and adds it to {@code checkedRecords}. */
+  private Measurement findHighestRate(
+      Target target,
+      LoadDriver driver,
+      PeakWorkload workload,
+      Measurement measurement,
+      List<QueryRecord> checkedRecords) {
+    System.out.println("\nSearching for the highest rate with p99 <= 1 s");
+    boolean hasPassed = RateSearch.isWithinLimit(measurement.summarizeLatency());
+    double confirmedRate =
+        hasPassed && durationSeconds >= confirmationSeconds ? measurement.rate() : 0;
+    AtomicReference<Measurement> lastStep = new AtomicReference<>(measurement);
+    double highestRate =
+        RateSearch.findHighestRate(
+            (rate, duration) -> {
+              Measurement step =
+                  Measurement.measureLoad(
+                      target, rate, () -> RateSearch.runStep(driver, workload, rate, duration));
+              lastStep.set(step);
+              return RateSearch.isWithinLimit(step.summarizeLatency());
+            },
+            hasPassed ? measurement.rate() : measurement.rate() / 2,
+            confirmedRate,
+            Duration.ofSeconds(stepSeconds),
+            Duration.ofSeconds(confirmationSeconds));
+    if (highestRate > confirmedRate) {
+      Measurement confirmation = requireNonNull(lastStep.get());
+      checkedRecords.addAll(confirmation.records());
+      return confirmation;
+    }
+    return highestRate > 0 ? measurement : new Measurement(0, List.of(), Measurement.NONE.usage());
   }
 }

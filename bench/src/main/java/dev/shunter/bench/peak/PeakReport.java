@@ -3,7 +3,6 @@ package dev.shunter.bench.peak;
 import dev.shunter.bench.load.LatencySummary;
 import dev.shunter.bench.load.QueryRecord;
 import dev.shunter.bench.report.TextTable;
-import dev.shunter.bench.workload.PeakWorkload;
 import dev.shunter.bench.workload.QueryClass;
 import java.util.List;
 import java.util.Map;
@@ -19,6 +18,7 @@ final class PeakReport {
    * {@code usageByTemplate} may be empty; a class's usage is weighted by its templates' traffic.
    */
   static void printReport(
+      List<String> templateNames,
       List<QueryRecord> records,
       ResourceUsage usagePerQuery,
       Map<String, ResourceUsage> usageByTemplate) {
@@ -28,7 +28,7 @@ final class PeakReport {
         new TextTable(
             LABEL_WIDTH, "template", LatencySummary.HEADINGS, usagePerQuery.getHeadings());
     table.printHeadings();
-    for (String templateName : PeakWorkload.getTemplateNames()) {
+    for (String templateName : templateNames) {
       printGroup(
           table,
           templateName,

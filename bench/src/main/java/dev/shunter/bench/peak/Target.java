@@ -6,6 +6,7 @@ import dev.shunter.bench.trino.ReorderedTemplates;
 import dev.shunter.bench.trino.TrinoServer;
 import dev.shunter.bench.workload.Template;
 import dev.shunter.sandbox.ReferenceDatabase;
+import dev.shunter.sandbox.write.Writers;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
@@ -17,20 +18,23 @@ import java.util.function.UnaryOperator;
  * @param processGroups the ids of the processes whose CPU time counts, by group
  * @param hasBackendCounters whether the endpoints have the view {@code shunter.backends}
  * @param rewrite adapts each template to the target
+ * @param writeSessions connects writers to the servers that the target reads
  */
 public record Target(
     String name,
     List<Endpoint> endpoints,
     Map<String, List<Long>> processGroups,
     boolean hasBackendCounters,
-    UnaryOperator<Template> rewrite) {
+    UnaryOperator<Template> rewrite,
+    Writers.SessionFactory writeSessions) {
   public static Target createShunter(BenchEnvironment environment, String policy) {
     return new Target(
         "shunter",
         environment.listPlanners(policy),
         environment.getProcessGroups(),
         true,
-        UnaryOperator.identity());
+        UnaryOperator.identity(),
+        environment.getSandbox()::openWriteSession);
   }
 
   /** One PostgreSQL server that holds all the data. */
@@ -41,7 +45,8 @@ public record Target(
         List.of(new Endpoint(reference.getJdbcUrl())),
         Map.of("postgresql", List.of(reference.getPid())),
         false,
-        UnaryOperator.identity());
+        UnaryOperator.identity(),
+        _ -> reference.openWriteSession());
   }
 
   /** Trino over the sandbox's engines; the group {@code routes} is the PostgreSQL that it reads. */
@@ -55,6 +60,7 @@ public record Target(
         List.of(server.createPeakEndpoint(isReordered)),
         groups,
         false,
-        isReordered ? ReorderedTemplates::reorderJoins : UnaryOperator.identity());
+        isReordered ? ReorderedTemplates::reorderJoins : UnaryOperator.identity(),
+        environment.getSandbox()::openWriteSession);
   }
 }

@@ -28,7 +28,7 @@ final class TemplateProfiler {
       ResourceUsage previous = ResourceUsage.readUsage(target);
       ResourceUsage idleUsage = previous.subtractUsage(start);
       Map<String, ResourceUsage> usageByTemplate = new HashMap<>();
-      for (String templateName : PeakWorkload.getTemplateNames()) {
+      for (String templateName : workload.getTemplateNames()) {
         List<QueryRecord> records =
             loop.runQueries(() -> workload.drawQuery(templateName), durationPerTemplate);
         ErrorReport.printErrors(records);

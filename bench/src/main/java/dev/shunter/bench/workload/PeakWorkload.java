@@ -1,7 +1,5 @@
 package dev.shunter.bench.workload;
 
-import java.util.Collections;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -12,20 +10,16 @@ import java.util.stream.DoubleStream;
 import java.util.stream.Stream;
 
 /**
- * The endless query stream of the peak mix, which depends only on the domains and the seed. Half of
- * the queries carry literals, and half carry bound parameters.
+ * The endless query stream of a mix, which depends only on the domains and the seed. Half of the
+ * queries carry literals, and half carry bound parameters.
  */
 public final class PeakWorkload implements Supplier<Query> {
   /** The percentage of traffic whose template is new. */
   public static final double GENERATED_WEIGHT = 2;
 
-  private static final Map<Template, Double> WEIGHTS = readWeights();
-  private static final List<Template> TEMPLATES = List.copyOf(WEIGHTS.keySet());
-  private static final WeightedChoice TEMPLATE_CHOICE =
-      new WeightedChoice(
-          DoubleStream.concat(
-              WEIGHTS.values().stream().mapToDouble(Double::doubleValue),
-              DoubleStream.of(GENERATED_WEIGHT)));
+  private static final Map<Template, Double> WEIGHTS = Mix.PEAK.readWeights();
+
+  private final WeightedChoice templateChoice;
 
   private final ParameterDomains domains;
   private final RandomGenerator random;
@@ -33,32 +27,39 @@ public final class PeakWorkload implements Supplier<Query> {
   private final List<Template> templates;
 
   public PeakWorkload(ParameterDomains domains, long seed) {
-    this(domains, seed, UnaryOperator.identity());
+    this(Mix.PEAK, domains, seed, UnaryOperator.identity());
   }
 
   /** {@code rewrite} may replace each fixed template with an equivalent one. */
-  public PeakWorkload(ParameterDomains domains, long seed, UnaryOperator<Template> rewrite) {
+  public PeakWorkload(
+      Mix mix, ParameterDomains domains, long seed, UnaryOperator<Template> rewrite) {
     this.domains = domains;
-    templates = TEMPLATES.stream().map(rewrite).toList();
+    Map<Template, Double> weights = mix.readWeights();
+    templateChoice =
+        new WeightedChoice(
+            DoubleStream.concat(
+                weights.values().stream().mapToDouble(Double::doubleValue),
+                DoubleStream.of(GENERATED_WEIGHT)));
+    templates = weights.keySet().stream().map(rewrite).toList();
     random = new SplittableRandom(seed);
     generator = new TemplateGenerator(random);
   }
 
-  /** Returns the fixed templates, each with its percentage of all traffic. */
+  /** Returns the peak mix's fixed templates, each with its percentage of all traffic. */
   public static Map<Template, Double> getWeights() {
     return WEIGHTS;
   }
 
   /** Returns the names of the fixed templates, followed by that of the generated ones. */
-  public static List<String> getTemplateNames() {
+  public List<String> getTemplateNames() {
     return Stream.concat(
-            TEMPLATES.stream().map(Template::getName), Stream.of(TemplateGenerator.TEMPLATE_NAME))
+            templates.stream().map(Template::getName), Stream.of(TemplateGenerator.TEMPLATE_NAME))
         .toList();
   }
 
   @Override
   public synchronized Query get() {
-    return createQuery(TEMPLATE_CHOICE.drawIndex(random));
+    return createQuery(templateChoice.drawIndex(random));
   }
 
   /** Draws a query of one of {@link #getTemplateNames}. */
@@ -77,18 +78,5 @@ public final class PeakWorkload implements Supplier<Query> {
             ? generator.generateTemplate()
             : templates.get(templateIndex);
     return template.createQuery(domains, random, random.nextBoolean());
-  }
-
-  private static Map<Template, Double> readWeights() {
-    Map<Template, Double> weights = new LinkedHashMap<>();
-    for (QueryClass queryClass : List.of(QueryClass.LOOKUP, QueryClass.TILE, QueryClass.REPORT)) {
-      for (SqlScript.Entry entry :
-          SqlScript.readEntries("peak/" + queryClass.getLabel() + "s.sql")) {
-        weights.put(
-            new Template(entry.getName(), queryClass, entry.text()),
-            Double.valueOf(entry.getAttribute("weight")));
-      }
-    }
-    return Collections.unmodifiableMap(weights);
   }
 }

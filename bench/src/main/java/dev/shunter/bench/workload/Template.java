@@ -120,7 +120,7 @@ public final class Template {
     return new Query(name, queryClass, literalText.toString(), List.of());
   }
 
-  private static String formatLiteral(Object value) {
+  public static String formatLiteral(Object value) {
     return switch (value) {
       case LocalDate date -> "DATE '" + date + "'";
       case LocalDateTime time -> "TIMESTAMP '" + TIMESTAMP_FORMAT.format(time) + "'";

@@ -10,6 +10,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
@@ -54,6 +55,22 @@ final class WorkloadTest {
             getShare(
                 query -> new Template("", query.queryClass(), query.text()).countBackends() > 1))
         .isCloseTo(0.75, within(0.02));
+  }
+
+  @Test
+  void validationMixMostlyJoinsThreeOrMoreBackends() {
+    Map<Template, Double> weights = Mix.VALIDATION.readWeights();
+    assertThat(weights).hasSizeGreaterThanOrEqualTo(40);
+    assertThat(weights.values().stream().mapToDouble(Double::doubleValue).sum())
+        .isEqualTo(100 - PeakWorkload.GENERATED_WEIGHT);
+    assertThat(
+            Stream.generate(new PeakWorkload(Mix.VALIDATION, domains, 3, UnaryOperator.identity()))
+                .limit(10_000)
+                .filter(
+                    query ->
+                        new Template("", query.queryClass(), query.text()).countBackends() >= 3)
+                .count())
+        .isGreaterThan(6000);
   }
 
   @Test

@@ -15,7 +15,7 @@ import picocli.CommandLine.ScopeType;
 @Command(
     name = "sandbox",
     description = "Runs a cluster and its backends for trials and tests.",
-    subcommands = UpCommand.class)
+    subcommands = {UpCommand.class, WriteCommand.class})
 public final class SandboxCommand {
   @Option(
       names = {"-h", "--help"},

@@ -24,13 +24,16 @@ public final class DatasetGrower {
 
   private final Dataset original;
   private final Dataset added;
+  private final long keyGap;
   private final List<TableDefinition> tables;
 
   /**
    * @param original one backend's initial rows
    * @param addedDirectory holds all rows added so far, with no file for a table that has none
+   * @param keyGap how many bigint keys stay unused below each copy
    */
-  public DatasetGrower(Dataset original, Path addedDirectory) {
+  public DatasetGrower(Dataset original, Path addedDirectory, long keyGap) {
+    this.keyGap = keyGap;
     this.original = original;
     added = new Dataset(original.schema(), addedDirectory);
     tables = original.getTables().stream().filter(table -> !table.isFixed()).toList();
@@ -118,10 +121,11 @@ public final class DatasetGrower {
 
   private long measureStride(DuckDBConnection connection, TableDefinition table, String column)
       throws SQLException {
-    return Sql.queryLong(
-        connection,
-        "SELECT max(%1$s) - least(min(%1$s), 1) + 1 FROM (%2$s)"
-            .formatted(Sql.quoteIdentifier(column), formatUnionWithAdded(original, table)));
+    return (table.getColumn(column).type() == ColumnType.BIGINT ? keyGap : 0)
+        + Sql.queryLong(
+            connection,
+            "SELECT max(%1$s) - least(min(%1$s), 1) + 1 FROM (%2$s)"
+                .formatted(Sql.quoteIdentifier(column), formatUnionWithAdded(original, table)));
   }
 
   private String formatCopyQuery(TableDefinition table, Map<String, Long> strides, double factor) {

@@ -2,6 +2,7 @@ package dev.shunter.sandbox.engine;
 
 import dev.shunter.sandbox.data.Dataset;
 import dev.shunter.sandbox.data.DatasetSchema;
+import java.sql.SQLException;
 import java.util.Map;
 
 /** A server that holds one backend's tables. */
@@ -22,6 +23,9 @@ public abstract class BackendServer extends ManagedServer {
 
   /** Appends rows to tables of the running server. */
   public abstract void addRows(Dataset rows) throws Exception;
+
+  /** Opens a session for one thread, on any machine. */
+  public abstract WriteSession openWriteSession() throws SQLException;
 
   /** Returns the backend's section of a planner's configuration, for a client of {@code port}. */
   public abstract Map<String, Object> createConnectorConfiguration(int port);

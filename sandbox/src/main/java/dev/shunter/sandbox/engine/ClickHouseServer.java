@@ -88,6 +88,16 @@ public final class ClickHouseServer extends BackendServer {
   }
 
   @Override
+  public WriteSession openWriteSession() {
+    // A backslash starts an escape sequence in ClickHouse's string literals.
+    return (SqlWriteSession)
+        statement ->
+            Http.postText(
+                formatHttpUrl(address.port()) + "/?async_insert=0",
+                statement.replace("\\", "\\\\"));
+  }
+
+  @Override
   public Map<String, Object> createConnectorConfiguration(int port) {
     Map<String, List<String>> primaryKeys =
         schema.tables().stream()

@@ -28,6 +28,11 @@ public final class DuckDbStandinServer extends StandinServer {
   }
 
   @Override
+  public WriteSession openWriteSession() {
+    return (SqlWriteSession) statements -> sendCommand("/write", statements);
+  }
+
+  @Override
   public Map<String, Object> createConnectorConfiguration(int port) {
     return Map.of("type", "standin", "host", address.host(), "port", port);
   }

@@ -11,13 +11,14 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.neo4j.driver.Driver;
 import org.neo4j.driver.Session;
 
 /** Stores tables in Neo4j as nodes and relationships. */
-final class GraphLoader {
+final class GraphLoader implements WriteSession {
   /** Marks an endpoint that exists only because a relationship has an orphan key. */
   static final String PLACEHOLDER_LABEL = "Placeholder";
 
@@ -35,9 +36,7 @@ final class GraphLoader {
   void createIndexes() {
     for (TableDefinition table : schema.tables()) {
       List<Endpoint> endpoints = table.graphMapping().endpoints();
-      String name = quoteName(table.graphMapping().name());
-      String pattern =
-          endpoints.isEmpty() ? "(entity:" + name + ")" : "()-[entity:" + name + "]-()";
+      String pattern = formatPattern(table);
       for (List<String> path : table.getAccessPaths()) {
         // A key that includes an endpoint is reached through that node's index.
         if (endpoints.stream().noneMatch(endpoint -> path.contains(endpoint.column()))) {
@@ -71,30 +70,90 @@ final class GraphLoader {
     executeStatement("CALL db.prepareForReplanning()", Map.of());
   }
 
+  @Override
+  public void insertRows(List<TableRows> batches) {
+    for (TableRows batch : batches) {
+      TableDefinition table = batch.table();
+      List<Endpoint> endpoints = table.graphMapping().endpoints();
+      sendBatch(
+          batch.rows(),
+          endpoints.isEmpty()
+              ? "CREATE (:" + formatEntity(table) + ")"
+              : "%s %s CREATE (start)-[:%s]->(end)"
+                  .formatted(
+                      formatMerge("start", table, endpoints.getFirst()),
+                      formatMerge("end", table, endpoints.getLast()),
+                      formatEntity(table)));
+    }
+  }
+
+  @Override
+  public void updateRow(TableRows row, String columnName) {
+    TableDefinition table = row.table();
+    UnaryOperator<String> formatEquality =
+        name -> "entity." + quoteName(name) + " = " + formatValue(table, name);
+    sendBatch(
+        row.rows(),
+        "MATCH %s WHERE %s SET %s"
+            .formatted(
+                formatPattern(table),
+                table.primaryKey().stream()
+                    .map(formatEquality)
+                    .collect(Collectors.joining(" AND ")),
+                formatEquality.apply(columnName)));
+  }
+
+  @Override
+  public void close() {
+    driver.close();
+  }
+
+  /** Formats a clause that finds or creates the node of an endpoint. */
+  private String formatMerge(String variable, TableDefinition table, Endpoint endpoint) {
+    return formatMerge(variable, endpoint, formatValue(table, endpoint.column()));
+  }
+
+  private String formatMerge(String variable, Endpoint endpoint, String key) {
+    boolean hasNodeTable =
+        schema.tables().stream()
+            .anyMatch(other -> other.graphMapping().name().equals(endpoint.label()));
+    return "MERGE "
+        + formatNode(variable, endpoint, key)
+        + (hasNodeTable ? " ON CREATE SET " + variable + ":" + PLACEHOLDER_LABEL : "");
+  }
+
+  private static String formatNode(String variable, Endpoint endpoint, String key) {
+    return "(%s:%s {%s: %s})"
+        .formatted(variable, quoteName(endpoint.label()), quoteName(endpoint.property()), key);
+  }
+
+  private static String formatValue(TableDefinition table, String columnName) {
+    return "row[" + table.columns().indexOf(table.getColumn(columnName)) + "]";
+  }
+
+  private static String formatPattern(TableDefinition table) {
+    String name = quoteName(table.graphMapping().name());
+    return table.graphMapping().endpoints().isEmpty()
+        ? "(entity:" + name + ")"
+        : "()-[entity:" + name + "]->()";
+  }
+
   private void loadRelationships(Dataset rows, TableDefinition table) throws SQLException {
+    String query = rows.formatQuery(table);
     List<String> nodePatterns = new ArrayList<>();
     for (Endpoint endpoint : table.graphMapping().endpoints()) {
-      String keyPattern =
-          quoteName(endpoint.label()) + " {" + quoteName(endpoint.property()) + ": row[%s]}";
-      boolean hasNodeTable =
-          schema.tables().stream()
-              .anyMatch(other -> other.graphMapping().name().equals(endpoint.label()));
       sendRows(
-          "SELECT DISTINCT "
-              + Sql.quoteIdentifier(endpoint.column())
-              + " FROM ("
-              + rows.formatQuery(table)
-              + ") ORDER BY 1",
-          "MERGE (node:"
-              + keyPattern.formatted(0)
-              + ")"
-              + (hasNodeTable ? " ON CREATE SET node:" + PLACEHOLDER_LABEL : ""));
+          "SELECT DISTINCT %s FROM (%s) ORDER BY 1"
+              .formatted(Sql.quoteIdentifier(endpoint.column()), query),
+          formatMerge("node", endpoint, "row[0]"));
       nodePatterns.add(
-          keyPattern.formatted(table.columns().indexOf(table.getColumn(endpoint.column()))));
+          formatNode(
+              nodePatterns.isEmpty() ? "start" : "end",
+              endpoint,
+              formatValue(table, endpoint.column())));
     }
-    String query = rows.formatQuery(table);
     String clauses =
-        "MATCH (start:%s) MATCH (end:%s) CREATE (start)-[:%s]->(end)"
+        "MATCH %s MATCH %s CREATE (start)-[:%s]->(end)"
             .formatted(nodePatterns.getFirst(), nodePatterns.getLast(), formatEntity(table));
     // Concurrent batches would deadlock on the nodes that they share.
     RowBatches.loadRows(

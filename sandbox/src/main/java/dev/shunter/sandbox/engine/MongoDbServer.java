@@ -23,6 +23,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.bson.Document;
 import org.jspecify.annotations.Nullable;
 
@@ -91,6 +92,11 @@ public final class MongoDbServer extends BackendServer {
       }
       commitSnapshot(client);
     }
+  }
+
+  @Override
+  public WriteSession openWriteSession() {
+    return new MongoDbWriteSession(openClient());
   }
 
   @Override
@@ -169,13 +175,15 @@ public final class MongoDbServer extends BackendServer {
     MongoCollection<Document> target = collection.withWriteConcern(WriteConcern.W1);
     RowBatches.loadRows(
         rows.formatQuery(table),
-        batch -> {
-          List<Document> documents = new ArrayList<>(batch.size());
-          for (@Nullable Object[] row : batch) {
-            documents.add(createDocument(table, row, documents.size()));
-          }
-          target.insertMany(documents, new InsertManyOptions().ordered(false));
-        });
+        batch ->
+            target.insertMany(
+                createDocuments(table, batch), new InsertManyOptions().ordered(false)));
+  }
+
+  static List<Document> createDocuments(TableDefinition table, List<@Nullable Object[]> rows) {
+    return IntStream.range(0, rows.size())
+        .mapToObj(index -> createDocument(table, rows.get(index), index))
+        .toList();
   }
 
   /** Stores NULL as a null field in even rows, and as a missing field in odd rows. */

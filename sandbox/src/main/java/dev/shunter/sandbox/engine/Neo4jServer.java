@@ -112,6 +112,11 @@ public final class Neo4jServer extends BackendServer {
   }
 
   @Override
+  public WriteSession openWriteSession() {
+    return new GraphLoader(openDriver(), schema);
+  }
+
+  @Override
   public Map<String, Object> createConnectorConfiguration(int port) {
     Map<String, Object> tables = new LinkedHashMap<>();
     schema.tables().forEach(table -> tables.put(table.name(), describeTable(table)));

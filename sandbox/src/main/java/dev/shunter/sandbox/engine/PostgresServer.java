@@ -112,6 +112,22 @@ public final class PostgresServer extends BackendServer {
   }
 
   @Override
+  public WriteSession openWriteSession() throws SQLException {
+    Connection connection = openConnection();
+    return new SqlWriteSession() {
+      @Override
+      public void executeTransaction(String statements) throws SQLException {
+        Sql.executeStatement(connection, statements);
+      }
+
+      @Override
+      public void close() throws SQLException {
+        connection.close();
+      }
+    };
+  }
+
+  @Override
   public Map<String, Object> createConnectorConfiguration(int port) {
     return Map.of(
         "type",

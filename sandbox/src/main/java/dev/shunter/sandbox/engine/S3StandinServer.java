@@ -3,7 +3,9 @@ package dev.shunter.sandbox.engine;
 import dev.shunter.sandbox.data.Dataset;
 import dev.shunter.sandbox.data.DatasetSchema;
 import dev.shunter.sandbox.s3.S3StandinMain;
+import dev.shunter.sandbox.support.Http;
 import dev.shunter.sandbox.support.LocalFiles;
+import java.net.http.HttpRequest.BodyPublishers;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -43,6 +45,15 @@ public final class S3StandinServer extends StandinServer {
           Files.move(file, target, StandardCopyOption.ATOMIC_MOVE);
           LocalFiles.syncFile(target);
         });
+  }
+
+  @Override
+  public WriteSession openWriteSession() {
+    return new LakeWriteSession(
+        (key, file) ->
+            Http.postBody(
+                formatControlUrl("/write?" + LakeLayout.BUCKET + "/" + key),
+                BodyPublishers.ofFile(file)));
   }
 
   @Override

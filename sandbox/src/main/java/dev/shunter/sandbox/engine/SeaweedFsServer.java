@@ -100,6 +100,11 @@ public final class SeaweedFsServer extends BackendServer {
   }
 
   @Override
+  public WriteSession openWriteSession() {
+    return new LakeWriteSession(this::putObject);
+  }
+
+  @Override
   public Map<String, Object> createConnectorConfiguration(int port) {
     return LakeLayout.createConnectorConfiguration(schema, formatHttpUrl(port));
   }

@@ -108,7 +108,7 @@ public abstract class StandinServer extends BackendServer {
         () -> Json.MAPPER.readValue(Http.getText(formatControlUrl(path)), type));
   }
 
-  private String formatControlUrl(String path) {
+  String formatControlUrl(String path) {
     return formatHttpUrl(address.port() + 1) + path;
   }
 

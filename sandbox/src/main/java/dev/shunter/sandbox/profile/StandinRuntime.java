@@ -55,10 +55,15 @@ public final class StandinRuntime {
    *
    * @param profileListener runs after the profile file was read again
    * @param rowLoader appends the rows of a directory of Parquet files
+   * @param writeHandler commits the write in a request
    */
   public void startControlServer(
-      InetSocketAddress address, Tasks.Action profileListener, Tasks.ElementAction<Path> rowLoader)
+      InetSocketAddress address,
+      Tasks.Action profileListener,
+      Tasks.ElementAction<Path> rowLoader,
+      Tasks.ElementAction<HttpExchange> writeHandler)
       throws IOException {
+    System.setProperty("sun.net.httpserver.nodelay", "true");
     HttpServer server = HttpServer.create(address, 0);
     server.setExecutor(Executors.newCachedThreadPool());
     server.createContext(
@@ -70,7 +75,7 @@ public final class StandinRuntime {
                   exchange,
                   200,
                   Json.MAPPER.writeValueAsString(
-                      handleRequest(exchange, profileListener, rowLoader)));
+                      handleRequest(exchange, profileListener, rowLoader, writeHandler)));
             } catch (Exception exception) {
               sendResponse(exchange, 500, exception.toString());
             }
@@ -80,7 +85,10 @@ public final class StandinRuntime {
   }
 
   private Object handleRequest(
-      HttpExchange exchange, Tasks.Action profileListener, Tasks.ElementAction<Path> rowLoader)
+      HttpExchange exchange,
+      Tasks.Action profileListener,
+      Tasks.ElementAction<Path> rowLoader,
+      Tasks.ElementAction<HttpExchange> writeHandler)
       throws Exception {
     String request = exchange.getRequestMethod() + " " + exchange.getRequestURI().getPath();
     switch (request) {
@@ -101,6 +109,7 @@ public final class StandinRuntime {
         reloadProfile(profileListener);
       }
       case "POST /reload" -> reloadProfile(profileListener);
+      case "POST /write" -> writeHandler.run(exchange);
       case "POST /rows" ->
           rowLoader.run(
               Path.of(

@@ -1,12 +1,14 @@
 package dev.shunter.sandbox.s3;
 
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.FileVisitResult;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.SimpleFileVisitor;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.time.temporal.ChronoUnit;
 import java.util.Map;
@@ -33,6 +35,16 @@ record Bucket(Path directory) {
       throw new S3Exception(400, "InvalidURI");
     }
     return path;
+  }
+
+  /** Creates or replaces an object atomically. */
+  void putObject(String key, InputStream content) throws IOException, S3Exception {
+    Path target = resolveKey(key);
+    Path file =
+        Files.write(
+            Files.createTempFile(directory.getParent(), ".upload-", null), content.readAllBytes());
+    Files.createDirectories(target.getParent());
+    Files.move(file, target, StandardCopyOption.ATOMIC_MOVE);
   }
 
   /** Answers ListObjectsV2 without a delimiter. A continuation token is the last key returned. */

@@ -76,8 +76,17 @@ final class S3Handler implements HttpHandler {
       return;
     }
     Path file = bucket.resolveKey(path.group(2));
-    try (FileChannel channel = FileChannel.open(file)) {
-      sendObject(exchange, channel, Files.readAttributes(file, BasicFileAttributes.class));
+    try {
+      while (true) {
+        BasicFileAttributes attributes = Files.readAttributes(file, BasicFileAttributes.class);
+        try (FileChannel channel = FileChannel.open(file)) {
+          // The attributes describe the open file only if the object was not replaced meanwhile.
+          if (attributes.lastModifiedTime().equals(Files.getLastModifiedTime(file))) {
+            sendObject(exchange, channel, attributes);
+            return;
+          }
+        }
+      }
     } catch (NoSuchFileException exception) {
       throw new S3Exception(404, "NoSuchKey");
     }

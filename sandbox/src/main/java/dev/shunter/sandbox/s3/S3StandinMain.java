@@ -31,6 +31,9 @@ public final class S3StandinMain {
         _ -> {
           throw new UnsupportedOperationException(
               "the lake grows by files in its bucket directory");
-        });
+        },
+        request ->
+            new Bucket(directory.resolve(BUCKETS_DIRECTORY_NAME))
+                .putObject(request.getRequestURI().getQuery(), request.getRequestBody()));
   }
 }

@@ -152,6 +152,18 @@ public final class StandinDatabase {
     matchCounts.invalidateAll();
   }
 
+  /** Commits statements. The row counts that price scans stay those of the last load. */
+  synchronized void executeTransaction(String statements) throws SQLException {
+    Sql.executeStatement(root, "BEGIN");
+    try {
+      Sql.executeStatement(root, statements);
+    } catch (SQLException exception) {
+      Sql.executeStatement(root, "ROLLBACK");
+      throw exception;
+    }
+    Sql.executeStatement(root, "COMMIT");
+  }
+
   private void countRows(Connection connection) throws SQLException {
     for (TableDefinition table : schema.tables()) {
       Set<String> indexedColumns =

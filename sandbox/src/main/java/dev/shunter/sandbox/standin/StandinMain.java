@@ -5,6 +5,7 @@ import dev.shunter.pgwire.PgServerOptions;
 import dev.shunter.sandbox.profile.StandinRuntime;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.sql.SQLException;
 
@@ -25,6 +26,9 @@ public final class StandinMain {
     runtime.startControlServer(
         new InetSocketAddress(arguments[1], port + 1),
         () -> database.publishCapabilities(runtime.getProfile().capabilities()),
-        database::addRows);
+        database::addRows,
+        request ->
+            database.executeTransaction(
+                new String(request.getRequestBody().readAllBytes(), StandardCharsets.UTF_8)));
   }
 }

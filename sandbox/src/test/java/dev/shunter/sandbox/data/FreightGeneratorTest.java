@@ -92,7 +92,7 @@ final class FreightGeneratorTest {
   @ValueSource(strings = {"sales", "warehouse", "events", "routes", "lake"})
   void growsRepeatedlyWithUniqueKeys(String backend) throws Exception {
     Dataset original = dataset.selectBackend(backend);
-    DatasetGrower grower = new DatasetGrower(original, directory.resolve(backend + "-added"));
+    DatasetGrower grower = new DatasetGrower(original, directory.resolve(backend + "-added"), 0);
     for (double factor : new double[] {3, 1.5}) {
       Dataset rows = grower.createOutput(Files.createTempDirectory(directory, backend));
       grower.deriveRows(factor, rows);

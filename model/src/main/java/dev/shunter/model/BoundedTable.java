@@ -7,13 +7,14 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import java.util.function.ToDoubleFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
  * An immutable, set-associative map from hashed keys, with a fixed capacity. An update copies only
- * the sets that it touches, and a full set evicts its oldest entry, identically on every node.
+ * the sets that it touches, and a full set evicts one entry, identically on every node.
  */
-public final class BoundedTable<V extends Timestamped> {
+public final class BoundedTable<V extends ModelEntry> {
   private static final int SET_CAPACITY = 32;
 
   private record EntrySet<V>(long[] keys, List<V> values) {}
@@ -25,7 +26,7 @@ public final class BoundedTable<V extends Timestamped> {
   }
 
   /** Creates an empty table. {@code capacity} must be a power of two, at least 32. */
-  static <V extends Timestamped> BoundedTable<V> createEmpty(int capacity) {
+  static <V extends ModelEntry> BoundedTable<V> createEmpty(int capacity) {
     EntrySet<V> empty = new EntrySet<>(new long[0], List.of());
     List<EntrySet<V>> sets = new ArrayList<>();
     while (sets.size() < capacity / SET_CAPACITY) {
@@ -54,14 +55,28 @@ public final class BoundedTable<V extends Timestamped> {
     return entries;
   }
 
-  BoundedTable<V> withUpdates(SortedMap<Long, V> updates) {
+  BoundedTable<V> removeInvalidEntries() {
+    return BoundedTable.<V>createEmpty(sets.size() * SET_CAPACITY)
+        .withUpdates(toMap(), Formats.NEWEST);
+  }
+
+  /**
+   * Adds or replaces entries. Format 2 stores invalid entries and evicts by age alone, because the
+   * nodes that read only that format do, and one version must be the same model on every node.
+   */
+  BoundedTable<V> withUpdates(SortedMap<Long, V> updates, int formatVersion) {
     if (updates.isEmpty()) {
       return this;
     }
+    ToDoubleFunction<V> priority =
+        formatVersion < 3 ? ModelEntry::updateTime : ModelEntry::getRetentionTime;
     List<EntrySet<V>> updatedSets = new ArrayList<>(sets);
     for (Map.Entry<Long, V> update : updates.entrySet()) {
-      int setIndex = getSetIndex(update.getKey());
-      updatedSets.set(setIndex, put(updatedSets.get(setIndex), update.getKey(), update.getValue()));
+      if (formatVersion < 3 || update.getValue().isValid()) {
+        int setIndex = getSetIndex(update.getKey());
+        updatedSets.set(
+            setIndex, put(updatedSets.get(setIndex), update.getKey(), update.getValue(), priority));
+      }
     }
     return new BoundedTable<>(updatedSets);
   }
@@ -70,10 +85,10 @@ public final class BoundedTable<V extends Timestamped> {
     return Long.hashCode(key) & (sets.size() - 1);
   }
 
-  private EntrySet<V> put(EntrySet<V> set, long key, V value) {
+  private EntrySet<V> put(EntrySet<V> set, long key, V value, ToDoubleFunction<V> priority) {
     int index = Arrays.binarySearch(set.keys(), key);
     if (index < 0 && set.keys().length == SET_CAPACITY) {
-      return put(removeOldest(set), key, value);
+      return put(removeLowest(set, priority), key, value, priority);
     }
     List<V> values = new ArrayList<>(set.values());
     if (index >= 0) {
@@ -89,17 +104,17 @@ public final class BoundedTable<V extends Timestamped> {
     return new EntrySet<>(keys, values);
   }
 
-  private EntrySet<V> removeOldest(EntrySet<V> set) {
+  private EntrySet<V> removeLowest(EntrySet<V> set, ToDoubleFunction<V> priority) {
     List<V> values = new ArrayList<>(set.values());
-    int oldest = 0;
+    int lowest = 0;
     for (int index = 1; index < values.size(); index++) {
-      if (values.get(index).updateTime() < values.get(oldest).updateTime()) {
-        oldest = index;
+      if (priority.applyAsDouble(values.get(index)) < priority.applyAsDouble(values.get(lowest))) {
+        lowest = index;
       }
     }
-    values.remove(oldest);
+    values.remove(lowest);
     long[] keys = Arrays.copyOf(set.keys(), values.size());
-    System.arraycopy(set.keys(), oldest + 1, keys, oldest, keys.length - oldest);
+    System.arraycopy(set.keys(), lowest + 1, keys, lowest, keys.length - lowest);
     return new EntrySet<>(keys, values);
   }
 }

@@ -9,13 +9,18 @@ package dev.shunter.model;
  * @param sites operator costs, by the hash of the backend's name
  * @param summaries measured times of fragments, by shape and size
  * @param histories measured plans, by query class
+ * @param time the {@linkplain ModelClock model time} of the newest entry
+ * @param formatVersion the newest of the {@link Formats} of the applied deltas
  */
 public record Model(
     BoundedTable<Factor> factors,
     BoundedTable<TableStatistics> tables,
     BoundedTable<SiteCosts> sites,
     BoundedTable<WorkSummary> summaries,
-    BoundedTable<PlanHistory> histories) {
+    BoundedTable<PlanHistory> histories,
+    SchemaFacts schemaFacts,
+    long time,
+    int formatVersion) {
 
   public static final Model EMPTY =
       new Model(
@@ -23,15 +28,39 @@ public record Model(
           BoundedTable.createEmpty(1 << 13),
           BoundedTable.createEmpty(1 << 10),
           BoundedTable.createEmpty(1 << 14),
-          BoundedTable.createEmpty(1 << 15));
+          BoundedTable.createEmpty(1 << 15),
+          SchemaFacts.NONE,
+          0,
+          Formats.OLDEST);
 
+  /** Applies a delta. The first one of a newer format also removes the invalid entries. */
   public Model applyDelta(ModelDelta delta) {
+    int version = Math.max(formatVersion, delta.formatVersion());
+    Model base = version > formatVersion ? removeInvalidEntries() : this;
     return new Model(
-        factors.withUpdates(delta.factors()),
-        tables.withUpdates(delta.tables()),
-        sites.withUpdates(delta.sites()),
-        summaries.withUpdates(delta.summaries()),
-        histories.withUpdates(delta.histories()));
+        base.factors.withUpdates(delta.factors(), version),
+        base.tables.withUpdates(delta.tables(), version),
+        base.sites.withUpdates(delta.sites(), version),
+        base.summaries.withUpdates(delta.summaries(), version),
+        base.histories.withUpdates(delta.histories(), version),
+        schemaFacts.merge(delta.schemaFacts()),
+        Math.max(time, delta.findNewestTime()),
+        version);
+  }
+
+  /** Removes the entries with non-finite values, which only format 2 can hold. */
+  public Model removeInvalidEntries() {
+    return formatVersion >= 3
+        ? this
+        : new Model(
+            factors.removeInvalidEntries(),
+            tables.removeInvalidEntries(),
+            sites.removeInvalidEntries(),
+            summaries.removeInvalidEntries(),
+            histories.removeInvalidEntries(),
+            schemaFacts,
+            time,
+            formatVersion);
   }
 
   /** Returns the logarithm of a site's present slowdown. */
@@ -43,6 +72,12 @@ public record Model(
   /** Returns the delta that turns {@link #EMPTY} into this model. */
   public ModelDelta toDelta() {
     return new ModelDelta(
-        factors.toMap(), tables.toMap(), sites.toMap(), summaries.toMap(), histories.toMap());
+        factors.toMap(),
+        tables.toMap(),
+        sites.toMap(),
+        summaries.toMap(),
+        histories.toMap(),
+        schemaFacts,
+        formatVersion);
   }
 }

@@ -19,7 +19,7 @@ public record PlanHistory(
     long driftTime,
     int changeCount,
     long updateTime)
-    implements Timestamped {
+    implements ModelEntry {
 
   public static final int MAXIMUM_PLAN_COUNT = 12;
   private static final double MAXIMUM_VALID_LOG_RATIO = Math.log(3);
@@ -72,5 +72,24 @@ public record PlanHistory(
   public boolean isValidPlan(long planId) {
     PlanRecord plan = findPlan(planId);
     return plan == null || plan.comparison().mean() <= MAXIMUM_VALID_LOG_RATIO;
+  }
+
+  @Override
+  public double getCostNanos() {
+    return Math.exp(getBestPlan().logElapsed());
+  }
+
+  @Override
+  public boolean isValid() {
+    return !plans.isEmpty()
+        && Float.isFinite(referenceLogCost)
+        && plans.stream()
+            .allMatch(
+                plan ->
+                    Float.isFinite(
+                        plan.logCost()
+                            + plan.logElapsed()
+                            + plan.comparison().mean()
+                            + plan.comparison().squaredDeviation()));
   }
 }

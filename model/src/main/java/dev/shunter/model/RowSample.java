@@ -15,4 +15,12 @@ public record RowSample(float logPrior, List<Term> terms, long rowCount, boolean
    *     those to store, so it is created only if it explains a large error.
    */
   public record Term(long key, float coefficient, float priorVariance, boolean isValueSpecific) {}
+
+  public boolean isValid() {
+    return rowCount >= 0
+        && Float.isFinite(logPrior)
+        && terms.stream()
+            .allMatch(
+                term -> Bounds.areAmounts(Math.abs(term.coefficient()), term.priorVariance()));
+  }
 }

@@ -1,6 +1,7 @@
 package dev.shunter.model;
 
 import java.util.Arrays;
+import java.util.stream.IntStream;
 
 /**
  * The operator costs of one backend instance, or of Shunter's own executor.
@@ -17,7 +18,7 @@ public record SiteCosts(
     float logLoad,
     long driftTime,
     long updateTime)
-    implements Timestamped {
+    implements ModelEntry {
 
   /** The site name of Shunter's own executor, which cannot collide with a schema name. */
   public static final String CENTRAL = "(shunter)";
@@ -49,5 +50,18 @@ public record SiteCosts(
       nanos += (double) unitNanos[index] * features[index];
     }
     return nanos;
+  }
+
+  @Override
+  public double getCostNanos() {
+    return 0;
+  }
+
+  @Override
+  public boolean isValid() {
+    return Bounds.areFeatures(unitNanos)
+        && Bounds.areAmounts(logDeviations)
+        && Math.abs(logLoad) <= Bounds.MAXIMUM_LOG
+        && IntStream.range(0, unitNanos.length).allMatch(index -> unitNanos[index] > 0);
   }
 }

@@ -23,7 +23,7 @@ public record TableStatistics(
     List<ColumnStatistics> columns,
     long columnTime,
     long updateTime)
-    implements Timestamped {
+    implements ModelEntry {
 
   /**
    * The distribution of one column.
@@ -45,6 +45,12 @@ public record TableStatistics(
       float[] frequentFractions,
       boolean isClustered,
       float[] histogram) {
+
+    private boolean isValid() {
+      return Bounds.areAmounts((float) distinctCount, nullFraction)
+          && Bounds.areAmounts(frequentFractions)
+          && Bounds.areAmounts(histogram);
+    }
 
     /** Returns the share of the values below a position from 0 to 1 in the column's range. */
     public double getShareBelow(double position) {
@@ -70,5 +76,17 @@ public record TableStatistics(
       }
     }
     return null;
+  }
+
+  @Override
+  public double getCostNanos() {
+    return countMillis * 1e6;
+  }
+
+  @Override
+  public boolean isValid() {
+    return rowCount >= 0
+        && epochRowCount >= 0
+        && columns.stream().allMatch(ColumnStatistics::isValid);
   }
 }

@@ -14,4 +14,8 @@ public record WorkSample(
     long accessKey,
     float[] features,
     long nanos,
-    boolean isLowerBound) {}
+    boolean isLowerBound) {
+  public boolean isValid() {
+    return nanos >= 0 && Bounds.areFeatures(features);
+  }
+}

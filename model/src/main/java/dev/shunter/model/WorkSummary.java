@@ -17,4 +17,14 @@ public record WorkSummary(
     int shift,
     boolean isAlias,
     long updateTime)
-    implements Timestamped {}
+    implements ModelEntry {
+  @Override
+  public double getCostNanos() {
+    return Math.exp(logNanos);
+  }
+
+  @Override
+  public boolean isValid() {
+    return Bounds.areFeatures(features) && Math.abs(logNanos) <= Bounds.MAXIMUM_LOG;
+  }
+}

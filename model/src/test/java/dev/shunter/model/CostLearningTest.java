@@ -5,7 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class CostLearningTest {
   private static final int SHAPE_COUNT = 40;
@@ -70,6 +73,46 @@ class CostLearningTest {
     trainRounds(10, 10_000, 1, SHAPE_COUNT / 2);
     assertThat(getSummaryNanos(idleJoinShape) / joinBefore).isBetween(4.0, 15.0);
     assertThat(getSummaryNanos(idleScanShape)).isEqualTo(scanBefore);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "1e18, 1",
+    "1e12, 1000",
+    "1, 9000000000000000000",
+    "1e6, 600000000000",
+    "NaN, 1000",
+    "Infinity, 1000"
+  })
+  void fewExtremeSamplesChangeNoUnitCostMuch(float rowCount, long nanos) {
+    SiteCosts before = trainRounds(20, 1000, 1);
+    for (int feature : new int[] {SCAN, JOIN, WorkFeature.SORTED_ROW.ordinal()}) {
+      float[] features = new float[WorkFeature.COUNT];
+      features[WorkFeature.STATEMENT.ordinal()] = 1;
+      features[feature] = rowCount;
+      fixture.trainWork(List.of(new WorkSample("warehouse", feature, -2, features, nanos, false)));
+    }
+    SiteCosts after = trainRounds(5, 1000, 1);
+    for (int feature = 0; feature < WorkFeature.COUNT; feature++) {
+      assertThat(after.unitNanos()[feature] / before.unitNanos()[feature]).isBetween(0.7f, 1.4f);
+    }
+  }
+
+  @Test
+  void manySmallShapesDoNotEvictTheLargeOnes() {
+    trainRounds(20, 50_000, 1);
+    float[] features = new float[WorkFeature.COUNT];
+    features[WorkFeature.STATEMENT.ordinal()] = 1;
+    for (long round = 0; round < 20; round++) {
+      fixture.trainWork(
+          LongStream.range(round * 3000, (round + 1) * 3000)
+              .mapToObj(
+                  shape ->
+                      new WorkSample(
+                          "warehouse", Hashes.combine(shape, 1), -2, features, 3_000_000, false))
+              .toList());
+    }
+    assertThat(getLoadedNanos(trainRounds(0, 0, 1), JOIN)).isBetween(35_000.0, 70_000.0);
   }
 
   private double getSummaryNanos(int shape) {

@@ -1,5 +1,6 @@
 package dev.shunter.model.codec;
 
+import dev.shunter.model.Formats;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -10,16 +11,21 @@ import java.util.function.Supplier;
 /** Reads what {@link BinaryWriter} wrote. */
 final class BinaryReader {
   private final ByteBuffer buffer;
+  private final int formatVersion;
 
   /** Checks the format version, with which every encoding starts. */
-  BinaryReader(byte[] bytes, String formatName, int expectedVersion) {
+  BinaryReader(byte[] bytes, String formatName) {
     buffer = ByteBuffer.wrap(bytes);
-    long version = readCount();
-    if (version != expectedVersion) {
+    formatVersion = readSmallCount();
+    if (formatVersion < Formats.OLDEST || formatVersion > Formats.NEWEST) {
       throw new IllegalArgumentException(
-          "%s has format version %d, but this release reads version %d"
-              .formatted(formatName, version, expectedVersion));
+          "%s has format version %d, but this release reads versions %d to %d"
+              .formatted(formatName, formatVersion, Formats.OLDEST, Formats.NEWEST));
     }
+  }
+
+  int getFormatVersion() {
+    return formatVersion;
   }
 
   boolean readBoolean() {

@@ -9,6 +9,17 @@ import java.util.function.Consumer;
 /** Writes the primitives of the stored formats to a growing buffer. */
 final class BinaryWriter {
   private ByteBuffer buffer = ByteBuffer.allocate(1024);
+  private final int formatVersion;
+
+  /** Writes the format version, with which every encoding starts. */
+  BinaryWriter(int formatVersion) {
+    this.formatVersion = formatVersion;
+    writeCount(formatVersion);
+  }
+
+  int getFormatVersion() {
+    return formatVersion;
+  }
 
   void writeBoolean(boolean value) {
     reserve(1).put((byte) (value ? 1 : 0));

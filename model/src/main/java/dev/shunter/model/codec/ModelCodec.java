@@ -2,9 +2,6 @@ package dev.shunter.model.codec;
 
 import dev.shunter.model.Factor;
 import dev.shunter.model.ModelDelta;
-import dev.shunter.model.PlanHistory;
-import dev.shunter.model.PlanRecord;
-import dev.shunter.model.PlanRecord.Comparison;
 import dev.shunter.model.SiteCosts;
 import dev.shunter.model.WorkSummary;
 import java.util.SortedMap;
@@ -14,29 +11,29 @@ import java.util.function.Function;
 
 /** The stored format of a model delta. A checkpoint is the delta from the empty model. */
 public final class ModelCodec {
-  private static final int FORMAT_VERSION = 2;
-
   private ModelCodec() {}
 
   public static byte[] encodeDelta(ModelDelta delta) {
-    BinaryWriter output = new BinaryWriter();
-    output.writeCount(FORMAT_VERSION);
+    BinaryWriter output = new BinaryWriter(delta.formatVersion());
     writeEntries(output, delta.factors(), ModelCodec::writeFactor);
     writeEntries(output, delta.tables(), TableStatisticsCodec::writeTable);
     writeEntries(output, delta.sites(), ModelCodec::writeSite);
     writeEntries(output, delta.summaries(), ModelCodec::writeSummary);
-    writeEntries(output, delta.histories(), ModelCodec::writeHistory);
+    writeEntries(output, delta.histories(), PlanCodec::writeHistory);
+    SchemaFactsCodec.writeFacts(output, delta.schemaFacts());
     return output.toByteArray();
   }
 
   public static ModelDelta decodeDelta(byte[] bytes) {
-    BinaryReader input = new BinaryReader(bytes, "model", FORMAT_VERSION);
+    BinaryReader input = new BinaryReader(bytes, "model");
     return new ModelDelta(
         readEntries(input, ModelCodec::readFactor),
         readEntries(input, TableStatisticsCodec::readTable),
         readEntries(input, ModelCodec::readSite),
         readEntries(input, ModelCodec::readSummary),
-        readEntries(input, ModelCodec::readHistory));
+        readEntries(input, PlanCodec::readHistory),
+        SchemaFactsCodec.readFacts(input),
+        input.getFormatVersion());
   }
 
   private static <V> void writeEntries(
@@ -61,11 +58,18 @@ public final class ModelCodec {
   private static void writeFactor(BinaryWriter output, Factor factor) {
     output.writeFloat(factor.mean());
     output.writeFloat(factor.variance());
+    if (output.getFormatVersion() >= 3) {
+      output.writeCount(factor.costMillis());
+    }
     output.writeCount(factor.updateTime());
   }
 
   private static Factor readFactor(BinaryReader input) {
-    return new Factor(input.readFloat(), input.readFloat(), input.readCount());
+    return new Factor(
+        input.readFloat(),
+        input.readFloat(),
+        input.getFormatVersion() >= 3 ? input.readCount() : 0,
+        input.readCount());
   }
 
   private static void writeSite(BinaryWriter output, SiteCosts site) {
@@ -105,52 +109,6 @@ public final class ModelCodec {
         input.readSmallCount(),
         (int) input.readHalfFloat(),
         input.readBoolean(),
-        input.readCount());
-  }
-
-  private static void writeHistory(BinaryWriter output, PlanHistory history) {
-    output.writeLong(history.templateId());
-    output.writeList(history.plans(), plan -> writePlan(output, plan));
-    output.writeFloat(history.referenceLogCost());
-    output.writeCount(history.driftCount());
-    output.writeCount(history.driftTime());
-    output.writeCount(history.changeCount());
-    output.writeCount(history.updateTime());
-  }
-
-  private static PlanHistory readHistory(BinaryReader input) {
-    return new PlanHistory(
-        input.readLong(),
-        input.readList(() -> readPlan(input)),
-        input.readFloat(),
-        input.readSmallCount(),
-        input.readCount(),
-        input.readSmallCount(),
-        input.readCount());
-  }
-
-  private static void writePlan(BinaryWriter output, PlanRecord plan) {
-    output.writeLong(plan.planId());
-    output.writeBytes(plan.recipe());
-    output.writeCount(plan.runCount());
-    output.writeFloat(plan.logCost());
-    output.writeFloat(plan.logElapsed());
-    output.writeCount(plan.comparison().pairCount());
-    output.writeFloat(plan.comparison().mean());
-    output.writeFloat(plan.comparison().squaredDeviation());
-    output.writeCount(plan.retryMillis());
-    output.writeCount(plan.updateTime());
-  }
-
-  private static PlanRecord readPlan(BinaryReader input) {
-    return new PlanRecord(
-        input.readLong(),
-        input.readBytes(),
-        input.readCount(),
-        input.readFloat(),
-        input.readFloat(),
-        new Comparison(input.readSmallCount(), input.readFloat(), input.readFloat()),
-        input.readCount(),
         input.readCount());
   }
 }

@@ -1,65 +1,42 @@
 package dev.shunter.model.codec;
 
+import dev.shunter.model.Formats;
 import dev.shunter.model.Observation;
-import dev.shunter.model.PlanSample;
 import dev.shunter.model.RowSample;
 import dev.shunter.model.RowSample.Term;
 import dev.shunter.model.WorkSample;
 
 /** The stored format of an observation. */
 public final class ObservationCodec {
-  private static final int FORMAT_VERSION = 2;
-
   private ObservationCodec() {}
 
   public static byte[] encodeObservation(Observation observation) {
-    BinaryWriter output = new BinaryWriter();
-    output.writeCount(FORMAT_VERSION);
+    return encodeObservation(observation, Formats.NEWEST);
+  }
+
+  /** Omits what {@code formatVersion} cannot hold. */
+  public static byte[] encodeObservation(Observation observation, int formatVersion) {
+    BinaryWriter output = new BinaryWriter(formatVersion);
     output.writeCount(observation.time());
     output.writeBoolean(observation.isDiagnostic());
-    output.writeList(observation.plans(), sample -> writePlanSample(output, sample));
+    output.writeList(observation.plans(), sample -> PlanCodec.writePlanSample(output, sample));
     output.writeList(observation.rowSamples(), sample -> writeRowSample(output, sample));
     output.writeList(observation.workSamples(), sample -> writeWorkSample(output, sample));
     output.writeList(observation.tables(), table -> TableStatisticsCodec.writeTable(output, table));
+    SchemaFactsCodec.writeFacts(output, observation.schemaFacts());
     return output.toByteArray();
   }
 
   public static Observation decodeObservation(byte[] bytes) {
-    BinaryReader input = new BinaryReader(bytes, "observation", FORMAT_VERSION);
+    BinaryReader input = new BinaryReader(bytes, "observation");
     return new Observation(
         input.readCount(),
         input.readBoolean(),
-        input.readList(() -> readPlanSample(input)),
+        input.readList(() -> PlanCodec.readPlanSample(input)),
         input.readList(() -> readRowSample(input)),
         input.readList(() -> readWorkSample(input)),
-        input.readList(() -> TableStatisticsCodec.readTable(input)));
-  }
-
-  private static void writePlanSample(BinaryWriter output, PlanSample sample) {
-    output.writeLong(sample.templateId());
-    output.writeLong(sample.classKey());
-    output.writeLong(sample.planId());
-    output.writeBytes(sample.recipe());
-    output.writeCount(sample.costNanos());
-    output.writeCount(sample.elapsedNanos());
-    output.writeHalfFloat(sample.logLoad());
-    output.writeBoolean(sample.isLowerBound());
-    output.writeLong(sample.pairedPlanId());
-    output.writeCount(sample.pairedCostNanos());
-  }
-
-  private static PlanSample readPlanSample(BinaryReader input) {
-    return new PlanSample(
-        input.readLong(),
-        input.readLong(),
-        input.readLong(),
-        input.readBytes(),
-        input.readCount(),
-        input.readCount(),
-        input.readHalfFloat(),
-        input.readBoolean(),
-        input.readLong(),
-        input.readCount());
+        input.readList(() -> TableStatisticsCodec.readTable(input)),
+        SchemaFactsCodec.readFacts(input));
   }
 
   /** Half precision suffices for estimates, and keeps range widths from revealing literals. */

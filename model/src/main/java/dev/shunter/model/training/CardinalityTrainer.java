@@ -1,5 +1,6 @@
 package dev.shunter.model.training;
 
+import dev.shunter.model.Bounds;
 import dev.shunter.model.Factor;
 import dev.shunter.model.Model;
 import dev.shunter.model.RowSample;
@@ -34,8 +35,9 @@ public final class CardinalityTrainer {
     this.time = time;
   }
 
-  public void addSample(RowSample sample) {
-    updateFactors(sample, false);
+  /** Adds a sample of an execution whose work at all sites took {@code costMillis}. */
+  public void addSample(RowSample sample, long costMillis) {
+    updateFactors(sample, costMillis, false);
   }
 
   /**
@@ -43,7 +45,7 @@ public final class CardinalityTrainer {
    * before. The error goes to the factors that are least certain a priori.
    */
   public void addOverridingSample(RowSample sample) {
-    updateFactors(sample, true);
+    updateFactors(sample, 0, true);
   }
 
   /** Returns the variance of the logarithm of a row count before {@code sample} is added. */
@@ -56,10 +58,13 @@ public final class CardinalityTrainer {
   }
 
   private static double getNoiseVariance(RowSample sample) {
-    return NOISE_VARIANCE + 1.0 / (1 + sample.rowCount());
+    return NOISE_VARIANCE + 1 / (1.0 + sample.rowCount());
   }
 
-  private void updateFactors(RowSample sample, boolean isOverriding) {
+  private void updateFactors(RowSample sample, long costMillis, boolean isOverriding) {
+    if (!sample.isValid()) {
+      return;
+    }
     List<Term> terms = sample.terms();
     Factor[] factors = new Factor[terms.size()];
     double logEstimate = sample.logPrior();
@@ -67,7 +72,10 @@ public final class CardinalityTrainer {
     for (int index = 0; index < factors.length; index++) {
       Term term = terms.get(index);
       Factor known = getFactor(term);
-      factors[index] = isOverriding ? new Factor(known.mean(), term.priorVariance(), time) : known;
+      factors[index] =
+          isOverriding
+              ? new Factor(known.mean(), term.priorVariance(), known.costMillis(), time)
+              : known;
       logEstimate += term.coefficient() * factors[index].mean();
       totalVariance += term.coefficient() * term.coefficient() * factors[index].variance();
     }
@@ -95,8 +103,12 @@ public final class CardinalityTrainer {
           Math.max(
               VARIANCE_FLOOR_SHARE * term.priorVariance(),
               factor.variance() * (1 - gain * term.coefficient()));
+      double mean =
+          Math.clamp(factor.mean() + gain * error, -Bounds.MAXIMUM_LOG, Bounds.MAXIMUM_LOG);
       updates.put(
-          term.key(), new Factor((float) (factor.mean() + gain * error), (float) variance, time));
+          term.key(),
+          new Factor(
+              (float) mean, (float) variance, Math.max(costMillis, factor.costMillis()), time));
     }
   }
 
@@ -105,6 +117,6 @@ public final class CardinalityTrainer {
     if (factor == null) {
       factor = model.factors().find(term.key());
     }
-    return factor == null ? new Factor(0, term.priorVariance(), 0) : factor;
+    return factor == null ? new Factor(0, term.priorVariance(), 0, 0) : factor;
   }
 }

@@ -1,5 +1,6 @@
 package dev.shunter.model.training;
 
+import dev.shunter.model.Bounds;
 import dev.shunter.model.SiteCosts;
 import dev.shunter.model.WorkFeature;
 import dev.shunter.model.WorkSummary;
@@ -21,6 +22,7 @@ final class CostRegression {
   private static final int STRATUM_CAPACITY = 24;
   private static final double NOISE_VARIANCE = 0.25;
   private static final double OUTLIER_LOG_ERROR = 0.7;
+  private static final double IMPLAUSIBLE_LOG_ERROR = 4 * SiteCosts.PRIOR_LOG_DEVIATION;
   private static final double MAXIMUM_LOG_STEP = 1;
   private static final double STALE_WEIGHT = 0.15;
 
@@ -70,7 +72,7 @@ final class CostRegression {
     for (int index = 0; index < size; index++) {
       precision[index][index] = 1 / Math.pow(SiteCosts.PRIOR_LOG_DEVIATION, 2);
       gradient[index] =
-          precision[index][index] * Math.log(priorNanos[index] / site.unitNanos()[index]);
+          precision[index][index] * Math.log((double) priorNanos[index] / site.unitNanos()[index]);
     }
     double[] shares = new double[size];
     for (WorkSummary summary : summaries) {
@@ -78,7 +80,7 @@ final class CostRegression {
       double error = summary.logNanos() - Math.log(predictedNanos);
       double weight = getWeight(site, summary, error);
       for (int row = 0; row < size; row++) {
-        shares[row] = site.unitNanos()[row] * summary.features()[row] / predictedNanos;
+        shares[row] = (double) site.unitNanos()[row] * summary.features()[row] / predictedNanos;
         gradient[row] += weight * shares[row] * error;
         for (int column = 0; column <= row; column++) {
           precision[row][column] += weight * shares[row] * shares[column];
@@ -95,7 +97,7 @@ final class CostRegression {
     float[] logDeviations = new float[size];
     for (int index = 0; index < size; index++) {
       double logStep = Math.clamp(logSteps[index], -MAXIMUM_LOG_STEP, MAXIMUM_LOG_STEP);
-      unitNanos[index] = (float) (site.unitNanos()[index] * Math.exp(logStep));
+      unitNanos[index] = Bounds.clampCost(site.unitNanos()[index] * Math.exp(logStep));
       logDeviations[index] = (float) Math.sqrt(covariance.getEntry(index, index));
     }
     return new SiteCosts(
@@ -105,6 +107,9 @@ final class CostRegression {
   private static double getWeight(SiteCosts site, WorkSummary summary, double error) {
     double evidence = summary.roundCount() / (summary.roundCount() + 1.0);
     double freshness = summary.updateTime() < site.driftTime() ? STALE_WEIGHT : 1;
-    return evidence * freshness * Math.min(1, OUTLIER_LOG_ERROR / Math.abs(error)) / NOISE_VARIANCE;
+    // An outlier's influence is bounded, and vanishes once no real unit cost can explain it.
+    double plausibility = 1 / (1 + Math.pow(error / IMPLAUSIBLE_LOG_ERROR, 8));
+    double robustness = plausibility * Math.min(1, OUTLIER_LOG_ERROR / Math.abs(error));
+    return evidence * freshness * robustness / NOISE_VARIANCE;
   }
 }

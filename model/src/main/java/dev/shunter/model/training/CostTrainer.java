@@ -230,9 +230,8 @@ final class CostTrainer {
     }
     float[] features = new float[WorkFeature.COUNT];
     for (int index = 0; index < features.length; index++) {
-      float previousFeature = previous.features()[index];
       features[index] =
-          (float) (previousFeature + gain * (round.features()[index] - previousFeature));
+          (float) ((1 - gain) * previous.features()[index] + gain * round.features()[index]);
     }
     float mergedLogNanos = (float) (previous.logNanos() + (shift == 0 ? gain * error : 0));
     return new WorkSummary(

@@ -1,5 +1,6 @@
 package dev.shunter.model.training;
 
+import dev.shunter.model.Bounds;
 import dev.shunter.model.SiteCosts;
 import dev.shunter.model.WorkFeature;
 import dev.shunter.model.WorkSummary;
@@ -93,12 +94,12 @@ record OperatorDrift(SiteCosts site, int featureIndex, double factor) {
 
   float[] rescaleUnitCosts() {
     float[] unitNanos = site.unitNanos().clone();
-    unitNanos[featureIndex] *= (float) factor;
+    unitNanos[featureIndex] = Bounds.clampCost(unitNanos[featureIndex] * factor);
     return unitNanos;
   }
 
   private static double getShare(SiteCosts site, int featureIndex, WorkSummary summary) {
-    return site.unitNanos()[featureIndex]
+    return (double) site.unitNanos()[featureIndex]
         * summary.features()[featureIndex]
         / site.predictNanos(summary.features());
   }

@@ -1,10 +1,13 @@
 package dev.shunter.model.training;
 
+import dev.shunter.model.Formats;
 import dev.shunter.model.Hashes;
 import dev.shunter.model.Model;
 import dev.shunter.model.ModelDelta;
 import dev.shunter.model.Observation;
+import dev.shunter.model.SchemaFacts;
 import dev.shunter.model.TableStatistics;
+import dev.shunter.model.WorkSample;
 import java.util.List;
 
 /** Folds one round of observations into a model. A pure function of its arguments. */
@@ -14,24 +17,51 @@ public final class Trainer {
 
   private Trainer() {}
 
+  /** Trains in the newest format, at the time of the latest observation. For simulated clocks. */
   public static ModelDelta trainModel(Model model, List<Observation> observations) {
-    ModelDelta delta = ModelDelta.createEmpty();
+    long time = observations.stream().mapToLong(Observation::time).max().orElse(0);
+    return trainModel(model, observations, time, Formats.NEWEST);
+  }
+
+  /**
+   * Returns the changes of one round. Samples with non-finite values train nothing.
+   *
+   * @param time the {@linkplain dev.shunter.model.ModelClock model time} of the round
+   */
+  public static ModelDelta trainModel(
+      Model stored, List<Observation> observations, long time, int formatVersion) {
+    Model model = stored.removeInvalidEntries();
     List<Observation> trainable =
         observations.stream().filter(observation -> !observation.isDiagnostic()).toList();
-    long time = trainable.stream().mapToLong(Observation::time).max().orElse(0);
+    SchemaFacts facts =
+        trainable.stream()
+            .map(Observation::schemaFacts)
+            .filter(each -> !each.equals(SchemaFacts.NONE))
+            .reduce(SchemaFacts.NONE, SchemaFacts::merge);
+    ModelDelta delta = ModelDelta.create(facts, formatVersion);
     CardinalityTrainer cardinalities = new CardinalityTrainer(model, delta.factors(), time);
     for (Observation observation : trainable) {
-      observation.rowSamples().forEach(cardinalities::addSample);
-      observation.tables().forEach(table -> addProbe(model, delta, table));
+      long costMillis =
+          observation.workSamples().stream()
+              .mapToLong(sample -> Math.max(0, sample.nanos()) / 1_000_000)
+              .sum();
+      observation.rowSamples().forEach(sample -> cardinalities.addSample(sample, costMillis));
+      observation.tables().stream()
+          .filter(TableStatistics::isValid)
+          .forEach(table -> addProbe(model, delta, table, time));
     }
     new CostTrainer(model, delta, time)
-        .addSamples(trainable.stream().flatMap(each -> each.workSamples().stream()).toList());
+        .addSamples(
+            trainable.stream()
+                .flatMap(each -> each.workSamples().stream())
+                .filter(WorkSample::isValid)
+                .toList());
     new HistoryTrainer(model, delta.histories(), time)
         .addSamples(trainable.stream().flatMap(each -> each.plans().stream()).toList());
     return delta;
   }
 
-  private static void addProbe(Model model, ModelDelta delta, TableStatistics probe) {
+  private static void addProbe(Model model, ModelDelta delta, TableStatistics probe, long time) {
     long key = Hashes.hashText(probe.name());
     TableStatistics known = delta.tables().getOrDefault(key, model.tables().find(key));
     if (known != null && known.updateTime() > probe.updateTime()) {
@@ -53,10 +83,10 @@ public final class Trainer {
                 probe.rowCount(),
                 (known == null ? 0 : known.epoch()) + (isSameEpoch ? 0 : 1),
                 epochSource.epochRowCount(),
-                epochSource.epochTime(),
+                Math.min(time, epochSource.epochTime()),
                 probe.countMillis(),
                 columnSource.columns(),
-                columnSource.columnTime(),
-                probe.updateTime()));
+                Math.min(time, columnSource.columnTime()),
+                Math.min(time, probe.updateTime())));
   }
 }

@@ -144,9 +144,10 @@ sealed interface ValueProfile {
           : Math.round(bound / unitsPerDay / 14);
     }
 
+    /** A given bound is finite, so that the width between two bounds is never NaN. */
     private static double toNumber(@Nullable Object value, double fallback) {
       return value instanceof Number number && !Double.isNaN(number.doubleValue())
-          ? number.doubleValue()
+          ? Math.clamp(number.doubleValue(), -Float.MAX_VALUE, Float.MAX_VALUE)
           : fallback;
     }
   }

@@ -1,0 +1,83 @@
+package dev.shunter.model;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.shunter.model.RowSample.Term;
+import dev.shunter.model.codec.ObservationCodec;
+import dev.shunter.model.training.Trainer;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** No observation makes the trainer fail, or emit an invalid entry. */
+class ExtremeValueTest {
+  private static final float[] FLOATS = {
+    0,
+    -1,
+    1e-30f,
+    1e18f,
+    6e4f,
+    -6e4f,
+    Float.MIN_VALUE,
+    Float.MAX_VALUE,
+    Float.NaN,
+    Float.POSITIVE_INFINITY,
+    Float.NEGATIVE_INFINITY
+  };
+  private static final long[] LONGS = {0, 1, -1, Long.MAX_VALUE, Long.MIN_VALUE};
+
+  private final SplittableRandom random = new SplittableRandom(1);
+
+  @Test
+  void everyLearnedValueStaysFinite() {
+    for (int history = 0; history < 100; history++) {
+      Model model = Model.EMPTY;
+      for (int round = 1; round <= 100; round++) {
+        Observation observation =
+            new Observation(
+                500L * round,
+                false,
+                List.of(),
+                Stream.generate(this::drawRowSample).limit(8).toList(),
+                Stream.generate(this::drawWorkSample).limit(8).toList(),
+                List.of());
+        ModelDelta delta =
+            Trainer.trainModel(
+                model,
+                List.of(
+                    ObservationCodec.decodeObservation(
+                        ObservationCodec.encodeObservation(observation, Formats.NEWEST))));
+        assertThat(delta.factors().values()).allMatch(ModelEntry::isValid);
+        assertThat(delta.sites().values()).allMatch(ModelEntry::isValid);
+        model = model.applyDelta(delta);
+      }
+      assertThat(model.summaries().toMap().values()).isNotEmpty().allMatch(ModelEntry::isValid);
+    }
+  }
+
+  private RowSample drawRowSample() {
+    List<Term> terms =
+        Stream.generate(() -> new Term(random.nextInt(10), drawFloat(), drawFloat(), false))
+            .limit(2)
+            .toList();
+    return new RowSample(drawFloat(), terms, drawLong(), random.nextBoolean());
+  }
+
+  private WorkSample drawWorkSample() {
+    float[] features = new float[WorkFeature.COUNT];
+    for (int count = random.nextInt(4); count > 0; count--) {
+      features[random.nextInt(features.length)] = drawFloat();
+    }
+    return new WorkSample(
+        "sales", random.nextInt(12), -1, features, drawLong(), random.nextInt(5) == 0);
+  }
+
+  private float drawFloat() {
+    return random.nextBoolean() ? FLOATS[random.nextInt(FLOATS.length)] : random.nextFloat(10);
+  }
+
+  private long drawLong() {
+    return random.nextBoolean() ? LONGS[random.nextInt(LONGS.length)] : 1L << random.nextInt(63);
+  }
+}

@@ -93,7 +93,9 @@ final class RowFactory {
 
   List<TableRows> createRows(WriteStream stream, long commitIndex) {
     List<TableRows> batches = new ArrayList<>();
-    RandomGenerator random = new SplittableRandom(commitIndex);
+    // An update keeps the other values of its row.
+    RandomGenerator random =
+        new SplittableRandom(stream.getUpdatedColumn() == null ? commitIndex : 0);
     stream
         .getRowsPerKey()
         .forEach(

@@ -1,28 +1,36 @@
 package dev.shunter.server;
 
+import com.google.common.collect.Iterables;
 import dev.shunter.cluster.TlsFiles;
 import dev.shunter.core.catalog.View;
 import dev.shunter.core.connector.Connector;
 import dev.shunter.core.connector.Discovery;
 import dev.shunter.core.connector.RelationFilter;
+import dev.shunter.server.backend.TestQuery;
 import dev.shunter.server.catalog.CatalogSnapshot;
+import dev.shunter.server.catalog.Relation;
 import dev.shunter.server.catalog.ViewColumns;
 import dev.shunter.server.configuration.BackendConfiguration;
 import dev.shunter.server.configuration.ConfigurationLoader;
+import dev.shunter.server.configuration.RelationPatterns;
 import dev.shunter.server.configuration.ServerConfiguration;
 import dev.shunter.server.security.TlsContexts;
-import dev.shunter.server.security.UserDirectory;
+import dev.shunter.server.security.UsersFile;
 import dev.shunter.server.system.SystemConnector;
 import dev.shunter.server.system.SystemFunctions;
 import dev.shunter.sql.StatementAnalyzer;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Supplier;
@@ -34,15 +42,16 @@ import picocli.CommandLine.Spec;
 /** Validates a configuration file and everything that it refers to, without starting a node. */
 @Command(
     name = "check-config",
-    description = "Validates a configuration file, and connects to every backend in it.")
+    description = "Validates a configuration file, and queries every backend in it.")
 @SuppressWarnings("NullAway.Init")
 final class CheckConfigCommand implements Callable<Integer> {
-  private static final int BACKEND_TIMEOUT_SECONDS = 30;
+  private static final int BACKEND_TIMEOUT_SECONDS = 60;
 
   @Option(names = "--config", required = true, paramLabel = "FILE", description = "The YAML file.")
   private Path configurationFile;
 
   @Spec private CommandSpec specification;
+  private final Set<String> warnings = new ConcurrentSkipListSet<>();
   private int failureCount;
 
   @Override
@@ -50,8 +59,20 @@ final class CheckConfigCommand implements Callable<Integer> {
     ServerConfiguration configuration =
         new ConfigurationLoader(configurationFile).loadConfiguration();
     Path usersFile = configuration.security().usersFile();
+    Map<String, List<String>> grantsByGrantee = new LinkedHashMap<>();
     if (usersFile != null) {
-      runCheck("users", () -> UserDirectory.load(usersFile).getUsers().size() + " users");
+      runCheck(
+          "users",
+          () -> {
+            UsersFile content = UsersFile.read(usersFile);
+            content
+                .users()
+                .forEach((name, user) -> grantsByGrantee.put("user " + name, user.grants()));
+            content
+                .roles()
+                .forEach((name, role) -> grantsByGrantee.put("role " + name, role.grants()));
+            return content.users().size() + " users";
+          });
     }
     ServerConfiguration.Tls tls = configuration.listen().tls();
     if (tls != null) {
@@ -61,49 +82,82 @@ final class CheckConfigCommand implements Callable<Integer> {
     if (memberTls != null) {
       runCheck("cluster.tls", () -> TlsContexts.verifyMemberFiles(memberTls));
     }
-    checkViews(configuration, checkBackends(configuration.backends()));
+    List<View> views = configuration.createViews();
+    CatalogSnapshot catalog = checkBackends(configuration.backends(), views);
+    checkViews(views, catalog);
+    checkGrants(grantsByGrantee, catalog);
+    catalog.getUnservedRelations().forEach(relation -> warnings.add(relation.formatMessage()));
+    warnings.forEach(warning -> specification.commandLine().getOut().println("warning " + warning));
     return failureCount == 0 ? 0 : 1;
   }
 
-  private List<Discovery> checkBackends(Map<String, BackendConfiguration> backends) {
-    Map<String, CompletableFuture<Discovery>> discoveries = new LinkedHashMap<>();
+  private CatalogSnapshot checkBackends(
+      Map<String, BackendConfiguration> backends, List<View> views) {
+    Map<String, CompletableFuture<Discovery>> checks = new LinkedHashMap<>();
     backends.forEach(
         (name, backend) ->
-            discoveries.put(
+            checks.put(
                 name,
                 CompletableFuture.supplyAsync(
-                        () -> discoverTables(name, backend), Thread::startVirtualThread)
+                        () -> checkBackend(name, backend), Thread::startVirtualThread)
                     .orTimeout(BACKEND_TIMEOUT_SECONDS, TimeUnit.SECONDS)));
-    List<Discovery> results = new ArrayList<>();
-    results.add(new SystemConnector().discoverRelations(RelationFilter.ALL));
-    discoveries.forEach(
-        (name, discovery) ->
-            runCheck(
-                "backend " + name,
-                () -> {
-                  results.add(discovery.join());
-                  return discovery.join().tables().size() + " tables";
-                }));
-    results.stream()
-        .flatMap(result -> result.unservedRelations().stream())
-        .forEach(
-            relation ->
-                specification
-                    .commandLine()
-                    .getOut()
-                    .println("warning " + relation.formatMessage()));
-    return results;
+    List<Discovery> discoveries = new ArrayList<>();
+    discoveries.add(new SystemConnector().discoverRelations(RelationFilter.ALL));
+    Map<String, Supplier<String>> undiscovered = new LinkedHashMap<>();
+    checks.forEach(
+        (name, check) -> {
+          runCheck("backend " + name, () -> check.join().tables().size() + " tables");
+          if (check.isCompletedExceptionally()) {
+            undiscovered.put(name, () -> "its check failed");
+          } else {
+            discoveries.add(check.join());
+          }
+        });
+    return new CatalogSnapshot(0, List.of(), discoveries, views, undiscovered);
   }
 
-  private static Discovery discoverTables(String name, BackendConfiguration backend) {
+  private Discovery checkBackend(String name, BackendConfiguration backend) {
+    RelationFilter filter = backend.commonKeys().createFilter();
+    Map<String, RelationFilter> unmatchedPatterns = new ConcurrentHashMap<>();
+    for (String pattern :
+        Iterables.concat(backend.commonKeys().include(), backend.commonKeys().exclude())) {
+      unmatchedPatterns.put(pattern, RelationPatterns.compilePatterns(List.of(pattern)));
+    }
+    RelationFilter recordingFilter =
+        (schema, relation) -> {
+          unmatchedPatterns.values().removeIf(pattern -> pattern.isIncluded(schema, relation));
+          return filter.isIncluded(schema, relation);
+        };
     try (Connector connector = backend.createConnector(name)) {
-      return connector.discoverRelations(RelationFilter.ALL);
+      Discovery discovery =
+          connector.discoverRelations(recordingFilter).selectRelations(recordingFilter);
+      for (String pattern : unmatchedPatterns.keySet()) {
+        warnings.add("backend %s: the pattern \"%s\" matches no relation".formatted(name, pattern));
+      }
+      if (TestQuery.findFailure(connector, discovery.tables()) instanceof String failure) {
+        throw new IllegalStateException(failure);
+      }
+      return discovery;
     }
   }
 
-  private void checkViews(ServerConfiguration configuration, List<Discovery> discoveries) {
-    List<View> views = configuration.createViews();
-    CatalogSnapshot catalog = new CatalogSnapshot(0, List.of(), discoveries, views, Map.of());
+  private void checkGrants(Map<String, List<String>> grantsByGrantee, CatalogSnapshot catalog) {
+    Set<String> names = new HashSet<>();
+    for (Relation relation : catalog.getRelations()) {
+      names.add(relation.schema());
+      names.add(relation.schema() + "." + relation.name());
+    }
+    grantsByGrantee.forEach(
+        (grantee, grants) -> {
+          for (String grant : grants) {
+            if (!names.contains(grant) && !catalog.isUndiscovered(grant.split("\\.", 2)[0])) {
+              warnings.add("%s: the grant \"%s\" matches no relation".formatted(grantee, grant));
+            }
+          }
+        });
+  }
+
+  private void checkViews(List<View> views, CatalogSnapshot catalog) {
     StatementAnalyzer analyzer = new StatementAnalyzer(SystemFunctions.createRegistry());
     for (View view : views) {
       runCheck(

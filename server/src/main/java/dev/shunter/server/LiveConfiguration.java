@@ -1,5 +1,6 @@
 package dev.shunter.server;
 
+import dev.shunter.server.backend.ReloadRejectedException;
 import dev.shunter.server.configuration.ConfigurationException;
 import dev.shunter.server.configuration.ConfigurationLoader;
 import dev.shunter.server.configuration.ServerConfiguration;
@@ -28,6 +29,7 @@ import org.slf4j.LoggerFactory;
 public final class LiveConfiguration implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(LiveConfiguration.class);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
+  private static final Duration RETRY_INTERVAL = Duration.ofSeconds(15);
 
   private final ConfigurationLoader loader;
   private final ServerConfiguration startConfiguration;
@@ -40,6 +42,9 @@ public final class LiveConfiguration implements AutoCloseable {
   private volatile @Nullable String reloadError;
   private Map<Path, List<Object>> loadedFileStates;
   private Map<Path, List<Object>> polledFileStates;
+
+  /** When to repeat a reload that a backend's state may have caused to fail; otherwise null. */
+  private @Nullable Long retryNanos;
 
   /** Reads both files, or throws {@link ConfigurationException}. */
   public LiveConfiguration(ConfigurationLoader loader) {
@@ -83,9 +88,10 @@ public final class LiveConfiguration implements AutoCloseable {
   /** Reads both files again, and returns their problems or null. */
   public synchronized @Nullable String reload() {
     loadedFileStates = readFileStates(loader);
+    retryNanos = null;
     List<String> problems =
         Stream.<Runnable>of(this::reloadUsers, this::reloadConfiguration)
-            .flatMap(LiveConfiguration::captureProblem)
+            .flatMap(this::captureProblem)
             .toList();
     reloadError = problems.isEmpty() ? null : String.join("\n", problems);
     if (problems.isEmpty()) {
@@ -98,7 +104,8 @@ public final class LiveConfiguration implements AutoCloseable {
 
   private synchronized void pollFiles() {
     Map<Path, List<Object>> states = readFileStates(loader);
-    if (states.equals(polledFileStates) && !states.equals(loadedFileStates)) {
+    boolean isRetryDue = retryNanos != null && System.nanoTime() - retryNanos > 0;
+    if (states.equals(polledFileStates) && (isRetryDue || !states.equals(loadedFileStates))) {
       reload();
     }
     polledFileStates = states;
@@ -120,10 +127,13 @@ public final class LiveConfiguration implements AutoCloseable {
     configuration = next;
   }
 
-  private static Stream<String> captureProblem(Runnable action) {
+  private Stream<String> captureProblem(Runnable action) {
     try {
       action.run();
       return Stream.empty();
+    } catch (ReloadRejectedException exception) {
+      retryNanos = System.nanoTime() + RETRY_INTERVAL.toNanos();
+      return Stream.of(String.valueOf(exception.getMessage()));
     } catch (RuntimeException exception) {
       return Stream.of(
           exception instanceof ConfigurationException

@@ -11,6 +11,8 @@ import dev.shunter.core.connector.MaintenanceTask;
 import dev.shunter.core.connector.PreparedFragment;
 import dev.shunter.core.connector.SessionOptions;
 import dev.shunter.core.connector.SnapshotChangedException;
+import dev.shunter.core.error.SqlException;
+import dev.shunter.core.error.SqlState;
 import dev.shunter.core.expression.Column;
 import dev.shunter.core.plan.PlanNode;
 import dev.shunter.core.type.Type;
@@ -27,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 public final class MemoryBackend implements ConnectorFactory<MemoryBackend.Keys> {
   public static final int ROW_COUNT = 10;
 
-  /** The configuration, whose values are unused. */
+  /** The configuration. The password "wrong" fails everything, and "restricted" only queries. */
   public record Keys(@Nullable String password) {}
 
   private record Scan(PlanNode.Scan scan) implements PreparedFragment {
@@ -54,13 +56,16 @@ public final class MemoryBackend implements ConnectorFactory<MemoryBackend.Keys>
 
   @Override
   public Connector createConnector(String backendName, Keys configuration) {
-    return new MemoryConnector(backendName);
+    return new MemoryConnector(backendName, configuration);
   }
 
   private final class MemoryConnector implements Connector, BackendSession {
     private final String name;
 
-    MemoryConnector(String name) {
+    private final Keys keys;
+
+    MemoryConnector(String name, Keys keys) {
+      this.keys = keys;
       this.name = name;
     }
 
@@ -89,6 +94,9 @@ public final class MemoryBackend implements ConnectorFactory<MemoryBackend.Keys>
 
     @Override
     public void checkHealth() {
+      if ("wrong".equals(keys.password())) {
+        throw new BackendUnavailableException(name, "authentication failed", null);
+      }
       if (isDown) {
         throw new BackendUnavailableException(name, "stopped by the test", null);
       }
@@ -98,6 +106,9 @@ public final class MemoryBackend implements ConnectorFactory<MemoryBackend.Keys>
     public void executeFragment(
         PreparedFragment fragment, FragmentArguments arguments, BatchSink sink) {
       checkHealth();
+      if ("restricted".equals(keys.password())) {
+        throw new SqlException(SqlState.INSUFFICIENT_PRIVILEGE, "permission denied");
+      }
       PlanNode.Scan scan = ((Scan) fragment).scan();
       if (!discoverTables().contains(scan.table())) {
         throw new SnapshotChangedException(name);

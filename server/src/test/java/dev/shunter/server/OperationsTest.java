@@ -113,15 +113,22 @@ class OperationsTest {
   }
 
   @Test
-  void checksEveryBackendAndView() throws Exception {
-    Files.createDirectory(directory.resolve("present"));
+  void checksEveryBackendViewAndGrant() throws Exception {
+    Files.writeString(
+        Files.createDirectories(directory.resolve("present/rates/.hoodie"))
+            .resolve("hoodie.properties"),
+        "hoodie.table.name=rates");
+    Files.writeString(
+        directory.resolve("users.yaml"),
+        TestNode.BASE_USERS.replace("sales.orders", "reportss, reports.good.one, first.any"));
     Path file =
         Files.writeString(
             directory.resolve("shunter.yaml"),
             """
+            security: {users_file: users.yaml}
             backends:
               first: {type: lake, location: missing}
-              second: {type: lake, location: present}
+              second: {type: lake, location: present, exclude: [ratess]}
             views:
               reports.good: SELECT 1 AS one
               reports.bad: TABLE second.invoices
@@ -137,7 +144,11 @@ class OperationsTest {
             "FAILED  backend first",
             "ok      backend second",
             "ok      view reports.good",
-            "FAILED  view reports.bad");
+            "FAILED  view reports.bad",
+            "warning backend second: the pattern \"ratess\" matches no relation",
+            "warning role analysts: the grant \"reports.good.one\" matches no relation",
+            "warning role analysts: the grant \"reportss\"")
+        .doesNotContain("first.any", "\"reports\"");
   }
 
   @Test

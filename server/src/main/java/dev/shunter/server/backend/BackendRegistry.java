@@ -1,15 +1,20 @@
 package dev.shunter.server.backend;
 
+import com.google.common.collect.Iterables;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.catalog.View;
 import dev.shunter.core.connector.BackendUnavailableException;
 import dev.shunter.core.connector.Connector;
 import dev.shunter.core.connector.Discovery;
+import dev.shunter.core.error.SqlException;
 import dev.shunter.executor.Backend;
 import dev.shunter.server.PeriodicTask;
 import dev.shunter.server.catalog.CatalogSnapshot;
+import dev.shunter.server.catalog.ViewColumns;
 import dev.shunter.server.configuration.BackendConfiguration;
 import dev.shunter.server.query.BackendDirectory;
+import dev.shunter.server.system.SystemFunctions;
+import dev.shunter.sql.StatementAnalyzer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -18,9 +23,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The configured backends, and the catalog of their tables. Thread-safe. */
 public final class BackendRegistry implements BackendDirectory, AutoCloseable {
@@ -32,6 +40,10 @@ public final class BackendRegistry implements BackendDirectory, AutoCloseable {
   private final Backend systemBackend;
   private final Discovery systemTables;
   private final PeriodicTask scheduler = new PeriodicTask("backend-availability");
+
+  /** Not in service. One outlives a rejected reload only to finish a slow first discovery. */
+  private final List<ManagedBackend> candidates = new CopyOnWriteArrayList<>();
+
   private volatile Map<String, ManagedBackend> backends = Map.of();
   private volatile CatalogSnapshot catalog;
   private List<View> views = List.of();
@@ -50,14 +62,27 @@ public final class BackendRegistry implements BackendDirectory, AutoCloseable {
   /**
    * Adds, replaces and removes backends and views. A new connector takes over after its first
    * attempt at discovery, so queries see no gap. Must not be called concurrently.
+   *
+   * @throws ReloadRejectedException and changes nothing, if a working backend or view would fail
    */
   public void applyConfiguration(
       Map<String, BackendConfiguration> configurations, List<View> newViews) {
     Map<String, ManagedBackend> previous = backends;
-    Map<String, ManagedBackend> next = createBackends(configurations, previous);
+    Map<String, ManagedBackend> next = new LinkedHashMap<>();
+    configurations.forEach((name, keys) -> next.put(name, obtainBackend(name, keys)));
     waitForRuns(
         next.values().stream().map(managed -> managed.discovery.getFirstRun()),
         FIRST_DISCOVERY_TIMEOUT);
+    try {
+      rejectRegressions(next, newViews);
+    } catch (RuntimeException exception) {
+      closeCandidates(
+          candidate ->
+              candidate.discovery.getFirstRun().isDone() || !next.containsValue(candidate));
+      throw exception;
+    }
+    candidates.removeIf(next::containsValue);
+    closeCandidates(_ -> true);
     synchronized (this) {
       boolean isChanged = !next.equals(previous) || !newViews.equals(views);
       configurations.forEach(
@@ -66,7 +91,7 @@ public final class BackendRegistry implements BackendDirectory, AutoCloseable {
       views = newViews;
       setMemberCount(memberCount);
       if (isChanged) {
-        publishCatalog();
+        catalog = createCatalog(next, newViews);
       }
     }
     previous.values().stream()
@@ -128,52 +153,83 @@ public final class BackendRegistry implements BackendDirectory, AutoCloseable {
   @Override
   public void close() {
     scheduler.close();
+    closeCandidates(_ -> true);
     backends.values().forEach(ManagedBackend::close);
   }
 
-  private Map<String, ManagedBackend> createBackends(
-      Map<String, BackendConfiguration> configurations, Map<String, ManagedBackend> previous) {
-    Map<String, ManagedBackend> next = new LinkedHashMap<>();
-    try {
-      configurations.forEach(
-          (name, configuration) -> {
-            ManagedBackend existing = previous.get(name);
-            next.put(
-                name,
-                existing != null && existing.canAdopt(configuration)
-                    ? existing
-                    : new ManagedBackend(name, configuration, this::publishCatalog));
-          });
-    } catch (RuntimeException exception) {
-      next.values().stream()
-          .filter(managed -> !previous.containsValue(managed))
-          .forEach(ManagedBackend::close);
-      throw exception;
+  private ManagedBackend obtainBackend(String name, BackendConfiguration configuration) {
+    for (ManagedBackend existing : Iterables.concat(backends.values(), candidates)) {
+      if (existing.backend.getName().equals(name) && existing.canAdopt(configuration)) {
+        return existing;
+      }
     }
-    return next;
+    ManagedBackend candidate = new ManagedBackend(name, configuration, this::publishTables);
+    candidates.add(candidate);
+    return candidate;
   }
 
-  private synchronized void publishCatalog() {
-    Map<String, Supplier<String>> undiscovered = new HashMap<>();
-    backends.forEach(
-        (name, managed) -> {
-          if (managed.discovery.getResult() == null) {
-            undiscovered.put(
-                name,
-                () ->
-                    Objects.requireNonNullElse(
-                        managed.getStatus().error(), "its tables have not been read yet"));
+  private void closeCandidates(Predicate<ManagedBackend> isObsolete) {
+    List<ManagedBackend> obsolete = candidates.stream().filter(isObsolete).toList();
+    candidates.removeAll(obsolete);
+    obsolete.forEach(ManagedBackend::close);
+  }
+
+  private void rejectRegressions(Map<String, ManagedBackend> next, List<View> newViews) {
+    next.forEach(
+        (name, replacement) -> {
+          ManagedBackend current = backends.get(name);
+          if (current != null
+              && !current.equals(replacement)
+              && replacement.findQueryFailure() instanceof String failure
+              && current.findQueryFailure() == null) {
+            throw new ReloadRejectedException("backends." + name, failure);
           }
         });
+    CatalogSnapshot currentCatalog = catalog;
+    CatalogSnapshot nextCatalog = createCatalog(next, newViews);
+    for (View view : newViews) {
+      if (currentCatalog.findView(view.schema(), view.name()) instanceof View current
+          && findViewFailure(nextCatalog, view) instanceof String failure
+          && findViewFailure(currentCatalog, current) == null) {
+        throw new ReloadRejectedException("views." + view.schema() + "." + view.name(), failure);
+      }
+    }
+  }
+
+  private static @Nullable String findViewFailure(CatalogSnapshot catalog, View view) {
+    try {
+      ViewColumns.deriveColumns(
+          new StatementAnalyzer(SystemFunctions.createRegistry()), catalog, view);
+      return null;
+    } catch (SqlException exception) {
+      return exception.getMessage();
+    }
+  }
+
+  /** A candidate's discovery changes nothing, and a new catalog would discard all cached plans. */
+  private synchronized void publishTables(ManagedBackend source) {
+    if (backends.containsValue(source)) {
+      catalog = createCatalog(backends, views);
+    }
+  }
+
+  private CatalogSnapshot createCatalog(Map<String, ManagedBackend> sources, List<View> newViews) {
+    Map<String, Supplier<String>> undiscovered = new HashMap<>();
     List<Discovery> discoveries = new ArrayList<>(List.of(systemTables));
-    backends.values().forEach(managed -> discoveries.add(managed.getRelations()));
-    catalog =
-        new CatalogSnapshot(
-            catalog.getVersion() + 1,
-            List.copyOf(backends.keySet()),
-            discoveries,
-            views,
-            undiscovered);
+    sources.forEach(
+        (name, managed) -> {
+          if (managed.discovery.getResult() instanceof Discovery discovery) {
+            discoveries.add(discovery);
+          } else {
+            undiscovered.put(name, managed::describeUnavailability);
+          }
+        });
+    return new CatalogSnapshot(
+        catalog.getVersion() + 1,
+        List.copyOf(sources.keySet()),
+        discoveries,
+        newViews,
+        undiscovered);
   }
 
   private static void waitForRuns(Stream<CompletableFuture<?>> runs, Duration timeout) {

@@ -1,5 +1,6 @@
 package dev.shunter.server.backend;
 
+import dev.shunter.core.catalog.Table;
 import dev.shunter.core.connector.Discovery;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.executor.Backend;
@@ -7,6 +8,8 @@ import dev.shunter.server.configuration.BackendConfiguration;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** A configured backend with its background tasks. */
 final class ManagedBackend implements AutoCloseable {
@@ -17,11 +20,17 @@ final class ManagedBackend implements AutoCloseable {
   final HealthMonitor health;
   private volatile BackendConfiguration configuration;
 
-  ManagedBackend(String name, BackendConfiguration configuration, Runnable onTablesChanged) {
+  ManagedBackend(
+      String name, BackendConfiguration configuration, Consumer<ManagedBackend> onTablesChanged) {
     this.configuration = configuration;
     backend = new Backend(name, configuration.createConnector(name));
     backend.enableMerging();
-    discovery = new TableDiscovery(backend, this::getRefreshInterval, onTablesChanged);
+    discovery =
+        new TableDiscovery(
+            backend,
+            configuration.commonKeys().createFilter(),
+            this::getRefreshInterval,
+            () -> onTablesChanged.accept(this));
     health = new HealthMonitor(backend, discovery::requestRun);
   }
 
@@ -35,7 +44,24 @@ final class ManagedBackend implements AutoCloseable {
 
   /** Tests whether the connector can stay if the configuration becomes {@code other}. */
   boolean canAdopt(BackendConfiguration other) {
-    return configuration.connectorKeys().equals(other.connectorKeys());
+    return configuration.connectorKeys().equals(other.connectorKeys())
+        && configuration.commonKeys().include().equals(other.commonKeys().include())
+        && configuration.commonKeys().exclude().equals(other.commonKeys().exclude());
+  }
+
+  /** Runs a query, and returns why the backend answers none, or null if it does. */
+  @Nullable String findQueryFailure() {
+    if (!getStatus().isAvailable()) {
+      return describeUnavailability();
+    }
+    List<Table> tables = getRelations().tables();
+    return tables.isEmpty()
+        ? "it serves no table"
+        : TestQuery.findFailure(backend.getConnector(), tables);
+  }
+
+  String describeUnavailability() {
+    return Objects.requireNonNullElse(getStatus().error(), "its tables have not been read yet");
   }
 
   void adoptConfiguration(BackendConfiguration newConfiguration) {

@@ -1,12 +1,10 @@
 package dev.shunter.server.backend;
 
-import dev.shunter.core.catalog.Table;
 import dev.shunter.core.catalog.UnservedRelation;
 import dev.shunter.core.connector.Discovery;
 import dev.shunter.core.connector.RelationFilter;
 import dev.shunter.executor.Backend;
 import java.time.Duration;
-import java.util.Comparator;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
@@ -28,6 +26,7 @@ final class TableDiscovery implements AutoCloseable {
   private static final Duration MAXIMUM_REQUEST_DELAY = Duration.ofSeconds(2);
 
   private final Backend backend;
+  private final RelationFilter filter;
   private final Supplier<Duration> refreshInterval;
   private final Runnable onChange;
   private final Semaphore requests = new Semaphore(0);
@@ -38,8 +37,13 @@ final class TableDiscovery implements AutoCloseable {
   private volatile @Nullable String failureReason;
   private volatile boolean isClosed;
 
-  TableDiscovery(Backend backend, Supplier<Duration> refreshInterval, Runnable onChange) {
+  TableDiscovery(
+      Backend backend,
+      RelationFilter filter,
+      Supplier<Duration> refreshInterval,
+      Runnable onChange) {
     this.backend = backend;
+    this.filter = filter;
     this.refreshInterval = refreshInterval;
     this.onChange = onChange;
     thread = Thread.ofVirtual().name("discovery-" + backend.getName()).start(this::runLoop);
@@ -87,15 +91,8 @@ final class TableDiscovery implements AutoCloseable {
 
   private void discoverTables() {
     try {
-      Discovery found = backend.getConnector().discoverRelations(RelationFilter.ALL);
       Discovery newResult =
-          new Discovery(
-              found.tables().stream()
-                  .sorted(Comparator.comparing(Table::schema).thenComparing(Table::name))
-                  .toList(),
-              found.unservedRelations().stream()
-                  .sorted(Comparator.comparing(UnservedRelation::formatMessage))
-                  .toList());
+          backend.getConnector().discoverRelations(filter).selectRelations(filter);
       failureReason = null;
       if (!newResult.equals(result)) {
         logChanges(newResult);

@@ -40,7 +40,7 @@ public final class CatalogSnapshot implements Catalog {
   private final Map<String, Long> schemaOids = new TreeMap<>();
   private final Map<String, Map<String, Relation>> relationsBySchema = new HashMap<>();
   private final Map<Long, Relation> relationsByOid = new LinkedHashMap<>();
-  private final Map<List<String>, UnservedRelation> unservedRelations = new HashMap<>();
+  private final Map<List<String>, UnservedRelation> unservedRelations = new LinkedHashMap<>();
   private final Set<Long> usedOids = new HashSet<>();
 
   /**
@@ -120,6 +120,15 @@ public final class CatalogSnapshot implements Catalog {
     return Collections.unmodifiableCollection(relationsByOid.values());
   }
 
+  public Collection<UnservedRelation> getUnservedRelations() {
+    return Collections.unmodifiableCollection(unservedRelations.values());
+  }
+
+  /** Tests whether {@code schema} may belong to a backend whose tables are unknown. */
+  public boolean isUndiscovered(String schema) {
+    return findUndiscoveredBackend(schema) != null;
+  }
+
   public Map<String, Long> getSchemaOids() {
     return Collections.unmodifiableMap(schemaOids);
   }
@@ -145,7 +154,14 @@ public final class CatalogSnapshot implements Catalog {
 
   private void addRelation(String schema, String name, @Nullable Table table, @Nullable View view) {
     if (findRelation(schema, name) != null) {
-      LOGGER.warn("Several relations have the name {}.{}; only the first is used", schema, name);
+      String source = table == null ? "the view" : "the table of backend " + table.backend();
+      UnservedRelation duplicate =
+          new UnservedRelation(
+              schema,
+              name,
+              source + " has the name of another backend's table, which is served instead");
+      unservedRelations.put(List.of(schema, name), duplicate);
+      LOGGER.warn("{}", duplicate.formatMessage());
       return;
     }
     long oid =

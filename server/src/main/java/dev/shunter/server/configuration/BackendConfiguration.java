@@ -2,9 +2,11 @@ package dev.shunter.server.configuration;
 
 import dev.shunter.core.connector.Connector;
 import dev.shunter.core.connector.ConnectorFactory;
+import dev.shunter.core.connector.RelationFilter;
 import dev.shunter.core.error.SqlException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.List;
 
 /**
  * One entry of {@code backends}. Two configurations are equal if they describe the same backend.
@@ -17,11 +19,22 @@ public record BackendConfiguration(
   public record CommonKeys(
       String type,
       @Default("64") @Range(minimum = 1, maximum = 100_000) int maxConnections,
-      @Default("30s") Duration refreshInterval) {
+      @Default("30s") Duration refreshInterval,
+      List<String> include,
+      List<String> exclude) {
     public CommonKeys {
       if (refreshInterval.toSeconds() < 1) {
         throw new IllegalArgumentException("refresh_interval must be at least 1s");
       }
+    }
+
+    /** Selects what {@code include} matches, or everything if it is empty, less {@code exclude}. */
+    public RelationFilter createFilter() {
+      RelationFilter included =
+          include.isEmpty() ? RelationFilter.ALL : RelationPatterns.compilePatterns(include);
+      RelationFilter excluded = RelationPatterns.compilePatterns(exclude);
+      return (schema, name) ->
+          included.isIncluded(schema, name) && !excluded.isIncluded(schema, name);
     }
   }
 

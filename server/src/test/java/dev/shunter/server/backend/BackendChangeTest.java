@@ -56,6 +56,43 @@ class BackendChangeTest {
   }
 
   @Test
+  void rejectsAReloadThatWouldBreakABackendOrAView() throws Exception {
+    try (TestNode node = new TestNode(directory);
+        Connection connection = node.connect("admin")) {
+      for (List<String> change :
+          List.of(
+              List.of("backend-secret", "wrong", "authentication failed"),
+              List.of("backend-secret", "restricted", "permission denied"),
+              List.of("backend-secret", "valid, include: [ordrs]", "serves no table"),
+              List.of(
+                  "backend-secret", "valid, exclude: ['sales.sal*']", "views.reports.total_pay"),
+              List.of("sum(amount)", "sum(amont)", "amont"))) {
+        node.writeConfiguration(BASE_CONFIGURATION.replace(change.get(0), change.get(1)));
+        assertThatThrownBy(() -> runSql(connection, "SELECT pg_reload_conf()"))
+            .hasMessageContaining(change.get(2));
+        assertThat(runSql(connection, "TABLE reports.total_pay")).containsExactly("82.50");
+      }
+    }
+  }
+
+  @Test
+  void servesOnlyTheIncludedTables() throws Exception {
+    try (TestNode node = new TestNode(directory);
+        Connection connection = node.connect("admin")) {
+      node.backend.tableNames = List.of("orders", "salaries", "salaries_old", "s.1");
+      node.writeConfiguration(
+          BASE_CONFIGURATION.replace("secret", "secret, include: ['s*'], exclude: ['*_old', s.1]"));
+      assertThat(
+              runSql(
+                  connection,
+                  "SELECT pg_reload_conf()",
+                  "SELECT table_name FROM information_schema.tables WHERE table_schema = 'sales'"))
+          .containsExactly("salaries");
+      assertThat(catchState(connection, "TABLE sales.orders")).isEqualTo("42P01");
+    }
+  }
+
+  @Test
   void addsAndRemovesBackendsWhileRunning() throws Exception {
     try (TestNode node = new TestNode(directory);
         Connection connection = node.connect("admin")) {

@@ -2,6 +2,7 @@ package dev.shunter.executor;
 
 import dev.shunter.core.concurrent.CancellationToken;
 import dev.shunter.core.connector.BackendSession;
+import dev.shunter.core.connector.RetainedSnapshot;
 import dev.shunter.core.connector.SessionOptions;
 import dev.shunter.core.connector.SnapshotChangedException;
 import dev.shunter.core.connector.SpareConnections;
@@ -157,7 +158,11 @@ final class BackendLease {
         isMultiStatement
             ? backend.canCompareSnapshots() && backend.getSlots().hasStatementReserve(isHeavy)
             : !hasSlots();
-    if (merger == null || shape == null || request.isBackground() || !canShare) {
+    if (merger == null
+        || shape == null
+        || request.isBackground()
+        || !canShare
+        || request.retainedSnapshots().containsKey(backend.getName())) {
       return null;
     }
     Admission admission =
@@ -219,15 +224,17 @@ final class BackendLease {
     failure.throwIfCancelled();
     backend.requireAvailable();
     if (session == null) {
+      SessionOptions options =
+          new SessionOptions(
+              isMultiStatement,
+              slotCount,
+              request.deadlineNanos(),
+              request.isBackground() ? SpareConnections.NONE : this::lendSlots);
+      RetainedSnapshot retained = request.retainedSnapshots().get(backend.getName());
       session =
-          backend
-              .getConnector()
-              .openSession(
-                  new SessionOptions(
-                      isMultiStatement,
-                      slotCount,
-                      request.deadlineNanos(),
-                      request.isBackground() ? SpareConnections.NONE : this::lendSlots));
+          retained == null
+              ? backend.getConnector().openSession(options)
+              : retained.openSession(options);
     }
     return session;
   }

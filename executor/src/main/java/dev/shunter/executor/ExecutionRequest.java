@@ -1,7 +1,9 @@
 package dev.shunter.executor;
 
 import dev.shunter.core.concurrent.CancellationToken;
+import dev.shunter.core.connector.RetainedSnapshot;
 import dev.shunter.core.function.EvaluationContext;
+import java.util.Map;
 import java.util.function.Function;
 
 /**
@@ -11,6 +13,7 @@ import java.util.function.Function;
  * @param deadlineNanos the {@link System#nanoTime} at which the attempt fails with 57014
  * @param resultByteLimit the estimated result size above which the attempt fails with 54000
  * @param isBackground whether the attempt fails with 53000 instead of waiting for a connection slot
+ * @param retainedSnapshots by backend name, from an earlier attempt of the same query
  */
 public record ExecutionRequest(
     EvaluationContext context,
@@ -18,4 +21,16 @@ public record ExecutionRequest(
     long deadlineNanos,
     CancellationToken cancellation,
     long resultByteLimit,
-    boolean isBackground) {}
+    boolean isBackground,
+    Map<String, RetainedSnapshot> retainedSnapshots) {
+  /** Creates the request of a first attempt. */
+  public ExecutionRequest(
+      EvaluationContext context,
+      Function<String, Backend> backends,
+      long deadlineNanos,
+      CancellationToken cancellation,
+      long resultByteLimit,
+      boolean isBackground) {
+    this(context, backends, deadlineNanos, cancellation, resultByteLimit, isBackground, Map.of());
+  }
+}

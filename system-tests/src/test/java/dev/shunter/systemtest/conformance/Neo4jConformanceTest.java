@@ -4,14 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.shunter.core.catalog.TableColumn;
-import dev.shunter.core.connector.BackendSession;
-import dev.shunter.core.connector.SnapshotChangedException;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.sandbox.Engines;
 import dev.shunter.sandbox.SandboxSecrets;
 import dev.shunter.sandbox.data.BackendKind;
 import dev.shunter.sandbox.engine.Neo4jServer;
-import dev.shunter.systemtest.conformance.ConnectorHarness.BoundFragment;
 import dev.shunter.systemtest.conformance.ConnectorHarness.PushedRun;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -21,8 +18,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.FutureTask;
-import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.MethodOrderer.OrderAnnotation;
 import org.junit.jupiter.api.Order;
@@ -185,69 +180,6 @@ final class Neo4jConformanceTest extends ConnectorConformance {
         Outcome unpushed = declared.runUnpushed(query, ZoneOffset.UTC);
         assertThat(unpushed.toString()).contains("HV004", "store.t.x");
         assertThat(declared.runPushed(query, ZoneOffset.UTC).outcome()).isEqualTo(unpushed);
-      }
-    }
-  }
-
-  /** Neo4j's own reads are not repeatable even within a statement, so a sum could be torn. */
-  @Test
-  void keepsAnInvariantWithinOneStatementBesideAWriter() throws Exception {
-    runCypher("UNWIND range(1, 2000) AS id CREATE (:Account {id: id, balance: 0})");
-    createIndex("Account", "id");
-    BoundFragment total =
-        harness.discoverTables().prepareQuery("SELECT sum(balance) FROM \"Account\"");
-    AtomicBoolean isWriting = new AtomicBoolean(true);
-    FutureTask<?> writer =
-        startTask(
-            () -> {
-              while (isWriting.get()) {
-                runCypher(
-                    "MATCH (a:Account {id: 1}), (b:Account {id: 2000}) SET a.balance = a.balance - 1, b.balance = b.balance + 1");
-                Thread.sleep(5);
-              }
-              return null;
-            });
-    int failureCount = 0;
-    try {
-      for (int index = 0; index < 300; index++) {
-        try (BackendSession session = harness.openSession(false, 1)) {
-          assertThat(total.readRows(session)).containsExactly("0");
-        } catch (SnapshotChangedException exception) {
-          failureCount++;
-        }
-      }
-    } finally {
-      isWriting.set(false);
-    }
-    writer.get();
-    assertThat(failureCount).isLessThanOrEqualTo(3);
-  }
-
-  @ParameterizedTest
-  @CsvSource({"false, false", "true, false", "false, true", "true, true"})
-  void verifiesTheRowsOfAnAbortedStatement(boolean hasCommit, boolean isCancelled) {
-    BoundFragment scan = harness.prepareQuery("SELECT id FROM numbers");
-    harness.getConnector().checkHealth();
-    try (BackendSession session = harness.openSession(false, 1)) {
-      assertThatThrownBy(
-              () ->
-                  scan.executeIn(
-                      session,
-                      1,
-                      _ -> {
-                        if (hasCommit) {
-                          runCypher("CREATE (:Commit)");
-                        }
-                        throw new IllegalStateException("enough rows");
-                      }))
-          .hasMessage("enough rows");
-      if (isCancelled) {
-        session.cancel();
-      }
-      if (hasCommit) {
-        assertThatThrownBy(session::verifySnapshot).isInstanceOf(SnapshotChangedException.class);
-      } else {
-        session.verifySnapshot();
       }
     }
   }

@@ -1,9 +1,10 @@
 package dev.shunter.connector.neo4j;
 
 import dev.shunter.connector.neo4j.bolt.BoltConnection;
+import dev.shunter.connector.neo4j.bolt.BoltConnection.RecordConsumer;
 import dev.shunter.connector.neo4j.bolt.BoltConnection.Request;
 import dev.shunter.connector.neo4j.bolt.BoltFailureException;
-import dev.shunter.connector.neo4j.schema.GraphIndex;
+import dev.shunter.connector.neo4j.schema.TableDeclaration;
 import dev.shunter.connector.sql.network.ConnectionPool;
 import dev.shunter.connector.sql.network.Endpoint;
 import dev.shunter.core.connector.BackendUnavailableException;
@@ -14,9 +15,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /** What the sessions of one backend share: idle connections and the latest bookmark. */
 final class Neo4jBackend {
@@ -24,23 +22,18 @@ final class Neo4jBackend {
 
   private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(1);
 
-  /** An outdated bookmark costs a whole execution, so an old one is read again first. */
-  private static final long MAXIMUM_BOOKMARK_AGE_NANOS = Duration.ofSeconds(2).toNanos();
-
-  /** For this long after a commit, further commits are likely, and no bookmark is reused. */
-  private static final long CHANGE_MEMORY_NANOS = Duration.ofSeconds(10).toNanos();
-
-  private record Reading(String bookmark, long readNanos, long changeNanos) {}
-
   private final String name;
   private final Endpoint endpoint;
   private final ConnectionPool<BoltConnection> pool;
-  private final Map<GraphIndex, String> verifiedIndexes = new ConcurrentHashMap<>();
-  private final ResultSizes resultSizes = new ResultSizes();
-  private volatile @Nullable Reading latestReading;
+  private final List<TableDeclaration> versionedTables;
+  private final IndexTypeCheck indexTypeCheck = new IndexTypeCheck();
+  private final FragmentHistory fragmentHistory = new FragmentHistory();
+  private final BookmarkCache bookmarks = new BookmarkCache();
 
   Neo4jBackend(String name, Neo4jConfiguration configuration) {
     this.name = name;
+    versionedTables =
+        configuration.tables().values().stream().filter(TableDeclaration::isVersioned).toList();
     endpoint = configuration.createEndpoint();
     Map<String, String> authentication = configuration.createAuthentication();
     pool =
@@ -57,37 +50,27 @@ final class Neo4jBackend {
     return pool;
   }
 
-  ResultSizes getResultSizes() {
-    return resultSizes;
+  List<TableDeclaration> getVersionedTables() {
+    return versionedTables;
   }
 
-  /** Returns, for each index, the bookmark at which all its values had their column's type. */
-  Map<GraphIndex, String> getVerifiedIndexes() {
-    return verifiedIndexes;
+  IndexTypeCheck getIndexTypeCheck() {
+    return indexTypeCheck;
   }
 
-  /** Returns a bookmark that is probably still the latest, or null. */
-  @Nullable String findRecentBookmark() {
-    Reading reading = latestReading;
-    long nowNanos = System.nanoTime();
-    return reading != null
-            && nowNanos - reading.readNanos < MAXIMUM_BOOKMARK_AGE_NANOS
-            && nowNanos - reading.changeNanos > CHANGE_MEMORY_NANOS
-        ? reading.bookmark
-        : null;
+  FragmentHistory getFragmentHistory() {
+    return fragmentHistory;
+  }
+
+  BookmarkCache getBookmarks() {
+    return bookmarks;
   }
 
   /** Runs a statement, and returns the bookmark at its end. */
-  String runStatement(BoltConnection connection, Request request, Consumer<List<?>> rowConsumer)
+  String runStatement(BoltConnection connection, Request request, RecordConsumer consumer)
       throws IOException {
-    String bookmark = connection.runStatement(request, rowConsumer);
-    Reading previous = latestReading;
-    long nowNanos = System.nanoTime();
-    long changeNanos =
-        previous == null
-            ? nowNanos - CHANGE_MEMORY_NANOS
-            : previous.bookmark.equals(bookmark) ? previous.changeNanos : nowNanos;
-    latestReading = new Reading(bookmark, nowNanos, changeNanos);
+    String bookmark = connection.runStatement(request, consumer);
+    bookmarks.recordBookmark(bookmark);
     return bookmark;
   }
 
@@ -101,7 +84,10 @@ final class Neo4jBackend {
           connection.open(timeoutMillis);
         }
         List<List<?>> rows = new ArrayList<>();
-        runStatement(connection, new Request(text, Map.of(), null, timeoutMillis), rows::add);
+        runStatement(
+            connection,
+            new Request(text, Map.of(), null, timeoutMillis),
+            (row, _) -> rows.add(row));
         return rows;
       } catch (IOException exception) {
         connection.close();

@@ -50,9 +50,10 @@ final class Neo4jConnector implements Connector {
     return new Neo4jSession(backend, options);
   }
 
+  /** While the graph is written, the ids of two sessions would rarely be equal. */
   @Override
   public boolean hasSnapshotIds() {
-    return true;
+    return !backend.getBookmarks().hasRecentCommit();
   }
 
   @Override

@@ -1,13 +1,13 @@
 package dev.shunter.connector.neo4j;
 
-import dev.shunter.connector.neo4j.bolt.BoltConnection;
-import dev.shunter.connector.neo4j.bolt.BoltFailureException;
+import dev.shunter.connector.neo4j.SessionSnapshot.ReadKey;
+import dev.shunter.connector.neo4j.SnapshotProof.State;
 import dev.shunter.connector.neo4j.cypher.CypherGenerator;
 import dev.shunter.connector.neo4j.cypher.CypherStatement;
+import dev.shunter.connector.neo4j.cypher.CypherStatement.Output;
 import dev.shunter.connector.neo4j.cypher.RowList;
+import dev.shunter.connector.neo4j.schema.GraphIndex;
 import dev.shunter.connector.sql.UnsupportedPushdownException;
-import dev.shunter.connector.sql.network.Endpoint;
-import dev.shunter.core.connector.BackendOverloadedException;
 import dev.shunter.core.connector.BackendSession;
 import dev.shunter.core.connector.FragmentArguments;
 import dev.shunter.core.connector.PreparedFragment;
@@ -18,113 +18,104 @@ import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
 import dev.shunter.core.plan.PlanNode;
 import dev.shunter.core.vector.BatchSink;
-import java.io.IOException;
-import java.net.SocketTimeoutException;
+import dev.shunter.core.vector.BatchWriter;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** The statements of one attempt, which {@link ConsistentRead} proves to see one state. */
+/**
+ * The statements of one attempt. Each reads the state of its own time, and {@link #verifySnapshot}
+ * proves that one state has all their rows.
+ */
 final class Neo4jSession implements BackendSession {
   /** After a cancellation, nothing else ends the verification. */
   private static final long VERIFICATION_TIMEOUT_NANOS = Duration.ofSeconds(2).toNanos();
 
+  /** What an earlier attempt of the query has read from one state. */
+  private record RetainedState(
+      Map<ReadKey, StatementRead> results, @Nullable TableVersions versions) {}
+
   private final Neo4jBackend backend;
-  private final long deadlineNanos;
+  private final SessionOptions options;
+  private final @Nullable RetainedState retainedState;
+  private final StatementRunner runner;
   private final Semaphore connectionPermits;
-  private final SessionSnapshot snapshot;
-  private final List<BoltConnection> activeConnections = new ArrayList<>(1);
-  private volatile boolean isCancelled;
+  private final SessionSnapshot snapshot = new SessionSnapshot();
+  private final long startNanos = System.nanoTime();
+  private @Nullable TableVersions versions;
+  private volatile @Nullable String snapshotId;
 
   Neo4jSession(Neo4jBackend backend, SessionOptions options) {
-    this(backend, options.connectionCount(), options.deadlineNanos(), new SessionSnapshot());
+    this(backend, options, null);
   }
 
   private Neo4jSession(
-      Neo4jBackend backend, int connectionCount, long deadlineNanos, SessionSnapshot snapshot) {
+      Neo4jBackend backend, SessionOptions options, @Nullable RetainedState retainedState) {
     this.backend = backend;
-    this.deadlineNanos = deadlineNanos;
-    this.snapshot = snapshot;
-    connectionPermits = new Semaphore(connectionCount);
+    this.options = options;
+    this.retainedState = retainedState;
+    versions = retainedState == null ? null : retainedState.versions;
+    runner = new StatementRunner(backend, options.deadlineNanos());
+    connectionPermits = new Semaphore(options.connectionCount());
   }
 
   @Override
   public void executeFragment(
       PreparedFragment prepared, FragmentArguments arguments, BatchSink sink) {
     Neo4jFragment fragment = (Neo4jFragment) prepared;
-    ResultSizes sizes = backend.getResultSizes();
+    FragmentHistory history = backend.getFragmentHistory();
     AtomicLong rowCount = new AtomicLong();
     AtomicLong byteCount = new AtomicLong();
     BatchSink measuringSink =
         batch -> {
+          runner.throwIfCancelled();
           rowCount.addAndGet(batch.rowCount());
           byteCount.addAndGet(batch.estimateByteCount());
           sink.accept(batch);
         };
+    // Cancellation closes the holders' connections, so each waiter gets a permit and then fails.
+    connectionPermits.acquireUninterruptibly();
     try {
-      readFragment(fragment.plan(), arguments, sizes.prefersRowList(fragment), measuringSink);
+      runner.throwIfCancelled();
+      readFragment(fragment, arguments, history.prefersRowList(fragment), measuringSink);
     } catch (RowList.OverflowException _) {
-      sizes.recordResult(fragment, RowList.MAXIMUM_ROW_COUNT, 0);
-      readFragment(fragment.plan(), arguments, false, sink);
+      history.recordResult(fragment, RowList.MAXIMUM_ROW_COUNT, 0);
+      readFragment(fragment, arguments, false, sink);
+    } finally {
+      connectionPermits.release();
     }
-    sizes.recordResult(fragment, rowCount.get(), byteCount.get());
-  }
-
-  private void readFragment(
-      PlanNode plan, FragmentArguments arguments, boolean prefersRowList, BatchSink sink) {
-    CypherStatement statement;
-    try {
-      statement = CypherGenerator.generateStatement(plan, arguments, prefersRowList);
-    } catch (UnsupportedPushdownException exception) {
-      throw new PushdownRejectedException(
-          backend.getName(), String.valueOf(exception.getMessage()));
-    }
-    readStatement(statement, plan instanceof PlanNode.Scan, sink);
+    history.recordResult(fragment, rowCount.get(), byteCount.get());
   }
 
   @Override
   public @Nullable String findSnapshotId() {
-    return snapshot.getBookmark();
+    return snapshotId;
   }
 
   @Override
   public void verifySnapshot() {
-    if (snapshot.hasUnverifiedRead()) {
-      Neo4jSession verifier =
-          isCancelled
-              ? new Neo4jSession(
-                  backend, 1, System.nanoTime() + VERIFICATION_TIMEOUT_NANOS, snapshot)
-              : this;
-      verifier.readStatement(
-          new CypherStatement(Neo4jBackend.TRIVIAL_QUERY, Map.of(), List.of(), Set.of(), false),
-          true,
-          _ -> {});
+    if (!runner.isCancelled()) {
+      verifyReads(runner, options);
+      return;
     }
-  }
-
-  private void readStatement(CypherStatement statement, boolean isBareScan, BatchSink sink) {
-    ConsistentRead read = new ConsistentRead(backend, statement, snapshot, deadlineNanos, sink);
-    // Cancellation closes the holders' connections, so each waiter gets a permit and then fails.
-    connectionPermits.acquireUninterruptibly();
+    long deadlineNanos = System.nanoTime() + VERIFICATION_TIMEOUT_NANOS;
     try {
-      boolean isComplete = false;
-      while (!isComplete) {
-        isComplete = tryRead(read, isBareScan);
-      }
-    } finally {
-      connectionPermits.release();
+      verifyReads(
+          new StatementRunner(backend, deadlineNanos), new SessionOptions(true, 1, deadlineNanos));
+    } catch (SqlException exception) {
+      throw exception.getState() == SqlState.QUERY_CANCELED
+          ? RepeatBudget.createFailure(backend.getName())
+          : exception;
     }
   }
 
   @Override
-  public synchronized void cancel() {
-    isCancelled = true;
-    activeConnections.forEach(BoltConnection::close);
+  public void cancel() {
+    runner.cancel();
   }
 
   @Override
@@ -132,81 +123,103 @@ final class Neo4jSession implements BackendSession {
     cancel();
   }
 
-  /** Returns false if a pooled connection was lost before any row was passed on. */
-  private boolean tryRead(ConsistentRead read, boolean isBareScan) {
-    BoltConnection connection = acquireConnection();
-    boolean wasIdle = connection.isOpened();
-    boolean isOpen = wasIdle;
+  private void readFragment(
+      Neo4jFragment fragment, FragmentArguments arguments, boolean prefersRowList, BatchSink sink) {
+    CypherStatement generated = generateStatement(fragment, arguments, prefersRowList);
+    StatementRead retained =
+        retainedState == null ? null : retainedState.results.get(new ReadKey(generated));
+    StatementRead read =
+        retained == null
+            ? new StatementRead(generated, !(fragment.plan() instanceof PlanNode.Scan))
+            : retained.copyResult();
+    List<Output> outputs = generated.outputs();
+    BatchWriter writer = new BatchWriter(outputs.stream().map(Output::type).toList(), sink);
+    Consumer<List<?>> rowConsumer =
+        row -> {
+          for (int index = 0; index < outputs.size(); index++) {
+            Object value = outputs.get(index).decodeValue(row.get(index), backend.getName());
+            writer.getColumn(index).appendValue(value);
+          }
+          writer.endRow();
+        };
     try {
-      if (!wasIdle) {
-        connection.open(Endpoint.SESSION_CONNECT_TIMEOUT_MILLIS);
-        isOpen = true;
+      if (retained == null) {
+        runRead(fragment, read, rowConsumer);
       }
-      read.readRows(connection, wasIdle);
-      return true;
-    } catch (IOException exception) {
-      connection.close();
-      if (isCancelled) {
-        throw createCancelled();
+      if (!read.isDelivered()) {
+        deliverRows(read, rowConsumer);
       }
-      if (backend.discardIfStale(connection, wasIdle, exception)) {
-        return false;
-      }
-      throw isOpen ? translateFailure(exception, isBareScan) : backend.createUnavailable(exception);
-    } catch (RuntimeException | Error exception) {
-      if (read.isStreaming()) {
-        connection.close();
-      }
-      throw exception;
     } finally {
-      releaseConnection(connection);
+      if (read.isDelivered()) {
+        snapshot.addRead(read);
+      }
     }
+    writer.finish();
   }
 
-  private SqlException translateFailure(IOException exception, boolean isBareScan) {
-    String code = exception instanceof BoltFailureException failure ? failure.getCode() : "";
-    if (exception instanceof SocketTimeoutException || code.contains("TransactionTimedOut")) {
-      return new SqlException(
-          SqlState.QUERY_CANCELED, "canceling statement due to statement timeout", exception);
-    }
-    if (code.endsWith("EntityNotFound") || code.contains("Bookmark") || code.endsWith("Outdated")) {
-      return new SnapshotChangedException(backend.getName());
-    }
-    if (exception instanceof BoltFailureException failure && failure.isOverload()) {
-      return new BackendOverloadedException(
+  private CypherStatement generateStatement(
+      Neo4jFragment fragment, FragmentArguments arguments, boolean prefersRowList) {
+    try {
+      return CypherGenerator.generateStatement(fragment.plan(), arguments, prefersRowList);
+    } catch (UnsupportedPushdownException exception) {
+      throw new PushdownRejectedException(
           backend.getName(), String.valueOf(exception.getMessage()));
     }
-    if (code.isEmpty()
-        || code.contains(".Database.")
-        || code.contains("DatabaseUnavailable")
-        || code.endsWith("Terminated")) {
-      return backend.createUnavailable(exception);
+  }
+
+  private void runRead(Neo4jFragment fragment, StatementRead read, Consumer<List<?>> rowConsumer) {
+    FragmentHistory history = backend.getFragmentHistory();
+    TableVersions startVersions = read.isVersioned() ? getVersions() : null;
+    String bookmark =
+        startVersions == null
+            ? runner.chooseBookmark(history.estimateDurationNanos(fragment))
+            : startVersions.getBookmark();
+    read.runStatement(runner, bookmark, startVersions, rowConsumer);
+    // No other statement depends on the state of a session's only one, so any state will do.
+    if (!options.isMultiStatement() && !read.isDelivered()) {
+      new SnapshotProof(runner, options).proveReads(List.of(read));
     }
-    // Shunter evaluates the operators itself after a rejection, and raises PostgreSQL's errors.
-    return isBareScan || code.contains(".Security.")
-        ? new SqlException(
-            SqlState.FDW_ERROR,
-            "backend \"" + backend.getName() + "\": " + exception.getMessage(),
-            exception)
-        : new PushdownRejectedException(backend.getName(), String.valueOf(exception.getMessage()));
+    history.recordDuration(fragment, read.getDurationNanos());
   }
 
-  private synchronized BoltConnection acquireConnection() {
-    if (isCancelled) {
-      throw createCancelled();
+  private void deliverRows(StatementRead read, Consumer<List<?>> rowConsumer) {
+    List<List<?>> records = read.getResult().findRecords();
+    if (records == null) {
+      // The result has outgrown its buffer during the repeats.
+      throw new SnapshotChangedException(backend.getName());
     }
-    activeConnections.add(backend.getPool().acquireConnection());
-    return activeConnections.getLast();
+    List<?> rows =
+        read.getStatement().isRowList() ? RowList.unpackRows(records.getFirst()) : records;
+    read.markDelivered();
+    rows.forEach(row -> rowConsumer.accept((List<?>) row));
   }
 
-  private synchronized void releaseConnection(BoltConnection connection) {
-    activeConnections.remove(connection);
-    backend.getPool().releaseConnection(connection);
+  private synchronized TableVersions getVersions() {
+    if (versions == null) {
+      versions = TableVersions.readVersions(runner, null);
+    }
+    return versions;
   }
 
-  private SqlException createCancelled() {
-    return new SqlException(
-        SqlState.QUERY_CANCELED,
-        "the statement in backend \"" + backend.getName() + "\" was cancelled");
+  private void verifyReads(StatementRunner verifier, SessionOptions verifierOptions) {
+    List<StatementRead> reads = snapshot.getReads();
+    if (reads.isEmpty()) {
+      return;
+    }
+    State state = new SnapshotProof(verifier, verifierOptions).proveReads(reads);
+    if (!snapshot.matchesState(state)) {
+      if (retainedState != null && !RepeatBudget.isShort(SnapshotProof.sumDurations(reads))) {
+        throw RepeatBudget.createFailure(backend.getName());
+      }
+      RetainedState next = new RetainedState(snapshot.collectResults(state), state.versions());
+      throw new SnapshotChangedException(
+          backend.getName(), nextOptions -> new Neo4jSession(backend, nextOptions, next));
+    }
+    for (StatementRead read : reads) {
+      for (GraphIndex index : read.getStatement().searchedIndexes()) {
+        backend.getIndexTypeCheck().checkIndex(verifier, index, state.bookmark(), startNanos);
+      }
+    }
+    snapshotId = state.bookmark();
   }
 }

@@ -13,7 +13,6 @@ import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,6 +45,13 @@ public final class BoltConnection extends BackendConnection {
    */
   public record Request(
       String text, Map<String, ?> parameters, @Nullable String bookmark, int timeoutMillis) {}
+
+  /** Receives the records of a result. */
+  @FunctionalInterface
+  public interface RecordConsumer {
+    /** {@code encoding} holds the record's bytes, and is valid only during the call. */
+    void acceptRecord(List<?> values, ByteBuffer encoding);
+  }
 
   private final Endpoint endpoint;
   private final @Nullable String database;
@@ -83,15 +89,15 @@ public final class BoltConnection extends BackendConnection {
             "OFF");
     PackStreamWriter.writeMessages(
         output, List.of(Structure.create(HELLO, hello), Structure.create(LOGON, authentication)));
-    readSummary(_ -> {});
-    readSummary(_ -> {});
+    readSummary((_, _) -> {});
+    readSummary((_, _) -> {});
   }
 
   /**
    * Runs a statement in one round trip, and returns a bookmark of the latest transaction that the
    * database had committed when the statement ended.
    */
-  public String runStatement(Request request, Consumer<List<?>> rowConsumer) throws IOException {
+  public String runStatement(Request request, RecordConsumer consumer) throws IOException {
     Map<String, Object> options = new HashMap<>();
     options.put("mode", "r");
     options.put("tx_timeout", (long) request.timeoutMillis);
@@ -108,8 +114,8 @@ public final class BoltConnection extends BackendConnection {
         List.of(
             Structure.create(RUN, request.text, request.parameters, options),
             Structure.create(PULL, Map.of("n", -1L))));
-    readSummary(rowConsumer);
-    if (!(readSummary(rowConsumer).get("bookmark") instanceof String bookmark)) {
+    readSummary(consumer);
+    if (!(readSummary(consumer).get("bookmark") instanceof String bookmark)) {
       throw new ProtocolException("the server returned no bookmark");
     }
     return bookmark;
@@ -120,12 +126,13 @@ public final class BoltConnection extends BackendConnection {
     return isAwaitingResponse;
   }
 
-  private Map<?, ?> readSummary(Consumer<List<?>> rowConsumer) throws IOException {
+  private Map<?, ?> readSummary(RecordConsumer consumer) throws IOException {
     while (true) {
       Structure message = requireNonNull(reader).readMessage();
       isAwaitingResponse = false;
       switch (message.fields().isEmpty() ? null : message.fields().getFirst()) {
-        case List<?> row when message.tag() == RECORD -> rowConsumer.accept(row);
+        case List<?> row when message.tag() == RECORD ->
+            consumer.acceptRecord(row, reader.getEncodedMessage());
         case Map<?, ?> metadata when message.tag() == SUCCESS -> {
           return metadata;
         }

@@ -36,7 +36,7 @@ final class PackStreamReader {
   }
 
   Structure readMessage() throws IOException {
-    byte[] bytes = message.array();
+    byte[] bytes = message.capacity() > MAXIMUM_RETAINED_BYTE_COUNT ? new byte[0] : message.array();
     int size = 0;
     // An empty chunk ends a message; between messages it only keeps the connection alive.
     for (int chunkSize = input.readUnsignedShort();
@@ -56,11 +56,12 @@ final class PackStreamReader {
       return (Structure) requireNonNull(readValue(0));
     } catch (BufferUnderflowException | ClassCastException exception) {
       throw new ProtocolException("malformed Bolt message: " + exception);
-    } finally {
-      if (bytes.length > MAXIMUM_RETAINED_BYTE_COUNT) {
-        message = ByteBuffer.allocate(0);
-      }
     }
+  }
+
+  /** Returns the bytes of the latest message, which the next one overwrites. */
+  ByteBuffer getEncodedMessage() {
+    return message.rewind();
   }
 
   private @Nullable Object readValue(int depth) throws ProtocolException {

@@ -49,21 +49,23 @@ public final class CypherGenerator {
     StatementContext context = new StatementContext(arguments);
     Block block = new CypherGenerator(context).translateNode(fragment);
     List<String> items = new ArrayList<>();
+    List<String> values = new ArrayList<>();
     List<Output> outputs = new ArrayList<>();
     boolean isRowList = prefersRowList && block.getOrderClause().isEmpty();
     for (Column column : fragment.columns()) {
       Term term = block.getTerm(column);
-      items.add(term.getOutputText() + (isRowList ? "" : " AS c" + items.size()));
+      values.add(term.getOutputText());
+      items.add(term.getOutputText() + " AS c" + items.size());
       Origin origin = term.origin();
       outputs.add(
           new Output(term.type(), origin == null ? null : origin.qualifiedName(), term.scale()));
     }
-    String returnClause =
-        isRowList
-            ? RowList.formatReturn(items)
-            : "\nRETURN " + (items.isEmpty() ? "1" : String.join(", ", items));
+    String clauses = block.formatClauses();
+    String returnClause = "\nRETURN " + (items.isEmpty() ? "1" : String.join(", ", items));
     return context.createStatement(
-        block.formatClauses() + returnClause + block.getOrderClause(), outputs, isRowList);
+        clauses + returnClause + block.getOrderClause(),
+        isRowList ? clauses + RowList.formatReturn(values) : null,
+        outputs);
   }
 
   private Block translateNode(PlanNode node) {
@@ -93,6 +95,16 @@ public final class CypherGenerator {
     Block block = new Block();
     block.addPattern(
         declaration.formatPattern(variables.get(0), variables.get(1), variables.get(2)));
+    context.addTable(declaration);
+    String sequenceProperty = declaration.sequenceProperty();
+    if (sequenceProperty != null) {
+      block.addPredicate(
+          "NOT coalesce(%s.%s > %s, false)"
+              .formatted(
+                  variables.getFirst(),
+                  CypherNames.quoteName(sequenceProperty),
+                  context.addSequenceBound(declaration)));
+    }
     String excludedLabel = declaration.excludedLabel();
     if (excludedLabel != null) {
       block.addPredicate(

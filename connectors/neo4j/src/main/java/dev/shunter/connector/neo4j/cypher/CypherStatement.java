@@ -2,6 +2,7 @@ package dev.shunter.connector.neo4j.cypher;
 
 import dev.shunter.connector.neo4j.schema.GraphIndex;
 import dev.shunter.connector.neo4j.schema.GraphValues;
+import dev.shunter.connector.neo4j.schema.TableDeclaration;
 import dev.shunter.core.connector.PushdownRejectedException;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
@@ -12,28 +13,37 @@ import java.math.BigDecimal;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A statement with its parameter values.
  *
+ * @param streamText the text of the same statement with a record per row
  * @param searchedIndexes the indexes whose values the statement compares without a type check
- * @param isRowList whether the result is a {@link RowList}
+ * @param sequenceBounds the parameters, null by default, above which the rows of a table with a
+ *     sequence property are left out
  */
 public record CypherStatement(
     String text,
+    String streamText,
     Map<String, @Nullable Object> parameters,
     List<Output> outputs,
     Set<GraphIndex> searchedIndexes,
-    boolean isRowList) {
-  /** Passes on the rows that one record of the result holds. */
-  public void unpackRows(List<?> record, Consumer<List<?>> consumer) {
-    if (isRowList) {
-      RowList.unpackRows(record, consumer);
-    } else {
-      consumer.accept(record);
+    List<TableDeclaration> tables,
+    Map<String, TableDeclaration> sequenceBounds) {
+  private static final int BYTE_COUNT_PER_VALUE = 32;
+
+  /** Tests whether the result is a {@link RowList}. */
+  public boolean isRowList() {
+    return !text.equals(streamText);
+  }
+
+  public long estimateByteCount() {
+    long valueCount = outputs.size();
+    for (Object value : parameters.values()) {
+      valueCount += value instanceof List<?> elements ? elements.size() : 1;
     }
+    return valueCount * BYTE_COUNT_PER_VALUE + text.length() + streamText.length();
   }
 
   /**

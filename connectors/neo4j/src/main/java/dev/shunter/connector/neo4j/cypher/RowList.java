@@ -1,7 +1,6 @@
 package dev.shunter.connector.neo4j.cypher;
 
 import java.util.List;
-import java.util.function.Consumer;
 
 /**
  * A result as one record that lists all rows. Neo4j spends more on sending a record than on reading
@@ -28,11 +27,11 @@ public final class RowList {
         + "\nRETURN collect(row)";
   }
 
-  static void unpackRows(List<?> record, Consumer<List<?>> consumer) {
+  public static List<?> unpackRows(List<?> record) {
     List<?> rows = (List<?>) record.getFirst();
     if (rows.size() > MAXIMUM_ROW_COUNT) {
       throw new OverflowException();
     }
-    rows.forEach(row -> consumer.accept((List<?>) row));
+    return rows;
   }
 }

@@ -6,6 +6,7 @@ import dev.shunter.connector.neo4j.bolt.Structure;
 import dev.shunter.connector.neo4j.schema.GraphIndex;
 import dev.shunter.connector.neo4j.schema.GraphTypes;
 import dev.shunter.connector.neo4j.schema.GraphValues;
+import dev.shunter.connector.neo4j.schema.TableDeclaration;
 import dev.shunter.connector.sql.UnsupportedPushdownException;
 import dev.shunter.core.connector.FragmentArguments;
 import dev.shunter.core.error.SqlException;
@@ -18,6 +19,7 @@ import dev.shunter.core.type.Type;
 import dev.shunter.core.vector.Batch;
 import java.math.BigDecimal;
 import java.math.BigInteger;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -38,6 +40,8 @@ final class StatementContext {
       new HashMap<>(Map.of(Guards.ZERO_PARAMETER, 0L));
   private final Map<String, String> mergedVariables = new HashMap<>();
   private final Set<GraphIndex> searchedIndexes = new HashSet<>();
+  private final List<TableDeclaration> tables = new ArrayList<>();
+  private final Map<String, TableDeclaration> sequenceBounds = new HashMap<>();
   private int variableCount;
 
   /** Without {@code arguments}, translation assumes ordinary values and only tests support. */
@@ -130,8 +134,31 @@ final class StatementContext {
     }
   }
 
+  void addTable(TableDeclaration table) {
+    tables.add(table);
+  }
+
+  /** Returns the reference of a parameter in {@link CypherStatement#sequenceBounds}. */
+  String addSequenceBound(TableDeclaration table) {
+    String reference = addParameter(null);
+    sequenceBounds.put(reference.substring(1), table);
+    return reference;
+  }
+
   CypherStatement createStatement(
-      String text, List<CypherStatement.Output> outputs, boolean isRowList) {
+      String streamText, @Nullable String rowListText, List<CypherStatement.Output> outputs) {
+    String resolvedText = resolveVariables(streamText);
+    return new CypherStatement(
+        rowListText == null ? resolvedText : resolveVariables(rowListText),
+        resolvedText,
+        parameters,
+        outputs,
+        searchedIndexes,
+        tables,
+        sequenceBounds);
+  }
+
+  private String resolveVariables(String text) {
     StringBuilder resolved = new StringBuilder(text.length());
     int offset = 0;
     for (int start = text.indexOf(VARIABLE_DELIMITER);
@@ -142,12 +169,7 @@ final class StatementContext {
       resolved.append(text, offset, start).append(variable, 1, variable.length() - 1);
       offset = end;
     }
-    return new CypherStatement(
-        resolved.append(text, offset, text.length()).toString(),
-        parameters,
-        outputs,
-        searchedIndexes,
-        isRowList);
+    return resolved.append(text, offset, text.length()).toString();
   }
 
   private String resolveVariable(String variable) {

@@ -56,12 +56,12 @@ public final class SchemaReader {
     for (String label : listNames("CALL db.labels()", mentionedLabels)) {
       declarations.put(
           chooseUnusedName(label, declarations.keySet()),
-          new TableDeclaration(label, null, null, null, null, List.of(), List.of()));
+          TableDeclaration.createUndeclared(label, null));
     }
     for (String type : listNames("CALL db.relationshipTypes()", mentionedTypes)) {
       declarations.put(
           chooseUnusedName(type, declarations.keySet()),
-          new TableDeclaration(null, null, type, null, null, List.of(), List.of()));
+          TableDeclaration.createUndeclared(null, type));
     }
     return declarations.entrySet().stream()
         .map(entry -> createTable(entry.getKey(), entry.getValue()))

@@ -10,6 +10,11 @@ import org.jspecify.annotations.Nullable;
  * @param startLabel if set, only relationships from such nodes are rows; likewise {@code endLabel}
  * @param columns omitted: discovered by sampling
  * @param primaryKey columns that the user declares unique and never NULL
+ * @param version a property that every transaction that changes the table sets to a new value
+ * @param appendOnly promises that the elements of the label or type, and the values and labels that
+ *     the table reads from them and their endpoints, are never changed or removed
+ * @param sequenceProperty an indexed property of an append-only table that is usually larger in
+ *     newer rows; it lets a read leave out the rows that are appended meanwhile
  */
 public record TableDeclaration(
     @Nullable String label,
@@ -18,9 +23,18 @@ public record TableDeclaration(
     @Nullable String startLabel,
     @Nullable String endLabel,
     List<ColumnDeclaration> columns,
-    List<String> primaryKey) {
+    List<String> primaryKey,
+    @Nullable VersionProperty version,
+    @Nullable Boolean appendOnly,
+    @Nullable String sequenceProperty) {
+  /** A property of the few nodes with {@code label}. */
+  public record VersionProperty(String label, String property) {}
 
   public TableDeclaration {
+    if (Boolean.TRUE.equals(appendOnly) ? version != null : sequenceProperty != null) {
+      throw new IllegalArgumentException(
+          "append_only excludes version, and sequence_property needs append_only");
+    }
     if ((label == null) == (relationship == null)) {
       throw new IllegalArgumentException("a table needs exactly one of label and relationship");
     }
@@ -40,6 +54,21 @@ public record TableDeclaration(
       throw new IllegalArgumentException(
           "primary_key " + primaryKey + " is not among the declared columns " + names);
     }
+  }
+
+  /** Describes all the elements of a label or relationship type that no declaration mentions. */
+  static TableDeclaration createUndeclared(@Nullable String label, @Nullable String relationship) {
+    return new TableDeclaration(
+        label, null, relationship, null, null, List.of(), List.of(), null, null, null);
+  }
+
+  public boolean isVersioned() {
+    return version != null || Boolean.TRUE.equals(appendOnly);
+  }
+
+  /** Returns the pattern of all elements of the table's label or relationship type. */
+  public String formatEntityPattern(String entity) {
+    return createUndeclared(label, relationship).formatPattern(entity, "", "");
   }
 
   /** Returns the label or the relationship type of an element, or null if it has any. */

@@ -3,12 +3,10 @@ package dev.shunter.connector.neo4j;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.shunter.connector.neo4j.cypher.RowList;
+import java.util.Objects;
 
-/**
- * Decides from a fragment's earlier results whether it asks for a {@link RowList}. Holds no rows.
- * Thread-safe.
- */
-final class ResultSizes {
+/** The sizes and durations of fragments' earlier results. Holds no rows. Thread-safe. */
+final class FragmentHistory {
   private static final int MAXIMUM_FRAGMENT_COUNT = 4096;
 
   /** Fewer rows do not repay the compilation of a second statement. */
@@ -21,6 +19,19 @@ final class ResultSizes {
 
   private final Cache<String, Size> largestSizes =
       Caffeine.newBuilder().maximumSize(MAXIMUM_FRAGMENT_COUNT).executor(Runnable::run).build();
+
+  private final Cache<String, Long> latestDurations =
+      Caffeine.newBuilder().maximumSize(MAXIMUM_FRAGMENT_COUNT).executor(Runnable::run).build();
+
+  /** Returns {@code Long.MAX_VALUE} for a fragment that has not run yet. */
+  long estimateDurationNanos(Neo4jFragment fragment) {
+    return Objects.requireNonNullElse(
+        latestDurations.getIfPresent(fragment.text()), Long.MAX_VALUE);
+  }
+
+  void recordDuration(Neo4jFragment fragment, long durationNanos) {
+    latestDurations.put(fragment.text(), durationNanos);
+  }
 
   boolean prefersRowList(Neo4jFragment fragment) {
     Size size = largestSizes.getIfPresent(fragment.text());

@@ -1,0 +1,146 @@
+package dev.shunter.connector.neo4j;
+
+import dev.shunter.connector.neo4j.bolt.BoltConnection;
+import dev.shunter.connector.neo4j.bolt.BoltConnection.RecordConsumer;
+import dev.shunter.connector.neo4j.bolt.BoltConnection.Request;
+import dev.shunter.connector.neo4j.bolt.BoltFailureException;
+import dev.shunter.connector.sql.network.Endpoint;
+import dev.shunter.core.connector.BackendOverloadedException;
+import dev.shunter.core.connector.PushdownRejectedException;
+import dev.shunter.core.connector.SnapshotChangedException;
+import dev.shunter.core.error.SqlException;
+import dev.shunter.core.error.SqlState;
+import java.io.IOException;
+import java.net.SocketTimeoutException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** Runs statements on pooled connections until a deadline or a cancellation. Thread-safe. */
+final class StatementRunner {
+  private static final int MAXIMUM_TIMEOUT_MILLIS = Integer.MAX_VALUE / 2;
+
+  private final Neo4jBackend backend;
+  private final long deadlineNanos;
+  private final List<BoltConnection> activeConnections = new ArrayList<>(1);
+  private volatile boolean isCancelled;
+
+  StatementRunner(Neo4jBackend backend, long deadlineNanos) {
+    this.backend = backend;
+    this.deadlineNanos = deadlineNanos;
+  }
+
+  Neo4jBackend getBackend() {
+    return backend;
+  }
+
+  boolean isCancelled() {
+    return isCancelled;
+  }
+
+  synchronized void cancel() {
+    isCancelled = true;
+    activeConnections.forEach(BoltConnection::close);
+  }
+
+  void throwIfCancelled() {
+    if (isCancelled) {
+      throw new SqlException(
+          SqlState.QUERY_CANCELED,
+          "the statement in backend \"" + backend.getName() + "\" was cancelled");
+    }
+  }
+
+  /** Returns the bookmark of the latest commit. */
+  String readBookmark() {
+    return runStatement(Neo4jBackend.TRIVIAL_QUERY, Map.of(), null, false, (_, _) -> {});
+  }
+
+  /** Returns the bookmark with which to start work of about {@code durationNanos}. */
+  String chooseBookmark(long durationNanos) {
+    String bookmark = backend.getBookmarks().findRecentBookmark(durationNanos);
+    return bookmark == null ? readBookmark() : bookmark;
+  }
+
+  /**
+   * Runs a statement after the commit of {@code bookmark} has been applied, and returns the
+   * bookmark at its end. If the two are equal, no commit overlapped the statement.
+   *
+   * @param isRejectable whether Shunter can evaluate the statement's operators if it fails
+   */
+  String runStatement(
+      String text,
+      Map<String, ?> parameters,
+      @Nullable String bookmark,
+      boolean isRejectable,
+      RecordConsumer consumer) {
+    while (true) {
+      BoltConnection connection = acquireConnection();
+      boolean wasIdle = connection.isOpened();
+      boolean isOpen = wasIdle;
+      try {
+        if (!wasIdle) {
+          connection.open(Endpoint.SESSION_CONNECT_TIMEOUT_MILLIS);
+          isOpen = true;
+        }
+        long remainingMillis = TimeUnit.NANOSECONDS.toMillis(deadlineNanos - System.nanoTime());
+        int timeoutMillis = Math.clamp(remainingMillis, 1, MAXIMUM_TIMEOUT_MILLIS);
+        return backend.runStatement(
+            connection, new Request(text, parameters, bookmark, timeoutMillis), consumer);
+      } catch (IOException exception) {
+        connection.close();
+        throwIfCancelled();
+        if (!backend.discardIfStale(connection, wasIdle, exception)) {
+          throw isOpen
+              ? translateFailure(exception, isRejectable)
+              : backend.createUnavailable(exception);
+        }
+      } catch (RuntimeException | Error exception) {
+        connection.close();
+        throw exception;
+      } finally {
+        releaseConnection(connection);
+      }
+    }
+  }
+
+  private SqlException translateFailure(IOException exception, boolean isRejectable) {
+    String code = exception instanceof BoltFailureException failure ? failure.getCode() : "";
+    if (exception instanceof SocketTimeoutException || code.contains("TransactionTimedOut")) {
+      return new SqlException(
+          SqlState.QUERY_CANCELED, "canceling statement due to statement timeout", exception);
+    }
+    if (code.endsWith("EntityNotFound") || code.contains("Bookmark") || code.endsWith("Outdated")) {
+      return new SnapshotChangedException(backend.getName());
+    }
+    if (exception instanceof BoltFailureException failure && failure.isOverload()) {
+      return new BackendOverloadedException(
+          backend.getName(), String.valueOf(exception.getMessage()));
+    }
+    if (code.isEmpty()
+        || code.contains(".Database.")
+        || code.contains("DatabaseUnavailable")
+        || code.endsWith("Terminated")) {
+      return backend.createUnavailable(exception);
+    }
+    return isRejectable && !code.contains(".Security.")
+        ? new PushdownRejectedException(backend.getName(), String.valueOf(exception.getMessage()))
+        : new SqlException(
+            SqlState.FDW_ERROR,
+            "backend \"" + backend.getName() + "\": " + exception.getMessage(),
+            exception);
+  }
+
+  private synchronized BoltConnection acquireConnection() {
+    throwIfCancelled();
+    activeConnections.add(backend.getPool().acquireConnection());
+    return activeConnections.getLast();
+  }
+
+  private synchronized void releaseConnection(BoltConnection connection) {
+    activeConnections.remove(connection);
+    backend.getPool().releaseConnection(connection);
+  }
+}

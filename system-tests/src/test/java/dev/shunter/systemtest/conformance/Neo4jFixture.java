@@ -1,0 +1,64 @@
+package dev.shunter.systemtest.conformance;
+
+import dev.shunter.sandbox.Engines;
+import dev.shunter.sandbox.Sandbox;
+import dev.shunter.sandbox.SandboxOptions;
+import dev.shunter.sandbox.data.BackendKind;
+import dev.shunter.sandbox.data.DatasetSchema;
+import dev.shunter.sandbox.engine.Neo4jServer;
+import dev.shunter.systemtest.support.SharedFixtures;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.TestInstance;
+import org.neo4j.driver.Driver;
+
+/** An initially empty Neo4j server of a test class's own, and a connector to it. */
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+abstract class Neo4jFixture {
+  private static final String BACKEND = "store";
+
+  protected ConnectorHarness harness;
+  private Sandbox sandbox;
+  private Driver driver;
+
+  @BeforeAll
+  void startBackend() {
+    sandbox =
+        Sandbox.up(
+            SandboxOptions.createBuilder(SharedFixtures.createDirectory("graph"))
+                .schema(new DatasetSchema(Map.of(BACKEND, BackendKind.GRAPH_STORE), List.of()))
+                .dataDirectory(SharedFixtures.createDirectory("graph-data"))
+                .engines(Engines.REAL)
+                .plannerCount(0)
+                .build());
+    driver = ((Neo4jServer) sandbox.getServers().getFirst()).openDriver();
+    harness = new ConnectorHarness(BACKEND, sandbox.getBackendConfiguration(BACKEND));
+  }
+
+  @AfterAll
+  void stopBackend() {
+    try (Sandbox _ = sandbox;
+        Driver _ = driver;
+        ConnectorHarness _ = harness) {
+      // All are closed, even if one of them was never created.
+    }
+  }
+
+  protected ConnectorHarness declareTable(String name, Map<String, Object> declaration) {
+    Map<String, Object> configuration = new HashMap<>(sandbox.getBackendConfiguration(BACKEND));
+    configuration.put("tables", Map.of(name, declaration));
+    return new ConnectorHarness(BACKEND, configuration).discoverTables();
+  }
+
+  protected void createIndex(String label, String property) {
+    runCypher("CREATE INDEX FOR (node:" + label + ") ON (node." + property + ")");
+    runCypher("CALL db.awaitIndexes()");
+  }
+
+  protected void runCypher(String text) {
+    driver.executableQuery(text).execute();
+  }
+}

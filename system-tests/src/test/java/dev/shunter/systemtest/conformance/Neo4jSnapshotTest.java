@@ -1,0 +1,261 @@
+package dev.shunter.systemtest.conformance;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
+
+import dev.shunter.core.connector.BackendSession;
+import dev.shunter.core.connector.RetainedSnapshot;
+import dev.shunter.core.connector.SessionOptions;
+import dev.shunter.core.connector.SnapshotChangedException;
+import dev.shunter.systemtest.conformance.ConnectorHarness.BoundFragment;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ScheduledFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Function;
+import java.util.function.LongFunction;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** One state of a graph that is written meanwhile. The balances of all accounts sum to zero. */
+final class Neo4jSnapshotTest extends Neo4jFixture {
+  private static final int ACCOUNT_COUNT = 2000;
+  private static final int ITEM_COUNT = 60_000;
+  private static final long COMMIT_INTERVAL_MILLIS = 20;
+
+  /** Compares 1.2 million pairs, which takes many commit intervals on any machine. */
+  private static final String LONG_QUERY =
+      "SELECT count(*), sum(a.balance) FROM account a JOIN account b ON a.id + b.id > 0"
+          + " WHERE b.id <= 600";
+
+  @BeforeAll
+  void createGraph() {
+    createIndex("account", "id");
+    runCypher(
+        "UNWIND range(1, %d) AS id CREATE (:account {id: id, balance: 0})"
+            .formatted(ACCOUNT_COUNT));
+    runCypher("UNWIND range(1, %d) AS id CREATE (:item {id: id})".formatted(ITEM_COUNT));
+    runCypher("CREATE (:versions {account: 0})");
+    harness.discoverTables();
+  }
+
+  @Test
+  void keepsReadsThatCommitsToOtherLabelsSeparate() {
+    try (BackendSession session = harness.openSession(true, 2)) {
+      for (int id = 1; id <= 3; id++) {
+        assertThat(readBalance(session, id)).isNotNull();
+        runCypher("CREATE (:other)");
+      }
+      session.verifySnapshot();
+      assertThat(session.findSnapshotId()).isNotNull();
+    }
+  }
+
+  @Test
+  void detectsATransferThatWasReversed() {
+    try (BackendSession session = harness.openSession(true, 1)) {
+      readBalance(session, 1);
+      runCypher(formatTransfer(5));
+      readBalance(session, ACCOUNT_COUNT);
+      runCypher(formatTransfer(-5));
+      assertThatThrownBy(session::verifySnapshot).isInstanceOf(SnapshotChangedException.class);
+    }
+  }
+
+  @Test
+  void detectsAPhantomThatWasRemoved() {
+    try (BackendSession session = harness.openSession(true, 1)) {
+      assertThat(readBalance(session, -1)).isNull();
+      runCypher("CREATE (:account {id: -1, balance: 7}), (:account {id: -2, balance: -7})");
+      assertThat(readBalance(session, -2)).isEqualTo(-7);
+      runCypher("MATCH (a:account) WHERE a.id < 0 DELETE a");
+      assertThatThrownBy(session::verifySnapshot).isInstanceOf(SnapshotChangedException.class);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsAnInvariantBetweenDistantReadsOfChangingRows(boolean isReversed) {
+    runBesideWriter(
+        number -> formatTransfer(isReversed && number % 2 == 0 ? -1 : 1),
+        () -> {
+          for (int index = 0; index < 5; index++) {
+            assertThat(
+                    this.<Long>runWithRetry(
+                        harness,
+                        session -> {
+                          long firstBalance = readBalance(session, 1);
+                          LockSupport.parkNanos(Duration.ofMillis(70).toNanos());
+                          return firstBalance + readBalance(session, ACCOUNT_COUNT);
+                        }))
+                .isZero();
+          }
+        });
+  }
+
+  /** Neo4j's own reads are not repeatable even within a statement, so a sum could be torn. */
+  @Test
+  void keepsAnInvariantWithinOneStatement() {
+    BoundFragment total = harness.prepareQuery("SELECT sum(balance) FROM account");
+    runBesideWriter(
+        number -> formatTransfer(number % 2 == 0 ? -1 : 1),
+        () -> {
+          for (int index = 0; index < 300; index++) {
+            try (BackendSession session = harness.openSession(false, 1)) {
+              assertThat(total.readRows(session)).containsExactly("0");
+              session.verifySnapshot();
+            }
+          }
+        });
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, false", "true, false", "false, true", "true, true"})
+  void verifiesTheRowsOfAnAbortedStatement(boolean changesRow, boolean isCancelled) {
+    BoundFragment scan = harness.prepareQuery("SELECT id FROM item");
+    String write =
+        changesRow ? "MATCH (i:item) WITH i LIMIT 1 SET i.id = -i.id" : "CREATE (:other)";
+    try (BackendSession session = harness.openSession(false, 1)) {
+      assertThatThrownBy(
+              () ->
+                  scan.executeIn(
+                      session,
+                      1,
+                      _ -> {
+                        runCypher(write);
+                        throw new IllegalStateException("enough rows");
+                      }))
+          .hasMessage("enough rows");
+      if (isCancelled) {
+        session.cancel();
+      }
+      if (changesRow) {
+        assertThatThrownBy(session::verifySnapshot).isInstanceOf(SnapshotChangedException.class);
+      } else {
+        session.verifySnapshot();
+      }
+    }
+  }
+
+  @Test
+  void namesTheRemedyForALongRead() {
+    runBesideWriter(
+        _ -> "CREATE (:other)",
+        () -> {
+          SnapshotChangedException failure =
+              catchThrowableOfType(
+                  SnapshotChangedException.class, () -> harness.readRows(LONG_QUERY));
+          assertThat(failure).hasMessageContainingAll("\"version\"", "\"append_only\"");
+          assertThat(failure.isRetryable()).isFalse();
+        });
+  }
+
+  @Test
+  void provesALongReadByADeclaredVersion() {
+    try (ConnectorHarness declared =
+        declareAccounts(Map.of("version", Map.of("label", "versions", "property", "account")))) {
+      runBesideWriter(
+          _ -> "CREATE (:other)",
+          () -> assertThat(declared.readRows(LONG_QUERY)).containsExactly("1200000|0"));
+      runBesideWriter(
+          number ->
+              formatTransfer(number % 2 == 0 ? -1 : 1)
+                  + " WITH 1 AS done MATCH (v:versions) SET v.account = v.account + 1",
+          () ->
+              assertThatThrownBy(() -> declared.readRows(LONG_QUERY))
+                  .isInstanceOf(SnapshotChangedException.class));
+    }
+  }
+
+  @Test
+  void provesLongReadsOfATableThatGrowsMeanwhile() {
+    String append =
+        "CREATE (:account {id: %1$d, balance: %1$d}), (:account {id: %1$d, balance: -%1$d})";
+    try (ConnectorHarness declared =
+        declareAccounts(Map.of("append_only", true, "sequence_property", "id"))) {
+      BoundFragment pairs = declared.prepareQuery(LONG_QUERY);
+      BoundFragment count = declared.prepareQuery("SELECT 600 * count(*), 0 FROM account");
+      runBesideWriter(
+          number -> append.formatted(ACCOUNT_COUNT + number),
+          () -> {
+            try (BackendSession session = declared.openSession(true, 1)) {
+              assertThat(pairs.readRows(session)).isEqualTo(count.readRows(session));
+              session.verifySnapshot();
+            }
+          });
+      // A row below the sequence maximum cannot be left out, so it is detected.
+      List<String> writes = new ArrayList<>(List.of(append.formatted(ACCOUNT_COUNT + 1)));
+      assertThat(
+              this.<Boolean>runWithRetry(
+                  declared,
+                  session -> {
+                    List<String> earlierRows = count.readRows(session);
+                    writes.forEach(this::runCypher);
+                    writes.clear();
+                    return earlierRows.equals(count.readRows(session));
+                  }))
+          .isTrue();
+    } finally {
+      runCypher("MATCH (a:account) WHERE a.id > " + ACCOUNT_COUNT + " DELETE a");
+    }
+  }
+
+  private ConnectorHarness declareAccounts(Map<String, Object> keys) {
+    Map<String, Object> table = new HashMap<>(keys);
+    table.put("label", "account");
+    return declareTable("account", table);
+  }
+
+  /** Runs {@code attempt}, and once more on the retained snapshot if its verification fails. */
+  private <T> T runWithRetry(ConnectorHarness target, Function<BackendSession, T> attempt) {
+    try {
+      return runAttempt(target.getConnector()::openSession, attempt);
+    } catch (SnapshotChangedException exception) {
+      return runAttempt(exception.getRetainedSnapshot(), attempt);
+    }
+  }
+
+  private static <T> T runAttempt(RetainedSnapshot source, Function<BackendSession, T> attempt) {
+    long deadlineNanos = System.nanoTime() + Duration.ofMinutes(1).toNanos();
+    try (BackendSession session = source.openSession(new SessionOptions(true, 1, deadlineNanos))) {
+      T result = attempt.apply(session);
+      session.verifySnapshot();
+      return result;
+    }
+  }
+
+  private Long readBalance(BackendSession session, long id) {
+    List<String> rows =
+        harness.prepareQuery("SELECT balance FROM account WHERE id = $1", id).readRows(session);
+    return rows.isEmpty() ? null : Long.valueOf(rows.getFirst());
+  }
+
+  private static String formatTransfer(int amount) {
+    return "MATCH (a:account {id: 1}), (b:account {id: %d}) SET a.balance = a.balance - %2$d, b.balance = b.balance + %2$d"
+        .formatted(ACCOUNT_COUNT, amount);
+  }
+
+  /** {@code statements} returns the text of each commit, numbered from 1. */
+  private void runBesideWriter(LongFunction<String> statements, Runnable reader) {
+    AtomicLong commitCount = new AtomicLong();
+    Runnable commit = () -> runCypher(statements.apply(commitCount.incrementAndGet()));
+    commit.run();
+    try (ScheduledExecutorService executor = Executors.newSingleThreadScheduledExecutor()) {
+      ScheduledFuture<?> writer =
+          executor.scheduleAtFixedRate(commit, 0, COMMIT_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+      reader.run();
+      assertThat(writer.isDone()).as("the writer has failed").isFalse();
+    }
+  }
+}

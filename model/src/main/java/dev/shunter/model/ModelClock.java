@@ -17,13 +17,17 @@ public final class ModelClock {
     this.nanoClock = nanoClock;
   }
 
-  /** Returns a time after that of every entry of {@code model}. */
-  public synchronized long getTime(Model model) {
-    long nanos = nanoClock.getAsLong();
+  /** Continues from the time of {@code model}, unless the clock already does. */
+  public synchronized void observeModel(Model model) {
     if (model.time() != anchorTime) {
       anchorTime = model.time();
-      anchorNanos = nanos;
+      anchorNanos = nanoClock.getAsLong();
     }
-    return anchorTime + 1 + TimeUnit.NANOSECONDS.toMillis(nanos - anchorNanos);
+  }
+
+  /** Returns a time after that of every entry of {@code model}. */
+  public synchronized long getTime(Model model) {
+    observeModel(model);
+    return anchorTime + 1 + TimeUnit.NANOSECONDS.toMillis(nanoClock.getAsLong() - anchorNanos);
   }
 }

@@ -18,9 +18,7 @@ final class BinaryReader {
     buffer = ByteBuffer.wrap(bytes);
     formatVersion = readSmallCount();
     if (formatVersion < Formats.OLDEST || formatVersion > Formats.NEWEST) {
-      throw new IllegalArgumentException(
-          "%s has format version %d, but this release reads versions %d to %d"
-              .formatted(formatName, formatVersion, Formats.OLDEST, Formats.NEWEST));
+      throw new UnknownFormatException(formatName, formatVersion);
     }
   }
 

@@ -1,17 +1,25 @@
 package dev.shunter.server.query;
 
 import dev.shunter.cluster.ModelMachine;
+import dev.shunter.cluster.UnreadableDataException;
+import dev.shunter.model.Formats;
 import dev.shunter.model.Model;
+import dev.shunter.model.ModelClock;
+import dev.shunter.model.Observation;
 import dev.shunter.model.codec.ModelCodec;
 import dev.shunter.model.codec.ObservationCodec;
+import dev.shunter.model.codec.UnknownFormatException;
 import dev.shunter.model.training.Trainer;
 import java.util.List;
+import java.util.function.Function;
 
 /** Lets the cluster, which knows only bytes, train and replicate the model. */
 public final class ModelAdapter implements ModelMachine<Model> {
+  private final ModelClock clock = new ModelClock(System::nanoTime);
+
   @Override
   public int getNewestFormat() {
-    return 2;
+    return Formats.NEWEST;
   }
 
   @Override
@@ -21,7 +29,9 @@ public final class ModelAdapter implements ModelMachine<Model> {
 
   @Override
   public Model applyDelta(Model model, long version, byte[] delta) {
-    return model.applyDelta(ModelCodec.decodeDelta(delta));
+    Model updated = model.applyDelta(decodeBytes(delta, ModelCodec::decodeDelta));
+    clock.observeModel(updated);
+    return updated;
   }
 
   @Override
@@ -31,13 +41,24 @@ public final class ModelAdapter implements ModelMachine<Model> {
 
   @Override
   public Model decodeModel(byte[] encoded) {
-    return Model.EMPTY.applyDelta(ModelCodec.decodeDelta(encoded));
+    return Model.EMPTY.applyDelta(decodeBytes(encoded, ModelCodec::decodeDelta));
   }
 
   @Override
   public byte[] train(Model current, List<byte[]> records, int writeFormat) {
+    List<Observation> observations =
+        records.stream()
+            .map(record -> decodeBytes(record, ObservationCodec::decodeObservation))
+            .toList();
     return ModelCodec.encodeDelta(
-        Trainer.trainModel(
-            current, records.stream().map(ObservationCodec::decodeObservation).toList()));
+        Trainer.trainModel(current, observations, clock.getTime(current), writeFormat));
+  }
+
+  private static <T> T decodeBytes(byte[] bytes, Function<byte[], T> decoder) {
+    try {
+      return decoder.apply(bytes);
+    } catch (UnknownFormatException exception) {
+      throw new UnreadableDataException(String.valueOf(exception.getMessage()));
+    }
   }
 }

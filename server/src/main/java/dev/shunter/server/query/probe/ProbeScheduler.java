@@ -5,6 +5,7 @@ import dev.shunter.cluster.Permit;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.model.Model;
+import dev.shunter.model.ModelClock;
 import dev.shunter.model.Observation;
 import dev.shunter.model.TableStatistics;
 import dev.shunter.model.WorkSample;
@@ -52,9 +53,10 @@ public final class ProbeScheduler implements AutoCloseable {
 
   private final ClusterNode<Model> cluster;
   private final PlanRunner runner;
+  private final ModelClock clock = new ModelClock(System::nanoTime);
   private final Set<Table> usedTables = ConcurrentHashMap.newKeySet();
   private final Set<String> busyBackends = ConcurrentHashMap.newKeySet();
-  private final Map<String, Long> earliestProbeTimes = new ConcurrentHashMap<>();
+  private final Map<String, Long> earliestProbeNanos = new ConcurrentHashMap<>();
   private final Map<String, Long> driftTimes = new HashMap<>();
   private final ScheduledExecutorService ticker =
       Executors.newSingleThreadScheduledExecutor(
@@ -100,9 +102,7 @@ public final class ProbeScheduler implements AutoCloseable {
       }
       tables.stream()
           .filter(table -> isDue(table, valuation.findStatistics(table), probesUnused))
-          .sorted(
-              Comparator.comparing(
-                  table -> earliestProbeTimes.getOrDefault(table.getQualifiedName(), 0L)))
+          .sorted(Comparator.comparingLong(this::getEarliestProbeNanos))
           .filter(table -> busyBackends.add(table.backend()))
           .forEach(table -> Thread.startVirtualThread(() -> probeTable(table, valuation)));
     } catch (RuntimeException failure) {
@@ -111,8 +111,8 @@ public final class ProbeScheduler implements AutoCloseable {
   }
 
   private boolean isDue(Table table, @Nullable TableStatistics statistics, boolean probesUnused) {
-    long time = System.currentTimeMillis();
-    if (time < earliestProbeTimes.getOrDefault(table.getQualifiedName(), 0L)) {
+    long time = getModelTime();
+    if (System.nanoTime() < getEarliestProbeNanos(table)) {
       return false;
     }
     if (statistics == null) {
@@ -135,7 +135,8 @@ public final class ProbeScheduler implements AutoCloseable {
           cluster.requestPermit(Set.of(table.backend()), REQUESTED_TIMEOUT).join();
       if (permit.isPresent()) {
         TableProbe probe =
-            new TableProbe(runner, table, valuation, permit.get().getDeadlineNanos());
+            new TableProbe(
+                runner, table, valuation, permit.get().getDeadlineNanos(), this::getModelTime);
         try {
           publishProbe(probe.measureTable(), probe.getWorkSamples());
           usedTables.remove(table);
@@ -152,8 +153,7 @@ public final class ProbeScheduler implements AutoCloseable {
         LOGGER.warn("the probe of table {} failed unexpectedly", table, failure);
       }
     } finally {
-      earliestProbeTimes.put(
-          table.getQualifiedName(), System.currentTimeMillis() + pause.toMillis());
+      earliestProbeNanos.put(table.getQualifiedName(), System.nanoTime() + pause.toNanos());
       busyBackends.remove(table.backend());
     }
   }
@@ -161,7 +161,20 @@ public final class ProbeScheduler implements AutoCloseable {
   private void publishProbe(TableStatistics statistics, List<WorkSample> workSamples) {
     Observation observation =
         new Observation(
-            statistics.updateTime(), false, List.of(), List.of(), workSamples, List.of(statistics));
-    cluster.appendAsync(ObservationCodec.encodeObservation(observation));
+            System.currentTimeMillis(),
+            false,
+            List.of(),
+            List.of(),
+            workSamples,
+            List.of(statistics));
+    cluster.appendAsync(ObservationCodec.encodeObservation(observation, cluster.getWriteFormat()));
+  }
+
+  private long getModelTime() {
+    return clock.getTime(cluster.getCurrentModel().model());
+  }
+
+  private long getEarliestProbeNanos(Table table) {
+    return earliestProbeNanos.getOrDefault(table.getQualifiedName(), Long.MIN_VALUE);
   }
 }

@@ -29,7 +29,7 @@ public final class ResultSizeCheck {
             : null;
     if (table != null
         && table.countMillis() < TableProbe.TIMED_OUT_COUNT_DURATION.toMillis()
-        && System.currentTimeMillis() - table.updateTime() < COUNT_LIFETIME.toMillis()
+        && subject.valuation().model().time() - table.updateTime() < COUNT_LIFETIME.toMillis()
         && table.rowCount() * root.columns().size() * VALUE_BYTE_COUNT > byteLimit) {
       throw new SqlException(
               SqlState.PROGRAM_LIMIT_EXCEEDED,

@@ -17,6 +17,7 @@ import dev.shunter.server.query.execution.RunTrace;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Measures one table within one permit's deadline. Used once. */
@@ -45,9 +46,16 @@ final class TableProbe {
   private final Table table;
   private final Valuation valuation;
   private final long deadlineNanos;
+  private final LongSupplier modelClock;
   private final List<WorkSample> workSamples = new ArrayList<>();
 
-  TableProbe(PlanRunner runner, Table table, Valuation valuation, long deadlineNanos) {
+  TableProbe(
+      PlanRunner runner,
+      Table table,
+      Valuation valuation,
+      long deadlineNanos,
+      LongSupplier modelClock) {
+    this.modelClock = modelClock;
     executor = new ProbeExecutor(runner, valuation);
     this.table = table;
     this.valuation = valuation;
@@ -107,7 +115,7 @@ final class TableProbe {
       long rowCount, Duration countDuration, List<ColumnSample> samples) {
     List<ColumnStatistics> columns =
         samples.stream().map(sample -> sample.buildStatistics(rowCount)).toList();
-    long time = System.currentTimeMillis();
+    long time = modelClock.getAsLong();
     return new TableStatistics(
         table.getQualifiedName(),
         rowCount,
@@ -120,9 +128,9 @@ final class TableProbe {
         time);
   }
 
-  private static boolean needsNewSample(TableStatistics known, long rowCount) {
+  private boolean needsNewSample(TableStatistics known, long rowCount) {
     return known.columns().isEmpty()
-        || System.currentTimeMillis() - known.columnTime() > COLUMN_LIFETIME.toMillis()
+        || modelClock.getAsLong() - known.columnTime() > COLUMN_LIFETIME.toMillis()
         || Math.abs(Math.log1p(rowCount) - Math.log1p(known.rowCount())) > RESAMPLING_LOG_RATIO;
   }
 

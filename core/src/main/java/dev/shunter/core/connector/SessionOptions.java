@@ -1,5 +1,8 @@
 package dev.shunter.core.connector;
 
+import dev.shunter.core.plan.PlanNode;
+import java.util.List;
+
 /**
  * The needs of one attempt.
  *
@@ -9,12 +12,23 @@ package dev.shunter.core.connector;
  *     ones; at least 1
  * @param deadlineNanos the {@link System#nanoTime} after which the backend itself must abort the
  *     session's statements, even if this process is paused or dead
+ * @param plannedFragments those that the plan has for this session, which name the tables that the
+ *     snapshot must cover; empty if there is only one. A changed plan may execute others
  */
 public record SessionOptions(
     boolean isMultiStatement,
     int connectionCount,
     long deadlineNanos,
-    SpareConnections spareConnections) {
+    SpareConnections spareConnections,
+    List<PlanNode> plannedFragments) {
+  public SessionOptions(
+      boolean isMultiStatement,
+      int connectionCount,
+      long deadlineNanos,
+      SpareConnections spareConnections) {
+    this(isMultiStatement, connectionCount, deadlineNanos, spareConnections, List.of());
+  }
+
   public SessionOptions(boolean isMultiStatement, int connectionCount, long deadlineNanos) {
     this(isMultiStatement, connectionCount, deadlineNanos, SpareConnections.NONE);
   }

@@ -86,6 +86,7 @@ public enum ClientEncoding {
 
   private static boolean containsText(Type type) {
     return Types.isString(type)
+        || type.kind().isSentAsText()
         || type.kind() == TypeKind.JSON
         || type.kind() == TypeKind.JSONB
         || type.components().stream().anyMatch(ClientEncoding::containsText);

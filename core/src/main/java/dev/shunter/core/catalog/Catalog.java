@@ -1,5 +1,9 @@
 package dev.shunter.core.catalog;
 
+import dev.shunter.core.type.Type;
+import dev.shunter.core.type.TypeKind;
+import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** An immutable snapshot of the relations that queries can name. Lookups do no I/O. */
@@ -18,4 +22,21 @@ public interface Catalog {
   @Nullable Table findTable(String schema, String name);
 
   @Nullable View findView(String schema, String name);
+
+  /** Returns the distinct {@link Table#streamBackendTypes} of all tables. */
+  default List<Type> getBackendTypes() {
+    return List.of();
+  }
+
+  /**
+   * Finds an enum type by its name, whose schema is ignored. Those of {@code preferredTables} come
+   * first.
+   */
+  default @Nullable Type findType(String name, List<Table> preferredTables) {
+    return Stream.concat(
+            preferredTables.stream().flatMap(Table::streamBackendTypes), getBackendTypes().stream())
+        .filter(type -> type.kind() == TypeKind.ENUM && ("." + name).endsWith("." + type))
+        .findFirst()
+        .orElse(null);
+  }
 }

@@ -1,6 +1,9 @@
 package dev.shunter.core.catalog;
 
+import dev.shunter.core.type.Type;
+import dev.shunter.core.type.TypeKind;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,8 +24,33 @@ public record Table(
     List<List<Integer>> accessPaths,
     @Nullable Object handle) {
 
+  /** A handle of an engine in which tables can have partitions or child tables. */
+  public interface InheritanceMember {
+    /** Tests whether the table is a partition, which queries can name but listings omit. */
+    boolean isPartition();
+
+    /** Returns the handle that reads the table without its partitions and child tables. */
+    InheritanceMember withoutChildren();
+  }
+
   public String getQualifiedName() {
     return schema + "." + name;
+  }
+
+  /** Returns the table that {@code FROM ONLY} reads. */
+  public Table withoutChildren() {
+    return handle instanceof InheritanceMember member
+        ? new Table(
+            backend, schema, name, columns, primaryKey, accessPaths, member.withoutChildren())
+        : this;
+  }
+
+  /** Returns the enum, citext and opaque types of the columns and of their array elements. */
+  public Stream<Type> streamBackendTypes() {
+    return columns.stream()
+        .map(TableColumn::type)
+        .map(type -> type.kind() == TypeKind.ARRAY ? type.getElementType() : type)
+        .filter(type -> type.kind().isSentAsText());
   }
 
   @Override

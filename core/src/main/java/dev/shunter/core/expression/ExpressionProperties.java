@@ -168,13 +168,13 @@ public final class ExpressionProperties {
               index -> getCastFailureMode(from.getComponentType(index), to.getComponentType(index)))
           .reduce(FailureMode.NEVER, BinaryOperator.maxBy(Comparator.<FailureMode>naturalOrder()));
     }
-    if (Types.isString(to) || to.kind() == TypeKind.CHAR) {
+    if (TypeCategory.classify(to) == TypeCategory.STRING || to.kind() == TypeKind.CHAR) {
       return Types.isInteger(from) && to.kind() == TypeKind.CHAR
           ? FailureMode.OVERFLOW
           : FailureMode.NEVER;
     }
     if (from.kind() != to.kind()
-        && (Types.isString(from)
+        && (TypeCategory.classify(from) == TypeCategory.STRING
             || from.kind() == TypeKind.UNKNOWN
             || from.kind() == TypeKind.JSON
             || from.kind() == TypeKind.JSONB)) {
@@ -199,7 +199,8 @@ public final class ExpressionProperties {
     }
     boolean parsesDateTime =
         TypeCategory.classify(to) == TypeCategory.DATETIME
-            && (Types.isString(from) || from.kind() == TypeKind.UNKNOWN);
+            && (TypeCategory.classify(from) == TypeCategory.STRING
+                || from.kind() == TypeKind.UNKNOWN);
     return parsesDateTime || hasContextDependentText(from) || hasContextDependentText(to);
   }
 

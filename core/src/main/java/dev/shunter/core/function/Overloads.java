@@ -9,6 +9,7 @@ import dev.shunter.core.error.SqlException;
 import dev.shunter.core.type.Type;
 import dev.shunter.core.type.TypeCategory;
 import dev.shunter.core.type.TypeKind;
+import dev.shunter.core.type.Types;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -66,7 +67,7 @@ final class Overloads<F> {
     List<Overload<F>> best =
         accepted.size() > 1 ? selectBest(accepted, argumentTypes, isOperator(name)) : accepted;
     if (best.size() != 1) {
-      throw createError(name, argumentTypes, !accepted.isEmpty());
+      throw Types.addCastHint(createError(name, argumentTypes, !accepted.isEmpty()), argumentTypes);
     }
     Signature signature = best.getFirst().signature();
     List<Type> boundTypes = signature.bindParameters(argumentTypes);

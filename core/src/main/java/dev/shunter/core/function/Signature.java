@@ -40,6 +40,7 @@ record Signature(
     /** One type for all such slots, without conversions. */
     ANYELEMENT,
     ANYNONARRAY,
+    ANYENUM,
     ANYARRAY,
     /** The common type of all such slots. */
     ANYCOMPATIBLE,
@@ -66,7 +67,15 @@ record Signature(
     }
 
     boolean isExactly(Type argumentType) {
-      return polymorphism == Polymorphism.NONE && type.getOid() == argumentType.getOid();
+      return polymorphism == Polymorphism.NONE
+          && type.kind() == argumentType.kind()
+          && (type.kind() != TypeKind.ARRAY
+              || type.getElementType().kind() == argumentType.getElementType().kind());
+    }
+
+    /** Tests whether the slot stands for several types of one kind, and takes its argument's. */
+    boolean isGenericKind() {
+      return type.kind() == TypeKind.RECORD || type.kind() == TypeKind.CITEXT;
     }
   }
 
@@ -100,9 +109,7 @@ record Signature(
 
   boolean isPolymorphic() {
     return parameters.stream()
-        .anyMatch(
-            slot ->
-                slot.polymorphism() != Polymorphism.NONE || slot.type().kind() == TypeKind.RECORD);
+        .anyMatch(slot -> slot.polymorphism() != Polymorphism.NONE || slot.isGenericKind());
   }
 
   /** Tests whether the arguments can be converted implicitly to the parameters. */
@@ -119,7 +126,9 @@ record Signature(
           switch (slot.polymorphism()) {
             case NONE -> Types.canCoerce(type, slot.type(), CoercionContext.IMPLICIT);
             case ANY, ANYELEMENT, ANYCOMPATIBLE -> true;
-            case ANYNONARRAY -> type.kind() != TypeKind.ARRAY;
+            // The source of an opaque type may define its own || operator.
+            case ANYNONARRAY -> type.kind() != TypeKind.ARRAY && type.kind() != TypeKind.OPAQUE;
+            case ANYENUM -> type.kind() == TypeKind.ENUM;
             case ANYARRAY, ANYCOMPATIBLEARRAY ->
                 type.kind() == TypeKind.ARRAY || type.kind() == TypeKind.UNKNOWN;
           };
@@ -127,7 +136,10 @@ record Signature(
         return false;
       }
     }
-    return deduceElementType(argumentTypes) != null;
+    // Like a server without the extension, untyped literals alone never select a citext overload.
+    boolean needsCitext = parameters.stream().anyMatch(slot -> slot.type().equals(Type.CITEXT));
+    return (!needsCitext || argumentTypes.stream().anyMatch(type -> type.kind() == TypeKind.CITEXT))
+        && deduceElementType(argumentTypes) != null;
   }
 
   /**
@@ -171,7 +183,9 @@ record Signature(
     for (Type type : argumentTypes) {
       Slot slot = getParameter(boundTypes.size());
       boolean keepsType =
-          slot.polymorphism() == Polymorphism.ANY || slot.type().kind() == TypeKind.RECORD;
+          slot.polymorphism() == Polymorphism.ANY
+              || slot.type().kind() == TypeKind.RECORD
+              || (slot.isGenericKind() && slot.isExactly(type));
       boundTypes.add(
           keepsType
               ? (type.kind() == TypeKind.UNKNOWN ? Type.TEXT : type.withoutModifiers())
@@ -182,7 +196,13 @@ record Signature(
 
   List<Type> bindResults(List<Type> argumentTypes) {
     Type elementType = requireNonNull(deduceElementType(argumentTypes));
-    return results.stream().map(slot -> bindSlot(slot, elementType)).toList();
+    return results.stream()
+        .map(
+            slot ->
+                slot.type().equals(Type.CITEXT)
+                    ? argumentTypes.getFirst()
+                    : bindSlot(slot, elementType))
+        .toList();
   }
 
   private static Type bindSlot(Slot slot, Type elementType) {

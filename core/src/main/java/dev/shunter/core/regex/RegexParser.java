@@ -259,10 +259,9 @@ final class RegexParser {
         last = readBracketCharacter();
         check(last >= first, "invalid character range");
       }
-      members.add(named != null ? named : CharacterClasses.createRange(first, last));
+      members.add(named != null ? named : createRange(first, last));
     }
-    IntPredicate union =
-        foldCase(character -> members.stream().anyMatch(member -> member.test(character)));
+    IntPredicate union = character -> members.stream().anyMatch(member -> member.test(character));
     BitSet asciiMembers = new BitSet();
     IntStream.range(0, 0x80).filter(union).forEach(asciiMembers::set);
     IntPredicate condition =
@@ -273,7 +272,9 @@ final class RegexParser {
   private @Nullable IntPredicate readBracketClass() {
     if (pattern.startsWith("[:", position)) {
       String name = require(match(BRACKET_ITEM), "brackets [] not balanced").group(2);
-      return require(CharacterClasses.findByName(name), "invalid character class");
+      boolean isAnyCase = options.ignoresCase() && (name.equals("upper") || name.equals("lower"));
+      return require(
+          CharacterClasses.findByName(isAnyCase ? "alpha" : name), "invalid character class");
     }
     IntPredicate escaped =
         peek() == '\\' && position + 1 < pattern.length()
@@ -294,7 +295,7 @@ final class RegexParser {
   }
 
   private RegexNode createLiteral(int expected) {
-    return new Characters(foldCase(character -> character == expected));
+    return new Characters(createRange(expected, expected));
   }
 
   private RegexNode createComplement(IntPredicate excluded) {
@@ -303,11 +304,13 @@ final class RegexParser {
         character -> !excluded.test(character) && !(excludesNewline && character == '\n'));
   }
 
-  private IntPredicate foldCase(IntPredicate condition) {
-    return options.ignoresCase()
-        ? character ->
-            condition.test(character) || condition.test(CharacterClasses.switchCase(character))
-        : condition;
+  private IntPredicate createRange(int first, int last) {
+    if (!options.ignoresCase()) {
+      return CharacterClasses.createRange(first, last);
+    }
+    return first == last
+        ? CharacterClasses.createCaseVariants(first)
+        : CharacterClasses.createCaselessRange(first, last);
   }
 
   private int peek() {

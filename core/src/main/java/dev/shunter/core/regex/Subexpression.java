@@ -6,7 +6,7 @@ import dev.shunter.core.regex.RegexNode.Group;
 import dev.shunter.core.regex.RegexNode.Preference;
 import dev.shunter.core.regex.RegexNode.Repetition;
 import dev.shunter.core.regex.RegexNode.Sequence;
-import dev.shunter.core.text.Texts;
+import dev.shunter.core.text.UnicodeText;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayDeque;
 import java.util.BitSet;
@@ -89,7 +89,7 @@ final class Subexpression {
       }
       case Backreference(var number) -> {
         UnaryOperator<String> fold =
-            builder.ignoresCase ? Texts::toLowerCase : UnaryOperator.identity();
+            builder.ignoresCase ? UnicodeText::toLowerCase : UnaryOperator.identity();
         yield (subject, start, end, captures) -> {
           subject.countSteps(end - start);
           return captures[2 * number] >= 0

@@ -26,7 +26,7 @@ public final class LikePattern {
 
   public LikePattern(String pattern, boolean ignoresCase) {
     this.ignoresCase = ignoresCase;
-    String folded = ignoresCase ? Texts.toLowerCase(pattern) : pattern;
+    String folded = ignoresCase ? UnicodeText.toLowerCase(pattern) : pattern;
     IntArrayList parsed = new IntArrayList(folded.length());
     for (int position = 0; position < folded.length(); position++) {
       char unit = folded.charAt(position);
@@ -42,7 +42,7 @@ public final class LikePattern {
   }
 
   public boolean matches(String text) {
-    String folded = ignoresCase ? Texts.toLowerCase(text) : text;
+    String folded = ignoresCase ? UnicodeText.toLowerCase(text) : text;
     return literals != null ? matchLiterals(literals, folded) : matchElements(folded);
   }
 

@@ -7,7 +7,7 @@ import dev.shunter.core.error.SqlException;
 import java.util.List;
 import java.util.function.IntPredicate;
 
-/** Text primitives for collation "C": characters are code points, and only ASCII has case. */
+/** Text primitives. Characters are code points; letters and case are ASCII, as in keywords. */
 public final class Texts {
   /** The most characters or bytes that a function may put in one value. */
   public static final int MAXIMUM_LENGTH = 16 << 20;

@@ -42,7 +42,7 @@ public final class BinaryCodec {
   /** Decodes and validates a value that a client sent. */
   public static Object decode(Type type, byte[] bytes) {
     try {
-      return decodeValue(type, ByteBuffer.wrap(bytes));
+      return decodeValue(type, ByteBuffer.wrap(bytes), true);
     } catch (BufferUnderflowException | IndexOutOfBoundsException e) {
       throw new SqlException(PROTOCOL_VIOLATION, "insufficient data left in message", e);
     }
@@ -65,7 +65,10 @@ public final class BinaryCodec {
     }
   }
 
-  /** Appends a value that a PostgreSQL server sent. Text is trusted to be valid. */
+  /**
+   * Appends a value that a PostgreSQL server sent. Text is trusted to be valid, and the OIDs of
+   * elements and fields, which may be those of the server's own types, are ignored.
+   */
   public static void read(Type type, byte[] bytes, int offset, int length, VectorBuilder output) {
     switch (type.kind().getStorage()) {
       case LONG ->
@@ -77,7 +80,7 @@ public final class BinaryCodec {
           output.appendValue(
               Types.isString(type)
                   ? new String(bytes, offset, length, UTF_8)
-                  : decodeValue(type, ByteBuffer.wrap(bytes, offset, length)));
+                  : decodeValue(type, ByteBuffer.wrap(bytes, offset, length), false));
     }
   }
 
@@ -100,7 +103,7 @@ public final class BinaryCodec {
   private static long convertLong(Type type, long bits) {
     return switch (type.kind()) {
       case BOOLEAN -> bits != 0 ? 1 : 0;
-      case SMALLINT, INTEGER, BIGINT -> bits;
+      case SMALLINT, INTEGER, BIGINT, MONEY -> bits;
       case DATE ->
           bits == Integer.MAX_VALUE
               ? INFINITY
@@ -125,7 +128,7 @@ public final class BinaryCodec {
   }
 
   /** Decodes all remaining bytes of {@code input}. */
-  private static Object decodeValue(Type type, ByteBuffer input) {
+  private static Object decodeValue(Type type, ByteBuffer input, boolean checksOids) {
     if (type.kind().getStorage() != Storage.OBJECT) {
       VectorBuilder builder = new VectorBuilder(type, 1);
       read(type, input.array(), input.arrayOffset() + input.position(), input.remaining(), builder);
@@ -139,6 +142,7 @@ public final class BinaryCodec {
             yield new Interval(input.getInt(), days, microseconds);
           }
           case UUID -> new UUID(input.getLong(), input.getLong());
+          case INET, CIDR -> NetworkAddress.read(type, input).format(type);
           case BYTEA -> {
             byte[] bytes = new byte[input.remaining()];
             input.get(bytes);
@@ -148,8 +152,8 @@ public final class BinaryCodec {
             int code = input.get() & 0xff;
             yield code == 0 ? "" : Character.toString(code);
           }
-          case ARRAY -> decodeArray(type, input);
-          case RECORD -> decodeRecord(type, input);
+          case ARRAY -> decodeArray(type, input, checksOids);
+          case RECORD -> decodeRecord(type, input, checksOids);
           default -> {
             if (type.kind() == TypeKind.JSONB && input.get() != JSONB_VERSION) {
               throw createFormatError(type);
@@ -163,11 +167,12 @@ public final class BinaryCodec {
     return value;
   }
 
-  private static List<@Nullable Object> decodeArray(Type type, ByteBuffer input) {
+  private static List<@Nullable Object> decodeArray(
+      Type type, ByteBuffer input, boolean checksOids) {
     int dimensionCount = input.getInt();
     input.getInt();
     int elementOid = input.getInt();
-    if (elementOid != type.getElementType().getOid()) {
+    if (checksOids && elementOid != type.getElementType().getOid()) {
       throw new SqlException(
           DATATYPE_MISMATCH,
           "binary data has array element type "
@@ -183,32 +188,33 @@ public final class BinaryCodec {
             "an array with several dimensions or a lower bound other than 1");
       }
       for (int index = 0; index < length; index++) {
-        elements.add(decodeComponent(type.getElementType(), input));
+        elements.add(decodeComponent(type.getElementType(), input, checksOids));
       }
     }
     return elements;
   }
 
-  private static List<@Nullable Object> decodeRecord(Type type, ByteBuffer input) {
+  private static List<@Nullable Object> decodeRecord(
+      Type type, ByteBuffer input, boolean checksOids) {
     if (input.getInt() != type.components().size()) {
       throw createFormatError(type);
     }
     List<@Nullable Object> fields = new ArrayList<>();
     for (Type fieldType : type.components()) {
-      if (input.getInt() != fieldType.getOid()) {
+      if (input.getInt() != fieldType.getOid() && checksOids) {
         throw createFormatError(type);
       }
-      fields.add(decodeComponent(fieldType, input));
+      fields.add(decodeComponent(fieldType, input, checksOids));
     }
     return fields;
   }
 
-  private static @Nullable Object decodeComponent(Type type, ByteBuffer input) {
+  private static @Nullable Object decodeComponent(Type type, ByteBuffer input, boolean checksOids) {
     int length = input.getInt();
     if (length == -1) {
       return null;
     }
-    Object value = decodeValue(type, input.slice(input.position(), length));
+    Object value = decodeValue(type, input.slice(input.position(), length), checksOids);
     input.position(input.position() + length);
     return value;
   }
@@ -217,7 +223,7 @@ public final class BinaryCodec {
     switch (type.kind()) {
       case BOOLEAN -> output.writeByte((int) value);
       case SMALLINT -> output.writeShort((int) value);
-      case BIGINT, TIME -> output.writeLong(value);
+      case BIGINT, TIME, MONEY -> output.writeLong(value);
       case DATE ->
           output.writeInt(
               DateTimes.isFinite(value)
@@ -254,6 +260,8 @@ public final class BinaryCodec {
         output.writeLong(uuid.getLeastSignificantBits());
       }
       case List<?> elements -> writeComposite(type, elements, output);
+      case String text when type.kind() == TypeKind.INET || type.kind() == TypeKind.CIDR ->
+          NetworkAddress.parse(text).write(type, output);
       case String text when type.kind() == TypeKind.CHAR ->
           output.writeByte(text.isEmpty() ? 0 : text.charAt(0));
       default -> {

@@ -60,17 +60,25 @@ public final class Casts {
       Object value, Type from, Type to, EvaluationContext context) {
     TypeKind source = from.kind();
     ZoneId timeZone = context.timeZone();
+    boolean isTargetString = TypeCategory.classify(to) == TypeCategory.STRING;
     if (source == to.kind()) {
       return to.components().isEmpty() ? value : castComponents((List<?>) value, from, to, context);
     }
-    if (source == TypeKind.UNKNOWN || Types.isString(from)) {
+    if (source == TypeKind.UNKNOWN || TypeCategory.classify(from) == TypeCategory.STRING) {
       String text =
-          source == TypeKind.BPCHAR && Types.isString(to)
+          source == TypeKind.BPCHAR && isTargetString
               ? Texts.removePadding((String) value)
               : (String) value;
       return parseText(text, to, context);
     }
-    if (Types.isString(to)) {
+    if (TypeCategory.classify(from) == TypeCategory.NETWORK && to.kind() != TypeKind.NAME) {
+      NetworkAddress address = NetworkAddress.parse((String) value);
+      return (to.kind() == TypeKind.CIDR ? address.getNetwork() : address).format(to);
+    }
+    if (source == TypeKind.MONEY && to.kind() == TypeKind.NUMERIC) {
+      return Money.convertToNumeric((Long) value);
+    }
+    if (isTargetString) {
       boolean hasOwnText =
           value instanceof ZeroBasedList
               || (source == TypeKind.BOOLEAN && to.kind() != TypeKind.NAME);
@@ -91,6 +99,9 @@ public final class Casts {
           value instanceof Double number
               ? Numerics.convertFloat(number, source == TypeKind.REAL)
               : BigDecimal.valueOf((Long) value);
+      case MONEY ->
+          Money.convertNumeric(
+              value instanceof Long amount ? BigDecimal.valueOf(amount) : (BigDecimal) value);
       case CHAR -> {
         long code = (Long) value;
         if (code != (byte) code) {
@@ -123,6 +134,9 @@ public final class Casts {
   }
 
   private static Object parseText(String text, Type type, EvaluationContext context) {
+    if (type.containsKind(TypeKind.OPAQUE)) {
+      throw Types.createOpaqueError(type, "input from text");
+    }
     if (isObjectAlias(type)
         && !text.chars().allMatch(Texts::isDigit)
         && context.session() instanceof ObjectNameResolver resolver) {

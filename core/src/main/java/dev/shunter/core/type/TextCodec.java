@@ -42,7 +42,10 @@ public final class TextCodec {
               Integers.parseObjectIdentifier(text);
           case REAL, DOUBLE -> Floats.parse(text, type);
           case NUMERIC -> Numerics.parse(text);
-          case TEXT, VARCHAR, BPCHAR, UNKNOWN -> text;
+          case TEXT, VARCHAR, BPCHAR, CITEXT, OPAQUE, UNKNOWN -> text;
+          case ENUM -> type.getLabels().get(type.getEnumeration().getIndex(text));
+          case INET, CIDR -> NetworkAddress.parse(type, text).format(type);
+          case MONEY -> Money.parse(text);
           case NAME -> Texts.truncateName(text);
           case CHAR -> parseByte(text);
           case DATE, TIME, TIMESTAMP, TIMESTAMPTZ -> DateTimeParser.parse(type, text, timeZone);
@@ -67,6 +70,7 @@ public final class TextCodec {
         writeLong(type, (Long) value, timeZone, output);
         yield output.toString();
       }
+      case MONEY -> Money.format((Long) value);
       case INTERVAL -> DateTimeWriter.formatInterval((Interval) value);
       case BYTEA -> "\\x" + HexFormat.of().formatHex((byte[]) value);
       case CHAR ->
@@ -100,6 +104,7 @@ public final class TextCodec {
   private static void writeLong(Type type, long value, ZoneId timeZone, ByteOutput output) {
     switch (type.kind()) {
       case BOOLEAN -> output.writeByte(value != 0 ? 't' : 'f');
+      case MONEY -> output.writeUtf8(Money.format(value));
       case DATE -> DateTimeWriter.writeDate(value, output);
       case TIME -> DateTimeWriter.writeTime(value, output);
       case TIMESTAMP -> DateTimeWriter.writeTimestamp(value, null, output);

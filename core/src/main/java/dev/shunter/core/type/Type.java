@@ -1,6 +1,9 @@
 package dev.shunter.core.type;
 
+import dev.shunter.core.text.CaseMapping;
 import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A PostgreSQL type.
@@ -9,10 +12,19 @@ import java.util.List;
  * @param scale the declared scale of a numeric type, or {@link #UNCONSTRAINED}
  * @param components the element type of an array or the field types of a record; otherwise empty
  * @param fieldNames the names of a record's fields; empty if they are anonymous
+ * @param definition set for an enum, an opaque type, and citext with a case mapping other than the
+ *     reference's
  */
 public record Type(
-    TypeKind kind, int precision, int scale, List<Type> components, List<String> fieldNames) {
+    TypeKind kind,
+    int precision,
+    int scale,
+    List<Type> components,
+    List<String> fieldNames,
+    @Nullable TypeDefinition definition) {
   public static final int UNCONSTRAINED = -1;
+  private static final int FIRST_BACKEND_TYPE_OID = 2_010_000_000;
+  private static final int BACKEND_TYPE_BUCKET_COUNT = 60_000_000;
 
   public static final Type BOOLEAN = of(TypeKind.BOOLEAN);
   public static final Type SMALLINT = of(TypeKind.SMALLINT);
@@ -35,11 +47,15 @@ public record Type(
   public static final Type BYTEA = of(TypeKind.BYTEA);
   public static final Type JSON = of(TypeKind.JSON);
   public static final Type JSONB = of(TypeKind.JSONB);
+  public static final Type CITEXT = of(TypeKind.CITEXT);
+  public static final Type INET = of(TypeKind.INET);
+  public static final Type CIDR = of(TypeKind.CIDR);
+  public static final Type MONEY = of(TypeKind.MONEY);
   public static final Type OID = of(TypeKind.OID);
   public static final Type UNKNOWN = of(TypeKind.UNKNOWN);
 
   public Type(TypeKind kind, int precision, int scale, List<Type> components) {
-    this(kind, precision, scale, components, List.of());
+    this(kind, precision, scale, components, List.of(), null);
   }
 
   /** Returns the type of {@code kind} without modifiers. */
@@ -56,7 +72,54 @@ public record Type(
   }
 
   public static Type createRecord(List<Type> fieldTypes, List<String> fieldNames) {
-    return new Type(TypeKind.RECORD, UNCONSTRAINED, UNCONSTRAINED, fieldTypes, fieldNames);
+    return new Type(TypeKind.RECORD, UNCONSTRAINED, UNCONSTRAINED, fieldTypes, fieldNames, null);
+  }
+
+  /** Creates an enum type whose {@code labels} are in ascending order. */
+  public static Type createEnum(String name, List<String> labels) {
+    return createDefined(TypeKind.ENUM, new TypeDefinition.Enumeration(name, labels));
+  }
+
+  /** Creates a type whose values can be selected and cast to text, but not compared. */
+  public static Type createOpaque(String name) {
+    return createDefined(TypeKind.OPAQUE, new TypeDefinition.Opaque(name));
+  }
+
+  /** Creates the citext type of a database whose locale has {@code mapping}. */
+  public static Type createCitext(CaseMapping mapping) {
+    return mapping == CaseMapping.SIMPLE
+        ? CITEXT
+        : createDefined(TypeKind.CITEXT, new TypeDefinition.CaseInsensitive(mapping));
+  }
+
+  private static Type createDefined(TypeKind kind, TypeDefinition definition) {
+    return new Type(kind, UNCONSTRAINED, UNCONSTRAINED, List.of(), List.of(), definition);
+  }
+
+  /** Returns the labels of an enum type in ascending order. */
+  public List<String> getLabels() {
+    return getEnumeration().getLabels();
+  }
+
+  TypeDefinition.Enumeration getEnumeration() {
+    return (TypeDefinition.Enumeration) Objects.requireNonNull(definition);
+  }
+
+  /** Returns the mapping by which a citext type compares. */
+  public CaseMapping getCaseMapping() {
+    return definition instanceof TypeDefinition.CaseInsensitive(var mapping)
+        ? mapping
+        : CaseMapping.SIMPLE;
+  }
+
+  /** Tests whether this type, or an element or field at any depth, is of {@code searchedKind}. */
+  public boolean containsKind(TypeKind searchedKind) {
+    for (Type component : components) {
+      if (component.containsKind(searchedKind)) {
+        return true;
+      }
+    }
+    return kind == searchedKind;
   }
 
   /** Returns the name of a record's field, which is f1, f2 and so on if it is anonymous. */
@@ -73,8 +136,24 @@ public record Type(
     return components.get(kind == TypeKind.ARRAY ? 0 : index);
   }
 
+  /** Returns the OID on the wire, where an enum, citext and an opaque type are text. */
   public int getOid() {
     return kind == TypeKind.ARRAY ? getElementType().kind.getArrayOid() : kind.getOid();
+  }
+
+  /**
+   * Returns the OID in {@code pg_type}, which for a backend's own type is a hash of its definition.
+   */
+  public int getCatalogOid() {
+    Type scalar = kind == TypeKind.ARRAY ? getElementType() : this;
+    if (!scalar.kind.isSentAsText()) {
+      return getOid();
+    }
+    int hash =
+        Objects.hash(scalar.toString(), scalar.kind == TypeKind.ENUM ? scalar.getLabels() : null);
+    return FIRST_BACKEND_TYPE_OID
+        + 2 * Math.floorMod(hash, BACKEND_TYPE_BUCKET_COUNT)
+        + (kind == TypeKind.ARRAY ? 1 : 0);
   }
 
   /** Returns this type without precision, scale or length. */
@@ -84,11 +163,15 @@ public record Type(
         UNCONSTRAINED,
         UNCONSTRAINED,
         components.stream().map(Type::withoutModifiers).toList(),
-        fieldNames);
+        fieldNames,
+        definition);
   }
 
   @Override
   public String toString() {
+    if (definition != null) {
+      return definition.name();
+    }
     return kind == TypeKind.ARRAY ? getElementType() + "[]" : kind.getSqlName();
   }
 }

@@ -9,6 +9,8 @@ public enum TypeCategory {
   TIMESPAN,
   ARRAY,
   RECORD,
+  ENUM,
+  NETWORK,
   OTHER,
   INTERNAL,
   UNKNOWN;
@@ -22,17 +24,20 @@ public enum TypeCategory {
           REAL,
           DOUBLE,
           NUMERIC,
+          MONEY,
           OID,
           REGCLASS,
           REGTYPE,
           REGPROC,
           REGNAMESPACE ->
           NUMBER;
-      case TEXT, VARCHAR, BPCHAR, NAME -> STRING;
+      case TEXT, VARCHAR, BPCHAR, NAME, CITEXT -> STRING;
+      case ENUM -> ENUM;
+      case INET, CIDR -> NETWORK;
       case CHAR -> INTERNAL;
       case DATE, TIME, TIMESTAMP, TIMESTAMPTZ -> DATETIME;
       case INTERVAL -> TIMESPAN;
-      case UUID, BYTEA, JSON, JSONB -> OTHER;
+      case UUID, BYTEA, JSON, JSONB, OPAQUE -> OTHER;
       case ARRAY -> ARRAY;
       case RECORD -> RECORD;
       case UNKNOWN -> UNKNOWN;
@@ -42,7 +47,7 @@ public enum TypeCategory {
   /** Tests whether {@code type} wins ties within its category. */
   public static boolean isPreferred(Type type) {
     return switch (type.kind()) {
-      case BOOLEAN, DOUBLE, OID, TEXT, TIMESTAMPTZ, INTERVAL -> true;
+      case BOOLEAN, DOUBLE, OID, TEXT, TIMESTAMPTZ, INTERVAL, INET -> true;
       default -> false;
     };
   }

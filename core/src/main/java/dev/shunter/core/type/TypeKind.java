@@ -47,6 +47,18 @@ public enum TypeKind {
   JSON("json", "json", 114, 199, Storage.OBJECT),
   /** {@code String}: the text that PostgreSQL prints for the value. */
   JSONB("jsonb", "jsonb", 3802, 3807, Storage.OBJECT),
+  /** {@code String}; compared by its lower-case form. */
+  CITEXT("citext", "citext", 25, 1009, Storage.OBJECT),
+  /** {@code String}: the label; ordered by its position in {@link Type#getLabels}. */
+  ENUM("anyenum", "anyenum", 25, 1009, Storage.OBJECT),
+  /** {@code String}: the backend's text of a value that Shunter cannot compare. */
+  OPAQUE("opaque", "opaque", 25, 1009, Storage.OBJECT),
+  /** {@code String}: the text that PostgreSQL prints for the value. */
+  INET("inet", "inet", 869, 1041, Storage.OBJECT),
+  /** {@code String}: the text that PostgreSQL prints for the value. */
+  CIDR("cidr", "cidr", 650, 651, Storage.OBJECT),
+  /** {@code Long}: cents. */
+  MONEY("money", "money", 790, 791, Storage.LONG),
   /** {@code Long}. */
   OID("oid", "oid", 26, 1028, Storage.LONG),
   /** {@code Long}. */
@@ -100,6 +112,16 @@ public enum TypeKind {
   /** Returns the name in {@code pg_type}, such as {@code float8}. */
   public String getCatalogName() {
     return catalogName;
+  }
+
+  /** Tests whether the kind has no OID of its own in PostgreSQL, and is sent to clients as text. */
+  public boolean isSentAsText() {
+    return this == CITEXT || this == ENUM || this == OPAQUE;
+  }
+
+  /** Tests whether the kind alone, without an element type or a definition, is a type. */
+  public boolean isCompleteType() {
+    return this != ARRAY && this != ENUM && this != OPAQUE;
   }
 
   public int getOid() {

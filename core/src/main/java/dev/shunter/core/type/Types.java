@@ -7,6 +7,7 @@ import static dev.shunter.core.error.SqlState.SYNTAX_ERROR;
 import static dev.shunter.core.error.SqlState.UNDEFINED_FUNCTION;
 
 import dev.shunter.core.error.SqlException;
+import dev.shunter.core.error.SqlState;
 import dev.shunter.core.type.TypeKind.Storage;
 import java.util.EnumSet;
 import java.util.HashMap;
@@ -38,14 +39,14 @@ public final class Types {
 
   static {
     for (TypeKind kind : TypeKind.values()) {
-      if (kind != TypeKind.ARRAY) {
+      if (kind.isCompleteType()) {
         Type type = Type.of(kind);
         TYPES_BY_NAME.put(kind.getSqlName(), type);
         TYPES_BY_NAME.put(kind.getCatalogName(), type);
-        TYPES_BY_OID.put(kind.getOid(), type);
+        TYPES_BY_OID.put(type.getCatalogOid(), type);
         if (kind.getArrayOid() != 0) {
           TYPES_BY_NAME.put("_" + kind.getCatalogName(), Type.createArray(type));
-          TYPES_BY_OID.put(kind.getArrayOid(), Type.createArray(type));
+          TYPES_BY_OID.put(Type.createArray(type).getCatalogOid(), Type.createArray(type));
         }
       }
     }
@@ -163,11 +164,12 @@ public final class Types {
       case BOOLEAN, CHAR -> 1;
       case SMALLINT -> 2;
       case INTEGER, REAL, DATE, OID, REGCLASS, REGTYPE, REGPROC, REGNAMESPACE -> 4;
-      case BIGINT, DOUBLE, TIME, TIMESTAMP, TIMESTAMPTZ -> 8;
+      case BIGINT, DOUBLE, TIME, TIMESTAMP, TIMESTAMPTZ, MONEY -> 8;
       case INTERVAL, UUID -> 16;
       case NAME -> 64;
       case UNKNOWN -> -2;
       case NUMERIC, TEXT, VARCHAR, BPCHAR, BYTEA, JSON, JSONB, ARRAY, RECORD -> -1;
+      case CITEXT, ENUM, OPAQUE, INET, CIDR -> -1;
     };
   }
 
@@ -176,7 +178,7 @@ public final class Types {
     if (type.kind() == TypeKind.ARRAY) {
       return formatName(type.getElementType()) + "[]";
     }
-    String name = type.kind().getSqlName();
+    String name = type.toString();
     if (type.precision() == Type.UNCONSTRAINED) {
       return type.kind() == TypeKind.BPCHAR ? "bpchar" : name;
     }
@@ -199,7 +201,7 @@ public final class Types {
 
   /** Tests for text, varchar, bpchar and name. */
   public static boolean isString(Type type) {
-    return TypeCategory.classify(type) == TypeCategory.STRING;
+    return TypeCategory.classify(type) == TypeCategory.STRING && type.kind() != TypeKind.CITEXT;
   }
 
   /** Tests for oid and its aliases. */
@@ -221,8 +223,14 @@ public final class Types {
     if (source == TypeKind.ARRAY && target == TypeKind.ARRAY) {
       return findRequiredContext(from.getElementType(), to.getElementType());
     }
+    if (source == target && !source.isCompleteType() && !from.equals(to)) {
+      return null;
+    }
     if (source == target || source == TypeKind.UNKNOWN) {
       return CoercionContext.IMPLICIT;
+    }
+    if (target == TypeKind.CITEXT) {
+      return CoercionContext.ASSIGNMENT;
     }
     int sourceRank = NUMBER_WIDENING_ORDER.indexOf(source);
     int targetRank = NUMBER_WIDENING_ORDER.indexOf(target);
@@ -245,6 +253,9 @@ public final class Types {
           "timestamp>timestamptz",
           "time>interval",
           "char>text",
+          "citext>text",
+          "citext>varchar",
+          "cidr>inet",
           "text>regclass",
           "varchar>regclass",
           "regclass>oid",
@@ -259,6 +270,11 @@ public final class Types {
           "timestamptz>timestamp",
           "interval>time",
           "json>jsonb",
+          "inet>cidr",
+          "money>numeric",
+          "numeric>money",
+          "int4>money",
+          "int8>money",
           "jsonb>json",
           "text>char",
           "varchar>char",
@@ -270,7 +286,9 @@ public final class Types {
         if (isString(to)) {
           yield CoercionContext.ASSIGNMENT;
         }
-        yield isString(from) || (source == TypeKind.JSONB && targetRank >= 0)
+        yield isString(from)
+                || source == TypeKind.CITEXT
+                || (source == TypeKind.JSONB && targetRank >= 0)
             ? CoercionContext.EXPLICIT
             : null;
       }
@@ -292,11 +310,15 @@ public final class Types {
       if (common.kind() == TypeKind.UNKNOWN) {
         common = type;
       } else if (TypeCategory.classify(common) != TypeCategory.classify(type)) {
-        throw new SqlException(
-            DATATYPE_MISMATCH,
-            "%s types %s and %s cannot be matched".formatted(construct, common, type));
+        throw addCastHint(
+            new SqlException(
+                DATATYPE_MISMATCH,
+                "%s types %s and %s cannot be matched".formatted(construct, common, type)),
+            types);
       } else if (common.kind() == TypeKind.RECORD) {
         common = mergeRecords(common, type, construct);
+      } else if (common.equals(Type.CITEXT) && type.kind() == TypeKind.CITEXT) {
+        common = type;
       } else if (!TypeCategory.isPreferred(common)
           && canCoerce(common, type, CoercionContext.IMPLICIT)
           && !canCoerce(type, common, CoercionContext.IMPLICIT)) {
@@ -305,8 +327,11 @@ public final class Types {
     }
     for (Type type : types) {
       if (!canCoerce(type, common, CoercionContext.IMPLICIT)) {
-        throw new SqlException(
-            CANNOT_COERCE, "%s could not convert type %s to %s".formatted(construct, type, common));
+        throw addCastHint(
+            new SqlException(
+                CANNOT_COERCE,
+                "%s could not convert type %s to %s".formatted(construct, type, common)),
+            types);
       }
     }
     if (common.kind() == TypeKind.UNKNOWN) {
@@ -337,15 +362,52 @@ public final class Types {
    */
   public static List<Type> resolveComparison(String symbol, Type left, Type right) {
     Type common = findComparisonType(left, right);
+    if (common == null
+        && (symbol.equals("=") || symbol.equals("<>"))
+        && isLabel(left)
+        && isLabel(right)) {
+      // Drivers declare string parameters as varchar, and other backends store labels as text.
+      common = Type.TEXT;
+    }
     if (common == null || !ValueOrdering.isOrderable(common)) {
-      throw new SqlException(
-              UNDEFINED_FUNCTION, "operator does not exist: " + left + " " + symbol + " " + right)
-          .withHint(
-              "No operator matches the given name and argument types. You might need to add explicit type casts.");
+      throw addCastHint(
+          new SqlException(
+                  UNDEFINED_FUNCTION,
+                  "operator does not exist: " + left + " " + symbol + " " + right)
+              .withHint(
+                  "No operator matches the given name and argument types. You might need to add explicit type casts."),
+          List.of(left, right));
     }
     return List.of(
         isComparableAs(left, common) ? left : common,
         isComparableAs(right, common) ? right : common);
+  }
+
+  /**
+   * Adapts the {@code error} of an operation that does not apply to {@code operandTypes}. The
+   * source of an opaque type may well have the operation, so that becomes 0A000.
+   */
+  public static SqlException addCastHint(SqlException error, List<Type> operandTypes) {
+    for (Type type : operandTypes) {
+      if (type.containsKind(TypeKind.OPAQUE)) {
+        return createOpaqueError(type, "this operation");
+      }
+    }
+    return operandTypes.stream().anyMatch(type -> type.kind() == TypeKind.ENUM)
+        ? error.withHint("Cast the enum value with ::text to use its label.")
+        : error;
+  }
+
+  /** Creates the 0A000 error for {@code operation} on a type that is or contains an opaque type. */
+  public static SqlException createOpaqueError(Type type, String operation) {
+    return new SqlException(
+        SqlState.FEATURE_NOT_SUPPORTED,
+        "%s is not supported for type %s; cast the value with ::text to use its text form"
+            .formatted(operation, type));
+  }
+
+  private static boolean isLabel(Type type) {
+    return type.kind() == TypeKind.ENUM || isString(type);
   }
 
   private static boolean isComparableAs(Type type, Type common) {
@@ -365,13 +427,16 @@ public final class Types {
       if (known.kind() == TypeKind.UNKNOWN || known.kind() == TypeKind.VARCHAR) {
         return Type.TEXT;
       }
-      return known.withoutModifiers();
+      return known.kind() == TypeKind.CIDR ? Type.INET : known.withoutModifiers();
     }
     if (left.kind() == TypeKind.RECORD && right.kind() == TypeKind.RECORD) {
       return mergeRecords(left, right, "comparison").withoutModifiers();
     }
     if (left.withoutModifiers().equals(right.withoutModifiers())) {
       return left.withoutModifiers();
+    }
+    if (left.kind() == TypeKind.CITEXT && right.kind() == TypeKind.CITEXT) {
+      return findCommonType(List.of(left, right), "comparison");
     }
     if (canCoerce(left, Type.TEXT, CoercionContext.IMPLICIT)
         && canCoerce(right, Type.TEXT, CoercionContext.IMPLICIT)) {

@@ -21,9 +21,12 @@ public final class ValueOrdering {
 
   private ValueOrdering() {}
 
-  /** Tests whether {@code type} can be compared, sorted and grouped; json cannot. */
+  /**
+   * Tests whether {@code type} can be compared, sorted and grouped; json and opaque types cannot.
+   */
   public static boolean isOrderable(Type type) {
     return type.kind() != TypeKind.JSON
+        && type.kind() != TypeKind.OPAQUE
         && type.components().stream().allMatch(ValueOrdering::isOrderable);
   }
 
@@ -33,6 +36,7 @@ public final class ValueOrdering {
       case SMALLINT,
           INTEGER,
           BIGINT,
+          MONEY,
           DATE,
           TIME,
           TIMESTAMP,
@@ -45,7 +49,10 @@ public final class ValueOrdering {
           LONG_ORDER;
       case REAL, DOUBLE -> (left, right) -> compareDoubles((Double) left, (Double) right);
       case NUMERIC -> (left, right) -> ((BigDecimal) left).compareTo((BigDecimal) right);
-      case TEXT, VARCHAR, NAME, CHAR, UNKNOWN, JSON -> TEXT_ORDER;
+      case TEXT, VARCHAR, NAME, CHAR, UNKNOWN, JSON, OPAQUE -> TEXT_ORDER;
+      case CITEXT -> Comparator.comparing(value -> normalizeKey(type, value), TEXT_ORDER);
+      case ENUM -> Comparator.comparingInt(label -> type.getEnumeration().getIndex((String) label));
+      case INET, CIDR -> Comparator.comparing(value -> NetworkAddress.parse((String) value));
       case BPCHAR ->
           (left, right) ->
               compareText(Texts.removePadding((String) left), Texts.removePadding((String) right));
@@ -63,6 +70,7 @@ public final class ValueOrdering {
       case REAL, DOUBLE -> (Double) value == 0 ? (Object) 0.0 : value;
       case NUMERIC -> ((BigDecimal) value).stripTrailingZeros();
       case BPCHAR -> Texts.removePadding((String) value);
+      case CITEXT -> type.getCaseMapping().toLowerCase((String) value);
       case INTERVAL -> Intervals.computeSpan((Interval) value);
       case BYTEA -> ByteBuffer.wrap((byte[]) value);
       case JSONB -> Jsonb.createKey((String) value);

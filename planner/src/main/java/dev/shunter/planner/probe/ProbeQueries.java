@@ -53,7 +53,7 @@ public final class ProbeQueries {
         .filter(
             index ->
                 switch (table.columns().get(index).type().kind()) {
-                  case JSON, JSONB, ARRAY, RECORD, BYTEA -> false;
+                  case JSON, JSONB, ARRAY, RECORD, BYTEA, OPAQUE -> false;
                   default -> true;
                 })
         .limit(MAXIMUM_COLUMN_COUNT)

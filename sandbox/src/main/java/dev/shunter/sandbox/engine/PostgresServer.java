@@ -64,6 +64,8 @@ public final class PostgresServer extends BackendServer {
             "--username=" + USER,
             "--auth=trust",
             "--locale=C",
+            "--locale-provider=builtin",
+            "--builtin-locale=C.UTF-8",
             "--encoding=UTF8",
             "--no-sync"));
     Files.writeString(dataDirectory.resolve("pg_hba.conf"), "host all all samenet trust\n");

@@ -8,6 +8,7 @@ import dev.shunter.core.connector.BackendUnavailableException;
 import dev.shunter.core.connector.Discovery;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
+import dev.shunter.core.type.Type;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
@@ -15,6 +16,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Supplier;
@@ -35,6 +37,7 @@ public final class CatalogSnapshot implements Catalog {
   private static final int OID_BUCKET_COUNT = 500_000_000;
 
   private final long version;
+  private final List<Type> backendTypes;
   private final List<String> backendNames;
   private final Map<String, Supplier<String>> undiscoveredBackends;
   private final Map<String, Long> schemaOids = new TreeMap<>();
@@ -55,6 +58,7 @@ public final class CatalogSnapshot implements Catalog {
       List<View> views,
       Map<String, Supplier<String>> undiscoveredBackends) {
     this.version = version;
+
     this.backendNames = backendNames;
     this.undiscoveredBackends = undiscoveredBackends;
     schemaOids.putAll(
@@ -67,6 +71,13 @@ public final class CatalogSnapshot implements Catalog {
       }
     }
     views.forEach(view -> addRelation(view.schema(), view.name(), null, view));
+    backendTypes =
+        getRelations().stream()
+            .map(Relation::table)
+            .filter(Objects::nonNull)
+            .flatMap(Table::streamBackendTypes)
+            .distinct()
+            .toList();
   }
 
   /** Derives an OID from a key that includes the kind of object. */
@@ -77,6 +88,11 @@ public final class CatalogSnapshot implements Catalog {
   @Override
   public long getVersion() {
     return version;
+  }
+
+  @Override
+  public List<Type> getBackendTypes() {
+    return backendTypes;
   }
 
   @Override

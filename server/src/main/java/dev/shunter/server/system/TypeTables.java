@@ -24,7 +24,7 @@ final class TypeTables {
       Stream.concat(
               Stream.of(CatalogVectors.INT2_VECTOR, CatalogVectors.OID_VECTOR),
               Arrays.stream(TypeKind.values())
-                  .filter(kind -> kind != TypeKind.ARRAY)
+                  .filter(kind -> kind.isCompleteType() && !kind.isSentAsText())
                   .map(Type::of)
                   .flatMap(
                       type ->
@@ -110,6 +110,7 @@ final class TypeTables {
       case INTERVAL -> "T";
       case TEXT, VARCHAR, BPCHAR, NAME -> "S";
       case CHAR -> "Z";
+      case INET, CIDR -> "I";
       case RECORD -> "P";
       case UNKNOWN -> "X";
       default -> kind.getStorage() == TypeKind.Storage.OBJECT ? "U" : "N";

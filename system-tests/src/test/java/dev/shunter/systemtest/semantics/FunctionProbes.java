@@ -66,6 +66,7 @@ final class FunctionProbes {
   private static Stream<Map.Entry<String, List<Type>>> streamOverloads() {
     return REGISTRY.listDeclarations().stream()
         .filter(declaration -> !UNTESTABLE_NAMES.contains(declaration.name()))
+        .filter(declaration -> !declaration.parameterTypeNames().contains("anyenum"))
         .flatMap(
             declaration ->
                 ELEMENT_TYPES.stream()
@@ -181,7 +182,7 @@ final class FunctionProbes {
 
   static Probe createScalarProbe(String name, List<Sample> arguments) {
     return new Probe(
-        formatCall(name, arguments.stream().map(Sample::formatSql).toList()),
+        formatCall(name, arguments.stream().map(FunctionProbes::formatArgument).toList()),
         context -> {
           Resolved<ScalarFunction> resolved = REGISTRY.resolveScalar(name, getTypes(arguments));
           List<Object> values = castArguments(arguments, resolved.argumentTypes(), context);
@@ -206,6 +207,13 @@ final class FunctionProbes {
           }
           return description;
         });
+  }
+
+  /** Shunter has one collation, whereas PostgreSQL gives the name type the collation "C". */
+  private static String formatArgument(Sample sample) {
+    return sample.type().equals(Type.NAME)
+        ? "(" + sample.formatSql() + " COLLATE \"default\")"
+        : sample.formatSql();
   }
 
   private static Probe createTableProbe(String name, List<Sample> arguments) {

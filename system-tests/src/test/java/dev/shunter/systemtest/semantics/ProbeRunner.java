@@ -80,7 +80,10 @@ final class ProbeRunner {
         PreparedStatement query =
             connection.prepareStatement("SELECT pg_temp.evaluate(unnest(?))")) {
       setup.execute(
-          EVALUATOR + "; SET TimeZone = '" + timeZone + "'; SET client_min_messages = error");
+          EVALUATOR
+              + "; SET TimeZone = '"
+              + timeZone
+              + "'; SET client_min_messages = error; SET search_path = extensions");
       query.setObject(1, probes.stream().map(Probe::sql).toArray(String[]::new));
       ResultSet rows = query.executeQuery();
       for (Probe probe : probes) {

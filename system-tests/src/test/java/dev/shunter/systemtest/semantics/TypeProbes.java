@@ -50,6 +50,10 @@ final class TypeProbes {
               "json",
               "jsonb",
               "oid",
+              "citext",
+              "inet",
+              "cidr",
+              "money",
               "_int4",
               "_text",
               "_numeric")
@@ -151,7 +155,8 @@ final class TypeProbes {
   private static String getSendFunction(Type type) {
     return switch (type.kind()) {
       case ARRAY -> "array_send";
-      case NUMERIC, DATE, TIME, TIMESTAMP, TIMESTAMPTZ, INTERVAL, UUID, JSON, JSONB ->
+      case MONEY -> "cash_send";
+      case INET, CIDR, NUMERIC, DATE, TIME, TIMESTAMP, TIMESTAMPTZ, INTERVAL, UUID, JSON, JSONB ->
           type.kind().getCatalogName() + "_send";
       default -> type.kind().getCatalogName() + "send";
     };

@@ -3,8 +3,12 @@ package dev.shunter.systemtest.semantics;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shunter.core.type.Type;
+import dev.shunter.sandbox.data.Sql;
 import dev.shunter.systemtest.support.SharedFixtures;
+import java.sql.Connection;
+import java.sql.SQLException;
 import java.util.List;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -14,6 +18,20 @@ import org.junit.jupiter.api.Test;
  */
 class ValueSemanticsTest {
   private static final String DAYLIGHT_SAVING_ZONE = "America/New_York";
+
+  @BeforeAll
+  static void createCitextExtension() throws SQLException {
+    try (Connection connection = SharedFixtures.getReference().openConnection()) {
+      Sql.executeStatement(
+          connection,
+          "CREATE SCHEMA IF NOT EXISTS extensions; CREATE EXTENSION IF NOT EXISTS citext SCHEMA extensions");
+    }
+  }
+
+  @Test
+  void caseMappingsAndCharacterClassesAgree() throws Exception {
+    assertAgreement(UnicodeProbes.createAll(), "UTC");
+  }
 
   @Test
   void everyOverloadAgrees() throws Exception {

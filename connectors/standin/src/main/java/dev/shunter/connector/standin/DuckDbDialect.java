@@ -32,8 +32,10 @@ final class DuckDbDialect extends CompensatingDialect {
   /** Up to this many keys, a list of values beats a semi join (journal/sql-generation.md). */
   private static final int MAXIMUM_LISTED_KEY_COUNT = 8;
 
-  private static final String UPPER_CASE = "'ABCDEFGHIJKLMNOPQRSTUVWXYZ'";
-  private static final String LOWER_CASE = "'abcdefghijklmnopqrstuvwxyz'";
+  /** DuckDB maps the sharp s to upper case, and lacks the case pairs that Unicode 16 added. */
+  private static final String CASE_TEMPLATE =
+      "(CASE WHEN regexp_matches(#0, '[%s]') THEN error('case mapping') ELSE %s(#0) END)";
+
   private static final CalendarSyntax CALENDAR = new DuckDbCalendar();
   private static final Map<String, String> TEMPLATES =
       Map.ofEntries(
@@ -41,8 +43,15 @@ final class DuckDbDialect extends CompensatingDialect {
           entry("length(text)", "CAST(length(#0) AS INTEGER)"),
           entry("char_length(text)", "CAST(length(#0) AS INTEGER)"),
           entry("octet_length(text)", "CAST(strlen(#0) AS INTEGER)"),
-          entry("lower(text)", "translate(#0, " + UPPER_CASE + ", " + LOWER_CASE + ")"),
-          entry("upper(text)", "translate(#0, " + LOWER_CASE + ", " + UPPER_CASE + ")"),
+          entry(
+              "lower(text)",
+              CASE_TEMPLATE.formatted(
+                  "\\x{1c89}\\x{a7cb}-\\x{a7dc}\\x{10d50}-\\x{10d65}", "lower")),
+          entry(
+              "upper(text)",
+              CASE_TEMPLATE.formatted(
+                  "\\x{df}\\x{19b}\\x{264}\\x{1c8a}\\x{a7cd}\\x{a7db}\\x{10d70}-\\x{10d85}",
+                  "upper")),
           entry("btrim(text)", "trim(#0, ' ')"),
           entry("ltrim(text)", "ltrim(#0, ' ')"),
           entry("rtrim(text)", "rtrim(#0, ' ')"),

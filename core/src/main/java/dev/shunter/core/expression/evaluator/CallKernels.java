@@ -42,11 +42,17 @@ final class CallKernels {
         if (leftType.kind() == TypeKind.TIMESTAMP && rightKind == TypeKind.INTERVAL) {
           yield (arguments, _) -> shiftTimestamps(arguments[0], arguments[1], name.equals("-"));
         }
-        yield ArithmeticKernels.find(name.charAt(0), call.type(), leftType);
+        yield leftType.kind() == TypeKind.MONEY || rightKind == TypeKind.MONEY
+            ? null
+            : ArithmeticKernels.find(name.charAt(0), call.type(), leftType);
       }
       case "~~", "~~*" ->
           (arguments, context) ->
-              matchPattern(arguments[0], arguments[1], name.equals("~~*"), context.cancellation());
+              matchPattern(
+                  arguments[0],
+                  arguments[1],
+                  name.equals("~~*") || leftType.kind() == TypeKind.CITEXT,
+                  context.cancellation());
       case "date_trunc" ->
           rightKind == TypeKind.INTERVAL
               ? null

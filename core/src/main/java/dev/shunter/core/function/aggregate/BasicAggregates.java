@@ -22,6 +22,10 @@ public final class BasicAggregates {
           "interval",
           "oid",
           "bytea",
+          "citext",
+          "inet",
+          "money",
+          "anyenum",
           "anyarray");
 
   private BasicAggregates() {}
@@ -47,6 +51,9 @@ public final class BasicAggregates {
       definitions.defineAggregate(
           "avg(" + type + ") float8", (_, _) -> new FloatSumAccumulator(false, true));
     }
+    definitions.defineAggregate(
+        "sum(money) money",
+        (_, _) -> new ExactSumAccumulator(ExactSumAccumulator.Result.BIGINT_SUM));
     for (String type : ORDERED_TYPES) {
       definitions.defineAggregate(
           "min(" + type + ") " + type, (types, _) -> new ExtremumAccumulator(types.getFirst(), -1));

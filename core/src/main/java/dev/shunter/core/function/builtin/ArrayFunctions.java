@@ -45,7 +45,8 @@ final class ArrayFunctions {
     nullable.defineBody(
         "num_nonnulls(any...) int4",
         (values, _) -> Arrays.stream(values).filter(Objects::nonNull).count());
-    nullable.defineTyped("pg_typeof(any) regtype", types -> (_, _) -> types.getFirst().getOid());
+    nullable.defineTyped(
+        "pg_typeof(any) regtype", types -> (_, _) -> types.getFirst().getCatalogOid());
     total.define("record_field(record, int4) unknown", ArrayFunctions::getElement);
     total.define("array_subscript(anyarray, int4) anyelement", ArrayFunctions::getElement);
     total.define(

@@ -23,6 +23,9 @@ public final class BuiltInFunctions {
     TemplateFunctions.defineAll(definitions);
     JsonFunctions.defineAll(definitions);
     SeriesFunctions.defineAll(definitions);
+    CitextFunctions.defineAll(definitions);
+    NetworkFunctions.defineAll(definitions);
+    MoneyOperators.defineAll(definitions);
     BasicAggregates.defineAll(definitions);
     ReducingAggregates.defineAll(definitions);
     StatisticalAggregates.defineAll(definitions);

@@ -14,6 +14,7 @@ import dev.shunter.core.function.Volatility;
 import dev.shunter.core.number.Integers;
 import dev.shunter.core.text.LikePattern;
 import dev.shunter.core.text.Texts;
+import dev.shunter.core.text.UnicodeText;
 import dev.shunter.core.type.Casts;
 import dev.shunter.core.type.Type;
 import dev.shunter.core.type.TypeKind;
@@ -47,9 +48,10 @@ final class TextFunctions {
     total.define("octet_length(text) int4", (String text) -> text.getBytes(UTF_8).length);
     total.define("octet_length(bpchar) int4", (String text) -> text.getBytes(UTF_8).length);
     total.define("bit_length(text) int4", (String text) -> Byte.SIZE * text.getBytes(UTF_8).length);
-    total.define("lower casefold(text) text", Texts::toLowerCase);
-    total.define("upper(text) text", Texts::toUpperCase);
-    total.define("initcap(text) text", TextFunctions::capitalizeWords);
+    total.define("lower(text) text", UnicodeText::toLowerCase);
+    total.define("casefold(text) text", UnicodeText::foldCase);
+    total.define("upper(text) text", UnicodeText::toUpperCase);
+    total.define("initcap(text) text", UnicodeText::capitalizeWords);
     total.define(
         "reverse(text) text", (String text) -> new StringBuilder(text).reverse().toString());
     total.define("ascii(text) int4", (String text) -> text.isEmpty() ? 0 : text.codePointAt(0));
@@ -156,18 +158,6 @@ final class TextFunctions {
     return Texts.join(parts, separator);
   }
 
-  private static String capitalizeWords(String text) {
-    char[] units = Texts.toLowerCase(text).toCharArray();
-    for (int index = 0; index < units.length; index++) {
-      if (Texts.isLetter(units[index])
-          && (index == 0
-              || !(Texts.isLetter(units[index - 1]) || Texts.isDigit(units[index - 1])))) {
-        units[index] = Character.toUpperCase(units[index]);
-      }
-    }
-    return new String(units);
-  }
-
   private static String convertCodePoint(long code) {
     if (code < 0) {
       throw new SqlException(INVALID_PARAMETER_VALUE, "character number must be positive");
@@ -228,7 +218,7 @@ final class TextFunctions {
     return padsLeft ? padding + text : text + padding;
   }
 
-  private static String translate(String text, String sources, String targets) {
+  static String translate(String text, String sources, String targets) {
     Texts.checkSearchCost(text, sources);
     int[] targetCharacters = targets.codePoints().toArray();
     StringBuilder result = new StringBuilder(text.length());

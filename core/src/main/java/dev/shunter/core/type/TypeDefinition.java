@@ -1,0 +1,71 @@
+package dev.shunter.core.type;
+
+import dev.shunter.core.error.SqlException;
+import dev.shunter.core.error.SqlState;
+import dev.shunter.core.text.CaseMapping;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** What a backend defines about a type beyond its {@link TypeKind}. */
+public sealed interface TypeDefinition {
+  /** Returns the name under which clients see the type. */
+  String name();
+
+  /** The labels of an enum type, in ascending order. */
+  final class Enumeration implements TypeDefinition {
+    private final String name;
+    private final List<String> labels;
+    private final Map<String, Integer> indexesByLabel = new HashMap<>();
+
+    Enumeration(String name, List<String> labels) {
+      this.name = name;
+      this.labels = List.copyOf(labels);
+      labels.forEach(label -> indexesByLabel.put(label, indexesByLabel.size()));
+    }
+
+    @Override
+    public String name() {
+      return name;
+    }
+
+    List<String> getLabels() {
+      return labels;
+    }
+
+    /** Returns the position of {@code label} in the type's order, or raises 22P02. */
+    int getIndex(String label) {
+      Integer index = indexesByLabel.get(label);
+      if (index == null) {
+        throw new SqlException(
+            SqlState.INVALID_TEXT_REPRESENTATION,
+            "invalid input value for enum " + name + ": \"" + label + "\"");
+      }
+      return index;
+    }
+
+    @Override
+    public boolean equals(@Nullable Object other) {
+      return other instanceof Enumeration that
+          && name.equals(that.name)
+          && labels.equals(that.labels);
+    }
+
+    @Override
+    public int hashCode() {
+      return name.hashCode();
+    }
+  }
+
+  /** A backend's type whose operators Shunter does not implement. */
+  record Opaque(String name) implements TypeDefinition {}
+
+  /** The lower-case mapping by which citext compares, which depends on its database's locale. */
+  record CaseInsensitive(CaseMapping mapping) implements TypeDefinition {
+    @Override
+    public String name() {
+      return TypeKind.CITEXT.getSqlName();
+    }
+  }
+}

@@ -41,3 +41,14 @@ select not (is_active or carrier_id = 1), not mode = 'air' from sales.carriers g
 -- An argument overflows only on rows that FILTER rejects.
 select sum(hub_id * 1000000000) filter (where hub_id < 3), max(hub_id::numeric(2, 0)) filter (where hub_id < 100) from routes.hubs;
 select hub_id, sum(hub_id * 1000000000) filter (where hub_id < 3) over (order by hub_id) from routes.hubs where hub_id < 9;
+select (select max((select h.hub_id))) from routes.hubs h;
+select (select count(*) filter (where exists (select from sales.carriers c where c.carrier_id = h.hub_id))) from routes.hubs h;
+select hub_id % 3, (select sum((select c.carrier_id from sales.carriers c where c.carrier_id = h.hub_id))) from routes.hubs h group by 1;
+select hub_id a, hub_id b, count(*) from routes.hubs where hub_id < 4 group by a, rollup (b);
+select hub_id % 2 a, hub_id % 2 b, count(*) from routes.hubs group by cube (2, 1);
+select hub_id a, hub_id b from routes.hubs where hub_id < 4 group by rollup (b);
+select unnest('{5,5,8}'::int[]), count(*) from sales.carriers group by unnest('{5,5,8}'::int[]);
+select v, count(*) over (order by v range between 'inf' preceding and 'inf' following), count(*) over (order by v desc range between 'inf' following and 'inf' following) from unnest('{-inf,2,7,inf,nan,null}'::float8[]) v;
+select v::text, count(*) over (order by v range between 'infinity' preceding and 'infinity' preceding) from unnest('{-infinity,2024-02-01,infinity}'::date[]) v;
+select count(*), sum(o.total_amount) from sales.orders o left join routes.hubs h on h.hub_id = o.customer_id;
+select count(*), max(h.hub_id) from routes.hubs h left join sales.carriers c on h.hub_id = c.carrier_id where h.hub_id < 0;

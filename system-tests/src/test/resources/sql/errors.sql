@@ -70,3 +70,8 @@ select 2147483647 + 1;
 select percentile_disc(priority / 10.0) within group (order by priority) from sales.orders;
 select case when priority > 1 then generate_series(1, 2) end from sales.orders;
 with recursive a as (select * from b), b as (select * from a) select * from a;
+select (select max(min(h.hub_id)) from sales.carriers) from routes.hubs h;
+select (select count(hub_id) filter (where max(hub_id) > 1)) from routes.hubs;
+select 1 from routes.hubs a join routes.hubs b using (hub_id) as b;
+select sum(1) over (order by 2.5 range 'nan' preceding);
+select ('[1]'::jsonb)[0.5];

@@ -49,3 +49,7 @@ select 'a '::varchar in ('a'::char(2), 'b'::char(2)), 'a '::varchar in ('a'::cha
 -- Dates that the Julian calendar lacks or numbers differently, as constants and keys in a backend.
 select max(ship_date - date '1582-10-10'), max(ship_date - date '0044-03-15 BC'), max(delivered_at - timestamp '1582-10-10 10:00') from warehouse.shipments;
 select v.d, v.t, count(*) from (values (date '1582-10-10', timestamp '1582-10-10 10:00', 1), ('0044-03-15 BC', '0001-01-01 BC', 2), ('10000-01-01', 'infinity', 3)) v(d, t, p) join sales.orders o on o.priority = v.p group by 1, 2;
+select t::timestamptz from unnest(array['2013-08-09 10:00 MSK', '2008-08-09 10:00 MSK', '2020-01-01 10:00 MSK', '2010-01-01 10:00 VET', 'J2460000.25-02']) t;
+select interval '3 7:09' minute to second, interval '3 -7:09' minute to second, interval '3 7' day to hour, interval '1 year 5' month, interval 'P00030405T060708', interval 'P0003-04';
+select j['1'], j[0], j[-1], j['k'], j[0][0] from (values ('[4, [9]]'::jsonb), ('{"0": 3, "k": 2}'), ('17')) v(j);
+select row_to_json(c) ->> 'carrier_id', (c).x from sales.carriers c(x) where x = 3;

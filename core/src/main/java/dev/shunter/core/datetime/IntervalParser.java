@@ -1,5 +1,8 @@
 package dev.shunter.core.datetime;
 
+import java.math.BigDecimal;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import static dev.shunter.core.datetime.DateTimes.DAYS_PER_MONTH;
 import static dev.shunter.core.datetime.DateTimes.MICROSECONDS_PER_DAY;
 import static dev.shunter.core.datetime.DateTimes.MONTHS_PER_YEAR;
@@ -26,8 +29,10 @@ public final class IntervalParser {
           "[\\s,@]*(?:(?<word>[a-z]+)|(?<sign>[+-]?)\\s*(?<whole>\\d++(?!-\\d+-)|(?=\\.\\d))(?::(?<minutes>\\d+)(?::(?<seconds>\\d+))?|-(?<months>\\d++)(?!-))?(?<fraction>\\.\\d*)?)");
   private static final Pattern ISO_FIELD =
       Pattern.compile("T|(-?)(\\d+|(?=\\.\\d))(\\.\\d*)?([YMWDHS])");
-  private static final Pattern ISO_ALTERNATIVE =
-      Pattern.compile("P(\\d+)-(\\d+)-(\\d+)(?:T(\\d+):(\\d+):([\\d.]+))?");
+  private static final Pattern ISO_BASIC_DATE = Pattern.compile("^P(\\d{4})(\\d\\d)(\\d\\d)(?=T|$)");
+private static final Pattern ISO_BASIC_TIME = Pattern.compile("T(\\d\\d)(\\d\\d)(\\d\\d)$");
+private static final Pattern ISO_ALTERNATIVE_DATE = Pattern.compile("(?<=^P)([\\d.]+)(?:-([\\d.]+)(?:-([\\d.]+))?)?(?=T|$)");
+private static final Pattern ISO_ALTERNATIVE_TIME = Pattern.compile("(?<=T)(-?[\\d.]+)(?::([\\d.]+)(?::([\\d.]+))?)?$");
 
   private final String text;
   private final Set<DateTimeUnit> seenUnits = EnumSet.noneOf(DateTimeUnit.class);
@@ -85,7 +90,7 @@ public final class IntervalParser {
       isUnitPending = false;
       String sign = token.group("sign");
       if (token.group("minutes") != null) {
-        addClock(token, defaultUnit);
+        addClock(token);
         unit = DateTimeUnit.DAY;
       } else if (token.group("months") != null) {
         check(token.group("fraction") == null && seenUnits.add(DateTimeUnit.MONTH));
@@ -95,7 +100,7 @@ public final class IntervalParser {
         unit = DateTimeUnit.MONTH;
       } else {
         check(seenUnits.add(unit));
-        addQuantity(sign, token.group("whole"), token.group("fraction"), unit);
+if (unit == DateTimeUnit.SECOND && token.group("fraction") != null) { check(seenUnits.add(DateTimeUnit.MILLISECOND) && seenUnits.add(DateTimeUnit.MICROSECOND)); } addQuantity(sign, token.group("whole"), token.group("fraction"), unit);
         unit = unit == DateTimeUnit.HOUR ? DateTimeUnit.DAY : unit;
       }
     }
@@ -104,13 +109,13 @@ public final class IntervalParser {
     return isNegated ? Intervals.negate(interval) : interval;
   }
 
-  private void addClock(Matcher token, DateTimeUnit defaultUnit) {
+  private void addClock(Matcher token) {
     for (DateTimeUnit unit : EnumSet.range(DateTimeUnit.MICROSECOND, DateTimeUnit.HOUR)) {
       check(seenUnits.add(unit));
     }
     String sign = token.group("sign");
     String fraction = token.group("fraction");
-    if (token.group("seconds") == null && fraction != null && defaultUnit == DateTimeUnit.SECOND) {
+    if (token.group("seconds") == null && fraction != null ) {
       addQuantity(sign, checkBelow(token.group("whole"), 60), null, DateTimeUnit.MINUTE);
       addQuantity(sign, checkBelow(token.group("minutes"), 61), fraction, DateTimeUnit.SECOND);
       return;
@@ -132,13 +137,14 @@ public final class IntervalParser {
     return digits;
   }
 
-  private Interval parseIso() {
-    String input =
-        ISO_ALTERNATIVE.matcher(text).matches()
-            ? ISO_ALTERNATIVE
-                .matcher(text)
-                .replaceFirst(text.contains("T") ? "P$1Y$2M$3DT$4H$5M$6S" : "P$1Y$2M$3D")
-            : text;
+  /** Appends to each group that {@code pattern} matches the designator at the same index. */
+private static String addDesignators(String input, Pattern pattern, String designators) {
+return pattern.matcher(input).replaceFirst(match -> IntStream.range(0, designators.length()).filter(index -> match.group(index + 1) != null).mapToObj(index -> match.group(index + 1) + designators.charAt(index)).collect(Collectors.joining())); }
+
+private Interval parseIso() {
+    String input = ISO_BASIC_DATE.matcher(text).replaceFirst("P$1-$2-$3");
+input = ISO_BASIC_TIME.matcher(input).replaceFirst("T$1:$2:$3");
+input = addDesignators(addDesignators(input, ISO_ALTERNATIVE_DATE, "YMD"), ISO_ALTERNATIVE_TIME, "HMS");
     check(input.length() > 1);
     Matcher field = ISO_FIELD.matcher(input);
     boolean isTimePart = false;
@@ -153,7 +159,9 @@ public final class IntervalParser {
             designator.equals("M") && !isTimePart
                 ? DateTimeUnit.MONTH
                 : DateTimeUnit.resolveName(designator, TypeKind.INTERVAL);
-        addQuantity(field.group(1), field.group(2), field.group(3), unit);
+        // PostgreSQL reads the whole field as one float8.
+String fraction = field.group(3) == null ? null : new BigDecimal(Double.parseDouble(field.group(2) + field.group(3)) % 1).toPlainString();
+addQuantity(field.group(1), field.group(2), fraction, unit);
       }
     }
     return Intervals.create(months, days, microseconds);

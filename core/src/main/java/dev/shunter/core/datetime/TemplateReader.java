@@ -71,7 +71,7 @@ public final class TemplateReader {
   private boolean hasTwoDigitYear;
   private int fractionDigitCount = 6;
   private int zoneSign;
-  private @Nullable ZoneId namedZone;
+  private @Nullable String zoneName;
 
   private TemplateReader(String text, String template) {
     this.text = text;
@@ -199,8 +199,7 @@ public final class TemplateReader {
   private void readZone(String keyword) {
     if (keyword.equals("TZ") && Texts.isLetter(peek())) {
       int end = Texts.skipWhile(text, position, Texts::isLetter);
-      namedZone = TimeZones.findByName(Texts.toLowerCase(text.substring(position, end)));
-      if (namedZone == null) {
+      zoneName = Texts.toLowerCase(text.substring(position, end)); if (TimeZones.findByName(zoneName, ZoneOffset.UTC, 0) == null) {
         throw createValueError(keyword);
       }
       position = end;
@@ -386,7 +385,7 @@ public final class TemplateReader {
 
   private ZoneId buildZone(ZoneId sessionZone) {
     if (zoneSign == 0) {
-      return namedZone != null ? namedZone : sessionZone;
+      return zoneName != null ? TimeZones.resolveName(zoneName, sessionZone, DateTimes.convertToTimestamp(buildDate())) : sessionZone;
     }
     if (get(Field.ZONE_HOUR) < 0
         || get(Field.ZONE_HOUR) > 15

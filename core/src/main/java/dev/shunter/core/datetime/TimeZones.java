@@ -30,45 +30,6 @@ public final class TimeZones {
   private static final Map<String, String> IDS_BY_LOWER_CASE =
       ZoneId.getAvailableZoneIds().stream().collect(Collectors.toMap(Texts::toLowerCase, id -> id));
 
-  /** The common part of PostgreSQL's default abbreviations. Each has a fixed offset. */
-  private static final Map<String, ZoneOffset> ABBREVIATIONS = new HashMap<>();
-
-  static {
-    """
-    Z z utc ut uct gmt wet zulu
-    +01 cet met bst wat mez
-    +02 cest mest eet ist sast mesz
-    +03 eest msk eat
-    +05 pkt
-    +07 ict
-    +08 hkt sgt awst myt pht
-    +09 jst kst
-    +09:30 acst
-    +10 aest
-    +10:30 acdt
-    +11 aedt
-    +12 nzst
-    +13 nzdt
-    -02:30 ndt
-    -03 adt brt
-    -03:30 nst
-    -04 edt ast
-    -05 est cdt
-    -06 cst mdt
-    -07 mst pdt
-    -08 pst akdt
-    -09 akst
-    -10 hst
-    """
-        .lines()
-        .map(line -> line.split(" "))
-        .forEach(
-            words ->
-                Arrays.stream(words)
-                    .skip(1)
-                    .forEach(name -> ABBREVIATIONS.put(name, ZoneOffset.of(words[0]))));
-  }
-
   private TimeZones() {}
 
   /** Parses a value of the TimeZone setting, where a bare number means hours east of UTC. */
@@ -77,12 +38,11 @@ public final class TimeZones {
       return createOffset((long) (Double.parseDouble(name) * 3600));
     }
     String id = IDS_BY_LOWER_CASE.get(Texts.toLowerCase(name));
-    return id != null ? ZoneId.of(id) : resolveName(name);
+    return id != null ? ZoneId.of(id) : resolveName(name, ZoneOffset.UTC, DateTimes.INFINITY);
   }
 
   /** Resolves the zone of AT TIME ZONE, where an offset means hours west of UTC, as in POSIX. */
-  public static ZoneId resolveName(String name) {
-    ZoneId zone = findByName(Texts.toLowerCase(name));
+  public static ZoneId resolveName(String name, ZoneId sessionZone, long timestamp) { ZoneId zone = findByName(Texts.toLowerCase(name), sessionZone, timestamp);
     if (zone == null) {
       throw new SqlException(INVALID_PARAMETER_VALUE, "time zone \"" + name + "\" not recognized");
     }
@@ -90,17 +50,17 @@ public final class TimeZones {
   }
 
   /** Resolves a zone name, or a signed offset that counts hours east of UTC as in ISO 8601. */
-  public static ZoneId resolveIsoName(String name) {
+  public static ZoneId resolveIsoName(String name, ZoneId sessionZone, long timestamp) {
     if (name.startsWith("+") || name.startsWith("-")) {
       return createOffset(
           -DateTimeParser.parse(Type.TIMESTAMPTZ, "1970-01-01 00:00" + name, ZoneOffset.UTC)
               / MICROSECONDS_PER_SECOND);
     }
-    return resolveName(name);
+    if (HOURS_SYNTAX.matcher(name).lookingAt()) { throw new SqlException(INVALID_PARAMETER_VALUE, "numeric time zone \"" + name + "\" must start with a sign"); } return resolveName(name, sessionZone, timestamp);
   }
 
-  static @Nullable ZoneId findByName(String lowerCaseName) {
-    ZoneId abbreviated = ABBREVIATIONS.get(lowerCaseName);
+  static @Nullable ZoneId findByName(String lowerCaseName, ZoneId sessionZone, long timestamp) {
+    ZoneId abbreviated = ZoneAbbreviations.findZone(lowerCaseName, sessionZone, timestamp);
     if (abbreviated != null) {
       return abbreviated;
     }
@@ -177,7 +137,7 @@ public final class TimeZones {
         zone.equals(ZoneOffset.UTC)
             ? "UTC"
             : DateTimeFormatter.ofPattern("zzz", Locale.US).format(time);
-    boolean isKnown = ABBREVIATIONS.containsKey(Texts.toLowerCase(name));
-    return isKnown ? name : DateTimeFormatter.ofPattern("x", Locale.US).format(time);
+    boolean isKnown = ZoneAbbreviations.isInZoneDatabase(name, time.getOffset());
+    boolean hasColon = zone instanceof ZoneOffset offset && offset.getTotalSeconds() % 3600 != 0; return isKnown ? name : DateTimeFormatter.ofPattern(hasColon ? "xxx" : "x", Locale.US).format(time);
   }
 }

@@ -26,26 +26,7 @@ import java.util.stream.IntStream;
 
 /** Converts expressions to types, and gives types to untyped literals and parameters. */
 public final class Coercer {
-  private static final Set<String> UNSUPPORTED_TYPES =
-      Set.of(
-          "timetz",
-          "bit",
-          "varbit",
-          "money",
-          "inet",
-          "cidr",
-          "macaddr",
-          "xml",
-          "point",
-          "tsvector",
-          "tsquery",
-          "jsonpath",
-          "int4range",
-          "int8range",
-          "numrange",
-          "daterange",
-          "tsrange",
-          "tstzrange");
+  
 
   private final BindingContext context;
 
@@ -56,7 +37,7 @@ public final class Coercer {
   public static Type resolveType(TypeName name) {
     Type type = Types.findByName(name.name());
     if (type == null) {
-      throw UNSUPPORTED_TYPES.contains(name.name())
+      throw UnsupportedBuiltIns.hasType(name.name())
           ? SqlErrors.createUnsupported(name.offset(), "type " + name.name())
           : createError(
               SqlState.UNDEFINED_OBJECT,
@@ -139,6 +120,7 @@ public final class Coercer {
 
   Expression castExplicitly(Expression expression, Type type, int offset) {
     if (!Types.canCoerce(expression.type(), type, CoercionContext.EXPLICIT)) {
+if ((type.kind() == TypeKind.BYTEA && Types.isInteger(expression.type())) || (expression.type().kind() == TypeKind.BYTEA && Types.isInteger(type))) { throw SqlErrors.createUnsupported(offset, "a cast between bytea and an integer type"); }
       throw createError(
           SqlState.CANNOT_COERCE, offset, "cannot cast type " + expression.type() + " to " + type);
     }

@@ -1,5 +1,11 @@
 package dev.shunter.sql.binder;
 
+import dev.shunter.core.expression.Expression.Comparison;
+import dev.shunter.core.expression.ComparisonOperator;
+import java.util.Objects;
+import dev.shunter.sql.algebra.Predicates;
+import dev.shunter.core.type.TextCodec;
+import java.time.ZoneOffset;
 import static dev.shunter.sql.lexer.SqlErrors.createError;
 import static dev.shunter.sql.lexer.SqlErrors.createUnsupported;
 
@@ -53,12 +59,12 @@ final class FrameBinder {
     }
     return new WindowFrame(
         frame.unit(),
-        bindEnd(frame.unit(), frame.start(), ordering),
-        bindEnd(frame.unit(), frame.end(), ordering),
+        bindEnd(frame.unit(), frame.start(), ordering, true),
+        bindEnd(frame.unit(), frame.end(), ordering, false),
         frame.exclusion());
   }
 
-  private FrameEnd bindEnd(Unit unit, FrameBound bound, List<OrderItem> ordering) {
+  private FrameEnd bindEnd(Unit unit, FrameBound bound, List<OrderItem> ordering, boolean isStart) {
     Term term = bound.distance();
     if (term == null) {
       return new FrameEnd(bound.kind(), null);
@@ -83,7 +89,7 @@ final class FrameBinder {
           "RANGE with offset PRECEDING/FOLLOWING requires exactly one ORDER BY column");
     }
     return new FrameEnd(
-        bound.kind(), computeBoundary(ordering.getFirst(), bound.kind(), distance, term.offset()));
+        bound.kind(), computeBoundary(ordering.getFirst(), bound.kind(), distance, isStart, term.offset()));
   }
 
   /**
@@ -91,7 +97,7 @@ final class FrameBinder {
    * wrap.
    */
   private Expression computeBoundary(
-      OrderItem key, BoundKind kind, Expression distance, int offset) {
+      OrderItem key, BoundKind kind, Expression distance, boolean isStart, int offset) {
     Type keyType = key.value().type();
     Type distanceType =
         switch (keyType.kind()) {
@@ -117,24 +123,26 @@ final class FrameBinder {
           keyType.kind() == TypeKind.BIGINT || distanceType.kind() == TypeKind.BIGINT;
       value = new Cast(value, canOverflow ? Type.NUMERIC : Type.BIGINT);
     }
-    String symbol = (kind == BoundKind.PRECEDING) == key.isDescending() ? "+" : "-";
-    return terms
-        .context
-        .getFactory()
-        .createCall(symbol, value, validateDistance(terms.coercer.coerce(distance, distanceType)));
-  }
+    boolean isAdded = (kind == BoundKind.PRECEDING) == key.isDescending();
+Expression validated = validateDistance(terms.coercer.coerce(distance, distanceType));
+Expression boundary = terms.context.getFactory().createCall(isAdded ? "+" : "-", value, validated);
+if (Types.isInteger(keyType) || (validated instanceof Literal literal && compareLiteral(literal, "infinity") < 0)) { return boundary; }
+// Where two infinities would cancel, the frame is unbounded on this side.
+Expression isUndefined = Predicates.conjoin(
+ new Comparison(ComparisonOperator.EQUAL, validated, Constants.createFromText("infinity", distanceType)),
+ new Comparison(ComparisonOperator.EQUAL, value, Constants.createFromText(isAdded ? "-infinity" : "infinity", keyType.withoutModifiers())));
+return Predicates.createIf(isUndefined, Constants.createFromText(isStart == key.isDescending() ? "infinity" : "-infinity", boundary.type().withoutModifiers()), boundary); }
+
+private static int compareLiteral(Literal literal, String otherText) {
+Type type = literal.type().withoutModifiers();
+return ValueOrdering.getComparator(type).compare(Objects.requireNonNull(literal.value()), TextCodec.parse(type, otherText, ZoneOffset.UTC)); }
 
   private Expression validateDistance(Expression distance) {
     Expression pinned = terms.context.getParameters().pinLiterals(distance);
-    if (pinned instanceof Literal(var value, var type)) {
-      if (value == null) {
+    if (pinned instanceof Literal literal) { if (literal.value() == null) {
         throw new SqlException(SqlState.NULL_VALUE_NOT_ALLOWED, "frame offset must not be null");
       }
-      boolean isNegative =
-          value instanceof Number number
-              ? !(number.doubleValue() >= 0)
-              : ValueOrdering.getComparator(type).compare(value, new Interval(0, 0, 0)) < 0;
-      if (isNegative) {
+      boolean isNaN = !Types.isInteger(literal.type()) && compareLiteral(literal, "infinity") > 0; if (isNaN || compareLiteral(literal, "0") < 0) {
         throw new SqlException(
             SqlState.INVALID_PRECEDING_OR_FOLLOWING_SIZE,
             "invalid preceding or following size in window function");

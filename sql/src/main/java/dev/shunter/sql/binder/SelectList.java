@@ -1,5 +1,7 @@
 package dev.shunter.sql.binder;
 
+import java.util.HashSet;
+import java.util.Set;
 import static dev.shunter.sql.lexer.SqlErrors.createError;
 import static dev.shunter.sql.lexer.SqlErrors.createSyntaxError;
 import static dev.shunter.sql.lexer.SqlErrors.locateErrors;
@@ -24,7 +26,7 @@ import java.util.List;
 final class SelectList {
   private final TermBinder terms;
   private final List<String> names = new ArrayList<>();
-  private final List<Expression> values = new ArrayList<>();
+  private final List<Expression> values = new ArrayList<>(); private final Set<Integer> groupedIndexes = new HashSet<>();
 
   SelectList(TermBinder terms, List<SelectItem> items) {
     this.terms = terms;
@@ -75,19 +77,14 @@ final class SelectList {
    * Binds an item of GROUP BY, where a column of the FROM clause takes precedence over an output
    * name.
    */
-  Expression resolveGroupKey(Term term) {
+  Expression resolveGroupKey(Term term, boolean hasSeveralSets) {
     boolean namesInput =
         term instanceof Term.Name(var parts, _)
             && terms.scope.source().fields().stream()
                 .anyMatch(field -> field.name().equals(parts.getFirst()));
     int index = namesInput ? -1 : findReferencedEntry(term, "GROUP BY");
-    if (index < 0) {
-      return locateErrors(
-          term.offset(),
-          () ->
-              terms.coercer.requireOrderable(
-                  terms.bindInClause(Clause.GROUP_BY, term), "equality"));
-    }
+    if (index < 0) { Expression key = locateErrors(term.offset(), () -> terms.coercer.requireOrderable(terms.bindInClause(Clause.GROUP_BY, term), "equality"));
+if (values.contains(key)) { groupedIndexes.add(values.indexOf(key)); } return key; }
     for (var column : Expressions.collectColumns(values.get(index))) {
       switch (terms.scope.block().findPending(column)) {
         case Pending.AggregateUse _, Pending.GroupingMask _ ->
@@ -103,8 +100,12 @@ final class SelectList {
         case null, default -> {}
       }
     }
-    return requireOrderable(index, "equality");
-  }
+    Expression key = requireOrderable(index, "equality");
+// Equal entries are separate keys, since a grouping set can omit one and not the other.
+if (hasSeveralSets && !groupedIndexes.contains(index) && groupedIndexes.stream().anyMatch(other -> terms.context.getParameters().areEquivalent(values.get(other), key))) {
+values.set(index, terms.addPending(names.get(index), key.type(), new Pending.SharedValue(key))); }
+groupedIndexes.add(index);
+return values.get(index); }
 
   /** Returns the entry that {@code term} names or numbers, or -1 if it is an expression. */
   private int findReferencedEntry(Term term, String clause) {

@@ -1,5 +1,7 @@
 package dev.shunter.sql.binder;
 
+import dev.shunter.core.datetime.DateTimeUnit;
+import dev.shunter.core.datetime.IntervalParser;
 import static dev.shunter.sql.lexer.SqlErrors.createError;
 import static dev.shunter.sql.lexer.SqlErrors.createUnsupported;
 import static dev.shunter.sql.lexer.SqlErrors.locateErrors;
@@ -38,7 +40,7 @@ import java.util.regex.Pattern;
 final class TermBinder {
   private static final Set<String> BYTEWISE_COLLATIONS =
       Set.of("default", "C", "POSIX", "ucs_basic");
-  private static final Pattern BARE_NUMBER = Pattern.compile("\\s*[-+]?[0-9.]+\\s*");
+  private static final Pattern TWO_CLOCK_FIELDS = Pattern.compile("(?<![\\d:])\\d+:\\d+(?![\\d:.])");
   private static final Literal UNTYPED_NULL = new Literal(null, Type.UNKNOWN);
 
   final BindingContext context;
@@ -90,16 +92,11 @@ final class TermBinder {
 
   /** Tests whether two calls of one function with these inputs can share their result. */
   boolean areSameInputs(List<Expression> first, List<Expression> second) {
-    if (first.size() != second.size() || first.stream().anyMatch(Predicates::isVolatile)) {
-      return false;
-    }
-    return scope.block().isMatchingLiterals()
-        ? context
-            .getParameters()
-            .areEquivalent(
-                new Constructor(first, Type.UNKNOWN), new Constructor(second, Type.UNKNOWN))
-        : first.equals(second);
-  }
+    return (scope.block().isMatchingLiterals() || first.equals(second)) && areEquivalentInputs(first, second); }
+
+/** Like {@link #areSameInputs}, but always compares the values of literals. */
+boolean areEquivalentInputs(List<Expression> first, List<Expression> second) {
+return first.stream().noneMatch(Predicates::isVolatile) && context.getParameters().areEquivalent(new Constructor(first, Type.UNKNOWN), new Constructor(second, Type.UNKNOWN)); }
 
   boolean hasGenerators(Expression expression) {
     return Expressions.containsMatch(
@@ -206,16 +203,8 @@ final class TermBinder {
     Expression value = operand;
     if (Coercer.isUnknown(operand)
         && context.getParameters().pinLiterals(operand) instanceof Literal(String text, _)) {
-      boolean startsWithMinutes =
-          name.intervalFields().equals(List.of("minute", "second"))
-              && text.matches("\\s*\\d+:\\d+\\s*");
-      value =
-          new Literal(
-              BARE_NUMBER.matcher(text).matches()
-                  ? text + " " + lastField
-                  : startsWithMinutes ? "0:" + text.strip() : text,
-              Type.UNKNOWN);
-    }
+      String input = name.intervalFields().equals(List.of("minute", "second")) ? TWO_CLOCK_FIELDS.matcher(text).replaceFirst("0:$0") : text;
+value = new Literal(IntervalParser.parse(input, DateTimeUnit.resolveName(lastField, TypeKind.INTERVAL)), Type.INTERVAL); }
     value = coercer.castExplicitly(value, type, name.offset());
     return lastField.equals("second")
         ? value

@@ -1,5 +1,9 @@
 package dev.shunter.sql.binder;
 
+import java.util.HashSet;
+import java.util.Set;
+import dev.shunter.sql.lexer.SqlErrors;
+import dev.shunter.core.error.SqlState;
 import static dev.shunter.sql.lexer.SqlErrors.createSyntaxError;
 import static dev.shunter.sql.lexer.SqlErrors.createUnsupported;
 import static dev.shunter.sql.lexer.SqlErrors.quote;
@@ -61,7 +65,8 @@ final class TraversalBinder {
     return names;
   }
 
-  BoundQuery extendInitial(BoundQuery initial) {
+  BoundQuery extendInitial(BoundQuery initial) { Set<String> usedNames = new HashSet<>(columnNames);
+for (String name : getAddedNames(table)) { if (!usedNames.add(name)) { throw createSyntaxError(table.offset(), "search or cycle column name " + quote(name) + " is already used"); } }
     return extendTerm(initial, List.of());
   }
 
@@ -128,8 +133,7 @@ final class TraversalBinder {
   }
 
   private List<Expression> findKeys(List<String> names, List<Column> columns) {
-    for (String name : names) {
-      if (!columnNames.contains(name)) {
+    for (String name : names) { if (names.indexOf(name) != names.lastIndexOf(name)) { throw SqlErrors.createError(SqlState.DUPLICATE_COLUMN, table.offset(), "search or cycle column " + quote(name) + " specified more than once"); } if (!columnNames.contains(name)) {
         throw createSyntaxError(
             table.offset(),
             "search or cycle column " + quote(name) + " not in WITH query column list");

@@ -1,5 +1,6 @@
 package dev.shunter.sql.lexer;
 
+import java.util.regex.Pattern;
 import static dev.shunter.sql.lexer.SqlErrors.createSyntaxError;
 import static dev.shunter.sql.lexer.SqlErrors.createUnsupported;
 import static dev.shunter.sql.lexer.SqlErrors.quote;
@@ -11,7 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** Splits text into PostgreSQL's tokens, with {@code standard_conforming_strings} on. */
-public final class Lexer {
+public final class Lexer { private static final Pattern UNICODE_ESCAPE_CLAUSE = Pattern.compile("(?i)\\s*uescape\\s*'");
   private static final String OPERATOR_CHARACTERS = "+-*/<>=~!@#%^&|`?";
   private static final String NONSTANDARD_OPERATOR_CHARACTERS = "~!@#%^&|`?";
   private static final int MAXIMUM_NAME_BYTES = 63;
@@ -128,11 +129,11 @@ public final class Lexer {
     }
     if (prefix == 'u' && peek(1) == '&' && (peek(2) == '\'' || peek(2) == '"')) {
       offset += 2;
-      return peek(0) == '"'
-          ? createName(StringEscapes.decodeUnicode(readQuoted(start, '"', false), start), start)
-          : createToken(
-              Kind.STRING, StringEscapes.decodeUnicode(readString(start, false), start), start);
-    }
+      boolean isName = peek(0) == '"';
+String escaped = isName ? readQuoted(start, '"', false) : readString(start, false);
+if (UNICODE_ESCAPE_CLAUSE.matcher(source).region(offset, source.length()).lookingAt()) { throw SqlErrors.createUnsupported(start, "UESCAPE"); }
+String text = StringEscapes.decodeUnicode(escaped, start);
+return isName ? createName(text, start) : createToken(Kind.STRING, text, start); }
     boolean hasUpperCase = false;
     for (char next = peek(0); isNamePart(next); next = peek(0)) {
       hasUpperCase |= next >= 'A' && next <= 'Z';

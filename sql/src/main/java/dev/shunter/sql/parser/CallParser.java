@@ -75,7 +75,7 @@ final class CallParser {
           "xmlforest",
           "xmlparse",
           "xmlserialize",
-          "xmltable",
+          "xmltable", "xmlpi", "xmlroot", "xmlexists", "normalize", "json_object", "json_array", "json_scalar", "json_serialize",
           "json_table",
           "json_value",
           "json_query",

@@ -203,7 +203,7 @@ final class OperatorParser {
       return new Term.Operation(operator.getSymbol(), left, parseAbove(Precedence.IS), offset);
     }
     cursor.rejectUnsupported("IS JSON", "json");
-    cursor.rejectUnsupported("IS NORMALIZED", "normalized");
+    for (String word : List.of("normalized", "nfc", "nfd", "nfkc", "nfkd")) { cursor.rejectUnsupported("IS NORMALIZED", word); }
     cursor.rejectUnsupported("IS DOCUMENT", "document");
     if (!cursor.isAtAny(Set.of("true", "false", "unknown"))) {
       throw cursor.createUnexpected();

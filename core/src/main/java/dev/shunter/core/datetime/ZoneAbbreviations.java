@@ -1,0 +1,79 @@
+package dev.shunter.core.datetime;
+
+import java.util.Set;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+/** The time zone abbreviations that PostgreSQL accepts by default. */
+final class ZoneAbbreviations {
+  private static final Map<String, ZoneId> DEFAULT_ZONES = parseEntries("""
+      -10=hst,taht -09:30=mart -09=akst,gamt -08=akdt,pst -07=mst,pdt -06=cst,galt,mdt
+      -05=act,cdt,cot,est,pet -04=amt,ast,bot,edt -03:30=nft,nst
+      -03=adt,bra,brt,clst,gft,pmst,pyst,uyt,wgt -02:30=ndt -02=brst,fnt,pmdt,uyst,wgst
+      -01=azot,egt,fnst Z=azost,egst,gmt,uct,ut,utc,wet,z,zulu +01=bst,cet,met,mez,wat,wetdst
+      +02=bdst,cest,cetdst,eet,ist,mest,mesz,metdst,sast +03=eat,eest,eetdst,fet,idt +03:30=irt
+      +04=msd,mut,ret,sct +04:30=aft +05=must,mvt,pkt,tft,tjt,uzt +05:45=npt
+      +06=almt,bdt,btt,kgst,pkst,uzst,xjt,yekst  +07=almst,cxt,ict,wast
+      +08=awst,bnt,bort,cct,hkt,myt,pht,wadt +08:45=acwst +09=awsst,jayt,jst,kst,pwt,ulast,wdt
+      +09:30=acst,cast +10=aest,chut,ddut,kdt,ligt,mpt,pgt,trut,yapt
+      +10:30=acdt,acsst,cadt,lhst,sadt +11=aedt,aesst,pont,vut
+      +12=fjt,gilt,mht,nzst,nzt,tvt,wakt,wft +12:45=chast +13=fjst,nzdt,tot +13:45=chadt
+      America/Argentina/Buenos_Aires=arst,art America/Asuncion=pyt America/Caracas=vet
+      America/Guyana=gyt America/Santiago=clt Antarctica/Davis=davt Antarctica/Mawson=mawt
+      Asia/Anadyr=anast,anat Asia/Ashgabat=tmt Asia/Baku=azst,azt Asia/Bishkek=kgt
+      Asia/Colombo=lkt Asia/Irkutsk=irkst,irkt Asia/Kamchatka=petst,pett
+      Asia/Krasnoyarsk=krast,krat Asia/Magadan=magst,magt Asia/Novosibirsk=novst,novt
+      Asia/Omsk=omsst,omst Asia/Singapore=sgt Asia/Tbilisi=gest,get Asia/Ulaanbaatar=ulat
+      Asia/Vladivostok=vlast,vlat Asia/Yakutsk=yakst,yakt Asia/Yekaterinburg=yekt
+      Asia/Yerevan=amst Atlantic/Stanley=fkst,fkt Australia/Lord_Howe=lhdt Europe/Moscow=msk
+      Europe/Volgograd=volt Indian/Chagos=iot Pacific/Easter=easst,east Pacific/Fakaofo=tkt
+      Pacific/Kiritimati=lint Pacific/Kosrae=kost Pacific/Niue=nut Pacific/Rarotonga=ckt
+      """);
+
+  /** An abbreviation that the session's own zone uses has its meaning there. */
+  private static final Map<String, ZoneId> LOCAL_ZONES = parseEntries("""
+      +05:30=ist@Asia/Kolkata,ist@Asia/Calcutta +01=ist@Europe/Dublin,ist@Eire
+      +08=cst@Asia/Shanghai,cst@Asia/Chongqing,cst@Asia/Chungking,cst@Asia/Harbin,cst@PRC
+      +08=cst@Asia/Macau,cst@Asia/Macao,cst@Asia/Taipei,cst@ROC,pst@Asia/Manila
+      +09=cdt@Asia/Shanghai,cdt@Asia/Chongqing,cdt@Asia/Chungking,cdt@Asia/Harbin,cdt@PRC
+      +09=cdt@Asia/Macau,cdt@Asia/Macao,cdt@Asia/Taipei,cdt@ROC,pdt@Asia/Manila
+      -05=cst@America/Havana,cst@Cuba -04=cdt@America/Havana,cdt@Cuba
+      """);
+
+  private static final Set<String> PRINTED_NAMES = Set.of("""
+      UTCZ GMTZ WETZ WEST+01 BST+01 IST+01 CET+01 WAT+01 CEST+02 EET+02 CAT+02 SAST+02 IST+02 EEST+03
+      EAT+03 IDT+03 MSK+03 MSK+04 MSD+04 PKT+05 IST+05:30 WIB+07 WITA+08 CST+08 HKT+08 PST+08 AWST+08
+      JST+09 KST+09 WIT+09 ACST+09:30 AEST+10 ChST+10 ACDT+10:30 AEDT+11 NZST+12 NZDT+13 NDT-02:30
+      ADT-03 NST-03:30 AST-04 EDT-04 CDT-04 EST-05 CDT-05 CST-05 CST-06 MDT-06 MST-07 PDT-07 PST-08
+      AKDT-08 AKST-09 HDT-09 HST-10 SST-11
+      """.split("\\s+"));
+
+/** Before this time Moscow had a summer time, which MSK does not denote. */
+  private static final long MOSCOW_SUMMER_TIME_END = DateTimes.convertToTimestamp(DateTimes.createDate(2011, 1, 1));
+
+  private static final long MOSCOW_SKIPPED_HOUR = DateTimes.createDate(2011, 3, 27) * 24 + 2;
+
+private ZoneAbbreviations() {}
+
+  /** Tests whether the zone database prints {@code name} for {@code offset}; Java has more names. */
+static boolean isInZoneDatabase(String name, ZoneOffset offset) { return PRINTED_NAMES.contains(name + offset.getId().replace(":00", "")); }
+
+  /** Returns what {@code lowerCaseName} means around {@code timestamp}, or null if it is unknown. */
+  static @Nullable ZoneId findZone(String lowerCaseName, ZoneId sessionZone, long timestamp) {
+    if (lowerCaseName.equals("msk") && timestamp < MOSCOW_SUMMER_TIME_END) { return ZoneOffset.ofHours(3); }
+// With an abbreviation, a local time in the skipped hour takes the later offset.
+return lowerCaseName.equals("msk") && timestamp / DateTimes.MICROSECONDS_PER_HOUR == MOSCOW_SKIPPED_HOUR ? ZoneOffset.ofHours(4) : LOCAL_ZONES.getOrDefault(lowerCaseName + "@" + sessionZone.getId(), DEFAULT_ZONES.get(lowerCaseName));
+  }
+
+  private static Map<String, ZoneId> parseEntries(String text) {
+    Map<String, ZoneId> zones = new HashMap<>();
+    for (String entry : text.strip().split("\\s+", -1)) {
+      String[] words = entry.split("[=,]", -1);
+      Arrays.stream(words).skip(1).forEach(name -> zones.put(name, ZoneId.of(words[0])));
+    }
+    return zones;
+  }
+}

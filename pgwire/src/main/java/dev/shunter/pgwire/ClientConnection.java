@@ -1,9 +1,11 @@
 package dev.shunter.pgwire;
 
+import dev.shunter.core.concurrent.CancellationToken;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
 import java.net.InetSocketAddress;
 import java.util.Map;
+import java.util.function.Function;
 
 /** A session's view of its connection. */
 public interface ClientConnection {
@@ -29,4 +31,7 @@ public interface ClientConnection {
 
   /** Closes the connection with a FATAL error. May be called from any thread. */
   void terminate(SqlException reason);
+
+  /** Runs the analysis of a statement, whose token a CancelRequest or a disconnect cancels. */
+  <T> T runCancellable(Function<CancellationToken, T> analysis);
 }

@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -210,7 +211,7 @@ final class Connection implements ClientConnection {
     isBetweenTransactions = false;
   }
 
-  /** Returns the token of a new statement, or throws if it was cancelled during its analysis. */
+  /** Returns the token of a new statement, or throws if it was cancelled before it began. */
   synchronized CancellationToken beginStatement() {
     throwIfTerminated();
     if (isCancelPending) {
@@ -220,6 +221,15 @@ final class Connection implements ClientConnection {
     statementStartNanos = System.nanoTime();
     runningStatement = new CancellationToken();
     return runningStatement;
+  }
+
+  @Override
+  public <T> T runCancellable(Function<CancellationToken, T> analysis) {
+    try {
+      return analysis.apply(beginStatement());
+    } finally {
+      endStatement();
+    }
   }
 
   synchronized void endStatement() {

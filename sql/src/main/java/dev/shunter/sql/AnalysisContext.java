@@ -1,9 +1,11 @@
 package dev.shunter.sql;
 
 import dev.shunter.core.catalog.Catalog;
+import dev.shunter.core.catalog.Table;
 import dev.shunter.core.type.Type;
 import java.time.ZoneId;
 import java.util.List;
+import java.util.function.Predicate;
 
 /**
  * Everything besides its text that the meaning of a statement depends on.
@@ -11,10 +13,30 @@ import java.util.List;
  * @param searchPath schema names; {@code pg_catalog} is searched first unless it is listed
  * @param parameterTypes the declared types of {@code $1}, {@code $2} and so on; a type that is
  *     missing or {@link Type#UNKNOWN} is inferred
+ * @param isGranted whether the user may read a table directly, and not only through views
  */
 public record AnalysisContext(
-    Catalog catalog, List<String> searchPath, ZoneId timeZone, List<Type> parameterTypes) {
+    Catalog catalog,
+    List<String> searchPath,
+    ZoneId timeZone,
+    List<Type> parameterTypes,
+    Predicate<Table> isGranted) {
+  /** Creates the context of a user who may read every table. */
+  public AnalysisContext(
+      Catalog catalog, List<String> searchPath, ZoneId timeZone, List<Type> parameterTypes) {
+    this(catalog, searchPath, timeZone, parameterTypes, _ -> true);
+  }
+
   public AnalysisContext withParameterTypes(List<Type> newTypes) {
-    return new AnalysisContext(catalog, searchPath, timeZone, newTypes);
+    return new AnalysisContext(catalog, searchPath, timeZone, newTypes, isGranted);
+  }
+
+  boolean needsViewBarriers(QueryTemplate template) {
+    for (Table table : template.getTables()) {
+      if (!isGranted.test(table)) {
+        return true;
+      }
+    }
+    return false;
   }
 }

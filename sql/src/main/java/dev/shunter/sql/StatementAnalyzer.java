@@ -1,5 +1,6 @@
 package dev.shunter.sql;
 
+import dev.shunter.core.concurrent.PlanningBudget;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
 import dev.shunter.core.expression.Expression;
@@ -21,11 +22,11 @@ import dev.shunter.sql.lexer.Token;
 import dev.shunter.sql.parameter.ParameterTable;
 import dev.shunter.sql.parser.QueryParser;
 import dev.shunter.sql.parser.StatementParser;
-import dev.shunter.sql.syntax.Query;
 import dev.shunter.sql.syntax.TypeName;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -86,7 +87,8 @@ public final class StatementAnalyzer {
   /** Returns {@code query} itself if it is valid in {@code context}, or else analyzes it again. */
   public PreparedQuery refreshQuery(PreparedQuery query, AnalysisContext context) {
     if (TemplateEnvironment.extractFrom(
-            context.withParameterTypes(query.getEnvironment().parameterTypes()))
+            context.withParameterTypes(query.getEnvironment().parameterTypes()),
+            context.needsViewBarriers(query.getTemplate()))
         .equals(query.getEnvironment())) {
       return query;
     }
@@ -136,7 +138,7 @@ public final class StatementAnalyzer {
     ParameterTable noSlots = new ParameterTable(new Fingerprint("", List.of(), 0), List.of());
     QueryBinder binder =
         new QueryBinder(
-            new BindingContext(context, new PlanFactory(functions, noSlots, Laziness.NONE)));
+            new BindingContext(context, new PlanFactory(functions, noSlots, Laziness.NONE), false));
     List<@Nullable Object> values = new ArrayList<>();
     for (StatementText argument : execute.arguments()) {
       Type type = types.get(values.size());
@@ -170,17 +172,35 @@ public final class StatementAnalyzer {
   private PreparedQuery prepareQuery(
       StatementText text, List<Token> tokens, AnalysisContext context, Laziness laziness) {
     Fingerprint fingerprint = Fingerprint.compute(tokens);
-    TemplateEnvironment environment = TemplateEnvironment.extractFrom(context);
-    QueryTemplate template = cache.findTemplate(fingerprint, environment, laziness);
-    if (template == null) {
-      Query query = QueryParser.parseWholeQuery(text.source(), tokens);
-      TemplateCompiler.Compiled compiled =
-          TemplateCompiler.compileTemplate(query, fingerprint, context, functions, laziness);
-      template =
-          cache.addTemplate(
-              fingerprint, environment, laziness, compiled.dependencies(), compiled.template());
-    }
-    return new PreparedQuery(template, text, fingerprint.slots(), environment, null);
+
+    Function<TemplateEnvironment, PreparedQuery> preparer =
+        environment -> {
+          QueryTemplate template = cache.findTemplate(fingerprint, environment, laziness);
+          if (template == null) {
+            TemplateCompiler.Compiled compiled =
+                PlanningBudget.runPlanning(
+                    () ->
+                        TemplateCompiler.compileTemplate(
+                            QueryParser.parseWholeQuery(text.source(), tokens),
+                            fingerprint,
+                            context,
+                            environment,
+                            functions,
+                            laziness));
+            template =
+                cache.addTemplate(
+                    fingerprint,
+                    environment,
+                    laziness,
+                    compiled.dependencies(),
+                    compiled.template());
+          }
+          return new PreparedQuery(template, text, fingerprint.slots(), environment, null);
+        };
+    PreparedQuery query = preparer.apply(TemplateEnvironment.extractFrom(context, false));
+    return context.needsViewBarriers(query.getTemplate())
+        ? preparer.apply(TemplateEnvironment.extractFrom(context, true))
+        : query;
   }
 
   /**

@@ -6,6 +6,7 @@ import dev.shunter.core.function.FunctionRegistry;
 import dev.shunter.core.plan.PlanNode;
 import dev.shunter.sql.algebra.PlanExpressions;
 import dev.shunter.sql.algebra.PlanFactory;
+import dev.shunter.sql.algebra.ViewBarriers;
 import dev.shunter.sql.binder.BindingContext;
 import dev.shunter.sql.binder.BoundQuery;
 import dev.shunter.sql.binder.QueryBinder;
@@ -29,12 +30,12 @@ final class TemplateCompiler {
       Query query,
       Fingerprint fingerprint,
       AnalysisContext context,
+      TemplateEnvironment environment,
       FunctionRegistry functions,
       Laziness laziness) {
-    TemplateEnvironment environment = TemplateEnvironment.extractFrom(context);
     ParameterTable parameters = new ParameterTable(fingerprint, context.parameterTypes());
     PlanFactory factory = new PlanFactory(functions, parameters, laziness);
-    BindingContext binding = new BindingContext(context, factory);
+    BindingContext binding = new BindingContext(context, factory, environment.hasViewBarriers());
     BoundQuery bound = new QueryBinder(binding).bindQuery(query);
     PlanNode plan =
         PlanNormalizer.normalizePlan(
@@ -60,7 +61,10 @@ final class TemplateCompiler {
             binding.getViews());
     UUID digest = UUID.nameUUIDFromBytes(identity.toString().getBytes(UTF_8));
     long hash =
-        digest.getMostSignificantBits() ^ digest.getLeastSignificantBits() ^ laziness.ordinal();
+        digest.getMostSignificantBits()
+            ^ digest.getLeastSignificantBits()
+            ^ laziness.ordinal()
+            ^ (ViewBarriers.containsBarrier(plan) ? Long.MIN_VALUE : 0);
     return new Compiled(
         new QueryTemplate(description, plan, hash, program.getParameterCount()), dependencies);
   }

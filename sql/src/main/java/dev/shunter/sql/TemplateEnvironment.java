@@ -8,12 +8,14 @@ record TemplateEnvironment(
     long catalogVersion,
     List<String> searchPath,
     boolean hasFixedOffset,
-    List<Type> parameterTypes) {
-  static TemplateEnvironment extractFrom(AnalysisContext context) {
+    List<Type> parameterTypes,
+    boolean hasViewBarriers) {
+  static TemplateEnvironment extractFrom(AnalysisContext context, boolean hasViewBarriers) {
     return new TemplateEnvironment(
         context.catalog().getVersion(),
         List.copyOf(context.searchPath()),
         context.timeZone().getRules().isFixedOffset(),
-        List.copyOf(context.parameterTypes()));
+        List.copyOf(context.parameterTypes()),
+        hasViewBarriers);
   }
 }

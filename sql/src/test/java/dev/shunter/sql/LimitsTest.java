@@ -3,6 +3,7 @@ package dev.shunter.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.shunter.core.error.SqlState;
 import dev.shunter.core.plan.PlanNode.Union;
 import java.util.Collections;
 import java.util.List;
@@ -157,6 +158,14 @@ class LimitsTest {
             + join(1_000, ",", index -> "to_char(id, repeat('9', " + (16_000_000 + index) + "))")
             + " from orders";
     assertThatThrownBy(() -> database.bindParameters(text)).hasMessageContaining("exceed");
+  }
+
+  @Test
+  void boundsMemoryOfRewrites() {
+    String union = String.join(" union all ", Collections.nCopies(1_000, "select id from orders"));
+    String text =
+        "select id from (" + union + ") u where " + join(20_000, " or ", index -> "id = " + index);
+    assertThat(database.catchError(text).getState()).isEqualTo(SqlState.PROGRAM_LIMIT_EXCEEDED);
   }
 
   @Test

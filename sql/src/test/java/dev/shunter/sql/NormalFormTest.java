@@ -9,10 +9,13 @@ import dev.shunter.core.plan.PlanNode.Filter;
 import dev.shunter.core.plan.PlanNode.Join;
 import dev.shunter.core.plan.PlanNode.Scan;
 import dev.shunter.core.plan.Plans;
+import java.time.ZoneOffset;
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.DynamicTest;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestFactory;
 
 /**
@@ -79,9 +82,9 @@ class NormalFormTest {
       computes the select list above the limit
       select upper(note) from orders order by id limit 3
       Project(Limit(Sort(orders[id, note])))
-      removes an unused left join on a key
+      reads no row for an unused left join on a key
       select o.id from orders o left join customers c on c.id = customer
-      orders[id]
+      LEFT(orders[id], Filter[false](customers[]))
       aggregates the input of a rollup once
       select note, avg(quantity) from orders group by rollup (note)
       With(Aggregate(orders[quantity, note]), Union(Project(Aggregate(Reference())), Project(Aggregate(Reference()))))
@@ -102,6 +105,28 @@ class NormalFormTest {
                                     new TestDatabase().getTemplate(parts.get(1)).getPlan()))
                             .isEqualTo(parts.get(2))))
         .toList();
+  }
+
+  @Test
+  void pushesOnlyLeakproofFiltersIntoAView() {
+    TestDatabase database = new TestDatabase();
+    database.defineView("visible", "select o.* from orders o join customers c on c.id = customer");
+    AnalysisContext context =
+        new AnalysisContext(database, List.of("sales"), ZoneOffset.UTC, List.of(), _ -> false);
+    Function<String, String> describer =
+        text ->
+            describePlan(
+                database
+                    .analyzer
+                    .refreshQuery(database.prepareQuery(text), context)
+                    .getTemplate()
+                    .getPlan());
+    assertThat(describer.apply("select 1 from visible where id = 3 and quantity * 2 > 1"))
+        .isEqualTo(
+            "Project(Filter[(quantity * $) > $](Limit(INNER(Filter[id = $](orders[id, customer, quantity]), customers[id]))))");
+    assertThat(describer.apply("select sum(quantity) * 2 from visible where id = 3"))
+        .isEqualTo(
+            "Project(Aggregate(INNER(Filter[id = $](orders[id, customer, quantity]), customers[id])))");
   }
 
   private static String describePlan(PlanNode node) {

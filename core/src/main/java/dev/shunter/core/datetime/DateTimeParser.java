@@ -32,7 +32,8 @@ public final class DateTimeParser {
       Pattern.compile("(\\d+|[a-z]{3,9}(?=[-/.]\\d+[-/.]))([-/.])(\\d+|[a-z]+)\\2(\\d+)");
   private static final Pattern DAY_OF_YEAR = Pattern.compile("(\\d{4})[-.](\\d{3})(?!\\d)");
   private static final Pattern NUMBER = Pattern.compile("(\\d+)(\\.\\d*)?");
-  private static final Pattern JULIAN_DAY = Pattern.compile("j(\\d+)(\\.\\d+)?"); private static final Pattern OFFSET = Pattern.compile("([+-]) *(\\d+)(?::(\\d+))?(?::(\\d+))?");
+  private static final Pattern JULIAN_DAY = Pattern.compile("j(\\d+)(\\.\\d+)?");
+  private static final Pattern OFFSET = Pattern.compile("([+-]) *(\\d+)(?::(\\d+))?(?::(\\d+))?");
   private static final Pattern WORD =
       Pattern.compile("[+-]infinity|[a-z]+(?:[/_][a-z0-9_/+-]+|(?<=utc|gmt)[+-][\\d:]+)?");
 
@@ -41,7 +42,8 @@ public final class DateTimeParser {
   private final String input;
   private final LongSupplier clock;
   private ZoneId zone;
-  private @Nullable String zoneName; private int position;
+  private @Nullable String zoneName;
+  private int position;
   private long year = UNSET;
   private long month = UNSET;
   private long day = UNSET;
@@ -110,8 +112,13 @@ public final class DateTimeParser {
       int dayOfYear = Integer.parseInt(matcher.group(2));
       check(dayOfYear >= 1 && dayOfYear <= 366);
       setDate(DateTimes.createDate(Integer.parseInt(matcher.group(1)), 1, 1) + dayOfYear - 1);
-    } else if ((matcher = match(JULIAN_DAY)) != null) { setDate(Integer.parseInt(matcher.group(1)) - DateTimes.EPOCH_JULIAN_DAY);
-if (matcher.group(2) != null) { setTimeOfDay((long) (Double.parseDouble(matcher.group(2)) * DateTimes.MICROSECONDS_PER_DAY)); } } else if ((matcher = match(NUMBER)) != null) {
+    } else if ((matcher = match(JULIAN_DAY)) != null) {
+      setDate(Integer.parseInt(matcher.group(1)) - DateTimes.EPOCH_JULIAN_DAY);
+      if (matcher.group(2) != null) {
+        setTimeOfDay(
+            (long) (Double.parseDouble(matcher.group(2)) * DateTimes.MICROSECONDS_PER_DAY));
+      }
+    } else if ((matcher = match(NUMBER)) != null) {
       readNumber(matcher.group(1), matcher.group(2));
     } else if ((matcher = match(WORD)) != null) {
       readWord(matcher.group());
@@ -232,7 +239,8 @@ if (matcher.group(2) != null) { setTimeOfDay((long) (Double.parseDouble(matcher.
     zone = newZone;
   }
 
-  private void readWord(String word) { check(specialValue == null);
+  private void readWord(String word) {
+    check(specialValue == null);
     switch (word) {
       case "t", "at", "on", "ad" -> {}
       case "bc" -> isBeforeCommonEra = true;
@@ -252,16 +260,24 @@ if (matcher.group(2) != null) { setTimeOfDay((long) (Double.parseDouble(matcher.
       }
       default -> {
         if (!readMonthName(word) && findName(DateTimes.DAY_NAMES, word) < 0) {
-          if (word.contains("/")) { TimeZones.resolveName(word, zone, 0); }
-check(!hasZone && TimeZones.findByName(word, zone, 0) != null); hasZone = true; zoneName = word;
+          if (word.contains("/")) {
+            TimeZones.resolveName(word, zone, 0);
+          }
+          check(!hasZone && TimeZones.findByName(word, zone, 0) != null);
+          hasZone = true;
+          zoneName = word;
         }
       }
     }
   }
 
-  private void setTimeOfDay(long time) { hour = time / MICROSECONDS_PER_HOUR; minute = time / MICROSECONDS_PER_MINUTE % 60; microseconds = time % MICROSECONDS_PER_MINUTE; }
+  private void setTimeOfDay(long time) {
+    hour = time / MICROSECONDS_PER_HOUR;
+    minute = time / MICROSECONDS_PER_MINUTE % 60;
+    microseconds = time % MICROSECONDS_PER_MINUTE;
+  }
 
-private boolean readMonthName(String word) {
+  private boolean readMonthName(String word) {
     int index = findName(DateTimes.MONTH_NAMES, word);
     if (index < 0) {
       return false;
@@ -313,7 +329,10 @@ private boolean readMonthName(String word) {
       return date;
     }
     long local = DateTimes.addMicroseconds(DateTimes.convertToTimestamp(date), time);
-    return type.kind() == TypeKind.TIMESTAMP ? local : TimeZones.convertToInstant(local, zoneName == null ? zone : TimeZones.resolveName(zoneName, zone, local));
+    return type.kind() == TypeKind.TIMESTAMP
+        ? local
+        : TimeZones.convertToInstant(
+            local, zoneName == null ? zone : TimeZones.resolveName(zoneName, zone, local));
   }
 
   private long buildDate() {

@@ -231,7 +231,10 @@ public final class DateTimes {
 
   /** Rounds to {@code precision} fractional digits of a second, halfway cases away from zero. */
   public static long roundMicroseconds(long microseconds, int precision) {
-    long unit = Numerics.getPowerOfTen(6 - precision); if (microseconds > Long.MAX_VALUE - unit / 2 || microseconds < Long.MIN_VALUE + unit / 2) { throw createRangeError("interval"); }
+    long unit = Numerics.getPowerOfTen(6 - precision);
+    if (microseconds > Long.MAX_VALUE - unit / 2 || microseconds < Long.MIN_VALUE + unit / 2) {
+      throw createRangeError("interval");
+    }
     return (microseconds + Long.signum(microseconds) * (unit / 2)) / unit * unit;
   }
 

@@ -1,8 +1,5 @@
 package dev.shunter.core.datetime;
 
-import java.math.BigDecimal;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import static dev.shunter.core.datetime.DateTimes.DAYS_PER_MONTH;
 import static dev.shunter.core.datetime.DateTimes.MICROSECONDS_PER_DAY;
 import static dev.shunter.core.datetime.DateTimes.MONTHS_PER_YEAR;
@@ -13,12 +10,15 @@ import dev.shunter.core.error.SqlException;
 import dev.shunter.core.text.Texts;
 import dev.shunter.core.type.Interval;
 import dev.shunter.core.type.TypeKind;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Input of intervals in PostgreSQL's, the SQL standard's and ISO 8601's syntax. */
@@ -29,10 +29,13 @@ public final class IntervalParser {
           "[\\s,@]*(?:(?<word>[a-z]+)|(?<sign>[+-]?)\\s*(?<whole>\\d++(?!-\\d+-)|(?=\\.\\d))(?::(?<minutes>\\d+)(?::(?<seconds>\\d+))?|-(?<months>\\d++)(?!-))?(?<fraction>\\.\\d*)?)");
   private static final Pattern ISO_FIELD =
       Pattern.compile("T|(-?)(\\d+|(?=\\.\\d))(\\.\\d*)?([YMWDHS])");
-  private static final Pattern ISO_BASIC_DATE = Pattern.compile("^P(\\d{4})(\\d\\d)(\\d\\d)(?=T|$)");
-private static final Pattern ISO_BASIC_TIME = Pattern.compile("T(\\d\\d)(\\d\\d)(\\d\\d)$");
-private static final Pattern ISO_ALTERNATIVE_DATE = Pattern.compile("(?<=^P)([\\d.]+)(?:-([\\d.]+)(?:-([\\d.]+))?)?(?=T|$)");
-private static final Pattern ISO_ALTERNATIVE_TIME = Pattern.compile("(?<=T)(-?[\\d.]+)(?::([\\d.]+)(?::([\\d.]+))?)?$");
+  private static final Pattern ISO_BASIC_DATE =
+      Pattern.compile("^P(\\d{4})(\\d\\d)(\\d\\d)(?=T|$)");
+  private static final Pattern ISO_BASIC_TIME = Pattern.compile("T(\\d\\d)(\\d\\d)(\\d\\d)$");
+  private static final Pattern ISO_ALTERNATIVE_DATE =
+      Pattern.compile("(?<=^P)([\\d.]+)(?:-([\\d.]+)(?:-([\\d.]+))?)?(?=T|$)");
+  private static final Pattern ISO_ALTERNATIVE_TIME =
+      Pattern.compile("(?<=T)(-?[\\d.]+)(?::([\\d.]+)(?::([\\d.]+))?)?$");
 
   private final String text;
   private final Set<DateTimeUnit> seenUnits = EnumSet.noneOf(DateTimeUnit.class);
@@ -100,7 +103,10 @@ private static final Pattern ISO_ALTERNATIVE_TIME = Pattern.compile("(?<=T)(-?[\
         unit = DateTimeUnit.MONTH;
       } else {
         check(seenUnits.add(unit));
-if (unit == DateTimeUnit.SECOND && token.group("fraction") != null) { check(seenUnits.add(DateTimeUnit.MILLISECOND) && seenUnits.add(DateTimeUnit.MICROSECOND)); } addQuantity(sign, token.group("whole"), token.group("fraction"), unit);
+        if (unit == DateTimeUnit.SECOND && token.group("fraction") != null) {
+          check(seenUnits.add(DateTimeUnit.MILLISECOND) && seenUnits.add(DateTimeUnit.MICROSECOND));
+        }
+        addQuantity(sign, token.group("whole"), token.group("fraction"), unit);
         unit = unit == DateTimeUnit.HOUR ? DateTimeUnit.DAY : unit;
       }
     }
@@ -115,7 +121,7 @@ if (unit == DateTimeUnit.SECOND && token.group("fraction") != null) { check(seen
     }
     String sign = token.group("sign");
     String fraction = token.group("fraction");
-    if (token.group("seconds") == null && fraction != null ) {
+    if (token.group("seconds") == null && fraction != null) {
       addQuantity(sign, checkBelow(token.group("whole"), 60), null, DateTimeUnit.MINUTE);
       addQuantity(sign, checkBelow(token.group("minutes"), 61), fraction, DateTimeUnit.SECOND);
       return;
@@ -138,13 +144,23 @@ if (unit == DateTimeUnit.SECOND && token.group("fraction") != null) { check(seen
   }
 
   /** Appends to each group that {@code pattern} matches the designator at the same index. */
-private static String addDesignators(String input, Pattern pattern, String designators) {
-return pattern.matcher(input).replaceFirst(match -> IntStream.range(0, designators.length()).filter(index -> match.group(index + 1) != null).mapToObj(index -> match.group(index + 1) + designators.charAt(index)).collect(Collectors.joining())); }
+  private static String addDesignators(String input, Pattern pattern, String designators) {
+    return pattern
+        .matcher(input)
+        .replaceFirst(
+            match ->
+                IntStream.range(0, designators.length())
+                    .filter(index -> match.group(index + 1) != null)
+                    .mapToObj(index -> match.group(index + 1) + designators.charAt(index))
+                    .collect(Collectors.joining()));
+  }
 
-private Interval parseIso() {
+  private Interval parseIso() {
     String input = ISO_BASIC_DATE.matcher(text).replaceFirst("P$1-$2-$3");
-input = ISO_BASIC_TIME.matcher(input).replaceFirst("T$1:$2:$3");
-input = addDesignators(addDesignators(input, ISO_ALTERNATIVE_DATE, "YMD"), ISO_ALTERNATIVE_TIME, "HMS");
+    input = ISO_BASIC_TIME.matcher(input).replaceFirst("T$1:$2:$3");
+    input =
+        addDesignators(
+            addDesignators(input, ISO_ALTERNATIVE_DATE, "YMD"), ISO_ALTERNATIVE_TIME, "HMS");
     check(input.length() > 1);
     Matcher field = ISO_FIELD.matcher(input);
     boolean isTimePart = false;
@@ -160,8 +176,12 @@ input = addDesignators(addDesignators(input, ISO_ALTERNATIVE_DATE, "YMD"), ISO_A
                 ? DateTimeUnit.MONTH
                 : DateTimeUnit.resolveName(designator, TypeKind.INTERVAL);
         // PostgreSQL reads the whole field as one float8.
-String fraction = field.group(3) == null ? null : new BigDecimal(Double.parseDouble(field.group(2) + field.group(3)) % 1).toPlainString();
-addQuantity(field.group(1), field.group(2), fraction, unit);
+        String fraction =
+            field.group(3) == null
+                ? null
+                : new BigDecimal(Double.parseDouble(field.group(2) + field.group(3)) % 1)
+                    .toPlainString();
+        addQuantity(field.group(1), field.group(2), fraction, unit);
       }
     }
     return Intervals.create(months, days, microseconds);

@@ -199,7 +199,8 @@ public final class TemplateReader {
   private void readZone(String keyword) {
     if (keyword.equals("TZ") && Texts.isLetter(peek())) {
       int end = Texts.skipWhile(text, position, Texts::isLetter);
-      zoneName = Texts.toLowerCase(text.substring(position, end)); if (TimeZones.findByName(zoneName, ZoneOffset.UTC, 0) == null) {
+      zoneName = Texts.toLowerCase(text.substring(position, end));
+      if (TimeZones.findByName(zoneName, ZoneOffset.UTC, 0) == null) {
         throw createValueError(keyword);
       }
       position = end;
@@ -385,7 +386,9 @@ public final class TemplateReader {
 
   private ZoneId buildZone(ZoneId sessionZone) {
     if (zoneSign == 0) {
-      return zoneName != null ? TimeZones.resolveName(zoneName, sessionZone, DateTimes.convertToTimestamp(buildDate())) : sessionZone;
+      return zoneName != null
+          ? TimeZones.resolveName(zoneName, sessionZone, DateTimes.convertToTimestamp(buildDate()))
+          : sessionZone;
     }
     if (get(Field.ZONE_HOUR) < 0
         || get(Field.ZONE_HOUR) > 15

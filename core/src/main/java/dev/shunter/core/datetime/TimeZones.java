@@ -13,8 +13,6 @@ import java.time.ZoneOffset;
 import java.time.ZonedDateTime;
 import java.time.format.DateTimeFormatter;
 import java.time.zone.ZoneOffsetTransition;
-import java.util.Arrays;
-import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
 import java.util.regex.Matcher;
@@ -42,7 +40,8 @@ public final class TimeZones {
   }
 
   /** Resolves the zone of AT TIME ZONE, where an offset means hours west of UTC, as in POSIX. */
-  public static ZoneId resolveName(String name, ZoneId sessionZone, long timestamp) { ZoneId zone = findByName(Texts.toLowerCase(name), sessionZone, timestamp);
+  public static ZoneId resolveName(String name, ZoneId sessionZone, long timestamp) {
+    ZoneId zone = findByName(Texts.toLowerCase(name), sessionZone, timestamp);
     if (zone == null) {
       throw new SqlException(INVALID_PARAMETER_VALUE, "time zone \"" + name + "\" not recognized");
     }
@@ -56,7 +55,11 @@ public final class TimeZones {
           -DateTimeParser.parse(Type.TIMESTAMPTZ, "1970-01-01 00:00" + name, ZoneOffset.UTC)
               / MICROSECONDS_PER_SECOND);
     }
-    if (HOURS_SYNTAX.matcher(name).lookingAt()) { throw new SqlException(INVALID_PARAMETER_VALUE, "numeric time zone \"" + name + "\" must start with a sign"); } return resolveName(name, sessionZone, timestamp);
+    if (HOURS_SYNTAX.matcher(name).lookingAt()) {
+      throw new SqlException(
+          INVALID_PARAMETER_VALUE, "numeric time zone \"" + name + "\" must start with a sign");
+    }
+    return resolveName(name, sessionZone, timestamp);
   }
 
   static @Nullable ZoneId findByName(String lowerCaseName, ZoneId sessionZone, long timestamp) {
@@ -138,6 +141,9 @@ public final class TimeZones {
             ? "UTC"
             : DateTimeFormatter.ofPattern("zzz", Locale.US).format(time);
     boolean isKnown = ZoneAbbreviations.isInZoneDatabase(name, time.getOffset());
-    boolean hasColon = zone instanceof ZoneOffset offset && offset.getTotalSeconds() % 3600 != 0; return isKnown ? name : DateTimeFormatter.ofPattern(hasColon ? "xxx" : "x", Locale.US).format(time);
+    boolean hasColon = zone instanceof ZoneOffset offset && offset.getTotalSeconds() % 3600 != 0;
+    return isKnown
+        ? name
+        : DateTimeFormatter.ofPattern(hasColon ? "xxx" : "x", Locale.US).format(time);
   }
 }

@@ -1,5 +1,6 @@
 package dev.shunter.core.expression;
 
+import dev.shunter.core.concurrent.PlanningBudget;
 import dev.shunter.core.expression.Expression.And;
 import dev.shunter.core.expression.Expression.ArrayComparison;
 import dev.shunter.core.expression.Expression.Call;
@@ -26,9 +27,11 @@ import java.util.function.UnaryOperator;
 
 /** Traversal and construction of expressions. */
 public final class Expressions {
+
   private Expressions() {}
 
   public static List<Expression> getChildren(Expression expression) {
+    PlanningBudget.chargeStep();
     return switch (expression) {
       case ColumnReference _, Literal _, Parameter _ -> List.of();
       case Call call -> call.arguments();
@@ -52,6 +55,7 @@ public final class Expressions {
 
   /** Rebuilds {@code expression} with {@code mapper} applied to each direct child. */
   public static Expression mapChildren(Expression expression, UnaryOperator<Expression> mapper) {
+    PlanningBudget.chargeStep();
     return switch (expression) {
       case ColumnReference _, Literal _, Parameter _ -> expression;
       case Call call -> new Call(call.function(), mapAll(call.arguments(), mapper), call.type());
@@ -113,6 +117,7 @@ public final class Expressions {
       Expression replacement = replacements.get(reference.column());
       return replacement == null ? expression : replacement;
     }
+    PlanningBudget.chargeNodes(getChildren(expression).isEmpty() ? 0 : 1);
     return mapChildren(expression, child -> replaceColumns(child, replacements));
   }
 

@@ -1,5 +1,6 @@
 package dev.shunter.core.plan;
 
+import dev.shunter.core.concurrent.PlanningBudget;
 import dev.shunter.core.expression.Column;
 import dev.shunter.core.plan.PlanNode.Aggregate;
 import dev.shunter.core.plan.PlanNode.Apply;
@@ -41,6 +42,7 @@ public final class Plans {
 
   /** Rebuilds {@code node} with {@code mapper} applied to each direct child, in order. */
   public static PlanNode mapChildren(PlanNode node, UnaryOperator<PlanNode> mapper) {
+    PlanningBudget.chargeStep();
     return switch (node) {
       case Scan _, Values _, Reference _, SentTable _ -> node;
       case Filter(var input, var predicate) -> new Filter(mapper.apply(input), predicate);

@@ -1,5 +1,6 @@
 package dev.shunter.planner.estimation;
 
+import dev.shunter.core.concurrent.PlanningBudget;
 import dev.shunter.model.RowSample;
 import dev.shunter.model.RowSample.Term;
 import dev.shunter.model.training.CardinalityTrainer;
@@ -17,10 +18,25 @@ public abstract sealed class Quantity {
   /** Keeps the product of many large inputs finite when it is converted to a float. */
   private static final double MAXIMUM_LOG_VALUE = 45;
 
+  /** A larger operand becomes a constant, since each self-join doubles the size of a formula. */
+  private static final int MAXIMUM_OPERAND_SIZE = 1000;
+
+  /** Includes a share of the estimates and plan nodes that hold the quantity. */
+  private static final int RETAINED_BYTE_COUNT = 80;
+
   private final double logValue;
 
+  /** The number of nodes that an evaluation visits. */
+  private final int size;
+
   private Quantity(double logValue) {
+    this(logValue, 1);
+  }
+
+  private Quantity(double logValue, int size) {
     this.logValue = logValue;
+    this.size = size;
+    PlanningBudget.chargeBytes(RETAINED_BYTE_COUNT);
   }
 
   public static Quantity createConstant(double value) {
@@ -54,7 +70,11 @@ public abstract sealed class Quantity {
   }
 
   public Quantity multiplyByPower(Quantity other, double exponent) {
-    return other.equals(ONE) ? this : new Product(this, other, exponent);
+    return other.equals(ONE) ? this : new Product(limitSize(), other.limitSize(), exponent);
+  }
+
+  private Quantity limitSize() {
+    return size > MAXIMUM_OPERAND_SIZE ? new Constant(logValue) : this;
   }
 
   /** Returns this value with its factors hidden from training. */
@@ -160,7 +180,7 @@ public abstract sealed class Quantity {
     private final double exponent;
 
     Product(Quantity first, Quantity second, double exponent) {
-      super(first.logValue + exponent * second.logValue);
+      super(first.logValue + exponent * second.logValue, 1 + first.size + second.size);
       this.first = first;
       this.second = second;
       this.exponent = exponent;
@@ -190,7 +210,8 @@ public abstract sealed class Quantity {
       super(
           isMaximum
               ? Math.max(first.logValue, second.logValue)
-              : Math.min(first.logValue, second.logValue));
+              : Math.min(first.logValue, second.logValue),
+          1 + Math.max(first.size, second.size));
       boolean isFirstChosen = first.logValue == getLogValue();
       chosen = isFirstChosen ? first : second;
       other = isFirstChosen ? second : first;
@@ -222,7 +243,7 @@ public abstract sealed class Quantity {
     private final Quantity quantity;
 
     Frozen(Quantity quantity) {
-      super(quantity.logValue);
+      super(quantity.logValue, 1 + quantity.size);
       this.quantity = quantity;
     }
 

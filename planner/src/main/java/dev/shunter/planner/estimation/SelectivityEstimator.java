@@ -171,7 +171,8 @@ final class SelectivityEstimator {
   private double guessSelectivity(Expression predicate) {
     double guess =
         switch (predicate) {
-          case Literal literal -> literal.equals(Literal.TRUE) ? 1 : 0; case Not not -> 1 - guessSelectivity(not.operand());
+          case Literal literal -> literal.equals(Literal.TRUE) ? 1 : 0;
+          case Not not -> 1 - guessSelectivity(not.operand());
           case And and ->
               and.operands().stream()
                   .mapToDouble(this::guessSelectivity)

@@ -24,6 +24,8 @@ import org.jspecify.annotations.Nullable;
  * detached: none of the conditions that read it apply yet. Not thread-safe.
  */
 public final class JoinGraph {
+  private static final int LARGE_RELATION_COUNT = 20;
+
   /** A condition that applies once all of {@code relationSet} are joined. */
   record Conjunct(Expression expression, long relationSet) {}
 
@@ -66,6 +68,11 @@ public final class JoinGraph {
     return relations;
   }
 
+  /** Tests whether the graph has too many relations for work that is cubic in their number. */
+  public boolean isLarge() {
+    return relations.size() > LARGE_RELATION_COUNT;
+  }
+
   public long getFullSet() {
     return (1L << relations.size()) - 1;
   }
@@ -86,11 +93,16 @@ public final class JoinGraph {
   }
 
   public boolean isConnected(long relationSet) {
-    long reached = Long.lowestOneBit(relationSet);
+    return findComponent(Long.lowestOneBit(relationSet), relationSet) == relationSet;
+  }
+
+  /** Returns the relations that {@code startSet} reaches through those of {@code relationSet}. */
+  public long findComponent(long startSet, long relationSet) {
+    long reached = startSet;
     for (long added = reached; added != 0; reached |= added) {
       added = getNeighborSet(reached) & relationSet;
     }
-    return reached == relationSet;
+    return reached;
   }
 
   /**

@@ -14,6 +14,7 @@ import dev.shunter.core.plan.PlanNode.Scan;
 import dev.shunter.core.plan.PlanNode.Sort;
 import dev.shunter.core.plan.PlanNode.Union;
 import dev.shunter.core.plan.PlanNode.Window;
+import dev.shunter.sql.algebra.ViewBarriers;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -42,6 +43,8 @@ public final class KeyFilterPushdown {
         yield Operators.addFilter(scan, conjuncts);
       }
       case Filter(PlanNode input, _) -> pushThrough(node, input, filter);
+      case PlanNode.Limit limit when ViewBarriers.admitsFilter(limit, filter) ->
+          pushThrough(node, limit.input(), filter);
       case Sort(PlanNode input, _) -> pushThrough(node, input, filter);
       case Aggregate aggregate when aggregate.keys().containsAll(columns) ->
           pushThrough(node, aggregate.input(), filter);

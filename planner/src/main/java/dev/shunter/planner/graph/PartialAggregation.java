@@ -95,7 +95,7 @@ public final class PartialAggregation {
    *
    * @param joinColumns the columns that the remaining joins read
    * @param isNullPadded whether {@code input} is yet to be the right input of a left join
-   * @param isLastInput whether no join remains
+   * @param isPreserved whether the remaining joins, if any, keep every row of {@code input}
    * @param isPushable a group key that fails this test is computed from its columns by the merge
    */
   public static @Nullable Split splitAggregate(
@@ -103,7 +103,7 @@ public final class PartialAggregation {
       List<PlanNode> operators,
       Set<Column> joinColumns,
       boolean isNullPadded,
-      boolean isLastInput,
+      boolean isPreserved,
       Predicate<Expression> isPushable,
       IntSupplier columnIds) {
     int aggregateIndex = findAggregate(operators);
@@ -132,7 +132,7 @@ public final class PartialAggregation {
     }
     // Without keys an empty input yields a row, which only the merge of partial calls ignores.
     boolean isGlobal =
-        isLastInput
+        isPreserved
             && aggregate.keys().isEmpty()
             && aggregate.calls().stream().noneMatch(rewrite.mergeCalls::contains);
     if ((rewrite.partialKeys.isEmpty() && !isGlobal)

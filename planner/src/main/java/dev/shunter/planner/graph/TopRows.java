@@ -10,6 +10,7 @@ import dev.shunter.core.plan.PlanNode.Project;
 import dev.shunter.core.plan.PlanNode.Scan;
 import dev.shunter.core.plan.PlanNode.Sort;
 import dev.shunter.core.plan.SortKey;
+import dev.shunter.sql.algebra.ViewBarriers;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -27,7 +28,8 @@ public record TopRows(List<SortKey> keys, Limit limit) {
     if (others.isEmpty()
         || others.size() > 2
         || !(others.getLast() instanceof Limit limit)
-        || !limit.tieKeys().isEmpty()) {
+        || !limit.tieKeys().isEmpty()
+        || ViewBarriers.isBarrier(limit)) {
       return null;
     }
     if (others.size() == 1) {

@@ -2,6 +2,7 @@ package dev.shunter.planner.search;
 
 import static dev.shunter.planner.graph.RelationSets.isSubset;
 
+import dev.shunter.core.concurrent.PlanningBudget;
 import dev.shunter.core.expression.Expression;
 import dev.shunter.core.expression.Expression.Literal;
 import dev.shunter.core.plan.JoinKind;
@@ -50,7 +51,7 @@ final class PartJoiner {
           part ->
               part.relationSet() == chosen.left().relationSet()
                   || part.relationSet() == chosen.right().relationSet());
-      parts.add(completeJoin(chosen, centralAnnotations));
+      parts.add(graph.isLarge() ? 0 : parts.size(), completeJoin(chosen, centralAnnotations));
     }
     return parts;
   }
@@ -74,6 +75,11 @@ final class PartJoiner {
   private @Nullable Candidate findBestJoin(List<Part> parts, boolean allowsProduct) {
     Candidate best = null;
     for (int leftIndex = 0; leftIndex < parts.size(); leftIndex++) {
+      // In a large graph one result grows, so that only its own joins are compared.
+      if (best != null && graph.isLarge()) {
+        break;
+      }
+      PlanningBudget.chargeStep();
       for (int rightIndex = 0; rightIndex < parts.size(); rightIndex++) {
         Part left = parts.get(leftIndex);
         Part right = parts.get(rightIndex);

@@ -1,5 +1,6 @@
 package dev.shunter.planner.search;
 
+import dev.shunter.core.concurrent.PlanningBudget;
 import dev.shunter.core.connector.Connector;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
@@ -35,20 +36,27 @@ public final class PlanSearch {
    * @param samplingSeed if not 0, the search ranks by one draw from the model's posterior
    */
   public List<Placement> findPlacements(Preference preference, long samplingSeed, int count) {
-    SearchContext context =
-        new SearchContext(
-            query,
-            classKey,
-            valuation.withSamplingSeed(samplingSeed),
-            pushdowns,
-            preference,
-            false);
-    return new BlockSearch(context, createBuilder(context))
-        .findPlans(count).stream().map(BlockPlan::placement).toList();
+    return PlanningBudget.runPlanning(
+        () -> {
+          SearchContext context =
+              new SearchContext(
+                  query,
+                  classKey,
+                  valuation.withSamplingSeed(samplingSeed),
+                  pushdowns,
+                  preference,
+                  false);
+          return new BlockSearch(context, createBuilder(context))
+              .findPlans(count).stream().map(BlockPlan::placement).toList();
+        });
   }
 
   /** Builds an executable plan, or returns null if the placement is not valid for the query. */
   public @Nullable PhysicalPlan buildPlan(Placement placement) {
+    return PlanningBudget.<@Nullable PhysicalPlan>runPlanning(() -> rebuildPlan(placement));
+  }
+
+  private @Nullable PhysicalPlan rebuildPlan(Placement placement) {
     SearchContext context =
         new SearchContext(
             query, classKey, valuation, pushdowns, Preference.create(Policy.Kind.LEARNED), true);

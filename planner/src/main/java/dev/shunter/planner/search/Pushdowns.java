@@ -22,7 +22,7 @@ final class Pushdowns {
 
   private final Function<String, Connector> connectors;
   private final Restrictions restrictions;
-  private final Map<Expression, Boolean> conjunctSupport = new HashMap<>();
+  private final Map<List<Object>, Boolean> conjunctSupport = new HashMap<>();
 
   private final Map<Object, Boolean> splitSupport = new HashMap<>();
 
@@ -70,7 +70,8 @@ final class Pushdowns {
     String backend = scan.table().backend();
     return restrictions.getPushdownLevel(backend).allowsExpression(conjunct)
         && conjunctSupport.computeIfAbsent(
-            conjunct, _ -> prepareFragment(backend, new Filter(scan, conjunct)) != null);
+            List.of(backend, conjunct),
+            _ -> prepareFragment(backend, new Filter(scan, conjunct)) != null);
   }
 
   private static boolean isEquality(Expression conjunct) {

@@ -1,5 +1,6 @@
 package dev.shunter.planner.search;
 
+import dev.shunter.core.concurrent.PlanningBudget;
 import dev.shunter.core.plan.PlanNode;
 import dev.shunter.core.plan.PlanNode.KeySet;
 import dev.shunter.core.plan.PlanNode.Recursion;
@@ -24,6 +25,9 @@ final class SearchContext {
 
   /** The steps after which a search stops comparing alternatives, which bounds its time. */
   private static final int STEP_LIMIT = 600;
+
+  /** The steps after which a search tries only a constant number of steps in each state. */
+  private static final int GREEDY_STEP_LIMIT = 10 * STEP_LIMIT;
 
   /**
    * The keys that one parameter carries, from a part of {@code graph}.
@@ -107,6 +111,11 @@ final class SearchContext {
 
   void countStep() {
     stepCount++;
+    PlanningBudget.chargeStep();
+  }
+
+  boolean isGreedy() {
+    return stepCount > GREEDY_STEP_LIMIT;
   }
 
   boolean isOverStepLimit() {

@@ -208,7 +208,7 @@ final class StatementBuilder {
             draft.operators,
             graph.getJoinColumns(relationSet),
             detached != null,
-            relationSet == graph.getFullSet(),
+            graph.preservesRows(relationSet),
             context.pushdowns.getRestrictions().getPushdownLevel(backend)::allowsExpression,
             context::allocateColumnId);
     if (split == null) {

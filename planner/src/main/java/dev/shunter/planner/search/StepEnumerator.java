@@ -15,6 +15,8 @@ import dev.shunter.planner.graph.TopRows;
 import dev.shunter.planner.search.Step.KeyMode;
 import dev.shunter.planner.search.Step.Reduction;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -29,11 +31,13 @@ final class StepEnumerator {
   private static final int EXHAUSTIVE_GROUP_SIZE = 4;
 
   private static final double MAXIMUM_SENT_ROW_COUNT = 1e6;
+  private static final int GREEDY_SEED_COUNT = 2;
 
   private final SearchContext context;
   private final BlockBuilder builder;
   private final JoinGraph graph;
   private final Map<String, Long> relationSetsByBackend = new LinkedHashMap<>();
+  private final List<PlanNode> filteredRelations = new ArrayList<>();
   private final boolean hasAggregate;
   private final boolean hasTopRows;
 
@@ -43,6 +47,7 @@ final class StepEnumerator {
     graph = builder.getBlock().graph();
     for (int index = 0; index < graph.getRelations().size(); index++) {
       Relation relation = graph.getRelations().get(index);
+      filteredRelations.add(Operators.addFilter(relation.node(), relation.filters()));
       String backend = relation.backend();
       if (backend != null
           && (relation.node() instanceof Scan
@@ -63,13 +68,18 @@ final class StepEnumerator {
     long frontier = graph.getNeighborSet(state.readSet());
     // Past the step limit, a plan only grows along its joins.
     long startSet = context.isOverStepLimit() && frontier != 0 ? frontier : unreadSet;
+    boolean isGreedy = graph.isLarge() || context.isGreedy();
+    long seedSet = isGreedy ? selectSeeds(frontier == 0 ? unreadSet : frontier) : startSet;
     List<Step> steps = new ArrayList<>();
     relationSetsByBackend.forEach(
         (backend, relationSet) -> {
           PushdownLevel level = getPushdownLevel(backend);
-          for (long groupSet : listGroups(relationSet & unreadSet)) {
+          for (long groupSet :
+              isGreedy
+                  ? listGreedyGroups(seedSet, relationSet, unreadSet)
+                  : listGroups(relationSet & unreadSet)) {
             if (level.allowsOperators()) {
-              if ((groupSet & startSet) != 0) {
+              if ((groupSet & seedSet) != 0) {
                 addStatementSteps(state, groupSet, steps);
               }
             } else if (Long.bitCount(groupSet) == 1) {
@@ -82,7 +92,7 @@ final class StepEnumerator {
             }
           }
         });
-    for (int index : RelationSets.listMembers(startSet)) {
+    for (int index : RelationSets.listMembers(seedSet)) {
       if (!(graph.getRelations().get(index).node() instanceof Scan)) {
         addKeyVariants(
             state,
@@ -93,6 +103,35 @@ final class StepEnumerator {
     steps.removeIf(
         step -> !context.preference.allowsStep(step, state.readSet(), graph.getFullSet()));
     return steps;
+  }
+
+  /** Returns the smallest relations of {@code candidateSet}, and its first one. */
+  private long selectSeeds(long candidateSet) {
+    return Arrays.stream(RelationSets.listMembers(candidateSet))
+        .boxed()
+        .sorted(
+            Comparator.comparingDouble(
+                index -> context.getRows(filteredRelations.get(index)).getLogValue()))
+        .limit(GREEDY_SEED_COUNT)
+        .mapToLong(index -> 1L << index)
+        .reduce(Long.lowestOneBit(candidateSet), (first, second) -> first | second);
+  }
+
+  /**
+   * Lists each seed alone and, while little of {@code backendSet} is read, with all that it
+   * connects to there.
+   */
+  private Set<Long> listGreedyGroups(long seedSet, long backendSet, long unreadSet) {
+    Set<Long> groups = new LinkedHashSet<>();
+    for (int index : RelationSets.listMembers(seedSet & backendSet)) {
+      groups.add(1L << index);
+      long component = graph.findComponent(1L << index, backendSet & unreadSet);
+      if (Long.bitCount(backendSet & ~unreadSet) <= 1
+          || Long.bitCount(component) <= EXHAUSTIVE_GROUP_SIZE) {
+        groups.add(component);
+      }
+    }
+    return groups;
   }
 
   private Set<Long> listGroups(long relationSet) {

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 /** Places a relation that is not a scan, by searching or rebuilding the blocks inside it. */
 final class SubqueryPlanner {
   private static final double ASSUMED_ITERATION_COUNT = 5;
+  private static final int SMALL_SUBQUERY_LEAF_COUNT = 3;
 
   private record Key(int relationIndex, List<Expression> keyFilters) {}
 
@@ -49,10 +50,19 @@ final class SubqueryPlanner {
       return null;
     }
     List<Expression> keyFilters = draft.keyFilters.getOrDefault(index, List.of());
+    Key key = new Key(index, keyFilters);
+    // Planning each level both with and without keys would double the time per level of nesting.
+    if (!context.isFinal
+        && context.isGreedy()
+        && !keyFilters.isEmpty()
+        && !subqueries.containsKey(key)
+        && countLeaves(relation.node()) > SMALL_SUBQUERY_LEAF_COUNT) {
+      return null;
+    }
     Subquery subquery =
         subqueries
             .computeIfAbsent(
-                new Key(index, keyFilters),
+                key,
                 _ ->
                     Optional.ofNullable(
                         planRelation(relation, keyFilters, step.nested().iterator())))
@@ -115,6 +125,11 @@ final class SubqueryPlanner {
         workNanos,
         plans.stream().mapToDouble(BlockPlan::penalty).sum(),
         annotations);
+  }
+
+  private static int countLeaves(PlanNode node) {
+    return Math.max(
+        1, Plans.getChildren(node).stream().mapToInt(SubqueryPlanner::countLeaves).sum());
   }
 
   private double countRepetitions(PlanNode node) {

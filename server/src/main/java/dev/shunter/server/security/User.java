@@ -14,6 +14,7 @@ public record User(
     String name,
     @Nullable ScramVerifier verifier,
     boolean isAdministrator,
+    Set<String> roles,
     Set<String> grants,
     int connectionLimit) {
   /** What everyone may read; these tables filter their rows by user. */

@@ -35,7 +35,7 @@ public final class UserDirectory {
   public @Nullable User findUser(String name) {
     return isPasswordRequired
         ? users.get(name)
-        : new User(name, null, true, Set.of(), Integer.MAX_VALUE);
+        : new User(name, null, true, Set.of(), Set.of(), Integer.MAX_VALUE);
   }
 
   public Collection<User> getUsers() {
@@ -53,6 +53,7 @@ public final class UserDirectory {
         name,
         entry.password(),
         entry.administrator(),
+        Set.copyOf(entry.roles()),
         Set.copyOf(grants),
         Objects.requireNonNullElse(entry.connectionLimit(), Integer.MAX_VALUE));
   }

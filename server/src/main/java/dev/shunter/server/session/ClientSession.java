@@ -5,6 +5,7 @@ import static dev.shunter.server.settings.SettingDefinitions.LAST_OBSERVATION_ID
 import static dev.shunter.server.settings.SettingDefinitions.MODEL_VERSION;
 
 import dev.shunter.core.concurrent.CancellationToken;
+import dev.shunter.core.concurrent.PlanningBudget;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
 import dev.shunter.core.function.EvaluationContext;
@@ -15,6 +16,7 @@ import dev.shunter.pgwire.ClientEncoding;
 import dev.shunter.pgwire.FailedTransactionException;
 import dev.shunter.pgwire.PreparedStatement;
 import dev.shunter.pgwire.Session;
+import dev.shunter.pgwire.Session.TransactionStatus;
 import dev.shunter.pgwire.StatementRegistry;
 import dev.shunter.pgwire.StatementResult;
 import dev.shunter.server.NodeServices;
@@ -87,7 +89,11 @@ final class ClientSession implements Session, SessionContext {
   private SessionStatement createStatement(StatementText text, List<Type> parameterTypes) {
     long startNanos = System.nanoTime();
     try {
-      Statement statement = analyzeStatement(text, parameterTypes);
+      Statement statement =
+          connection.runCancellable(
+              token ->
+                  PlanningBudget.runStatement(
+                      token, getStatementTimeout(), () -> analyzeStatement(text, parameterTypes)));
       requireUsableTransaction(statement);
       return new SessionStatement(this, statement, text.getText(), parameterTypes);
     } catch (SqlException error) {
@@ -132,7 +138,9 @@ final class ClientSession implements Session, SessionContext {
     StatementResult result;
     try {
       requireUsableTransaction(statement.getStatement());
-      result = statement.run(parameters, token);
+      result =
+          PlanningBudget.runStatement(
+              token, getStatementTimeout(), () -> statement.run(parameters, token));
     } catch (RuntimeException | Error failure) {
       SqlState errorState =
           failure instanceof SqlException error ? error.getState() : SqlState.INTERNAL_ERROR;
@@ -186,7 +194,11 @@ final class ClientSession implements Session, SessionContext {
   AnalysisContext createAnalysisContext(List<Type> parameterTypes) {
     SettingValues values = settings.getValues();
     return new AnalysisContext(
-        getCatalog(), values.getSearchPath(), values.getTimeZone(), parameterTypes);
+        getCatalog(),
+        values.getSearchPath(),
+        values.getTimeZone(),
+        parameterTypes,
+        table -> user.canReadRelation(table.schema(), table.name()));
   }
 
   void recordResult(QueryResult result) {

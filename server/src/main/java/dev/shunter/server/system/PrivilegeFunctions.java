@@ -10,7 +10,6 @@ import dev.shunter.server.catalog.Relation;
 import dev.shunter.server.security.User;
 import java.util.List;
 import java.util.Locale;
-import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -83,7 +82,8 @@ final class PrivilegeFunctions {
   }
 
   private static boolean isRoleOf(User user, Object role) {
-    return role.equals(user.name()) || Objects.equals(role, ServerTables.getRoleOid(user.name()));
+    return Stream.concat(Stream.of(user.name()), user.roles().stream())
+        .anyMatch(name -> role.equals(name) || role.equals(ServerTables.getRoleOid(name)));
   }
 
   private static @Nullable Boolean canReadRelation(

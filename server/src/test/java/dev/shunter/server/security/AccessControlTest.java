@@ -35,6 +35,8 @@ class AccessControlTest {
         """
         views:
           reports.paid_notes: SELECT s.note FROM sales.salaries s JOIN sales.orders o ON o.id = s.id + 8
+          reports.visible: SELECT s.* FROM sales.salaries s JOIN sales.orders o ON o.id = s.id + 8
+          reports.scaled: SELECT DISTINCT id, id::int * 1000000000 AS scaled FROM reports.visible
         """;
     node =
         new TestNode(
@@ -97,6 +99,33 @@ class AccessControlTest {
         .containsExactly("orders");
     assertThat(runSql(analyst, "SELECT has_table_privilege('sales.salaries', 'select')"))
         .containsExactly("f");
+  }
+
+  /** The view has the rows 1 and 2, and each query would fail on the hidden row 5. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "reports.visible JOIN (VALUES ('a'), ('b')) s(x) ON x = current_setting(note)",
+        "reports.visible JOIN pg_class c ON c.oid = note::regclass",
+        "reports.visible JOIN (VALUES (1), (2)) s(x) ON x = 1 / (id - 5)",
+        "(SELECT * FROM reports.visible WHERE id::int * 1000000000 > 0) s",
+        "(SELECT * FROM reports.visible WHERE note ~ '(') s",
+        "(SELECT * FROM reports.visible WHERE substr(note, 1, -1) = '') s",
+        "(SELECT * FROM reports.visible WHERE note::int IN (SELECT id FROM sales.orders)) s",
+        "(SELECT * FROM reports.scaled WHERE scaled > 0) s"
+      })
+  void evaluatesNoExpressionOnAHiddenRow(String source) throws SQLException {
+    // A volatile query is not repeated after an error, so the first plan's outcome shows.
+    assertThat(runSql(analyst, "SELECT random() FROM " + source + " WHERE id = 5")).isEmpty();
+  }
+
+  @Test
+  void reportsRoleMembership() throws SQLException {
+    assertThat(
+            runSql(
+                analyst,
+                "SELECT pg_has_role('analysts', 'member'), pg_has_role('admin', 'member')"))
+        .containsExactly("t|f");
   }
 
   @Test

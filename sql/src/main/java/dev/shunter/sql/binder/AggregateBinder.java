@@ -1,9 +1,5 @@
 package dev.shunter.sql.binder;
 
-import java.util.LinkedHashMap;
-import java.util.Map;
-import java.util.Set;
-import dev.shunter.sql.lexer.SqlErrors;
 import static dev.shunter.sql.lexer.SqlErrors.createError;
 
 import dev.shunter.core.error.SqlState;
@@ -24,12 +20,16 @@ import dev.shunter.sql.algebra.PlanFactory;
 import dev.shunter.sql.algebra.Predicates;
 import dev.shunter.sql.binder.Pending.AggregateUse;
 import dev.shunter.sql.binder.Pending.OrderItem;
+import dev.shunter.sql.lexer.SqlErrors;
 import dev.shunter.sql.parameter.Constants;
 import dev.shunter.sql.syntax.SortItem;
 import dev.shunter.sql.syntax.Term.CallForm;
 import dev.shunter.sql.syntax.Term.FunctionCall;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Binds calls of aggregates and of GROUPING. */
@@ -65,7 +65,8 @@ final class AggregateBinder {
     List<Expression> given =
         isOrderedSet ? Nodes.concatenate(written, getValues(ordering)) : written;
     Resolved<AggregateFunction> resolved =
-        UnsupportedBuiltIns.resolveFunction(name, Coercer.getTypes(given), functions::resolveAggregate);
+        UnsupportedBuiltIns.resolveFunction(
+            name, Coercer.getTypes(given), functions::resolveAggregate);
     List<Expression> arguments =
         new CallBinder(terms).coerceArguments(given, resolved.argumentTypes());
     boolean isDistinct = call.form() == CallForm.DISTINCT;
@@ -86,8 +87,15 @@ final class AggregateBinder {
                 .map(item -> replaceValue(item, guardArgument(item.value(), filter)))
                 .toList());
     QueryBlock owner = findBlock(getInputs(use), call);
-if (isOrderedSet && filter == null && Constants.hasColumns(arguments.getLast()) && !owner.equals(findBlock(List.of(arguments.getLast()), call))) {
-throw createError(SqlState.GROUPING_ERROR, call.offset(), "outer-level aggregate cannot contain a lower-level variable in its direct arguments"); }
+    if (isOrderedSet
+        && filter == null
+        && Constants.hasColumns(arguments.getLast())
+        && !owner.equals(findBlock(List.of(arguments.getLast()), call))) {
+      throw createError(
+          SqlState.GROUPING_ERROR,
+          call.offset(),
+          "outer-level aggregate cannot contain a lower-level variable in its direct arguments");
+    }
     for (Pending.Entry<AggregateUse> known : owner.getPending(AggregateUse.class)) {
       if (hasSameShape(known.pending(), use)
           && terms.areSameInputs(getInputs(known.pending()), getInputs(use))) {
@@ -193,12 +201,19 @@ throw createError(SqlState.GROUPING_ERROR, call.offset(), "outer-level aggregate
   /** An aggregate belongs to the innermost block whose columns it uses, also in its subqueries. */
   private QueryBlock findBlock(List<Expression> inputs, FunctionCall call) {
     Map<Column, Pending> subqueries = new LinkedHashMap<>();
-Set<Column> columns = terms.scope.block().expandSubqueries(PlanExpressions.collectColumns(inputs), subqueries);
-QueryBlock block = terms.scope.findProvidingBlock(columns);
-if (!subqueries.isEmpty() && terms.scope.hasCommonTablesInside(block)) { throw SqlErrors.createUnsupported(call.offset(), "a subquery in an outer-level aggregate under a nested WITH clause"); }
-subqueries.forEach(block::addPending);
-boolean isNested = columns.stream().map(block::findPending).anyMatch(part -> part instanceof AggregateUse || part instanceof Pending.GroupingMask);
-Clause clause = isNested ? Clause.AGGREGATE_ARGUMENT : block.getClause();
+    Set<Column> columns =
+        terms.scope.block().expandSubqueries(PlanExpressions.collectColumns(inputs), subqueries);
+    QueryBlock block = terms.scope.findProvidingBlock(columns);
+    if (!subqueries.isEmpty() && terms.scope.hasCommonTablesInside(block)) {
+      throw SqlErrors.createUnsupported(
+          call.offset(), "a subquery in an outer-level aggregate under a nested WITH clause");
+    }
+    subqueries.forEach(block::addPending);
+    boolean isNested =
+        columns.stream()
+            .map(block::findPending)
+            .anyMatch(part -> part instanceof AggregateUse || part instanceof Pending.GroupingMask);
+    Clause clause = isNested ? Clause.AGGREGATE_ARGUMENT : block.getClause();
     if (!clause.allowsAggregates()) {
       throw createError(
           SqlState.GROUPING_ERROR,

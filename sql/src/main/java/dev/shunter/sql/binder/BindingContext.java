@@ -26,15 +26,18 @@ public final class BindingContext {
 
   private final AnalysisContext analysis;
   private final PlanFactory factory;
+  private final boolean hasViewBarriers;
   private final Set<Table> tables = new LinkedHashSet<>();
   private final Set<RelationName> namedRelations = new LinkedHashSet<>();
   private final Deque<RelationName> openViews = new ArrayDeque<>();
   private final Map<Object, Integer> offsets = new IdentityHashMap<>();
   private final Map<Term, String> outputNames = new IdentityHashMap<>();
   private final Set<View> views = new LinkedHashSet<>();
+  private final Map<Expression, List<NameResolver.NamedValue>> rowFields = new IdentityHashMap<>();
   private int queryBlockCount;
 
-  public BindingContext(AnalysisContext analysis, PlanFactory factory) {
+  public BindingContext(AnalysisContext analysis, PlanFactory factory, boolean hasViewBarriers) {
+    this.hasViewBarriers = hasViewBarriers;
     this.analysis = analysis;
     this.factory = factory;
   }
@@ -79,6 +82,11 @@ public final class BindingContext {
     return !openViews.isEmpty();
   }
 
+  /** A view inside another view needs no barrier, since both definitions are trusted. */
+  boolean needsViewBarrier() {
+    return hasViewBarriers && !isInView();
+  }
+
   boolean isViewOpen(RelationName view) {
     return openViews.contains(view);
   }
@@ -111,6 +119,15 @@ public final class BindingContext {
     if (!isInView()) {
       namedRelations.add(relation);
     }
+  }
+
+  /** Remembers the fields of this instance of a whole-row value, under their aliases. */
+  void recordRowFields(Expression row, List<NameResolver.NamedValue> fields) {
+    rowFields.put(row, fields);
+  }
+
+  @Nullable List<NameResolver.NamedValue> findRowFields(Expression row) {
+    return rowFields.get(row);
   }
 
   void countQueryBlock() {

@@ -159,7 +159,8 @@ final class CallBinder {
     Type castType =
         functions.isScalar(name) || arguments.size() != 1 ? null : Types.findByName(name);
     if (castType != null
-        && arguments.getFirst().type().kind() != TypeKind.RECORD && Types.canCoerce(arguments.getFirst().type(), castType, CoercionContext.EXPLICIT)) {
+        && arguments.getFirst().type().kind() != TypeKind.RECORD
+        && Types.canCoerce(arguments.getFirst().type(), castType, CoercionContext.EXPLICIT)) {
       return terms.coercer.castExplicitly(arguments.getFirst(), castType, offset);
     }
     return createCall(name, arguments);
@@ -191,7 +192,9 @@ final class CallBinder {
    * Resolves a scalar function or an operator, and converts the arguments to its parameter types.
    */
   Expression createCall(String name, List<Expression> arguments) {
-    var resolved = UnsupportedBuiltIns.resolveFunction(name, Coercer.getTypes(arguments), functions::resolveScalar);
+    var resolved =
+        UnsupportedBuiltIns.resolveFunction(
+            name, Coercer.getTypes(arguments), functions::resolveScalar);
     List<Expression> coerced =
         new ArrayList<>(coerceArguments(arguments, resolved.argumentTypes()));
     int pinned = PINNED_ARGUMENTS.getOrDefault(name, coerced.size());

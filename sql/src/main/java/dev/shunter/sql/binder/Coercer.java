@@ -21,12 +21,10 @@ import dev.shunter.sql.lexer.SqlErrors;
 import dev.shunter.sql.parameter.Constants;
 import dev.shunter.sql.syntax.TypeName;
 import java.util.List;
-import java.util.Set;
 import java.util.stream.IntStream;
 
 /** Converts expressions to types, and gives types to untyped literals and parameters. */
 public final class Coercer {
-  
 
   private final BindingContext context;
 
@@ -120,7 +118,10 @@ public final class Coercer {
 
   Expression castExplicitly(Expression expression, Type type, int offset) {
     if (!Types.canCoerce(expression.type(), type, CoercionContext.EXPLICIT)) {
-if ((type.kind() == TypeKind.BYTEA && Types.isInteger(expression.type())) || (expression.type().kind() == TypeKind.BYTEA && Types.isInteger(type))) { throw SqlErrors.createUnsupported(offset, "a cast between bytea and an integer type"); }
+      if ((type.kind() == TypeKind.BYTEA && Types.isInteger(expression.type()))
+          || (expression.type().kind() == TypeKind.BYTEA && Types.isInteger(type))) {
+        throw SqlErrors.createUnsupported(offset, "a cast between bytea and an integer type");
+      }
       throw createError(
           SqlState.CANNOT_COERCE, offset, "cannot cast type " + expression.type() + " to " + type);
     }

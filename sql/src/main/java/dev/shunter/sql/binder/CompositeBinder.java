@@ -10,9 +10,11 @@ import dev.shunter.core.expression.Expression;
 import dev.shunter.core.expression.Expression.Call;
 import dev.shunter.core.expression.Expression.Constructor;
 import dev.shunter.core.expression.Expression.Literal;
+import dev.shunter.core.type.CoercionContext;
 import dev.shunter.core.type.Type;
 import dev.shunter.core.type.TypeKind;
 import dev.shunter.core.type.Types;
+import dev.shunter.sql.algebra.PlanFactory;
 import dev.shunter.sql.binder.NameResolver.NamedValue;
 import dev.shunter.sql.syntax.Term;
 import java.util.ArrayList;
@@ -114,7 +116,8 @@ final class CompositeBinder {
           access.offset(),
           "column notation applied to type " + record.type() + ", which is not a composite type");
     }
-    return extractFields(record);
+    List<NamedValue> aliasedFields = terms.context.findRowFields(record);
+    return aliasedFields == null ? extractFields(record) : aliasedFields;
   }
 
   /** Returns each field of an expression of a record type. */
@@ -141,15 +144,42 @@ final class CompositeBinder {
   Expression bindSubscript(Term.Subscript subscript) {
     Expression operand = terms.bindTerm(subscript.operand());
     if (operand.type().kind() == TypeKind.JSONB) {
-      return new CallBinder(terms)
-          .createCall(
-              "->",
-              List.of(operand, terms.coercer.resolveUnknown(terms.bindTerm(subscript.index()))));
+      return bindJsonSubscript(operand, subscript.index());
+    }
+    if (operand.type().kind() != TypeKind.ARRAY && subscript.operand() instanceof Term.Subscript) {
+      throw SqlException.createUnsupported("multidimensional array");
     }
     return terms
         .context
         .getFactory()
         .createCall("array_subscript", requireArray(operand), bindIndex(subscript.index()));
+  }
+
+  /**
+   * A subscript is a path step: unlike {@code ->}, it is a key or an index according to the
+   * container.
+   */
+  private Expression bindJsonSubscript(Expression container, Term index) {
+    Expression step =
+        terms
+            .context
+            .getParameters()
+            .pinLiterals(terms.coercer.resolveUnknown(terms.bindTerm(index)));
+    if (!Types.isString(step.type())
+        && !Types.canCoerce(step.type(), Type.INTEGER, CoercionContext.IMPLICIT)) {
+      throw createError(
+          SqlState.DATATYPE_MISMATCH,
+          index.offset(),
+          "subscript type " + step.type() + " is not supported");
+    }
+    PlanFactory factory = terms.context.getFactory();
+    return step instanceof Literal(String key, _) && key.chars().anyMatch(Character::isLetter)
+        ? factory.createCall("->", container, step)
+        : factory.createCall(
+            "#>",
+            container,
+            new Constructor(
+                List.of(PlanFactory.convertType(step, Type.TEXT)), Type.createArray(Type.TEXT)));
   }
 
   Expression bindSlice(Term.Slice slice) {

@@ -1,28 +1,25 @@
 package dev.shunter.sql.binder;
 
-import dev.shunter.core.expression.Expression.Comparison;
-import dev.shunter.core.expression.ComparisonOperator;
-import java.util.Objects;
-import dev.shunter.sql.algebra.Predicates;
-import dev.shunter.core.type.TextCodec;
-import java.time.ZoneOffset;
 import static dev.shunter.sql.lexer.SqlErrors.createError;
 import static dev.shunter.sql.lexer.SqlErrors.createUnsupported;
 
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
+import dev.shunter.core.expression.ComparisonOperator;
 import dev.shunter.core.expression.Expression;
 import dev.shunter.core.expression.Expression.Cast;
+import dev.shunter.core.expression.Expression.Comparison;
 import dev.shunter.core.expression.Expression.Literal;
 import dev.shunter.core.plan.WindowCall.BoundKind;
 import dev.shunter.core.plan.WindowCall.Exclusion;
 import dev.shunter.core.plan.WindowCall.Unit;
 import dev.shunter.core.type.CoercionContext;
-import dev.shunter.core.type.Interval;
+import dev.shunter.core.type.TextCodec;
 import dev.shunter.core.type.Type;
 import dev.shunter.core.type.TypeKind;
 import dev.shunter.core.type.Types;
 import dev.shunter.core.type.ValueOrdering;
+import dev.shunter.sql.algebra.Predicates;
 import dev.shunter.sql.binder.Pending.FrameEnd;
 import dev.shunter.sql.binder.Pending.OrderItem;
 import dev.shunter.sql.binder.Pending.WindowFrame;
@@ -31,7 +28,9 @@ import dev.shunter.sql.syntax.Term;
 import dev.shunter.sql.syntax.WindowDefinition;
 import dev.shunter.sql.syntax.WindowDefinition.FrameBound;
 import dev.shunter.sql.syntax.WindowDefinition.FrameClause;
+import java.time.ZoneOffset;
 import java.util.List;
+import java.util.Objects;
 
 /** Binds window frames. Literal distances become part of the template, and are validated here. */
 final class FrameBinder {
@@ -89,7 +88,8 @@ final class FrameBinder {
           "RANGE with offset PRECEDING/FOLLOWING requires exactly one ORDER BY column");
     }
     return new FrameEnd(
-        bound.kind(), computeBoundary(ordering.getFirst(), bound.kind(), distance, isStart, term.offset()));
+        bound.kind(),
+        computeBoundary(ordering.getFirst(), bound.kind(), distance, isStart, term.offset()));
   }
 
   /**
@@ -124,25 +124,49 @@ final class FrameBinder {
       value = new Cast(value, canOverflow ? Type.NUMERIC : Type.BIGINT);
     }
     boolean isAdded = (kind == BoundKind.PRECEDING) == key.isDescending();
-Expression validated = validateDistance(terms.coercer.coerce(distance, distanceType));
-Expression boundary = terms.context.getFactory().createCall(isAdded ? "+" : "-", value, validated);
-if (Types.isInteger(keyType) || (validated instanceof Literal literal && compareLiteral(literal, "infinity") < 0)) { return boundary; }
-// Where two infinities would cancel, the frame is unbounded on this side.
-Expression isUndefined = Predicates.conjoin(
- new Comparison(ComparisonOperator.EQUAL, validated, Constants.createFromText("infinity", distanceType)),
- new Comparison(ComparisonOperator.EQUAL, value, Constants.createFromText(isAdded ? "-infinity" : "infinity", keyType.withoutModifiers())));
-return Predicates.createIf(isUndefined, Constants.createFromText(isStart == key.isDescending() ? "infinity" : "-infinity", boundary.type().withoutModifiers()), boundary); }
+    Expression validated = validateDistance(terms.coercer.coerce(distance, distanceType));
+    Expression boundary =
+        terms.context.getFactory().createCall(isAdded ? "+" : "-", value, validated);
+    if (Types.isInteger(keyType)
+        || (validated instanceof Literal literal && compareLiteral(literal, "infinity") < 0)) {
+      return boundary;
+    }
+    // Where two infinities would cancel, the frame is unbounded on this side.
+    Expression isUndefined =
+        Predicates.conjoin(
+            new Comparison(
+                ComparisonOperator.EQUAL,
+                validated,
+                Constants.createFromText("infinity", distanceType)),
+            new Comparison(
+                ComparisonOperator.EQUAL,
+                value,
+                Constants.createFromText(
+                    isAdded ? "-infinity" : "infinity", keyType.withoutModifiers())));
+    return Predicates.createIf(
+        isUndefined,
+        Constants.createFromText(
+            isStart == key.isDescending() ? "infinity" : "-infinity",
+            boundary.type().withoutModifiers()),
+        boundary);
+  }
 
-private static int compareLiteral(Literal literal, String otherText) {
-Type type = literal.type().withoutModifiers();
-return ValueOrdering.getComparator(type).compare(Objects.requireNonNull(literal.value()), TextCodec.parse(type, otherText, ZoneOffset.UTC)); }
+  private static int compareLiteral(Literal literal, String otherText) {
+    Type type = literal.type().withoutModifiers();
+    return ValueOrdering.getComparator(type)
+        .compare(
+            Objects.requireNonNull(literal.value()),
+            TextCodec.parse(type, otherText, ZoneOffset.UTC));
+  }
 
   private Expression validateDistance(Expression distance) {
     Expression pinned = terms.context.getParameters().pinLiterals(distance);
-    if (pinned instanceof Literal literal) { if (literal.value() == null) {
+    if (pinned instanceof Literal literal) {
+      if (literal.value() == null) {
         throw new SqlException(SqlState.NULL_VALUE_NOT_ALLOWED, "frame offset must not be null");
       }
-      boolean isNaN = !Types.isInteger(literal.type()) && compareLiteral(literal, "infinity") > 0; if (isNaN || compareLiteral(literal, "0") < 0) {
+      boolean isNaN = !Types.isInteger(literal.type()) && compareLiteral(literal, "infinity") > 0;
+      if (isNaN || compareLiteral(literal, "0") < 0) {
         throw new SqlException(
             SqlState.INVALID_PRECEDING_OR_FOLLOWING_SIZE,
             "invalid preceding or following size in window function");

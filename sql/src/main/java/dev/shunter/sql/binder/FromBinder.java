@@ -20,6 +20,7 @@ import dev.shunter.core.plan.PlanNode.Scan;
 import dev.shunter.core.type.Type;
 import dev.shunter.sql.RelationName;
 import dev.shunter.sql.algebra.Nodes;
+import dev.shunter.sql.algebra.ViewBarriers;
 import dev.shunter.sql.lexer.Lexer;
 import dev.shunter.sql.parser.QueryParser;
 import dev.shunter.sql.syntax.FromItem;
@@ -84,12 +85,8 @@ final class FromBinder {
             inner instanceof FromItem.FunctionTable table
                 ? bindFunctions(table, alias, preceding)
                 : bindItem(inner, preceding);
-        List<String> names =
-            renameColumns(
-                source.fields().stream().map(Field::name).toList(),
-                columnNames,
-                "table " + quote(alias),
-                offset);
+        List<String> ownNames = source.fields().stream().map(Field::name).toList();
+        List<String> names = renameColumns(ownNames, columnNames, "table " + quote(alias), offset);
         Source renamed =
             Source.createRelation(
                 null,
@@ -97,6 +94,9 @@ final class FromBinder {
                 source.plan(),
                 names,
                 source.fields().stream().map(Field::column).toList());
+        if (inner instanceof NamedRelation && source.variables().getFirst().schema() != null) {
+          yield renamed.mapVariables(variable -> variable.withRowTypeNames(ownNames));
+        }
         yield inner instanceof FromItem.FunctionTable
             ? renamed.mapVariables(RangeVariable::markScalar)
             : renamed;
@@ -207,7 +207,8 @@ final class FromBinder {
                       .bindQuery(
                           QueryParser.parseWholeQuery(
                               text, Lexer.tokenize(text, 0, text.length()))));
-      PlanNode plan = query.projectOutputs(context);
+      PlanNode definition = query.projectOutputs(context);
+      PlanNode plan = context.needsViewBarrier() ? ViewBarriers.addBarrier(definition) : definition;
       return Source.createRelation(view.schema(), view.name(), plan, query.names(), plan.columns());
     } catch (SqlException error) {
       // A position within the definition means nothing in the client's text.

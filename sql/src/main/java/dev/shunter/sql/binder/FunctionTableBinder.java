@@ -85,8 +85,10 @@ final class FunctionTableBinder {
         && JsonRecordFunction.hasName(calls.resolveFunctionName(call))
         && call.arguments().size() == 1)) {
       // Raises 0A000 for the other functions that return records.
-bindTable(new FunctionTable(List.of(table.call()), false), null);
-throw createSyntaxError(table.call().offset(), "a column definition list is only allowed for json[b]_to_record[set] of one argument");
+      bindTable(new FunctionTable(List.of(table.call()), false), null);
+      throw createSyntaxError(
+          table.call().offset(),
+          "a column definition list is only allowed for json[b]_to_record[set] of one argument");
     }
     JsonRecordFunction function =
         new JsonRecordFunction(

@@ -15,6 +15,7 @@ import dev.shunter.core.plan.PlanNode;
 import dev.shunter.core.plan.PlanNode.Join;
 import dev.shunter.core.type.Type;
 import dev.shunter.core.type.Types;
+import dev.shunter.sql.UndefinedColumnException;
 import dev.shunter.sql.algebra.Nodes;
 import dev.shunter.sql.algebra.PlanExpressions;
 import dev.shunter.sql.syntax.FromItem.JoinType;
@@ -44,13 +45,16 @@ final class JoinBinder {
             && (first.schema() == null
                 || second.schema() == null
                 || first.schema().equals(second.schema()))) {
-          throw new SqlException(
-              SqlState.DUPLICATE_ALIAS,
-              "table name " + quote(first.name()) + " specified more than once");
+          throw createDuplicateAlias(first.name());
         }
       }
     }
     return left.combineWith(right, plan);
+  }
+
+  private static SqlException createDuplicateAlias(String name) {
+    return new SqlException(
+        SqlState.DUPLICATE_ALIAS, "table name " + quote(name) + " specified more than once");
   }
 
   Source bindJoin(JoinedTable join, Source left, Source right) {
@@ -122,7 +126,11 @@ final class JoinBinder {
             assignments);
     List<RangeVariable> variables = new ArrayList<>(both.variables());
     if (join.usingAlias() != null) {
-      variables.add(new RangeVariable(null, join.usingAlias(), merged, plan, false, false));
+      if (variables.stream().anyMatch(variable -> variable.name().equals(join.usingAlias()))) {
+        throw createDuplicateAlias(join.usingAlias());
+      }
+      variables.add(
+          new RangeVariable(null, join.usingAlias(), merged, plan, false, false, List.of()));
     }
     return new Source(
         plan,
@@ -150,18 +158,19 @@ final class JoinBinder {
     };
   }
 
-  private static Field findUsingField(Source source, String name, String side) {
+  private Field findUsingField(Source source, String name, String side) {
     List<Field> matches =
         source.fields().stream().filter(field -> field.name().equals(name)).toList();
     if (matches.size() != 1) {
       throw matches.isEmpty()
-          ? new SqlException(
-              SqlState.UNDEFINED_COLUMN,
+          ? new UndefinedColumnException(
               "column "
                   + quote(name)
                   + " specified in USING clause does not exist in "
                   + side
-                  + " table")
+                  + " table",
+              name,
+              context.getTables())
           : new SqlException(
               SqlState.AMBIGUOUS_COLUMN,
               "common column name "

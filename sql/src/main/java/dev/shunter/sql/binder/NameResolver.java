@@ -13,6 +13,7 @@ import dev.shunter.core.expression.Expression.ColumnReference;
 import dev.shunter.core.expression.Expression.Constructor;
 import dev.shunter.core.plan.PlanNode.Scan;
 import dev.shunter.core.type.Type;
+import dev.shunter.sql.UndefinedColumnException;
 import dev.shunter.sql.algebra.PlanProperties;
 import dev.shunter.sql.algebra.Predicates;
 import java.util.Arrays;
@@ -90,9 +91,12 @@ final class NameResolver {
     if (variable.isScalar()) {
       return values.getFirst();
     }
-    Type type =
-        Type.createRecord(Coercer.getTypes(values), fields.stream().map(NamedValue::name).toList());
-    Expression row = new Constructor(values, type);
+    List<String> names =
+        variable.rowTypeNames().isEmpty()
+            ? fields.stream().map(NamedValue::name).toList()
+            : variable.rowTypeNames();
+    Expression row = new Constructor(values, Type.createRecord(Coercer.getTypes(values), names));
+    context.recordRowFields(row, fields);
     if (!variable.isPadded()) {
       return row;
     }
@@ -163,8 +167,13 @@ final class NameResolver {
   }
 
   private SqlException createUndefinedColumn(String description, String name, int offset) {
+    if (UnsupportedBuiltIns.hasColumn(name) && !context.getTables().isEmpty()) {
+      return createUnsupported(offset, "system column " + quote(name));
+    }
     SqlException error =
-        createError(SqlState.UNDEFINED_COLUMN, offset, "column " + description + " does not exist");
+        new UndefinedColumnException(
+                "column " + description + " does not exist", name, context.getTables())
+            .withPosition(offset + 1);
     scope.getLevels().stream()
         .flatMap(level -> level.source().getAllFields().stream())
         .filter(field -> computeEditDistance(field.name(), name) <= Math.min(3, name.length() / 2))

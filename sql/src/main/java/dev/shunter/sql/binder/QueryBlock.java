@@ -1,9 +1,9 @@
 package dev.shunter.sql.binder;
 
+import dev.shunter.core.expression.Column;
 import dev.shunter.core.expression.Expressions;
 import dev.shunter.core.plan.PlanNode.Filter;
 import dev.shunter.sql.algebra.PlanExpressions;
-import dev.shunter.core.expression.Column;
 import dev.shunter.sql.lexer.SqlLimit;
 import dev.shunter.sql.syntax.WindowDefinition;
 import java.util.LinkedHashMap;
@@ -63,20 +63,33 @@ final class QueryBlock {
     return pendingParts.get(column);
   }
 
-  /** Replaces the placeholders of subqueries and shared values by the columns that these use, and adds them to {@code expandedParts}. */
-Set<Column> expandSubqueries(Set<Column> columns, Map<Column, Pending> expandedParts) {
-Set<Column> sources = new LinkedHashSet<>();
-for (Column column : columns) {
-Pending part = pendingParts.get(column);
-Set<Column> inputs = switch (part) {
-case Pending.ScalarSubquery(var plan) -> PlanExpressions.collectFreeColumns(plan);
-case Pending.MarkSubquery(var plan, var test) -> PlanExpressions.collectFreeColumns(new Filter(plan, test));
-case Pending.SharedValue(var value) -> Expressions.collectColumns(value);
-case null, default -> null; };
-if (part == null || inputs == null) { sources.add(column); } else { expandedParts.put(column, part); sources.addAll(expandSubqueries(inputs, expandedParts)); } }
-return sources; }
+  /**
+   * Replaces the placeholders of subqueries and shared values by the columns that these use, and
+   * adds them to {@code expandedParts}.
+   */
+  Set<Column> expandSubqueries(Set<Column> columns, Map<Column, Pending> expandedParts) {
+    Set<Column> sources = new LinkedHashSet<>();
+    for (Column column : columns) {
+      Pending part = pendingParts.get(column);
+      Set<Column> inputs =
+          switch (part) {
+            case Pending.ScalarSubquery(var plan) -> PlanExpressions.collectFreeColumns(plan);
+            case Pending.MarkSubquery(var plan, var test) ->
+                PlanExpressions.collectFreeColumns(new Filter(plan, test));
+            case Pending.SharedValue(var value) -> Expressions.collectColumns(value);
+            case null, default -> null;
+          };
+      if (part == null || inputs == null) {
+        sources.add(column);
+      } else {
+        expandedParts.put(column, part);
+        sources.addAll(expandSubqueries(inputs, expandedParts));
+      }
+    }
+    return sources;
+  }
 
-/** Returns the pending parts of one kind, in the order in which they were bound. */
+  /** Returns the pending parts of one kind, in the order in which they were bound. */
   <T extends Pending> List<Pending.Entry<T>> getPending(Class<T> kind) {
     return pendingParts.entrySet().stream()
         .filter(entry -> kind.isInstance(entry.getValue()))

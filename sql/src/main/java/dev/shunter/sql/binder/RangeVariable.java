@@ -11,6 +11,8 @@ import org.jspecify.annotations.Nullable;
  * @param plan the plan of this item alone
  * @param isPadded whether an outer join can replace its row by NULLs
  * @param isScalar whether it is a function with one column, whose name stands for that column
+ * @param rowTypeNames the field names of an aliased table or view, which column aliases do not
+ *     change
  */
 record RangeVariable(
     @Nullable String schema,
@@ -18,12 +20,18 @@ record RangeVariable(
     List<Field> fields,
     PlanNode plan,
     boolean isPadded,
-    boolean isScalar) {
+    boolean isScalar,
+    List<String> rowTypeNames) {
   RangeVariable markPadded() {
-    return new RangeVariable(schema, name, fields, plan, true, isScalar);
+    return new RangeVariable(schema, name, fields, plan, true, isScalar, rowTypeNames);
   }
 
   RangeVariable markScalar() {
-    return new RangeVariable(schema, name, fields, plan, isPadded, fields.size() == 1);
+    return new RangeVariable(
+        schema, name, fields, plan, isPadded, fields.size() == 1, rowTypeNames);
+  }
+
+  RangeVariable withRowTypeNames(List<String> names) {
+    return new RangeVariable(schema, name, fields, plan, isPadded, isScalar, names);
   }
 }

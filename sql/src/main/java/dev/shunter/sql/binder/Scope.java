@@ -48,8 +48,13 @@ record Scope(
     return block;
   }
 
-
-/** Tests whether a WITH clause lies between this scope and the expressions of {@code outerBlock}. */
-boolean hasCommonTablesInside(QueryBlock outerBlock) {
-return !block.equals(outerBlock) && getLevels().stream().takeWhile(level -> !level.block.equals(outerBlock) || level.source.fields().isEmpty()).anyMatch(level -> !level.commonTables.isEmpty()); }
+  /**
+   * Tests whether a WITH clause lies between this scope and the expressions of {@code outerBlock}.
+   */
+  boolean hasCommonTablesInside(QueryBlock outerBlock) {
+    return !block.equals(outerBlock)
+        && getLevels().stream()
+            .takeWhile(level -> !level.block.equals(outerBlock) || level.source.fields().isEmpty())
+            .anyMatch(level -> !level.commonTables.isEmpty());
+  }
 }

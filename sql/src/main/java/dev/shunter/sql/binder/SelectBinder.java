@@ -140,7 +140,12 @@ final class SelectBinder {
       Map<Term, Expression> keys = new IdentityHashMap<>();
       for (List<Term> set : groupBy.sets()) {
         grouping.addSet(
-            set.stream().map(term -> keys.computeIfAbsent(term, _ -> entries.resolveGroupKey(term, groupBy.sets().size() > 1))).toList(),
+            set.stream()
+                .map(
+                    term ->
+                        keys.computeIfAbsent(
+                            term, _ -> entries.resolveGroupKey(term, groupBy.sets().size() > 1)))
+                .toList(),
             groupBy.isDistinct());
       }
     }

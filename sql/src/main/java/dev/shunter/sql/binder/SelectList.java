@@ -1,7 +1,5 @@
 package dev.shunter.sql.binder;
 
-import java.util.HashSet;
-import java.util.Set;
 import static dev.shunter.sql.lexer.SqlErrors.createError;
 import static dev.shunter.sql.lexer.SqlErrors.createSyntaxError;
 import static dev.shunter.sql.lexer.SqlErrors.locateErrors;
@@ -17,7 +15,9 @@ import dev.shunter.sql.lexer.SqlLimit;
 import dev.shunter.sql.syntax.Query.SelectItem;
 import dev.shunter.sql.syntax.Term;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 
 /**
  * The entries of a select list, followed by the hidden entries that ORDER BY and DISTINCT ON add.
@@ -26,7 +26,8 @@ import java.util.List;
 final class SelectList {
   private final TermBinder terms;
   private final List<String> names = new ArrayList<>();
-  private final List<Expression> values = new ArrayList<>(); private final Set<Integer> groupedIndexes = new HashSet<>();
+  private final List<Expression> values = new ArrayList<>();
+  private final Set<Integer> groupedIndexes = new HashSet<>();
 
   SelectList(TermBinder terms, List<SelectItem> items) {
     this.terms = terms;
@@ -83,8 +84,18 @@ final class SelectList {
             && terms.scope.source().fields().stream()
                 .anyMatch(field -> field.name().equals(parts.getFirst()));
     int index = namesInput ? -1 : findReferencedEntry(term, "GROUP BY");
-    if (index < 0) { Expression key = locateErrors(term.offset(), () -> terms.coercer.requireOrderable(terms.bindInClause(Clause.GROUP_BY, term), "equality"));
-if (values.contains(key)) { groupedIndexes.add(values.indexOf(key)); } return key; }
+    if (index < 0) {
+      Expression key =
+          locateErrors(
+              term.offset(),
+              () ->
+                  terms.coercer.requireOrderable(
+                      terms.bindInClause(Clause.GROUP_BY, term), "equality"));
+      if (values.contains(key)) {
+        groupedIndexes.add(values.indexOf(key));
+      }
+      return key;
+    }
     for (var column : Expressions.collectColumns(values.get(index))) {
       switch (terms.scope.block().findPending(column)) {
         case Pending.AggregateUse _, Pending.GroupingMask _ ->
@@ -101,11 +112,18 @@ if (values.contains(key)) { groupedIndexes.add(values.indexOf(key)); } return ke
       }
     }
     Expression key = requireOrderable(index, "equality");
-// Equal entries are separate keys, since a grouping set can omit one and not the other.
-if (hasSeveralSets && !groupedIndexes.contains(index) && groupedIndexes.stream().anyMatch(other -> terms.context.getParameters().areEquivalent(values.get(other), key))) {
-values.set(index, terms.addPending(names.get(index), key.type(), new Pending.SharedValue(key))); }
-groupedIndexes.add(index);
-return values.get(index); }
+    // Equal entries are separate keys, since a grouping set can omit one and not the other.
+    if (hasSeveralSets
+        && !groupedIndexes.contains(index)
+        && groupedIndexes.stream()
+            .anyMatch(
+                other -> terms.context.getParameters().areEquivalent(values.get(other), key))) {
+      values.set(
+          index, terms.addPending(names.get(index), key.type(), new Pending.SharedValue(key)));
+    }
+    groupedIndexes.add(index);
+    return values.get(index);
+  }
 
   /** Returns the entry that {@code term} names or numbers, or -1 if it is an expression. */
   private int findReferencedEntry(Term term, String clause) {

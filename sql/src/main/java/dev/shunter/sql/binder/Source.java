@@ -31,7 +31,7 @@ record Source(PlanNode plan, List<RangeVariable> variables, List<Field> fields) 
         plan,
         name.isEmpty()
             ? List.of()
-            : List.of(new RangeVariable(schema, name, fields, plan, false, false)),
+            : List.of(new RangeVariable(schema, name, fields, plan, false, false, List.of())),
         fields);
   }
 

@@ -1,12 +1,12 @@
 package dev.shunter.sql.binder;
 
-import dev.shunter.core.datetime.DateTimeUnit;
-import dev.shunter.core.datetime.IntervalParser;
 import static dev.shunter.sql.lexer.SqlErrors.createError;
 import static dev.shunter.sql.lexer.SqlErrors.createUnsupported;
 import static dev.shunter.sql.lexer.SqlErrors.locateErrors;
 import static dev.shunter.sql.lexer.SqlErrors.quote;
 
+import dev.shunter.core.datetime.DateTimeUnit;
+import dev.shunter.core.datetime.IntervalParser;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
 import dev.shunter.core.expression.Column;
@@ -40,7 +40,8 @@ import java.util.regex.Pattern;
 final class TermBinder {
   private static final Set<String> BYTEWISE_COLLATIONS =
       Set.of("default", "C", "POSIX", "ucs_basic");
-  private static final Pattern TWO_CLOCK_FIELDS = Pattern.compile("(?<![\\d:])\\d+:\\d+(?![\\d:.])");
+  private static final Pattern TWO_CLOCK_FIELDS =
+      Pattern.compile("(?<![\\d:])\\d+:\\d+(?![\\d:.])");
   private static final Literal UNTYPED_NULL = new Literal(null, Type.UNKNOWN);
 
   final BindingContext context;
@@ -92,11 +93,18 @@ final class TermBinder {
 
   /** Tests whether two calls of one function with these inputs can share their result. */
   boolean areSameInputs(List<Expression> first, List<Expression> second) {
-    return (scope.block().isMatchingLiterals() || first.equals(second)) && areEquivalentInputs(first, second); }
+    return (scope.block().isMatchingLiterals() || first.equals(second))
+        && areEquivalentInputs(first, second);
+  }
 
-/** Like {@link #areSameInputs}, but always compares the values of literals. */
-boolean areEquivalentInputs(List<Expression> first, List<Expression> second) {
-return first.stream().noneMatch(Predicates::isVolatile) && context.getParameters().areEquivalent(new Constructor(first, Type.UNKNOWN), new Constructor(second, Type.UNKNOWN)); }
+  /** Like {@link #areSameInputs}, but always compares the values of literals. */
+  boolean areEquivalentInputs(List<Expression> first, List<Expression> second) {
+    return first.stream().noneMatch(Predicates::isVolatile)
+        && context
+            .getParameters()
+            .areEquivalent(
+                new Constructor(first, Type.UNKNOWN), new Constructor(second, Type.UNKNOWN));
+  }
 
   boolean hasGenerators(Expression expression) {
     return Expressions.containsMatch(
@@ -203,8 +211,15 @@ return first.stream().noneMatch(Predicates::isVolatile) && context.getParameters
     Expression value = operand;
     if (Coercer.isUnknown(operand)
         && context.getParameters().pinLiterals(operand) instanceof Literal(String text, _)) {
-      String input = name.intervalFields().equals(List.of("minute", "second")) ? TWO_CLOCK_FIELDS.matcher(text).replaceFirst("0:$0") : text;
-value = new Literal(IntervalParser.parse(input, DateTimeUnit.resolveName(lastField, TypeKind.INTERVAL)), Type.INTERVAL); }
+      String input =
+          name.intervalFields().equals(List.of("minute", "second"))
+              ? TWO_CLOCK_FIELDS.matcher(text).replaceFirst("0:$0")
+              : text;
+      value =
+          new Literal(
+              IntervalParser.parse(input, DateTimeUnit.resolveName(lastField, TypeKind.INTERVAL)),
+              Type.INTERVAL);
+    }
     value = coercer.castExplicitly(value, type, name.offset());
     return lastField.equals("second")
         ? value

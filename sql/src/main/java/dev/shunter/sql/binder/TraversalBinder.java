@@ -1,13 +1,10 @@
 package dev.shunter.sql.binder;
 
-import java.util.HashSet;
-import java.util.Set;
-import dev.shunter.sql.lexer.SqlErrors;
-import dev.shunter.core.error.SqlState;
 import static dev.shunter.sql.lexer.SqlErrors.createSyntaxError;
 import static dev.shunter.sql.lexer.SqlErrors.createUnsupported;
 import static dev.shunter.sql.lexer.SqlErrors.quote;
 
+import dev.shunter.core.error.SqlState;
 import dev.shunter.core.expression.Column;
 import dev.shunter.core.expression.ComparisonOperator;
 import dev.shunter.core.expression.Expression;
@@ -25,12 +22,15 @@ import dev.shunter.core.type.Types;
 import dev.shunter.sql.algebra.CommonTables;
 import dev.shunter.sql.algebra.Nodes;
 import dev.shunter.sql.algebra.Predicates;
+import dev.shunter.sql.lexer.SqlErrors;
 import dev.shunter.sql.parameter.Constants;
 import dev.shunter.sql.syntax.Query.CommonTable;
 import dev.shunter.sql.syntax.Query.CycleClause;
 import dev.shunter.sql.syntax.Query.SearchClause;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -65,8 +65,14 @@ final class TraversalBinder {
     return names;
   }
 
-  BoundQuery extendInitial(BoundQuery initial) { Set<String> usedNames = new HashSet<>(columnNames);
-for (String name : getAddedNames(table)) { if (!usedNames.add(name)) { throw createSyntaxError(table.offset(), "search or cycle column name " + quote(name) + " is already used"); } }
+  BoundQuery extendInitial(BoundQuery initial) {
+    Set<String> usedNames = new HashSet<>(columnNames);
+    for (String name : getAddedNames(table)) {
+      if (!usedNames.add(name)) {
+        throw createSyntaxError(
+            table.offset(), "search or cycle column name " + quote(name) + " is already used");
+      }
+    }
     return extendTerm(initial, List.of());
   }
 
@@ -133,7 +139,14 @@ for (String name : getAddedNames(table)) { if (!usedNames.add(name)) { throw cre
   }
 
   private List<Expression> findKeys(List<String> names, List<Column> columns) {
-    for (String name : names) { if (names.indexOf(name) != names.lastIndexOf(name)) { throw SqlErrors.createError(SqlState.DUPLICATE_COLUMN, table.offset(), "search or cycle column " + quote(name) + " specified more than once"); } if (!columnNames.contains(name)) {
+    for (String name : names) {
+      if (names.indexOf(name) != names.lastIndexOf(name)) {
+        throw SqlErrors.createError(
+            SqlState.DUPLICATE_COLUMN,
+            table.offset(),
+            "search or cycle column " + quote(name) + " specified more than once");
+      }
+      if (!columnNames.contains(name)) {
         throw createSyntaxError(
             table.offset(),
             "search or cycle column " + quote(name) + " not in WITH query column list");

@@ -1,20 +1,26 @@
 package dev.shunter.sql.binder;
 
-import java.util.function.BiFunction;
-import java.util.stream.Collectors;
-import java.io.IOException;
-import java.util.List;
-import java.util.Set;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
 import dev.shunter.core.type.Type;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNull;
+import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
-/** The built-in objects of PostgreSQL that Shunter lacks. Their use is 0A000, not an undefined name. */
+import java.util.List;
+import java.util.Set;
+import java.util.function.BiFunction;
+import java.util.stream.Collectors;
+
+/**
+ * The built-in objects of PostgreSQL that Shunter lacks. Their use is 0A000, not an undefined name.
+ */
 final class UnsupportedBuiltIns {
-  private static final Set<String> TYPES = splitWords("""
+  private static final Set<String> TYPES =
+      splitWords(
+          """
       aclitem bit box cid circle datemultirange daterange int2vector int4multirange int4range
       int8multirange int8range jsonpath line lseg macaddr macaddr8 nummultirange numrange oidvector path
       pg_lsn pg_snapshot point polygon refcursor regcollation regconfig regdictionary regoper
@@ -23,30 +29,52 @@ final class UnsupportedBuiltIns {
       """);
   private static final Set<String> SYSTEM_COLUMNS = splitWords("cmax cmin ctid tableoid xmax xmin");
 
-  /** Names of functions, and single overloads as NAME/ARGUMENT_COUNT or NAME/FIRST_ARGUMENT_TYPE. */
+  /**
+   * Names of functions, and single overloads as NAME/ARGUMENT_COUNT or NAME/FIRST_ARGUMENT_TYPE.
+   */
   private static final Set<String> FUNCTIONS = readFunctions();
 
   private UnsupportedBuiltIns() {}
 
-  static boolean hasType(String name) { return TYPES.contains(name); }
+  static boolean hasType(String name) {
+    return TYPES.contains(name);
+  }
 
-  static boolean hasColumn(String name) { return SYSTEM_COLUMNS.contains(name); }
+  static boolean hasColumn(String name) {
+    return SYSTEM_COLUMNS.contains(name);
+  }
 
   /** Applies {@code resolver}, and turns its 42883 into 0A000 if PostgreSQL has the function. */
-  static <T> T resolveFunction(String name, List<Type> types, BiFunction<String, List<Type>, T> resolver) {
-    try { return resolver.apply(name, types); } catch (SqlException error) {
-      boolean isBuiltIn = hasType(name) || FUNCTIONS.contains(name) || FUNCTIONS.contains(name + "/" + types.size())
-          || (!types.isEmpty() && FUNCTIONS.contains(name + "/" + types.getFirst()));
+  static <T> T resolveFunction(
+      String name, List<Type> types, BiFunction<String, List<Type>, T> resolver) {
+    try {
+      return resolver.apply(name, types);
+    } catch (SqlException error) {
+      boolean isBuiltIn =
+          hasType(name)
+              || FUNCTIONS.contains(name)
+              || FUNCTIONS.contains(name + "/" + types.size())
+              || (!types.isEmpty() && FUNCTIONS.contains(name + "/" + types.getFirst()));
       throw isBuiltIn && error.getState() == SqlState.UNDEFINED_FUNCTION
-          ? SqlException.createUnsupported(types.stream().map(Type::toString).collect(Collectors.joining(", ", "function " + name + "(", ")"))) : error;
+          ? SqlException.createUnsupported(
+              types.stream()
+                  .map(Type::toString)
+                  .collect(Collectors.joining(", ", "function " + name + "(", ")")))
+          : error;
     }
   }
 
   private static Set<String> readFunctions() {
-    try (InputStream input = requireNonNull(UnsupportedBuiltIns.class.getResourceAsStream("unsupported-functions.txt"))) {
+    try (InputStream input =
+        requireNonNull(
+            UnsupportedBuiltIns.class.getResourceAsStream("unsupported-functions.txt"))) {
       return splitWords(new String(input.readAllBytes(), UTF_8));
-    } catch (IOException exception) { throw new UncheckedIOException(exception); }
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
   }
 
-  private static Set<String> splitWords(String text) { return Set.of(text.split("\\s+")); }
+  private static Set<String> splitWords(String text) {
+    return Set.of(text.split("\\s+"));
+  }
 }

@@ -1,6 +1,5 @@
 package dev.shunter.sql.lexer;
 
-import java.util.regex.Pattern;
 import static dev.shunter.sql.lexer.SqlErrors.createSyntaxError;
 import static dev.shunter.sql.lexer.SqlErrors.createUnsupported;
 import static dev.shunter.sql.lexer.SqlErrors.quote;
@@ -10,9 +9,11 @@ import dev.shunter.sql.lexer.Token.Kind;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.Pattern;
 
 /** Splits text into PostgreSQL's tokens, with {@code standard_conforming_strings} on. */
-public final class Lexer { private static final Pattern UNICODE_ESCAPE_CLAUSE = Pattern.compile("(?i)\\s*uescape\\s*'");
+public final class Lexer {
+  private static final Pattern UNICODE_ESCAPE_CLAUSE = Pattern.compile("(?i)\\s*uescape\\s*'");
   private static final String OPERATOR_CHARACTERS = "+-*/<>=~!@#%^&|`?";
   private static final String NONSTANDARD_OPERATOR_CHARACTERS = "~!@#%^&|`?";
   private static final int MAXIMUM_NAME_BYTES = 63;
@@ -130,10 +131,13 @@ public final class Lexer { private static final Pattern UNICODE_ESCAPE_CLAUSE = 
     if (prefix == 'u' && peek(1) == '&' && (peek(2) == '\'' || peek(2) == '"')) {
       offset += 2;
       boolean isName = peek(0) == '"';
-String escaped = isName ? readQuoted(start, '"', false) : readString(start, false);
-if (UNICODE_ESCAPE_CLAUSE.matcher(source).region(offset, source.length()).lookingAt()) { throw SqlErrors.createUnsupported(start, "UESCAPE"); }
-String text = StringEscapes.decodeUnicode(escaped, start);
-return isName ? createName(text, start) : createToken(Kind.STRING, text, start); }
+      String escaped = isName ? readQuoted(start, '"', false) : readString(start, false);
+      if (UNICODE_ESCAPE_CLAUSE.matcher(source).region(offset, source.length()).lookingAt()) {
+        throw SqlErrors.createUnsupported(start, "UESCAPE");
+      }
+      String text = StringEscapes.decodeUnicode(escaped, start);
+      return isName ? createName(text, start) : createToken(Kind.STRING, text, start);
+    }
     boolean hasUpperCase = false;
     for (char next = peek(0); isNamePart(next); next = peek(0)) {
       hasUpperCase |= next >= 'A' && next <= 'Z';

@@ -91,7 +91,11 @@ final class FromParser {
     }
     boolean isTable = item instanceof FromItem.NamedRelation;
     int offset = cursor.getOffset();
-    if (item instanceof FromItem.FunctionTable table && cursor.isAt("as", "(")) { cursor.advance(); return parseColumnDefinitions(table); } if (cursor.accept("as") || cursor.isAtName()) {
+    if (item instanceof FromItem.FunctionTable table && cursor.isAt("as", "(")) {
+      cursor.advance();
+      return parseColumnDefinitions(table);
+    }
+    if (cursor.accept("as") || cursor.isAtName()) {
       String alias = cursor.parseName();
       if (item instanceof FromItem.FunctionTable table
           && cursor.isAt("(")

@@ -105,7 +105,8 @@ final class OperandParser {
           case "localtimestamp" -> parseClock(keyword, "timestamp");
           case "localtime" -> parseClock(keyword, "time");
           case "current_date" -> parseClock(keyword, "date");
-          case "collation" -> throw createUnsupported(offset, "COLLATION FOR"); case "current_time" -> throw createUnsupported(offset, "time with time zone");
+          case "collation" -> throw createUnsupported(offset, "COLLATION FOR");
+          case "current_time" -> throw createUnsupported(offset, "time with time zone");
           case "current_user", "current_role", "user" ->
               createLabelledCall(keyword, "current_user");
           case "session_user" -> createLabelledCall(keyword, "session_user");

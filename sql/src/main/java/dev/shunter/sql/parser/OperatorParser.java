@@ -203,7 +203,9 @@ final class OperatorParser {
       return new Term.Operation(operator.getSymbol(), left, parseAbove(Precedence.IS), offset);
     }
     cursor.rejectUnsupported("IS JSON", "json");
-    for (String word : List.of("normalized", "nfc", "nfd", "nfkc", "nfkd")) { cursor.rejectUnsupported("IS NORMALIZED", word); }
+    for (String word : List.of("normalized", "nfc", "nfd", "nfkc", "nfkd")) {
+      cursor.rejectUnsupported("IS NORMALIZED", word);
+    }
     cursor.rejectUnsupported("IS DOCUMENT", "document");
     if (!cursor.isAtAny(Set.of("true", "false", "unknown"))) {
       throw cursor.createUnexpected();

@@ -1,12 +1,16 @@
 package dev.shunter.sql.rewrite;
 
+import dev.shunter.core.catalog.Table;
 import dev.shunter.core.expression.Column;
 import dev.shunter.core.expression.Expression;
+import dev.shunter.core.expression.Expression.Literal;
 import dev.shunter.core.expression.Expressions;
 import dev.shunter.core.plan.Assignment;
+import dev.shunter.core.plan.JoinKind;
 import dev.shunter.core.plan.PlanNode;
 import dev.shunter.core.plan.PlanNode.Aggregate;
 import dev.shunter.core.plan.PlanNode.Apply;
+import dev.shunter.core.plan.PlanNode.Filter;
 import dev.shunter.core.plan.PlanNode.Join;
 import dev.shunter.core.plan.PlanNode.Limit;
 import dev.shunter.core.plan.PlanNode.Project;
@@ -25,7 +29,9 @@ import dev.shunter.sql.algebra.Nodes;
 import dev.shunter.sql.algebra.PlanExpressions;
 import dev.shunter.sql.algebra.PlanProperties;
 import dev.shunter.sql.algebra.Predicates;
+import dev.shunter.sql.algebra.ViewBarriers;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -35,14 +41,21 @@ import java.util.stream.IntStream;
  * to narrow rows: a column that only a filter uses stays in that filter's output.
  */
 final class ColumnPruner {
-  private ColumnPruner() {}
+  private final boolean isLastPass;
+
+  /**
+   * Only the last pass replaces a join on a primary key, since the replacement hides row counts.
+   */
+  ColumnPruner(boolean isLastPass) {
+    this.isLastPass = isLastPass;
+  }
 
   /** Returns an equivalent plan with the same output columns and row order. */
-  static PlanNode pruneColumns(PlanNode plan) {
+  PlanNode pruneColumns(PlanNode plan) {
     return pruneExactly(plan, plan.columns(), true);
   }
 
-  private static PlanNode pruneExactly(PlanNode plan, List<Column> columns, boolean needsOrder) {
+  private PlanNode pruneExactly(PlanNode plan, List<Column> columns, boolean needsOrder) {
     PlanNode pruned = prune(plan, Set.copyOf(columns), needsOrder);
     if (pruned instanceof Project project
         && !project.columns().equals(columns)
@@ -57,7 +70,7 @@ final class ColumnPruner {
   }
 
   /** Returns a plan that outputs at least those of its columns that are {@code required}. */
-  private static PlanNode prune(PlanNode node, Set<Column> required, boolean needsOrder) {
+  private PlanNode prune(PlanNode node, Set<Column> required, boolean needsOrder) {
     return switch (node) {
       case Scan(var table, var columns, var indexes) -> {
         List<Integer> kept = findKept(columns, required);
@@ -106,17 +119,17 @@ final class ColumnPruner {
       }
       case Sort sort ->
           needsOrder ? pruneInput(sort, required, false) : prune(sort.input(), required, false);
-      case Limit _ -> pruneInput(node, required, true);
+      case Limit _ -> pruneInput(node, required, needsOrder || !ViewBarriers.isBarrier(node));
       case Join join -> pruneJoin(join, required);
       case Apply _ -> pruneInput(node, required, false);
       case With with -> pruneWith(with, required, needsOrder);
-      case Recursion _ -> Plans.mapChildren(node, ColumnPruner::pruneColumns);
+      case Recursion _ -> Plans.mapChildren(node, this::pruneColumns);
       default -> pruneInput(node, required, needsOrder);
     };
   }
 
   /** Prunes the inputs of {@code node} to what it uses itself and what it passes through. */
-  private static PlanNode pruneInput(PlanNode node, Set<Column> passedThrough, boolean needsOrder) {
+  private PlanNode pruneInput(PlanNode node, Set<Column> passedThrough, boolean needsOrder) {
     Set<Column> required = findUsedColumns(node, passedThrough);
     return Plans.mapChildren(node, input -> prune(input, required, needsOrder));
   }
@@ -128,13 +141,26 @@ final class ColumnPruner {
     return used;
   }
 
-  private static PlanNode pruneJoin(Join join, Set<Column> required) {
+  private PlanNode pruneJoin(Join join, Set<Column> required) {
     List<Column> added =
         join.mark() == null ? join.right().columns() : List.of(join.mark().column());
     if (added.stream().noneMatch(required::contains)
         && PlanProperties.keepsLeftRowsOnce(join)
         && !PlanProperties.isVolatile(join.right())) {
-      return prune(join.left(), required, false);
+      Set<Table> keyedTables = findKeyedTables(join);
+      if (isLastPass || keyedTables.isEmpty()) {
+        PlanNode result = prune(join.left(), required, false);
+        for (Table table : keyedTables) {
+          // A connector verifies a table's key in each statement that scans it, even for no rows.
+          result =
+              new Join(
+                  JoinKind.LEFT,
+                  result,
+                  new Filter(new Scan(table, List.of(), List.of()), Literal.FALSE),
+                  Literal.TRUE);
+        }
+        return result;
+      }
     }
     Set<Column> used = findUsedColumns(join, required);
     PlanNode right = prune(join.right(), used, false);
@@ -143,7 +169,24 @@ final class ColumnPruner {
         join.kind(), prune(join.left(), used, false), right, join.condition(), join.mark());
   }
 
-  private static PlanNode pruneWith(With with, Set<Column> required, boolean needsOrder) {
+  /** Returns the tables on whose primary keys the removal of {@code join} may rely. */
+  private static Set<Table> findKeyedTables(Join join) {
+    Set<Table> tables = new LinkedHashSet<>();
+    if (join.kind() == JoinKind.LEFT) {
+      collectKeyedTables(join.right(), tables);
+    }
+    return tables;
+  }
+
+  private static void collectKeyedTables(PlanNode node, Set<Table> tables) {
+    if (node instanceof Scan scan && !scan.table().primaryKey().isEmpty()) {
+      tables.add(scan.table());
+    } else if (!(node instanceof Aggregate)) {
+      Plans.getChildren(node).forEach(child -> collectKeyedTables(child, tables));
+    }
+  }
+
+  private PlanNode pruneWith(With with, Set<Column> required, boolean needsOrder) {
     PlanNode body = prune(with.body(), required, needsOrder);
     List<Reference> references = CommonTables.findReferences(body, with.relationId());
     if (references.isEmpty()) {

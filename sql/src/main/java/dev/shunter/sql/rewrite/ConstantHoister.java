@@ -1,5 +1,6 @@
 package dev.shunter.sql.rewrite;
 
+import dev.shunter.core.concurrent.PlanningBudget;
 import dev.shunter.core.expression.ComparisonOperator;
 import dev.shunter.core.expression.Expression;
 import dev.shunter.core.expression.Expression.And;
@@ -67,6 +68,7 @@ final class ConstantHoister {
         || LazyEvaluation.isDeferred(expression)) {
       return expression;
     }
+    PlanningBudget.chargeNodes(1);
     if (isConstant(expression)) {
       Expression folded = Constants.foldLiterals(expression);
       FailureMode failureMode = ExpressionProperties.getFailureMode(folded);

@@ -10,6 +10,7 @@ import dev.shunter.core.plan.PlanNode.Apply;
 import dev.shunter.core.plan.PlanNode.Expand;
 import dev.shunter.core.plan.PlanNode.Filter;
 import dev.shunter.core.plan.PlanNode.Join;
+import dev.shunter.core.plan.PlanNode.Limit;
 import dev.shunter.core.plan.PlanNode.Project;
 import dev.shunter.core.plan.PlanNode.Sort;
 import dev.shunter.core.plan.PlanNode.Union;
@@ -20,6 +21,7 @@ import dev.shunter.sql.algebra.ConditionSimplifier;
 import dev.shunter.sql.algebra.Nodes;
 import dev.shunter.sql.algebra.PlanExpressions;
 import dev.shunter.sql.algebra.Predicates;
+import dev.shunter.sql.algebra.ViewBarriers;
 import dev.shunter.sql.parameter.Constants;
 import java.util.ArrayList;
 import java.util.List;
@@ -58,6 +60,12 @@ final class FilterPushdown {
           pushOnColumns(node, conjuncts, aggregate.keys());
       case Window window -> pushOnColumns(node, conjuncts, window.partitionKeys());
       case Sort sort -> pushOnColumns(node, conjuncts, sort.columns());
+      case Limit limit -> {
+        List<Expression> remaining = new ArrayList<>(conjuncts);
+        List<Expression> pushed =
+            extract(remaining, each -> ViewBarriers.admitsFilter(limit, each));
+        yield Nodes.addFilter(Plans.mapChildren(limit, input -> push(input, pushed)), remaining);
+      }
       case Expand expand -> pushOnColumns(node, conjuncts, expand.input().columns());
       case Union(var inputs, var columns) -> {
         List<Expression> remaining = new ArrayList<>(conjuncts);

@@ -21,6 +21,7 @@ import dev.shunter.sql.algebra.Nodes;
 import dev.shunter.sql.algebra.PlanFactory;
 import dev.shunter.sql.algebra.PlanProperties;
 import dev.shunter.sql.algebra.Predicates;
+import dev.shunter.sql.algebra.ViewBarriers;
 import dev.shunter.sql.parameter.Constants;
 import java.util.List;
 import java.util.function.UnaryOperator;
@@ -47,6 +48,7 @@ public final class LimitPushdown {
     PlanNode node = Plans.mapChildren(plan, child -> pushLimits(child, factory));
     if (node instanceof Limit(var input, var count, var offset, var tieKeys)
         && tieKeys.isEmpty()
+        && !ViewBarriers.isBarrier(node)
         && !Constants.isNullLiteral(count)
         && Constants.isValue(count)
         && Constants.isValue(offset)) {

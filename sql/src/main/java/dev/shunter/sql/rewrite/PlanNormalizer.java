@@ -6,6 +6,7 @@ import dev.shunter.sql.Laziness;
 import dev.shunter.sql.algebra.LazyEvaluation;
 import dev.shunter.sql.algebra.PlanExpressions;
 import dev.shunter.sql.algebra.PlanFactory;
+import dev.shunter.sql.algebra.ViewBarriers;
 import dev.shunter.sql.lexer.SqlLimit;
 
 /**
@@ -37,8 +38,11 @@ public final class PlanNormalizer {
     if (factory.getLaziness() == Laziness.OVERFLOWS) {
       plan = PlanExpressions.mapAll(plan, LazyEvaluation::holdOverflows);
     }
-    plan = liftExpressions(ColumnPruner.pruneColumns(plan), factory);
+    plan = liftExpressions(new ColumnPruner(false).pruneColumns(plan), factory);
     checkDepth(plan, 1);
+    if (ViewBarriers.containsBarrier(plan)) {
+      plan = liftExpressions(ViewBarriers.removeUnneededBarriers(plan), factory);
+    }
     // Filters and limits go first, because a domain join copies the left input as it is then.
     plan = FilterPushdown.pushFilters(JoinSimplifier.simplifyJoins(plan));
     plan = ScalarSubqueryLifter.liftSubqueries(JoinSimplifier.createAntiJoins(plan, factory));
@@ -47,7 +51,7 @@ public final class PlanNormalizer {
     plan = CastUnwrapper.unwrapCasts(JoinSimplifier.simplifyJoins(plan), factory, hasFixedOffset);
     plan = FilterPushdown.pushFilters(ProjectionLifter.liftProjections(plan));
     plan = WindowTopN.limitWindows(plan, factory.getParameters());
-    plan = ColumnPruner.pruneColumns(ConstantHoister.hoistMergedConstants(plan, factory));
+    plan = new ColumnPruner(true).pruneColumns(ConstantHoister.hoistMergedConstants(plan, factory));
     return factory.getLaziness() == Laziness.NONE ? plan : LazyEvaluation.fixJoinOrder(plan);
   }
 

@@ -74,7 +74,8 @@ final class DateTimeFunctions {
             truncateInstant(unit, value, context.timeZone()));
     fallible.define(
         "date_trunc(text, timestamptz, text) timestamptz",
-        (String unit, Long value, String zone, EvaluationContext context) -> truncateInstant(unit, value, TimeZones.resolveName(zone, context.timeZone(), value)));
+        (String unit, Long value, String zone, EvaluationContext context) ->
+            truncateInstant(unit, value, TimeZones.resolveName(zone, context.timeZone(), value)));
     fallible.define(
         "date_trunc(text, interval) interval",
         (String unit, Interval value) ->
@@ -187,11 +188,17 @@ final class DateTimeFunctions {
   private static void defineZoneConversions(FunctionDefinitions fallible) {
     fallible.define(
         "timezone(text, timestamptz) timestamp",
-        (String zone, Long value, EvaluationContext context) -> DateTimes.isFinite(value) ? TimeZones.convertToLocal(value, TimeZones.resolveName(zone, context.timeZone(), value))
+        (String zone, Long value, EvaluationContext context) ->
+            DateTimes.isFinite(value)
+                ? TimeZones.convertToLocal(
+                    value, TimeZones.resolveName(zone, context.timeZone(), value))
                 : value);
     fallible.define(
         "timezone(text, timestamp) timestamptz",
-        (String zone, Long value, EvaluationContext context) -> DateTimes.isFinite(value) ? TimeZones.convertToInstant(value, TimeZones.resolveName(zone, context.timeZone(), value))
+        (String zone, Long value, EvaluationContext context) ->
+            DateTimes.isFinite(value)
+                ? TimeZones.convertToInstant(
+                    value, TimeZones.resolveName(zone, context.timeZone(), value))
                 : value);
     fallible.define(
         "timezone(interval, timestamptz) timestamp",
@@ -211,7 +218,9 @@ final class DateTimeFunctions {
                   name + "(timestamptz, interval, text) timestamptz",
                   (Long value, Interval interval, String zone, EvaluationContext context) ->
                       DateTimes.addInterval(
-                          value, orient.apply(interval), TimeZones.resolveName(zone, context.timeZone(), value)));
+                          value,
+                          orient.apply(interval),
+                          TimeZones.resolveName(zone, context.timeZone(), value)));
             });
   }
 
@@ -239,7 +248,11 @@ final class DateTimeFunctions {
                 TimeZones.convertToInstant(createTimestamp(values), context.timeZone()));
     fallible.defineBody(
         "make_timestamptz(" + fields + ", text) timestamptz",
-        (values, context) -> { long local = createTimestamp(values); return TimeZones.convertToInstant(local, TimeZones.resolveIsoName(getArgument(values, 6), context.timeZone(), local)); });
+        (values, context) -> {
+          long local = createTimestamp(values);
+          return TimeZones.convertToInstant(
+              local, TimeZones.resolveIsoName(getArgument(values, 6), context.timeZone(), local));
+        });
     List<String> intervalFields = List.of("int4", "int4", "int4", "int4", "int4", "int4", "float8");
     for (int count = 0; count <= intervalFields.size(); count++) {
       fallible

@@ -44,7 +44,11 @@ final class SeriesFunctions {
         (values, context) -> generateTimestamps(values, context.timeZone()));
     definitions.defineTable(
         "generate_series(timestamptz, timestamptz, interval, text) timestamptz",
-        (values, context) -> generateTimestamps(values, TimeZones.resolveName(getArgument(values, 3), context.timeZone(), getArgument(values, 0))));
+        (values, context) ->
+            generateTimestamps(
+                values,
+                TimeZones.resolveName(
+                    getArgument(values, 3), context.timeZone(), getArgument(values, 0))));
     definitions.defineTable(
         "unnest(anyarray) anyelement",
         (values, _) -> FunctionDefinitions.<List<?>>getArgument(values, 0).iterator());

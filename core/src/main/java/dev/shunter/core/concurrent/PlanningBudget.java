@@ -1,0 +1,95 @@
+package dev.shunter.core.concurrent;
+
+import dev.shunter.core.error.SqlException;
+import dev.shunter.core.error.SqlState;
+import java.time.Duration;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Bounds the time and memory of one analysis or plan search. The traversals of plans and
+ * expressions charge it, so every loop that is built on them yields and notices a cancellation or a
+ * timeout. Outside {@link #runPlanning} a charge has no effect.
+ */
+public final class PlanningBudget {
+  private static final long MAXIMUM_STEP_COUNT = 200_000_000;
+  private static final long MAXIMUM_BYTE_COUNT = 128L << 20;
+  private static final int NODE_BYTE_COUNT = 32;
+  private static final int CHECK_INTERVAL_STEPS = 64;
+  private static final long YIELD_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+
+  private record StatementLimits(
+      CancellationToken cancellation, long startNanos, Duration timeout) {}
+
+  private static final StatementLimits NO_STATEMENT =
+      new StatementLimits(new CancellationToken(), 0, Duration.ZERO);
+  private static final ScopedValue<StatementLimits> STATEMENT = ScopedValue.newInstance();
+  private static final ScopedValue<PlanningBudget> CURRENT = ScopedValue.newInstance();
+
+  private final StatementLimits statement = STATEMENT.orElse(NO_STATEMENT);
+  private long stepCount;
+  private long byteCount;
+  private long lastYieldNanos = System.nanoTime();
+
+  private PlanningBudget() {}
+
+  /**
+   * Runs {@code action}, in which any planning ends on {@code cancellation} or after {@code
+   * timeout}. A zero {@code timeout} is unlimited.
+   */
+  public static <T> T runStatement(
+      CancellationToken cancellation, Duration timeout, Supplier<T> action) {
+    return ScopedValue.where(
+            STATEMENT, new StatementLimits(cancellation, System.nanoTime(), timeout))
+        .call(action::get);
+  }
+
+  /** Runs {@code action} under a new budget. */
+  public static <T extends @Nullable Object> T runPlanning(Supplier<T> action) {
+    return ScopedValue.where(CURRENT, new PlanningBudget()).call(action::get);
+  }
+
+  /** Counts a unit of work of about the size of one node's visit. */
+  public static void chargeStep() {
+    chargeBytes(0);
+  }
+
+  /** Counts a step that creates {@code nodeCount} nodes of an expression. */
+  public static void chargeNodes(int nodeCount) {
+    chargeBytes(nodeCount * NODE_BYTE_COUNT);
+  }
+
+  /** Counts a step that allocates {@code allocatedByteCount} bytes which planning may retain. */
+  public static void chargeBytes(int allocatedByteCount) {
+    if (CURRENT.isBound()) {
+      PlanningBudget budget = CURRENT.get();
+      budget.byteCount += allocatedByteCount;
+      if (++budget.stepCount % CHECK_INTERVAL_STEPS == 0) {
+        budget.checkLimits();
+      }
+    }
+  }
+
+  private void checkLimits() {
+    statement.cancellation().throwIfCancelled();
+    long nowNanos = System.nanoTime();
+    if (!statement.timeout().isZero()
+        && nowNanos - statement.startNanos() > statement.timeout().toNanos()) {
+      throw new SqlException(
+          SqlState.QUERY_CANCELED, "canceling statement due to statement timeout");
+    }
+    if (byteCount > MAXIMUM_BYTE_COUNT || stepCount > MAXIMUM_STEP_COUNT) {
+      throw new SqlException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "planning the statement exceeds the limit of "
+              + (byteCount > MAXIMUM_BYTE_COUNT
+                  ? MAXIMUM_BYTE_COUNT + " bytes"
+                  : MAXIMUM_STEP_COUNT + " steps"));
+    }
+    if (nowNanos - lastYieldNanos > YIELD_INTERVAL_NANOS) {
+      Thread.yield();
+      lastYieldNanos = System.nanoTime();
+    }
+  }
+}

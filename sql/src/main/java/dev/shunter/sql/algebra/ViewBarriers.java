@@ -1,0 +1,169 @@
+package dev.shunter.sql.algebra;
+
+import dev.shunter.core.expression.Column;
+import dev.shunter.core.expression.Expression;
+import dev.shunter.core.expression.Expression.Call;
+import dev.shunter.core.expression.Expression.Cast;
+import dev.shunter.core.expression.Expression.ColumnReference;
+import dev.shunter.core.expression.Expression.Literal;
+import dev.shunter.core.expression.Expressions;
+import dev.shunter.core.plan.AggregateCall;
+import dev.shunter.core.plan.Assignment;
+import dev.shunter.core.plan.JoinKind;
+import dev.shunter.core.plan.PlanNode;
+import dev.shunter.core.plan.PlanNode.Aggregate;
+import dev.shunter.core.plan.PlanNode.Apply;
+import dev.shunter.core.plan.PlanNode.Expand;
+import dev.shunter.core.plan.PlanNode.Join;
+import dev.shunter.core.plan.PlanNode.Limit;
+import dev.shunter.core.plan.PlanNode.Project;
+import dev.shunter.core.plan.PlanNode.Recursion;
+import dev.shunter.core.plan.PlanNode.Scan;
+import dev.shunter.core.plan.PlanNode.Union;
+import dev.shunter.core.plan.PlanNode.Window;
+import dev.shunter.core.plan.Plans;
+import dev.shunter.core.type.CoercionContext;
+import dev.shunter.core.type.Type;
+import dev.shunter.core.type.TypeKind;
+import dev.shunter.core.type.Types;
+import dev.shunter.sql.parameter.Constants;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Keeps expressions from the rows that a view hides. A barrier is a limit that no input reaches: no
+ * rewrite, placement or backend optimizer moves an expression below a limit, unless it asks {@link
+ * #admitsFilter}. See journal/view-barriers.md.
+ */
+public final class ViewBarriers {
+  private static final Literal BARRIER_ROW_COUNT = Constants.createBigint(1L << 60);
+
+  private ViewBarriers() {}
+
+  /** Returns the plan of a view behind a barrier, unless it outputs every row of one table. */
+  public static PlanNode addBarrier(PlanNode view) {
+    return hidesRows(view)
+        ? new Limit(view, BARRIER_ROW_COUNT, new Literal(null, Type.BIGINT), List.of())
+        : view;
+  }
+
+  public static boolean isBarrier(PlanNode node) {
+    return node instanceof Limit limit
+        && limit.count().equals(BARRIER_ROW_COUNT)
+        && Constants.isNullLiteral(limit.offset());
+  }
+
+  public static boolean containsBarrier(PlanNode plan) {
+    return isBarrier(plan)
+        || Plans.getChildren(plan).stream().anyMatch(ViewBarriers::containsBarrier);
+  }
+
+  /** Tests whether {@code node} is a barrier below which {@code filter} may be evaluated. */
+  public static boolean admitsFilter(PlanNode node, Expression filter) {
+    return isBarrier(node) && isLeakproof(filter, findFallibleColumns(node));
+  }
+
+  /**
+   * Removes all barriers if nothing above them could reveal a row, so that joins can be reordered.
+   */
+  public static PlanNode removeUnneededBarriers(PlanNode plan) {
+    // The final projection is evaluated by Shunter, on the rows of the result.
+    PlanNode input = plan instanceof Project project ? project.input() : plan;
+    return isLeakproofAboveBarriers(input, findFallibleColumns(input))
+        ? removeBarriers(plan)
+        : plan;
+  }
+
+  private static PlanNode removeBarriers(PlanNode plan) {
+    return isBarrier(plan)
+        ? ((Limit) plan).input()
+        : Plans.mapChildren(plan, ViewBarriers::removeBarriers);
+  }
+
+  private static boolean hidesRows(PlanNode view) {
+    return view instanceof Project project ? hidesRows(project.input()) : !(view instanceof Scan);
+  }
+
+  private static boolean isLeakproofAboveBarriers(PlanNode node, Set<Column> fallibleColumns) {
+    boolean canOperatorFail =
+        switch (node) {
+          case Join join -> join.kind() == JoinKind.SINGLE;
+          case Aggregate aggregate ->
+              aggregate.calls().stream().anyMatch(ViewBarriers::canAggregateFail);
+          case Limit limit ->
+              Constants.hasColumns(limit.count()) || Constants.hasColumns(limit.offset());
+          case Window _, Expand _, Apply _, Recursion _ -> true;
+          default -> false;
+        };
+    return isBarrier(node)
+        || (!canOperatorFail
+            && PlanExpressions.getOwn(node).stream()
+                .allMatch(each -> isLeakproof(each, fallibleColumns))
+            && Plans.getChildren(node).stream()
+                .allMatch(child -> isLeakproofAboveBarriers(child, fallibleColumns)));
+  }
+
+  private static boolean canAggregateFail(AggregateCall call) {
+    return switch (call.function().getName()) {
+      case "count", "min", "max", "bool_and", "bool_or", "every" -> false;
+      case "sum", "avg" -> {
+        Type type = call.arguments().getFirst().type();
+        yield !Types.isInteger(type)
+            && !(type.kind() == TypeKind.NUMERIC && type.precision() != Type.UNCONSTRAINED);
+      }
+      default -> true;
+    };
+  }
+
+  /**
+   * Returns the columns whose definitions are not leakproof; a pushed filter would take these
+   * along.
+   */
+  private static Set<Column> findFallibleColumns(PlanNode plan) {
+    Set<Column> columns = new HashSet<>();
+    Plans.getChildren(plan).forEach(child -> columns.addAll(findFallibleColumns(child)));
+    if (plan instanceof Project project) {
+      for (Assignment assignment : project.assignments()) {
+        if (!isLeakproof(assignment.expression(), columns)) {
+          columns.add(assignment.column());
+        }
+      }
+    } else if (plan instanceof Union union) {
+      for (PlanNode input : union.inputs()) {
+        Nodes.pairColumns(union.columns(), input.columns())
+            .forEach(
+                (column, value) -> {
+                  if (Predicates.usesAny(value, columns)) {
+                    columns.add(column);
+                  }
+                });
+      }
+    }
+    return columns;
+  }
+
+  /**
+   * Tests whether {@code expression} has no error and no effect on any row. A failure mode of NEVER
+   * does not suffice: a malformed LIKE pattern fails only on the rows that match its prefix.
+   */
+  private static boolean isLeakproof(Expression expression, Set<Column> fallibleColumns) {
+    return !Expressions.containsMatch(
+        expression,
+        node ->
+            switch (node) {
+              case ColumnReference(var column) -> fallibleColumns.contains(column);
+              case Call call -> !call.function().getName().equals("starts_with");
+              case Cast(var operand, var type) -> !isTotalCast(operand.type(), type);
+              default -> false;
+            });
+  }
+
+  private static boolean isTotalCast(Type source, Type target) {
+    boolean isNumberWidening =
+        (Types.isInteger(source) || Types.isFloat(source))
+            && (Types.isInteger(target) || Types.isFloat(target) || target.equals(Type.NUMERIC))
+            && Types.canCoerce(source, target, CoercionContext.IMPLICIT);
+    return isNumberWidening || (Types.isString(source) && target.equals(Type.TEXT));
+  }
+}

@@ -4,6 +4,10 @@ import dev.shunter.core.concurrent.CancellationToken;
 import dev.shunter.core.connector.BackendUnavailableException;
 import dev.shunter.core.connector.Connector;
 import dev.shunter.executor.merge.StatementMerger;
+import dev.shunter.executor.queue.SiteQueue;
+import dev.shunter.executor.queue.Slot;
+import dev.shunter.executor.queue.SlotLimits;
+import dev.shunter.executor.queue.SlotRequest;
 import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -12,14 +16,11 @@ import org.jspecify.annotations.Nullable;
 /** A backend as this node uses it: a connector, connection slots and availability. Thread-safe. */
 public final class Backend {
   private static final int DEFAULT_CONNECTION_LIMIT = 16;
-  private static final int DEFAULT_QUEUE_LIMIT = 4096;
-  private static final Duration DEFAULT_QUEUE_TIMEOUT = Duration.ofSeconds(10);
-
   private static final Duration CONFLICT_PAUSE = Duration.ofSeconds(30);
 
   private final String name;
   private final Connector connector;
-  private final ConnectionSlots slots;
+  private final SiteQueue queue;
   private final Set<CancellationToken> executions = ConcurrentHashMap.newKeySet();
   private final StatementMerger merger;
   private volatile boolean isMergingEnabled;
@@ -28,18 +29,11 @@ public final class Backend {
   private volatile long conflictPauseEndNanos = System.nanoTime();
 
   public Backend(String name, Connector connector) {
-    this(name, connector, DEFAULT_QUEUE_LIMIT, DEFAULT_QUEUE_TIMEOUT);
-  }
-
-  /**
-   * Creates a backend whose slot requests fail with 53000 when {@code queueLimit} requests are
-   * already waiting, or after {@code queueTimeout}.
-   */
-  public Backend(String name, Connector connector, int queueLimit, Duration queueTimeout) {
     this.name = name;
     this.connector = connector;
-    slots = new ConnectionSlots(name, DEFAULT_CONNECTION_LIMIT, queueLimit, queueTimeout);
-    merger = new StatementMerger(connector, slots);
+    queue =
+        new SiteQueue(name, SlotLimits.createUnshared(DEFAULT_CONNECTION_LIMIT), System::nanoTime);
+    merger = new StatementMerger(connector, queue);
   }
 
   public String getName() {
@@ -50,13 +44,13 @@ public final class Backend {
     return connector;
   }
 
-  /** Sets this node's number of slots, at least 1. Slots in use above it end with their work. */
+  /** Sets the number of slots, at least 1, of a backend that no other node uses. */
   public void setConnectionLimit(int connectionLimit) {
-    slots.setLimit(connectionLimit);
+    queue.setLimits(SlotLimits.createUnshared(connectionLimit));
   }
 
   public int getConnectionLimit() {
-    return slots.getLimit();
+    return queue.getLimits().slotCount();
   }
 
   /**
@@ -68,13 +62,13 @@ public final class Backend {
     isMergingEnabled = true;
   }
 
-  /** Runs {@code task} in a slot for heavy statements, or not at all if none is free. */
+  /** Runs {@code task} in a long slot, or not at all if none is free. */
   public void runInFreeSlot(Runnable task) {
-    if (slots.tryAcquireSlot(true)) {
+    if (queue.tryAcquire(new SlotRequest("", 0, true, false)) instanceof Slot slot) {
       try {
         task.run();
       } finally {
-        slots.releaseSlot(true);
+        queue.release(slot);
       }
     }
   }
@@ -86,12 +80,12 @@ public final class Backend {
 
   /** Returns the number of slots in use. */
   public int getActiveCount() {
-    return slots.getActiveCount();
+    return queue.getActiveCount();
   }
 
   /** Returns the number of requests that wait for a slot. */
   public int getQueuedCount() {
-    return slots.getQueuedCount();
+    return queue.getQueuedCount();
   }
 
   /** Fails the running, queued and future executions that need this backend with HV00N. */
@@ -136,8 +130,8 @@ public final class Backend {
     conflictPauseEndNanos = System.nanoTime() + CONFLICT_PAUSE.toNanos();
   }
 
-  ConnectionSlots getSlots() {
-    return slots;
+  public SiteQueue getQueue() {
+    return queue;
   }
 
   /** Cancels {@code execution} if the backend is or becomes unavailable before it is removed. */

@@ -10,14 +10,15 @@ import dev.shunter.core.error.SqlException;
 import dev.shunter.core.function.EvaluationContext;
 import dev.shunter.core.plan.PlanNode;
 import dev.shunter.core.vector.Batch;
-import dev.shunter.executor.ConnectionSlots.Usage;
 import dev.shunter.executor.compiler.CompiledFragment;
 import dev.shunter.executor.memory.QueryResources;
 import dev.shunter.executor.memory.Reservation;
 import dev.shunter.executor.merge.SharedResult;
 import dev.shunter.executor.merge.StatementMerger;
-import dev.shunter.executor.merge.StatementMerger.Admission;
 import dev.shunter.executor.merge.StatementShape;
+import dev.shunter.executor.queue.SiteQueue;
+import dev.shunter.executor.queue.Slot;
+import dev.shunter.executor.queue.SlotRequest;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -36,7 +37,7 @@ final class BackendLease {
 
   private record RetainedResult(PlanNode fragment, List<Batch> batches) {}
 
-  private record SlotRequest(Usage usage, int desiredCount) {}
+  private record DeferredSlots(SlotRequest request, int desiredCount) {}
 
   private final Backend backend;
   private final ExecutionRequest request;
@@ -44,13 +45,14 @@ final class BackendLease {
   private final Reservation resultReservation;
   private final List<RetainedResult> results = new ArrayList<>(0);
   private final ReentrantLock acquisitionLock = new ReentrantLock();
-  private volatile @Nullable SlotRequest deferredSlots;
+  private volatile @Nullable DeferredSlots deferredSlots;
   private volatile boolean isMultiStatement;
   private volatile boolean isCancelled;
   private boolean retainsResults;
+  private List<PlanNode> plannedFragments = List.of();
   private int unfinishedFragmentCount;
   private boolean isInterrupted;
-  private Usage usage = Usage.LIGHT_STATEMENT;
+  private @Nullable Slot slot;
   private int slotCount;
   private @Nullable Semaphore connections;
   private @Nullable BackendSession session;
@@ -82,8 +84,12 @@ final class BackendLease {
     return isCancelled;
   }
 
+  synchronized Slot getSlot() {
+    return Objects.requireNonNull(slot);
+  }
+
   synchronized boolean hasSlots() {
-    return slotCount > 0;
+    return slot != null;
   }
 
   /** Tests whether a statement ended before its last row, which may have cost the snapshot. */
@@ -106,16 +112,17 @@ final class BackendLease {
    * @param mayRunAgain whether a cap may lead to another run, for which results are kept
    */
   synchronized void expectFragments(
-      int fragmentCount, boolean needsMultiStatement, boolean mayRunAgain) {
-    unfinishedFragmentCount = fragmentCount;
+      List<PlanNode> fragments, boolean needsMultiStatement, boolean mayRunAgain) {
+    plannedFragments = fragments;
+    unfinishedFragmentCount = fragments.size();
     isMultiStatement |= needsMultiStatement;
     retainsResults = mayRunAgain;
     backend.addExecution(failure);
   }
 
   /** Makes the session's first statement acquire the slots that the session then holds. */
-  void deferSlots(Usage heldUsage, int desiredCount) {
-    deferredSlots = new SlotRequest(heldUsage, desiredCount);
+  void deferSlots(SlotRequest heldRequest, int desiredCount) {
+    deferredSlots = new DeferredSlots(heldRequest, desiredCount);
   }
 
   /**
@@ -125,55 +132,62 @@ final class BackendLease {
    * @return whether there is a slot
    */
   boolean acquireSlots(
-      Usage newUsage, int desiredCount, @Nullable CompletableFuture<Boolean> grant) {
-    ConnectionSlots slots = backend.getSlots();
-    if (!slots.tryAcquire(newUsage)) {
-      if (request.isBackground()) {
-        throw slots.createOverloadError("no connection is free for background work");
+      SlotRequest slotRequest, int desiredCount, @Nullable CompletableFuture<Boolean> grant) {
+    SiteQueue queue = backend.getQueue();
+    Slot granted;
+    if (grant == null || request.isBackground()) {
+      granted = queue.tryAcquire(slotRequest);
+      if (granted == null && request.isBackground()) {
+        throw queue.createOverloadError("no connection is free for background work");
       }
+    } else {
       pendingGrant = grant;
-      if (grant == null || failure.isCancelled() || !slots.acquire(newUsage, grant)) {
-        return false;
-      }
+      granted = failure.isCancelled() ? null : queue.acquire(slotRequest, grant);
     }
-    adoptSlot(newUsage, desiredCount);
-    return true;
+    if (granted != null) {
+      adoptSlot(granted, desiredCount);
+    }
+    return granted != null;
   }
 
   /**
-   * Offers a statement for sharing. Afterwards the lease has a slot, or {@code result} will be
-   * completed, which a failure of the execution also does.
+   * Offers a statement for sharing.
    *
-   * @return null if the statement cannot be shared
+   * @return whether {@code result} will be completed, which a failure of the execution also does
    */
-  @Nullable Admission admitStatement(
+  boolean shareStatement(
       FragmentRun fragment,
       EvaluationContext context,
       CompletableFuture<@Nullable SharedResult> result) {
     StatementMerger merger = backend.getMerger();
     StatementShape shape = fragment.getShape();
-    boolean isHeavy = fragment.getControl().isHeavy();
     // A session may hold slots while it waits, so one must be left for the shared statement.
     boolean canShare =
         isMultiStatement
-            ? backend.canCompareSnapshots() && backend.getSlots().hasStatementReserve(isHeavy)
+            ? backend.canCompareSnapshots()
+                && backend.getQueue().hasReserve()
+                && !fragment.getSlotRequest().isLong()
             : !hasSlots();
     if (merger == null
         || shape == null
         || request.isBackground()
         || !canShare
         || request.retainedSnapshots().containsKey(backend.getName())) {
-      return null;
+      return false;
     }
-    Admission admission =
-        merger.admitExecution(
-            shape, context, request.deadlineNanos(), isHeavy, !isMultiStatement, result);
-    if (admission == Admission.ALONE) {
-      adoptSlot(Usage.select(false, isHeavy), fragment.getSplitCount());
-    } else if (admission != null) {
+    SlotRequest slotRequest = fragment.getSlotRequest();
+    boolean hasJoined =
+        merger.joinStatement(
+            shape,
+            context,
+            request.deadlineNanos(),
+            slotRequest,
+            () -> isMultiStatement || acquireSlots(slotRequest, fragment.getSplitCount(), null),
+            result);
+    if (hasJoined) {
       failure.addListener(_ -> result.complete(null));
     }
-    return admission;
+    return hasJoined;
   }
 
   /** Must precede the use of a shared statement's rows. */
@@ -191,13 +205,12 @@ final class BackendLease {
   int acquireConnections(
       FragmentRun fragment, boolean isBatched, CompletableFuture<Boolean> grant) {
     int splitCount = fragment.getSplitCount();
-    boolean isHeavy = request.isBackground() || fragment.getControl().isHeavy();
-    SlotRequest slots =
+    DeferredSlots slots =
         Objects.requireNonNullElse(
-            deferredSlots, new SlotRequest(Usage.select(false, isHeavy), splitCount));
+            deferredSlots, new DeferredSlots(fragment.getSlotRequest(), splitCount));
     acquisitionLock.lock();
     try {
-      if (!hasSlots() && !acquireSlots(slots.usage, slots.desiredCount, grant)) {
+      if (!hasSlots() && !acquireSlots(slots.request, slots.desiredCount, grant)) {
         return 0;
       }
     } finally {
@@ -229,7 +242,8 @@ final class BackendLease {
               isMultiStatement,
               slotCount,
               request.deadlineNanos(),
-              request.isBackground() ? SpareConnections.NONE : this::lendSlots);
+              request.isBackground() ? SpareConnections.NONE : this::lendSlots,
+              plannedFragments);
       RetainedSnapshot retained = request.retainedSnapshots().get(backend.getName());
       session =
           retained == null
@@ -259,7 +273,8 @@ final class BackendLease {
   /** Ends the session after its last fragment, unless another run may want to continue it. */
   void finishFragment() {
     synchronized (this) {
-      if (--unfinishedFragmentCount > 0 || (retainsResults && isMultiStatement && usage.isHeld())) {
+      if (--unfinishedFragmentCount > 0
+          || (retainsResults && isMultiStatement && slot != null && slot.getRequest().isHeld())) {
         return;
       }
     }
@@ -326,21 +341,21 @@ final class BackendLease {
   }
 
   private void lendSlots(int desiredCount, IntConsumer action) {
-    int count = backend.getSlots().acquireExtra(Usage.HEAVY_STATEMENT, desiredCount);
+    Slot widened = getSlot();
+    int count = backend.getQueue().widenSlot(widened, desiredCount);
     try {
       action.accept(count);
     } finally {
-      backend.getSlots().release(Usage.HEAVY_STATEMENT, count);
+      backend.getQueue().narrowSlot(widened, count);
     }
   }
 
   /** Takes over one acquired slot, and adds spare ones up to {@code desiredCount}. */
-  private synchronized void adoptSlot(Usage newUsage, int desiredCount) {
-    int count =
-        1 + (desiredCount > 1 ? backend.getSlots().acquireExtra(newUsage, desiredCount - 1) : 0);
-    usage = newUsage;
-    slotCount = count;
-    connections = new Semaphore(count, true);
+  private synchronized void adoptSlot(Slot granted, int desiredCount) {
+    slot = granted;
+    slotCount =
+        1 + (desiredCount > 1 ? backend.getQueue().widenSlot(granted, desiredCount - 1) : 0);
+    connections = new Semaphore(slotCount, true);
   }
 
   private synchronized void releaseSession() {
@@ -348,9 +363,9 @@ final class BackendLease {
       session.close();
       session = null;
     }
-    if (slotCount > 0) {
-      backend.getSlots().release(usage, slotCount);
-      slotCount = 0;
+    if (slot != null) {
+      backend.getQueue().release(slot);
+      slot = null;
     }
     backend.removeExecution(failure);
   }

@@ -2,9 +2,9 @@ package dev.shunter.executor;
 
 import dev.shunter.core.concurrent.CancellationToken;
 import dev.shunter.core.vector.Batch;
-import dev.shunter.executor.ConnectionSlots.Usage;
 import dev.shunter.executor.ExecutablePlan.BackendWork;
 import dev.shunter.executor.memory.QueryResources;
+import dev.shunter.executor.queue.SlotRequest;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -19,6 +19,11 @@ import org.jspecify.annotations.Nullable;
 final class BackendLeases {
   /** The fragments of a run that need statements in one backend. */
   private record Demand(BackendLease lease, List<FragmentRun> fragments, int concurrency) {
+    SlotRequest createHeldRequest(boolean isLong) {
+      SlotRequest first = fragments.getFirst().getSlotRequest();
+      return new SlotRequest(first.user(), first.flow(), isLong, true);
+    }
+
     int computeSlotCount() {
       int count = Math.min(concurrency, fragments.size());
       for (FragmentRun fragment : fragments) {
@@ -32,6 +37,7 @@ final class BackendLeases {
   private final CancellationToken failure;
   private final QueryResources resources;
   private final List<BackendLease> leases = new CopyOnWriteArrayList<>();
+  private boolean isAdmitted;
 
   BackendLeases(ExecutionRequest request, CancellationToken failure, QueryResources resources) {
     this.request = request;
@@ -39,19 +45,34 @@ final class BackendLeases {
     this.resources = resources;
   }
 
+  /** Fails with 53000 if one of the backends is overloaded. Only the first run can be refused. */
+  private void admitExecution(List<BackendWork> work, List<FragmentRun> fragments) {
+    for (BackendWork backendWork : work) {
+      Backend backend = request.backends().apply(backendWork.backendName());
+      backend.requireAvailable();
+      for (int index : backendWork.fragmentIndexes()) {
+        backend.getQueue().admitQuery(fragments.get(index).getSlotRequest());
+      }
+    }
+    isAdmitted = true;
+  }
+
   /** Gives each fragment its source. {@code work} is in the order of the backends' names. */
   void prepareLeases(List<BackendWork> work, List<FragmentRun> fragments) {
+    if (!isAdmitted) {
+      admitExecution(work, fragments);
+    }
     boolean mayRunAgain = false;
-    boolean isHeavy = request.isBackground();
+    boolean isLong = false;
     for (FragmentRun fragment : fragments) {
       mayRunAgain |= fragment.getControl().hasCap();
-      isHeavy |= fragment.getControl().isHeavy();
+      isLong |= fragment.getSlotRequest().isLong();
     }
     closeMatching(
         lease ->
             work.stream().noneMatch(one -> one.backendName().equals(lease.getBackend().getName())));
     // Slots from an earlier run are out of order, so waiting for more could deadlock.
-    while (!holdSlots(assignSources(work, fragments, mayRunAgain), isHeavy)) {
+    while (!holdSlots(assignSources(work, fragments, mayRunAgain), isLong)) {
       failure.throwIfCancelled();
       closeMatching(BackendLease::hasSlots);
     }
@@ -74,6 +95,11 @@ final class BackendLeases {
         lease.finishSession();
       }
     }
+  }
+
+  /** Ends the sessions that have slots, since no wait for a long slot may begin with any. */
+  void releaseSlots() {
+    closeMatching(BackendLease::hasSlots);
   }
 
   void cancelAll() {
@@ -105,7 +131,10 @@ final class BackendLeases {
       if (executed.isEmpty()) {
         lease.finishSession();
       } else {
-        lease.expectFragments(executed.size(), isRepeated || executed.size() > 1, mayRunAgain);
+        lease.expectFragments(
+            executed.stream().map(run -> run.getFragment().remote().fragment()).toList(),
+            isRepeated || executed.size() > 1,
+            mayRunAgain);
         demands.add(new Demand(lease, executed, backendWork.concurrency()));
       }
     }
@@ -130,7 +159,7 @@ final class BackendLeases {
   }
 
   /** Returns false if a slot is not free while slots of an earlier run are held, or on failure. */
-  private boolean holdSlots(List<Demand> demands, boolean isHeavy) {
+  private boolean holdSlots(List<Demand> demands, boolean isLong) {
     boolean hasMultiStatementSession = false;
     boolean hasEarlierSlots = false;
     for (Demand demand : demands) {
@@ -144,26 +173,27 @@ final class BackendLeases {
     held.removeIf(
         demand ->
             !demand.lease.isMultiStatement()
-                && demand.lease.getBackend().getSlots().hasStatementReserve(isHeavy));
+                && demand.lease.getBackend().getQueue().hasReserve()
+                && demand.fragments.stream().noneMatch(run -> run.getSlotRequest().isLong()));
     // A run that holds slots in one backend only needs no order, and so can take them late.
     if (held.size() == 1 && !hasEarlierSlots) {
       Demand demand = held.getFirst();
-      demand.lease.deferSlots(Usage.select(true, isHeavy), demand.computeSlotCount());
+      demand.lease.deferSlots(demand.createHeldRequest(isLong), demand.computeSlotCount());
       return true;
     }
     for (Demand demand : held) {
-      if (!demand.lease.hasSlots() && !holdSlots(demand, isHeavy, !hasEarlierSlots)) {
+      if (!demand.lease.hasSlots() && !holdSlots(demand, isLong, !hasEarlierSlots)) {
         return false;
       }
     }
     return true;
   }
 
-  private static boolean holdSlots(Demand demand, boolean isHeavy, boolean mayWait) {
+  private static boolean holdSlots(Demand demand, boolean isLong, boolean mayWait) {
     long startNanos = System.nanoTime();
     try {
       return demand.lease.acquireSlots(
-          Usage.select(true, isHeavy),
+          demand.createHeldRequest(isLong),
           demand.computeSlotCount(),
           mayWait ? new CompletableFuture<>() : null);
     } finally {

@@ -7,6 +7,7 @@ import dev.shunter.core.vector.BatchSource;
 import dev.shunter.executor.memory.BatchBuffer;
 import dev.shunter.executor.memory.QueryResources;
 import dev.shunter.executor.runtime.WorkerPool;
+import java.util.Set;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -52,27 +53,13 @@ public final class Execution implements AutoCloseable {
    * @throws SqlException the first failure, the cancellation's reason, or 57014 at the deadline
    */
   public BatchSource run(ExecutablePlan plan, IntFunction<FragmentControl> controls) {
-    PlanRun run = new PlanRun(plan, controls, leases, resources, workers, failure, timer);
-    latestRun = run;
-    BatchBuffer result =
-        new BatchBuffer(
-            resources, Math.min(MAXIMUM_RESULT_MEMORY_BYTE_COUNT, resources.getMemoryLimit() / 4));
     long remainingNanos = request.deadlineNanos() - System.nanoTime();
     if (remainingNanos <= 0) {
       expireDeadline();
     }
     Future<?> timeout = timer.schedule(this::expireDeadline, remainingNanos, TimeUnit.NANOSECONDS);
     try {
-      run.produceRows(
-          request.context().withCancellation(failure),
-          batch -> {
-            checkResultSize(result.getByteCount() + batch.estimateByteCount());
-            result.addBatch(batch);
-          });
-      return result;
-    } catch (RuntimeException exception) {
-      result.close();
-      throw exception;
+      return runPlan(plan, controls, Set.of());
     } finally {
       timeout.cancel(false);
     }
@@ -88,6 +75,35 @@ public final class Execution implements AutoCloseable {
   @Override
   public void close() {
     leases.closeAll();
+  }
+
+  private BatchSource runPlan(
+      ExecutablePlan plan, IntFunction<FragmentControl> controls, Set<Integer> longFragmentIds) {
+    PlanRun run =
+        new PlanRun(
+            request, longFragmentIds, plan, controls, leases, resources, workers, failure, timer);
+    latestRun = run;
+    BatchBuffer result =
+        new BatchBuffer(
+            resources, Math.min(MAXIMUM_RESULT_MEMORY_BYTE_COUNT, resources.getMemoryLimit() / 4));
+    Set<Integer> requeuedIds;
+    try {
+      requeuedIds =
+          run.produceRows(
+              request.context().withCancellation(failure),
+              batch -> {
+                checkResultSize(result.getByteCount() + batch.estimateByteCount());
+                result.addBatch(batch);
+              });
+    } catch (RuntimeException exception) {
+      result.close();
+      throw exception;
+    }
+    if (requeuedIds.isEmpty()) {
+      return result;
+    }
+    result.close();
+    return runPlan(plan, controls, requeuedIds);
   }
 
   private void expireDeadline() {

@@ -14,6 +14,7 @@ import java.util.function.Function;
  * @param resultByteLimit the estimated result size above which the attempt fails with 54000
  * @param isBackground whether the attempt fails with 53000 instead of waiting for a connection slot
  * @param retainedSnapshots by backend name, from an earlier attempt of the same query
+ * @param user the user whose share of each queue the attempt takes
  */
 public record ExecutionRequest(
     EvaluationContext context,
@@ -22,8 +23,9 @@ public record ExecutionRequest(
     CancellationToken cancellation,
     long resultByteLimit,
     boolean isBackground,
-    Map<String, RetainedSnapshot> retainedSnapshots) {
-  /** Creates the request of a first attempt. */
+    Map<String, RetainedSnapshot> retainedSnapshots,
+    String user) {
+  /** Creates the request of a first attempt, on behalf of no user. */
   public ExecutionRequest(
       EvaluationContext context,
       Function<String, Backend> backends,
@@ -31,6 +33,14 @@ public record ExecutionRequest(
       CancellationToken cancellation,
       long resultByteLimit,
       boolean isBackground) {
-    this(context, backends, deadlineNanos, cancellation, resultByteLimit, isBackground, Map.of());
+    this(
+        context,
+        backends,
+        deadlineNanos,
+        cancellation,
+        resultByteLimit,
+        isBackground,
+        Map.of(),
+        "");
   }
 }

@@ -6,6 +6,7 @@ import dev.shunter.core.vector.Batch;
 import dev.shunter.core.vector.BatchSink;
 import dev.shunter.executor.compiler.CompiledFragment;
 import dev.shunter.executor.merge.StatementShape;
+import dev.shunter.executor.queue.SlotRequest;
 import dev.shunter.executor.runtime.FragmentRunner.FragmentInputs;
 import dev.shunter.executor.runtime.Scope;
 import dev.shunter.executor.runtime.StopSignal;
@@ -25,6 +26,8 @@ final class FragmentRun {
   private final FragmentControl control;
   private final IntConsumer capListener;
   private final FragmentCounters counters;
+  private final SlotRequest slotRequest;
+  private final @Nullable Runnable requeueAction;
   private @Nullable BackendLease lease;
   private @Nullable List<Batch> reusedBatches;
   private volatile @Nullable Statement runningStatement;
@@ -34,7 +37,11 @@ final class FragmentRun {
       CompiledFragment fragment,
       @Nullable StatementShape shape,
       FragmentControl control,
-      IntConsumer capListener) {
+      IntConsumer capListener,
+      SlotRequest slotRequest,
+      @Nullable Runnable requeueAction) {
+    this.slotRequest = slotRequest;
+    this.requeueAction = requeueAction;
     this.shape = shape;
     this.fragment = fragment;
     this.control = control;
@@ -53,6 +60,14 @@ final class FragmentRun {
 
   FragmentControl getControl() {
     return control;
+  }
+
+  SlotRequest getSlotRequest() {
+    return slotRequest;
+  }
+
+  @Nullable Runnable getRequeueAction() {
+    return requeueAction;
   }
 
   FragmentCounters getCounters() {

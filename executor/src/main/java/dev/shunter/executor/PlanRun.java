@@ -7,6 +7,7 @@ import dev.shunter.core.plan.PlanNode;
 import dev.shunter.core.vector.BatchSink;
 import dev.shunter.executor.compiler.CompiledFragment;
 import dev.shunter.executor.memory.QueryResources;
+import dev.shunter.executor.queue.SlotRequest;
 import dev.shunter.executor.runtime.FragmentRunner;
 import dev.shunter.executor.runtime.NodeCounters;
 import dev.shunter.executor.runtime.RunContext;
@@ -15,6 +16,8 @@ import dev.shunter.executor.runtime.StopFlag;
 import dev.shunter.executor.runtime.WorkerPool;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CopyOnWriteArraySet;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
@@ -37,11 +40,15 @@ final class PlanRun implements FragmentRunner {
   private final List<FragmentRun> fragments = new ArrayList<>();
   private final NodeCounters nodeCounters;
   private final RunContext context;
+  private final Set<Integer> requeuedFragmentIds = new CopyOnWriteArraySet<>();
   private final StopFlag rootFlag = new StopFlag(null);
   private final AtomicReference<@Nullable CapExceededException> exceededCap =
       new AtomicReference<>();
 
+  /** {@code longFragmentIds} are those that overran the quantum in the previous run. */
   PlanRun(
+      ExecutionRequest request,
+      Set<Integer> longFragmentIds,
       ExecutablePlan plan,
       IntFunction<FragmentControl> controls,
       BackendLeases leases,
@@ -55,10 +62,22 @@ final class PlanRun implements FragmentRunner {
     this.failure = failure;
     this.timer = timer;
     for (CompiledFragment fragment : plan.getCompilation().fragments()) {
-      FragmentControl control = controls.apply(fragment.remote().fragmentId());
+      int fragmentId = fragment.remote().fragmentId();
+      FragmentControl control = controls.apply(fragmentId);
+      SlotRequest slotRequest =
+          new SlotRequest(
+              request.user(),
+              System.identityHashCode(plan),
+              control.isHeavy() || longFragmentIds.contains(fragmentId),
+              false);
       fragments.add(
           new FragmentRun(
-              fragment, plan.getShape(fragments.size()), control, this::reportExceededCap));
+              fragment,
+              plan.getShape(fragments.size()),
+              control,
+              this::reportExceededCap,
+              slotRequest,
+              longFragmentIds.isEmpty() ? () -> requeueFragment(fragmentId) : null));
     }
     nodeCounters = new NodeCounters(plan.getCompilation().nodeCount());
     context =
@@ -66,16 +85,25 @@ final class PlanRun implements FragmentRunner {
             resources, workers, failure, this, plan.getPrerequisiteMasks(), nodeCounters);
   }
 
-  /** Passes all rows to {@code sink}, and then verifies the snapshots and closes the sessions. */
-  void produceRows(EvaluationContext evaluationContext, BatchSink sink) {
+  /**
+   * Passes all rows to {@code sink}, and then verifies the snapshots and closes the sessions.
+   *
+   * @return the fragments that need long slots; unless it is empty, the rows must be discarded
+   */
+  Set<Integer> produceRows(EvaluationContext evaluationContext, BatchSink sink) {
     CapExceededException capException = null;
+    Set<Integer> requeuedIds = Set.of();
     try {
       failure.throwIfCancelled();
       leases.prepareLeases(plan.getBackendWork(), fragments);
       Scope scope = new Scope(context, evaluationContext, rootFlag, null);
       context.runBusy(() -> plan.getCompilation().root().runUntilStopped(scope, rootFlag, sink));
       capException = exceededCap.get();
-      if (capException == null) {
+      requeuedIds = Set.copyOf(requeuedFragmentIds);
+      if (!requeuedIds.isEmpty()) {
+        leases.releaseSlots();
+      }
+      if (capException == null && requeuedIds.isEmpty()) {
         leases.finishAll();
       } else {
         leases.discardInterrupted();
@@ -91,13 +119,14 @@ final class PlanRun implements FragmentRunner {
       }
       throw error;
     } finally {
-      if (capException == null || failure.isCancelled()) {
+      if ((capException == null && requeuedIds.isEmpty()) || failure.isCancelled()) {
         leases.closeAll();
       }
     }
     if (capException != null) {
       throw capException;
     }
+    return requeuedIds;
   }
 
   ExecutionStatistics getStatistics() {
@@ -134,6 +163,11 @@ final class PlanRun implements FragmentRunner {
             TimeUnit.MILLISECONDS);
       }
     }
+  }
+
+  private void requeueFragment(int fragmentId) {
+    requeuedFragmentIds.add(fragmentId);
+    context.stopSubtree(rootFlag);
   }
 
   private void reportExceededCap(int fragmentId) {

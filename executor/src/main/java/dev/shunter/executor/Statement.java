@@ -7,8 +7,9 @@ import dev.shunter.core.function.EvaluationContext;
 import dev.shunter.core.vector.Batch;
 import dev.shunter.core.vector.BatchSink;
 import dev.shunter.executor.merge.SharedResult;
-import dev.shunter.executor.merge.StatementMerger.Admission;
 import dev.shunter.executor.merge.StatementShape;
+import dev.shunter.executor.queue.SiteQueue;
+import dev.shunter.executor.queue.Slot;
 import dev.shunter.executor.runtime.Scope;
 import dev.shunter.executor.runtime.StopSignal;
 import java.util.ArrayList;
@@ -49,9 +50,9 @@ final class Statement implements BatchSink {
   void executeAll(List<FragmentArguments> argumentLists) {
     scope.checkRunning();
     EvaluationContext context = argumentLists.getFirst().context();
-    Admission admission =
-        argumentLists.size() == 1 ? lease.admitStatement(fragment, context, sharedResult) : null;
-    if (admission != Admission.JOINED || !awaitSharedRows(context)) {
+    if (argumentLists.size() > 1
+        || !lease.shareStatement(fragment, context, sharedResult)
+        || !awaitSharedRows(context)) {
       executeAlone(argumentLists);
     }
     fragment.getCounters().recordCompletion();
@@ -194,10 +195,15 @@ final class Statement implements BatchSink {
       isExecuting = true;
     }
     sinkNanos = 0;
+    SiteQueue queue = lease.getBackend().getQueue();
+    Slot slot = lease.getSlot();
+    queue.startStatement(slot, fragment.getRequeueAction());
+    Integer kind = null;
     long startNanos = System.nanoTime();
     try {
       session.executeFragment(fragment.getFragment().remote().prepared(), arguments, this);
       long endNanos = System.nanoTime();
+      kind = SiteQueue.classifyStatement(fragment.getFragment().remote().prepared(), rowCount);
       lease.getBackend().recordResponse(endNanos);
       StatementShape shape = fragment.getShape();
       if (shape != null) {
@@ -209,6 +215,7 @@ final class Statement implements BatchSink {
       }
       throw exception;
     } finally {
+      queue.finishStatement(slot, kind);
       long backendNanos = System.nanoTime() - startNanos - sinkNanos;
       fragment.getCounters().addStatement(backendNanos);
       scope.run().addIdleNanos(backendNanos);

@@ -18,6 +18,7 @@ import dev.shunter.core.plan.PlanNode;
 import dev.shunter.core.plan.PlanNode.Remote;
 import dev.shunter.core.type.Type;
 import dev.shunter.executor.FakeConnector.Fragment;
+import dev.shunter.executor.queue.SlotLimits;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -121,8 +122,6 @@ class BackendTest {
     }
     waitUntil(() -> backend.getActiveCount() == 3 && backend.getQueuedCount() >= 3);
     assertThat(node.runPlan(lookup)).containsExactly(createRow(1L));
-    assertThatThrownBy(() -> runLookup(TestNode.LONG_TIMEOUT, Long.MAX_VALUE, true))
-        .hasFieldOrPropertyWithValue("state", SqlState.INSUFFICIENT_RESOURCES);
     release.complete(null);
     reports.forEach(CompletableFuture::join);
   }
@@ -139,17 +138,40 @@ class BackendTest {
     running.join();
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {0, 1})
-  void reportsOverloadWhenTheQueueIsFullOrTooSlow(int queueLimit) {
-    backend = new Backend("a", new FakeConnector(), queueLimit, Duration.ofMillis(30));
-    node.backends.put("a", backend);
+  @Test
+  void refusesBackgroundWorkWithoutAFreeSlot() {
     CompletableFuture<?> running = occupyOnlySlot();
-    assertThatThrownBy(() -> node.runPlan(lookup))
+    assertThatThrownBy(() -> runLookup(TestNode.LONG_TIMEOUT, Long.MAX_VALUE, true))
         .hasFieldOrPropertyWithValue("state", SqlState.INSUFFICIENT_RESOURCES)
         .hasMessageContaining("\"a\"");
     release.complete(null);
     running.join();
+  }
+
+  @Test
+  void requeuedStatementRunsAgainInALongSlotAndReturnsItsRowsOnce() {
+    backend.getQueue().setLimits(new SlotLimits(8, 0, 8, true));
+    Remote slow =
+        builder.createRemote(
+            "a",
+            (session, _, sink) -> {
+              sink.accept(Rows.createBatch(new long[] {1}));
+              session.waitUntil(release);
+              sink.accept(Rows.createBatch(new long[] {2}));
+            });
+    CompletableFuture<List<List<Object>>> result = startPlan(slow);
+    waitUntil(() -> node.getConnector("a").countStatements() == 1);
+    assertThat(node.runPlan(lookup)).hasSize(1);
+    waitUntil(
+        () -> {
+          backend.getQueue().enforceQuantum();
+          return backend.getQueuedCount() == 1;
+        });
+    assertThat(backend.getActiveCount()).isZero();
+    assertThat(node.getConnector("a").sessions.getFirst().cancellation).isDone();
+    backend.getQueue().setLimits(new SlotLimits(8, 1, 8, true));
+    release.complete(null);
+    assertThat(result.join()).containsExactly(createRow(1L), createRow(2L));
   }
 
   @Test

@@ -56,8 +56,8 @@ public interface Connector extends AutoCloseable {
   }
 
   /**
-   * Checks, on a connection of its own, that the backend responds. The server calls it periodically
-   * and fails the queries of a backend that stops responding.
+   * Checks that the backend responds. The server calls it periodically and fails the queries of a
+   * backend that stops responding.
    *
    * @throws BackendUnavailableException if there is no response within about {@link
    *     #HEALTH_TIMEOUT}
@@ -71,6 +71,9 @@ public interface Connector extends AutoCloseable {
   default @Nullable MaintenanceTask findMaintenanceTask() {
     return null;
   }
+
+  /** Closes idle connections beyond {@code retainedCount}, since another node may now use them. */
+  default void closeIdleConnections(int retainedCount) {}
 
   @Override
   void close();

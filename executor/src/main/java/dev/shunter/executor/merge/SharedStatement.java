@@ -15,6 +15,7 @@ import dev.shunter.core.function.EvaluationContext;
 import dev.shunter.core.vector.Batch;
 import dev.shunter.executor.merge.LookupMerger.Lookup;
 import dev.shunter.executor.merge.LookupMerger.MergedStatement;
+import dev.shunter.executor.queue.SiteQueue;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -53,6 +54,7 @@ final class SharedStatement {
   private double expectedRowCount;
   private long byteCount;
   private @Nullable String snapshotId;
+  private @Nullable Integer kind;
 
   SharedStatement(Connector connector) {
     this.connector = connector;
@@ -60,6 +62,11 @@ final class SharedStatement {
 
   CompletableFuture<Boolean> getSlotGrant() {
     return slotGrant;
+  }
+
+  /** Returns the kind for the queue, or null unless the statement has completed. */
+  @Nullable Integer getKind() {
+    return kind;
   }
 
   synchronized int getMemberCount() {
@@ -114,6 +121,7 @@ final class SharedStatement {
     }
     long nanos = System.nanoTime() - startNanos;
     long rowCount = batches.stream().mapToLong(Batch::rowCount).sum();
+    kind = SiteQueue.classifyStatement(statement.prepared(), rowCount);
     if (isMerged) {
       shape.getTimes().recordStatement(nanos, rowCount, lookups.size());
     } else {

@@ -5,12 +5,16 @@ import dev.shunter.core.error.SqlException;
 import dev.shunter.core.function.EvaluationContext;
 import dev.shunter.executor.merge.LookupMerger.Lookup;
 import dev.shunter.executor.merge.SharedStatement.Member;
+import dev.shunter.executor.queue.SiteQueue;
+import dev.shunter.executor.queue.Slot;
+import dev.shunter.executor.queue.SlotRequest;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -33,14 +37,6 @@ public final class StatementMerger {
   private static final long LONGEST_GAP_NANOS = 4 * StatementTimes.LONGEST_GATHER_NANOS;
   private static final double GAP_SMOOTHING = 0.2;
 
-  /** How an execution proceeds. */
-  public enum Admission {
-    /** It has a slot, and runs its own statement. */
-    ALONE,
-    /** It has joined a statement, whose result it awaits. */
-    JOINED
-  }
-
   /** Heavy statements take other slots, for which light executions must not wait. */
   private record LaneKey(StatementShape.Key key, boolean isHeavy) {}
 
@@ -62,7 +58,7 @@ public final class StatementMerger {
   }
 
   private final Connector connector;
-  private final SlotSource slots;
+  private final SiteQueue queue;
 
   /** In the order of their last use. */
   private final SequencedMap<LaneKey, Lane> lanes = new LinkedHashMap<>(16, 0.75f, true);
@@ -70,9 +66,9 @@ public final class StatementMerger {
   private final AtomicInteger gatheringCount = new AtomicInteger();
   private final LongAdder savedStatementCount = new LongAdder();
 
-  public StatementMerger(Connector connector, SlotSource slots) {
+  public StatementMerger(Connector connector, SiteQueue queue) {
     this.connector = connector;
-    this.slots = slots;
+    this.queue = queue;
   }
 
   /** Returns how many more statements would have run without sharing. */
@@ -81,31 +77,28 @@ public final class StatementMerger {
   }
 
   /**
-   * Admits an execution, or returns null if it cannot share a statement.
+   * Joins a statement, or returns false if the execution should run its own.
    *
-   * @param needsSlot whether an execution that need not wait takes a slot and is {@link
-   *     Admission#ALONE}; otherwise null is returned for it
+   * @param tryRunAlone returns whether the execution can start its own statement without waiting
    * @param result receives the result if the execution joins; null means to go on by itself, and
    *     completing it with null leaves the statement
    */
-  public @Nullable Admission admitExecution(
+  public boolean joinStatement(
       StatementShape shape,
       EvaluationContext context,
       long deadlineNanos,
-      boolean isHeavy,
-      boolean needsSlot,
+      SlotRequest slotRequest,
+      BooleanSupplier tryRunAlone,
       CompletableFuture<@Nullable SharedResult> result) {
-    Admission immediateAdmission = needsSlot ? Admission.ALONE : null;
+    boolean isHeavy = slotRequest.isLong();
     long gatherNanos = isHeavy ? 0 : shape.getTimes().getGatherNanos();
-    if (gatherNanos == 0
-        && gatheringCount.get() == 0
-        && (!needsSlot || slots.tryAcquireSlot(isHeavy))) {
-      return immediateAdmission;
+    if (gatherNanos == 0 && gatheringCount.get() == 0 && tryRunAlone.getAsBoolean()) {
+      return false;
     }
     long nowNanos = System.nanoTime();
     StatementShape.Key key = shape.createKey(context, nowNanos);
     if (key == null) {
-      return null;
+      return false;
     }
     Member member = new Member(new Lookup(shape, context), deadlineNanos, result);
     SharedStatement statement;
@@ -118,40 +111,45 @@ public final class StatementMerger {
       }
       lane.recordArrival(nowNanos);
       if (lane.gathering != null && lane.gathering.addMember(member)) {
-        return Admission.JOINED;
+        return true;
       }
       waitNanos = gatherNanos >= MINIMUM_EXPECTED_ARRIVALS * lane.meanGapNanos ? gatherNanos : 0;
-      if (waitNanos == 0 && (!needsSlot || slots.tryAcquireSlot(isHeavy))) {
-        return immediateAdmission;
+      if (waitNanos == 0 && tryRunAlone.getAsBoolean()) {
+        return false;
       }
       statement = new SharedStatement(connector);
       statement.addMember(member);
       lane.gathering = statement;
       gatheringCount.incrementAndGet();
     }
-    Thread.startVirtualThread(() -> runStatement(lane, statement, waitNanos, isHeavy));
-    return Admission.JOINED;
+    Thread.startVirtualThread(() -> runStatement(lane, statement, waitNanos, slotRequest));
+    return true;
   }
 
-  private void runStatement(Lane lane, SharedStatement statement, long waitNanos, boolean isHeavy) {
+  private void runStatement(
+      Lane lane, SharedStatement statement, long waitNanos, SlotRequest slotRequest) {
     SharedResult result = null;
     SqlException error = null;
-    boolean hasSlot = false;
+    Slot slot = null;
     try {
       try {
         LockSupport.parkNanos(waitNanos);
-        hasSlot = slots.acquireSlot(isHeavy, statement.getSlotGrant());
+        slot = queue.acquire(slotRequest, statement.getSlotGrant());
       } finally {
         endGathering(lane, statement);
       }
-      result = hasSlot ? statement.execute() : null;
+      if (slot != null) {
+        queue.startStatement(slot, () -> statement.completeMembers(null));
+        result = statement.execute();
+        queue.finishStatement(slot, statement.getKind());
+      }
     } catch (SqlException exception) {
       error = exception;
     } catch (RuntimeException exception) {
       LOGGER.warn("A shared statement failed; its queries run their own", exception);
     } finally {
-      if (hasSlot) {
-        slots.releaseSlot(isHeavy);
+      if (slot != null) {
+        queue.release(slot);
       }
       if (error != null) {
         statement.failMembers(error);

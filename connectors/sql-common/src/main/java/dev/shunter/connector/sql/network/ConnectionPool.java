@@ -54,8 +54,14 @@ public final class ConnectionPool<C extends BackendConnection> implements AutoCl
 
   /** Closes the idle connections, which a restart of the backend has invalidated. */
   public synchronized void closeIdleConnections() {
-    idleConnections.forEach(BackendConnection::close);
-    idleConnections.clear();
+    closeIdleConnections(0);
+  }
+
+  /** Closes the connections that have been idle longest, beyond {@code retainedCount}. */
+  public synchronized void closeIdleConnections(int retainedCount) {
+    while (idleConnections.size() > retainedCount) {
+      idleConnections.removeFirst().close();
+    }
   }
 
   @Override

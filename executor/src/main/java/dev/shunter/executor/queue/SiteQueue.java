@@ -1,0 +1,335 @@
+package dev.shunter.executor.queue;
+
+import dev.shunter.core.connector.BackendOverloadedException;
+import dev.shunter.core.error.SqlException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.SequencedSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The queue of one site on this node, and the only admission control: a short and a long {@link
+ * Lane} that share the slots of a lease. Thread-safe; only {@link #acquire} blocks.
+ *
+ * <p>A slot is either used for one statement, whose owner waits for nothing else, or held while its
+ * owner waits for other sites. Held slots are acquired in the order of the sites' names, and leave
+ * a slot for short statements, so no cycle of waits can form. An owner of held slots must also hold
+ * its long slots, and its slots at a site without {@link #hasReserve}.
+ */
+public final class SiteQueue {
+  /** The time after which a statement must leave the short lane. */
+  public static final Duration QUANTUM = Duration.ofMillis(200);
+
+  /** Bounds the client connections that one user's long statements keep waiting. */
+  private static final int MAXIMUM_LONG_WAITER_COUNT = 32;
+
+  private final String siteName;
+  private final LongSupplier clock;
+  private final Lane shortLane = new Lane();
+  private final Lane longLane = new Lane();
+  private final ConcurrencyLimit concurrencyLimit = new ConcurrencyLimit();
+  private final OverloadDetector overloadDetector;
+
+  /** The short lane's slots that are running a statement, oldest first. */
+  private final SequencedSet<Slot> runningSlots = new LinkedHashSet<>();
+
+  private volatile SlotLimits limits;
+  private int activeCount;
+  private int heldCount;
+  private int longCount;
+  private int longWidth;
+  private int peakDesiredCount;
+  private long newestCompletedStartNanos;
+  private long lastRequeueNanos;
+
+  public SiteQueue(String siteName, SlotLimits limits, LongSupplier nanoClock) {
+    this.siteName = siteName;
+    this.limits = limits;
+    clock = nanoClock;
+    lastRequeueNanos = clock.getAsLong() - QUANTUM.toNanos();
+    newestCompletedStartNanos = lastRequeueNanos;
+    overloadDetector = new OverloadDetector(lastRequeueNanos);
+  }
+
+  /** Returns a number that is equal for similar executions of one prepared statement. */
+  public static int classifyStatement(Object prepared, long rowCount) {
+    return System.identityHashCode(prepared) + Long.numberOfLeadingZeros(rowCount) / 2;
+  }
+
+  /** Changes the lease. Slots in use above it end with their work. */
+  public synchronized void setLimits(SlotLimits newLimits) {
+    limits = newLimits;
+    grantWaiters();
+  }
+
+  public SlotLimits getLimits() {
+    return limits;
+  }
+
+  /** Tests whether held slots always leave one for a short statement. */
+  public boolean hasReserve() {
+    return limits.hasReserve();
+  }
+
+  public synchronized int getActiveCount() {
+    return activeCount;
+  }
+
+  public synchronized int getQueuedCount() {
+    return shortLane.getWaitingCount() + longLane.getWaitingCount();
+  }
+
+  /** Returns the most slots that were needed at once since the last call. */
+  public synchronized int takePeakDemand() {
+    int demand = Math.max(peakDesiredCount, getDesiredCount());
+    peakDesiredCount = getDesiredCount();
+    return demand;
+  }
+
+  public synchronized SlotDemand getLongDemand() {
+    return new SlotDemand(longCount, longCount + longLane.getWaitingCount());
+  }
+
+  /** Returns how long the oldest request of the long lane has waited. */
+  public synchronized long getLongWaitNanos() {
+    return longLane.getLongestWaitNanos(clock.getAsLong());
+  }
+
+  /**
+   * Decides on a query before it has caused work anywhere. Its requests are never refused later.
+   *
+   * @throws SqlException 53000 if the site is overloaded
+   */
+  public synchronized void admitQuery(SlotRequest request) {
+    if (request.isLong()
+        && longLane.getWaitingCount(request.user()) >= MAXIMUM_LONG_WAITER_COUNT
+        && getLongWaitNanos() > OverloadDetector.PERSISTENCE_NANOS) {
+      throw createOverloadError(
+          MAXIMUM_LONG_WAITER_COUNT + " long statements of this user are already waiting");
+    }
+    if (shortLane.getWaitingCount() > 0) {
+      long nowNanos = clock.getAsLong();
+      if (overloadDetector.shouldRefuse(
+          nowNanos, getLane(request).estimateWaitNanos(request, nowNanos))) {
+        throw createOverloadError("statements arrive faster than it completes them");
+      }
+    }
+  }
+
+  public SqlException createOverloadError(String reason) {
+    return new BackendOverloadedException(siteName, reason).withHint("Retry after a short delay.");
+  }
+
+  /**
+   * Queues a request, which must be released whether or not it is granted.
+   *
+   * @param grant completed with true by the queue, or with false by anyone to end the wait
+   */
+  public synchronized Slot enqueue(SlotRequest request, CompletableFuture<Boolean> grant) {
+    Lane lane = getLane(request);
+    Slot slot = new Slot(request, clock.getAsLong(), grant, lane.getFlow(request));
+    lane.addWaiter(slot);
+    grantWaiters();
+    peakDesiredCount = Math.max(peakDesiredCount, getDesiredCount());
+    return slot;
+  }
+
+  /** Waits for a slot. Returns null if another thread completes {@code grant} with false. */
+  public @Nullable Slot acquire(SlotRequest request, CompletableFuture<Boolean> grant) {
+    Slot slot = enqueue(request, grant);
+    if (grant.join()) {
+      synchronized (this) {
+        // The granting thread has finished updating the slot.
+        return slot;
+      }
+    }
+    release(slot);
+    return null;
+  }
+
+  /** Takes a slot only if one is free. */
+  public synchronized @Nullable Slot tryAcquire(SlotRequest request) {
+    Slot slot = enqueue(request, new CompletableFuture<>());
+    if (slot.grant.isDone()) {
+      return slot;
+    }
+    release(slot);
+    return null;
+  }
+
+  /** Adds up to {@code desiredCount} spare slots for parallel ranges, and returns how many. */
+  public synchronized int widenSlot(Slot slot, int desiredCount) {
+    int spareCount = getQueuedCount() > 0 ? 0 : getLongCapacity() - activeCount;
+    if (clock.getAsLong() - newestCompletedStartNanos < QUANTUM.toNanos()) {
+      spareCount = Math.min(spareCount, limits.rangeCount() / Math.max(1, longCount) - slot.width);
+    }
+    int addedCount = Math.clamp(spareCount, 0, desiredCount);
+    addWidth(slot, addedCount);
+    return addedCount;
+  }
+
+  /** Returns slots that {@link #widenSlot} added. */
+  public synchronized void narrowSlot(Slot slot, int count) {
+    addWidth(slot, -Math.min(count, slot.width));
+    grantWaiters();
+  }
+
+  /**
+   * Starts the quantum of a statement in a granted slot.
+   *
+   * @param requeueAction makes the owner cancel the statement and release the slot, without
+   *     blocking; null if the statement must not be interrupted
+   */
+  public synchronized void startStatement(Slot slot, @Nullable Runnable requeueAction) {
+    slot.requeueAction = requeueAction;
+    if (slot.statementCount++ == 0 && !slot.isLong) {
+      startRunning(slot);
+    }
+  }
+
+  /**
+   * Ends a statement.
+   *
+   * @param kind from {@link #classifyStatement}; null if it was cut short
+   */
+  public synchronized void finishStatement(Slot slot, @Nullable Integer kind) {
+    if (--slot.statementCount > 0 || !runningSlots.remove(slot)) {
+      return;
+    }
+    if (kind != null) {
+      long nowNanos = clock.getAsLong();
+      concurrencyLimit.recordStatement(
+          kind, nowNanos - slot.startNanos, slot.hasStartedUncontended, 2 * limits.slotCount());
+      overloadDetector.recordCompletion(
+          nowNanos, shortLane.getLongestWaitNanos(nowNanos), shortLane.getWaitingCount());
+      if (slot.startNanos - newestCompletedStartNanos > 0) {
+        newestCompletedStartNanos = slot.startNanos;
+      }
+    }
+    grantWaiters();
+  }
+
+  /** Ends a request, granted or not. */
+  public synchronized void release(Slot slot) {
+    Lane lane = getLane(slot.request);
+    if (slot.width == 0) {
+      lane.removeWaiter(slot);
+      return;
+    }
+    lane.recordRelease(slot);
+    runningSlots.remove(slot);
+    addWidth(slot, -slot.width);
+    longCount -= slot.isLong ? 1 : 0;
+    grantWaiters();
+  }
+
+  /**
+   * Moves each statement that has overrun the quantum to a free long slot, or else requeues it. To
+   * be called several times per quantum.
+   *
+   * <p>A statement counts as slow only if a later one has completed. Otherwise the whole site is
+   * paused or cold, and one statement per quantum makes room to find out.
+   */
+  public void enforceQuantum() {
+    List<Runnable> requeueActions = new ArrayList<>();
+    synchronized (this) {
+      long nowNanos = clock.getAsLong();
+      for (Slot slot : List.copyOf(runningSlots)) {
+        boolean isSlow =
+            newestCompletedStartNanos - slot.startNanos > 0
+                || (shortLane.getWaitingCount() > 0
+                    && nowNanos - lastRequeueNanos > QUANTUM.toNanos());
+        if (nowNanos - slot.startNanos < QUANTUM.toNanos() || slot.statementCount == 0 || !isSlow) {
+          continue;
+        }
+        runningSlots.remove(slot);
+        lastRequeueNanos = nowNanos;
+        if (slot.requeueAction == null || (hasLongCapacity(0) && longLane.getWaitingCount() == 0)) {
+          slot.isLong = true;
+          longCount++;
+          longWidth += slot.width;
+        } else {
+          requeueActions.add(slot.requeueAction);
+        }
+      }
+      grantWaiters();
+    }
+    requeueActions.forEach(Runnable::run);
+  }
+
+  /** A long statement counts twice, since it must leave a slot for short ones. */
+  private int getDesiredCount() {
+    return activeCount
+        + shortLane.getWaitingCount()
+        - longCount
+        + 2 * Math.clamp(limits.longCount(), 0, longCount + longLane.getWaitingCount());
+  }
+
+  private Lane getLane(SlotRequest request) {
+    return request.isLong() ? longLane : shortLane;
+  }
+
+  private void grantWaiters() {
+    grantWaiters(longLane);
+    grantWaiters(shortLane);
+  }
+
+  private void grantWaiters(Lane lane) {
+    while (lane.findNext(this::hasCapacity) instanceof Slot slot) {
+      if (slot.grant.complete(true)) {
+        lane.recordGrant(slot, clock.getAsLong());
+        addWidth(slot, 1);
+        if (slot.isLong) {
+          longCount++;
+        } else if (!slot.request.isHeld()) {
+          startRunning(slot);
+        }
+      }
+      lane.removeWaiter(slot);
+    }
+  }
+
+  private void startRunning(Slot slot) {
+    slot.startNanos = clock.getAsLong();
+    runningSlots.add(slot);
+    slot.hasStartedUncontended = runningSlots.size() <= ConcurrencyLimit.MINIMUM;
+  }
+
+  private boolean hasCapacity(Slot slot) {
+    int reserve = limits.hasReserve() ? 1 : 0;
+    // The reserve also holds while slots from a larger lease are still held.
+    boolean hasSlot =
+        slot.request.isHeld()
+            ? activeCount < limits.slotCount() && heldCount < limits.slotCount() - reserve
+            : activeCount < Math.max(limits.slotCount(), heldCount + reserve);
+    if (!slot.isLong) {
+      // A flow's own slots count twice, so a saturating one leaves the others room to start at
+      // once.
+      return hasSlot
+          && concurrencyLimit.allowsAnother(
+              runningSlots.size() + Math.min(runningSlots.size(), slot.flow.getGrantedCount()));
+    }
+    // The last long slot is left for a user who has none.
+    return hasSlot && hasLongCapacity(slot.flow.hasUserSlots() ? 1 : 0);
+  }
+
+  private boolean hasLongCapacity(int reserve) {
+    return longCount + reserve < limits.longCount() && longWidth < getLongCapacity();
+  }
+
+  /** Returns the slots that long statements and parallel ranges may fill. */
+  private int getLongCapacity() {
+    return Math.max(1, limits.slotCount() - Math.ceilDiv(limits.slotCount(), 4));
+  }
+
+  private void addWidth(Slot slot, int count) {
+    slot.width = slot.width + count;
+    activeCount += count;
+    heldCount += slot.request.isHeld() ? count : 0;
+    longWidth += slot.isLong ? count : 0;
+  }
+}

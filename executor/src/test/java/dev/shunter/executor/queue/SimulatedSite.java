@@ -1,0 +1,117 @@
+package dev.shunter.executor.queue;
+
+import dev.shunter.core.error.SqlException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+
+/** A queue in front of a backend whose cores are shared equally, in steps of one millisecond. */
+final class SimulatedSite {
+  static final int CORE_COUNT = 8;
+
+  /** A query with one statement. */
+  static final class Query {
+    SlotRequest request;
+    int arrivalMillis;
+    double latencyMillis = Double.POSITIVE_INFINITY;
+    boolean isRefused;
+    int requeueCount;
+    private double workMillis;
+    private double remainingMillis;
+    private CompletableFuture<Boolean> grant;
+    private Slot slot;
+  }
+
+  final List<Query> queries = new ArrayList<>();
+  boolean isPaused;
+  private final List<Query> waiting = new ArrayList<>();
+  private final List<Query> running = new ArrayList<>();
+  private final SplittableRandom random = new SplittableRandom(1);
+  private int nowMillis;
+  private final SiteQueue queue =
+      new SiteQueue("site", new SlotLimits(64, 4, 16, true), () -> nowMillis * 1_000_000L);
+
+  /** Adds one millisecond of Poisson arrivals. */
+  void addArrivals(String user, int flow, double ratePerSecond, double workMillis) {
+    for (double sum = random.nextExponential();
+        sum < ratePerSecond / 1000;
+        sum += random.nextExponential()) {
+      addQuery(user, flow, workMillis);
+    }
+  }
+
+  Query addQuery(String user, int flow, double workMillis) {
+    Query query = new Query();
+    query.request = new SlotRequest(user, flow, false, false);
+    query.arrivalMillis = nowMillis;
+    query.workMillis = workMillis;
+    queries.add(query);
+    try {
+      queue.admitQuery(query.request);
+      enqueue(query);
+    } catch (SqlException _) {
+      query.isRefused = true;
+    }
+    return query;
+  }
+
+  void runSeconds(int seconds, Runnable arrivals) {
+    for (int step = 0; step < 1000 * seconds; step++) {
+      arrivals.run();
+      waiting.removeIf(this::tryStart);
+      nowMillis++;
+      double progress = isPaused ? 0 : Math.min(1, (double) CORE_COUNT / running.size());
+      running.removeIf(query -> tryFinish(query, progress));
+      if (nowMillis % 25 == 0) {
+        queue.enforceQuantum();
+      }
+    }
+  }
+
+  /** Returns the p99, in which an unfinished or refused query counts as infinite. */
+  double getP99Millis(Predicate<Query> filter) {
+    double[] latencies =
+        queries.stream()
+            .filter(filter)
+            .mapToDouble(query -> query.latencyMillis)
+            .sorted()
+            .toArray();
+    return latencies[(int) (0.99 * latencies.length)];
+  }
+
+  private void enqueue(Query query) {
+    query.remainingMillis = query.workMillis;
+    query.grant = new CompletableFuture<>();
+    query.slot = queue.enqueue(query.request, query.grant);
+    waiting.add(query);
+  }
+
+  private boolean tryStart(Query query) {
+    if (query.grant.isDone()) {
+      running.add(query);
+      queue.startStatement(query.slot, () -> requeue(query));
+    }
+    return query.grant.isDone();
+  }
+
+  private boolean tryFinish(Query query, double progressMillis) {
+    query.remainingMillis -= progressMillis;
+    if (query.remainingMillis > 0) {
+      return false;
+    }
+    query.latencyMillis = nowMillis - query.arrivalMillis;
+    queue.finishStatement(query.slot, query.request.flow());
+    queue.release(query.slot);
+    return true;
+  }
+
+  private void requeue(Query query) {
+    running.remove(query);
+    queue.release(query.slot);
+    query.requeueCount++;
+    query.request = new SlotRequest(query.request.user(), query.request.flow(), true, false);
+    enqueue(query);
+  }
+}

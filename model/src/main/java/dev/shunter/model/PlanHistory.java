@@ -6,30 +6,47 @@ import org.jspecify.annotations.Nullable;
 /**
  * The measured plans of one query class.
  *
- * @param plans the best-known plan, followed by its challengers
- * @param referenceLogCost the best-known plan's cost when its comparisons were made
- * @param driftCount how often that cost has moved so far that the comparisons were discarded
- * @param changeCount how often the best-known plan was replaced
+ * @param plans the incumbent, which is the best-known plan, followed by its challengers
+ * @param driftCount how often the incumbent's cost rose so far that the comparisons were discarded
+ * @param changeCount how often the incumbent was replaced
  */
 public record PlanHistory(
     long templateId,
     List<PlanRecord> plans,
-    float referenceLogCost,
+    Baseline baseline,
     int driftCount,
     long driftTime,
     int changeCount,
     long updateTime)
     implements ModelEntry {
+  /** No query may run this many times slower than its best-known plan. */
+  public static final double SLOWDOWN_BOUND = 3;
 
-  public static final int MAXIMUM_PLAN_COUNT = 12;
-  private static final double MAXIMUM_VALID_LOG_RATIO = Math.log(3);
+  /** The change of the incumbent's cost that counts as drift. */
+  public static final double DRIFT_RATIO = 2;
+
+  /** The promotion invariant covers the challengers with this many pairs. */
+  public static final int SUFFICIENT_PAIR_COUNT = 5;
+
+  /**
+   * The incumbent's usual runs.
+   *
+   * @param logCost the long-term mean, from which drift is measured
+   * @param variance of the log cost of single runs
+   * @param logLoad the load of the latest runs
+   */
+  public record Baseline(float logCost, float variance, float logLoad) {
+    public static Baseline create(float logCost) {
+      return new Baseline(logCost, (float) Math.pow(PlanComparison.RUN_DEVIATION, 2), 0);
+    }
+  }
 
   public PlanRecord getBestPlan() {
     return plans.getFirst();
   }
 
-  public boolean isFull() {
-    return plans.size() >= MAXIMUM_PLAN_COUNT;
+  public List<PlanRecord> getChallengers() {
+    return plans.subList(1, plans.size());
   }
 
   public @Nullable PlanRecord findPlan(long planId) {
@@ -41,37 +58,39 @@ public record PlanHistory(
     return null;
   }
 
-  /** Returns the challenger that was measured fastest, or null if there is none. */
-  public @Nullable PlanRecord findRunnerUp() {
-    PlanRecord runnerUp = null;
-    for (int index = 1; index < plans.size(); index++) {
-      if (runnerUp == null || getLogRatio(plans.get(index)) < getLogRatio(runnerUp)) {
-        runnerUp = plans.get(index);
+  /**
+   * Returns a challenger that violates the promotion invariant, or null. The invariant is that the
+   * incumbent costs at most 1.5 times as much as every sufficiently measured plan. Undetected drift
+   * stays below {@link #DRIFT_RATIO}, and the product of the two is {@link #SLOWDOWN_BOUND}.
+   */
+  public @Nullable PlanRecord findInvariantViolation() {
+    double lowestLogCost =
+        Math.min(getBestPlan().logCost(), baseline.logCost())
+            - Math.log(SLOWDOWN_BOUND / DRIFT_RATIO);
+    for (PlanRecord plan : getChallengers()) {
+      if (plan.comparison().pairCount() >= SUFFICIENT_PAIR_COUNT
+          && plan.logCost() < lowestLogCost) {
+        return plan;
       }
     }
-    return runnerUp;
+    return null;
   }
 
   /**
-   * Scales the best-known plan's latency by the ratio of the two plans. If only that plan has
-   * slowed down, the ratio of their pairs is stale, so the ratio of their own costs limits it.
+   * Returns the logarithm of a challenger's cost over the incumbent's, assuming that it does not
+   * share the incumbent's recent slowdown.
    */
-  public double getExpectedNanos(PlanRecord plan) {
-    PlanRecord best = getBestPlan();
-    return Math.exp(
-        best.logElapsed() + Math.min(getLogRatio(plan), plan.logCost() - best.logCost()));
+  public double estimateLogRatio(PlanRecord plan) {
+    double logCost = getBestPlan().logCost();
+    return plan.comparison().pairCount() == 0
+        ? plan.logCost() - logCost
+        : plan.comparison().getLogRatio() - Math.max(0, logCost - baseline.logCost());
   }
 
-  private double getLogRatio(PlanRecord plan) {
-    return plan.comparison().pairCount() > 0
-        ? plan.comparison().mean()
-        : plan.logCost() - getBestPlan().logCost();
-  }
-
-  /** Tests whether a plan may be served: it is not known to be 3 times slower than the best. */
+  /** Tests whether a plan may be served: it is not known to exceed {@link #SLOWDOWN_BOUND}. */
   public boolean isValidPlan(long planId) {
     PlanRecord plan = findPlan(planId);
-    return plan == null || plan.comparison().mean() <= MAXIMUM_VALID_LOG_RATIO;
+    return plan == null || plan.comparison().pairedMean() <= Math.log(SLOWDOWN_BOUND);
   }
 
   @Override
@@ -81,15 +100,11 @@ public record PlanHistory(
 
   @Override
   public boolean isValid() {
-    return !plans.isEmpty()
-        && Float.isFinite(referenceLogCost)
-        && plans.stream()
-            .allMatch(
-                plan ->
-                    Float.isFinite(
-                        plan.logCost()
-                            + plan.logElapsed()
-                            + plan.comparison().mean()
-                            + plan.comparison().squaredDeviation()));
+    double sum = baseline.logCost() + baseline.variance() + baseline.logLoad();
+    for (PlanRecord plan : plans) {
+      sum += plan.logCost() + plan.logElapsed();
+      sum += plan.comparison().getLogRatio() + plan.comparison().score();
+    }
+    return !plans.isEmpty() && Double.isFinite(sum);
   }
 }

@@ -1,22 +1,36 @@
 package dev.shunter.model;
 
+import java.util.concurrent.TimeUnit;
+
 /**
- * One run of one plan.
+ * One run of one plan, with its retries.
  *
  * @param costNanos the objective, which combines the latency and the total work at all sites
  * @param logLoad the logarithm of the load factor of the sites, weighted by their share of the work
- * @param isLowerBound whether the run timed out or lost to another plan
- * @param pairedPlanId the plan that served the same parameters just before, or 0 if there is none
- * @param pairedCostNanos the cost of that run
+ * @param isLowerBound whether the run ended without a result
+ * @param pairedPlanId the incumbent that started on the same query together with it, or 0
+ * @param pairedCostNanos the cost of that run, or a lower bound if only this run completed
  */
 public record PlanSample(
     long templateId,
     long classKey,
     long planId,
-    byte[] recipe,
+    byte[] placement,
     long costNanos,
     long elapsedNanos,
     float logLoad,
     boolean isLowerBound,
     long pairedPlanId,
-    long pairedCostNanos) {}
+    long pairedCostNanos) {
+  /** The time that a plan's first run may lose to compilation and cold caches in the backends. */
+  public static final long WARM_UP_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
+  /** Returns the logarithm of the cost, without the load. */
+  public double getLogCost() {
+    return Math.log(Math.max(1, costNanos)) - logLoad;
+  }
+
+  public double getLogElapsed() {
+    return Math.log(Math.max(1, elapsedNanos));
+  }
+}

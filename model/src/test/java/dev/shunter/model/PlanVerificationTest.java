@@ -13,14 +13,14 @@ class PlanVerificationTest {
 
   private final ModelFixture fixture = new ModelFixture();
 
-  private void serve(long planId, long nanos, int runCount) {
+  private void addRuns(long planId, long nanos, int runCount) {
     for (int run = 0; run < runCount; run++) {
       fixture.trainPlans(
           new PlanSample(1, CLASS_KEY, planId, new byte[0], nanos, nanos, 0, false, 0, 0));
     }
   }
 
-  private void pair(long planId, long nanos, long bestNanos) {
+  private void addPair(long planId, long nanos, long bestNanos) {
     long bestId = getHistory().getBestPlan().planId();
     fixture.trainPlans(
         new PlanSample(
@@ -33,28 +33,28 @@ class PlanVerificationTest {
 
   @BeforeEach
   void establishFirstPlan() {
-    serve(FIRST, 10_000, 8);
+    addRuns(FIRST, 10_000, 8);
   }
 
   @Test
   void challengerTakesOverAfterTwoPairsButNotOne() {
-    pair(SECOND, 2_000, 10_000);
+    addPair(SECOND, 2_000, 10_000);
     assertThat(getHistory().getBestPlan().planId()).isEqualTo(FIRST);
-    pair(SECOND, 2_000, 10_000);
+    addPair(SECOND, 2_000, 10_000);
     assertThat(getHistory().getBestPlan().planId()).isEqualTo(SECOND);
     assertThat(getHistory().isValidPlan(FIRST)).isFalse();
   }
 
   @Test
   void coldFirstRunsDoNotHideALaterSlowdown() {
-    serve(FIRST, 5_000, 100);
-    serve(FIRST, 20_000, 20);
+    addRuns(FIRST, 5_000, 100);
+    addRuns(FIRST, 20_000, 20);
     assertThat(getHistory().driftCount()).isOne();
   }
 
   @Test
   void slowdownThatTheLoadExplainsIsNoDrift() {
-    pair(SECOND, 30_000, 10_000);
+    addPair(SECOND, 30_000, 10_000);
     for (int run = 0; run < 10; run++) {
       fixture.trainPlans(
           new PlanSample(1, CLASS_KEY, FIRST, new byte[0], 200_000, 200_000, 3, false, 0, 0));
@@ -67,30 +67,82 @@ class PlanVerificationTest {
     SplittableRandom noise = new SplittableRandom(3);
     for (int run = 0; run < 200; run++) {
       long challenger = getHistory().getBestPlan().planId() == FIRST ? SECOND : FIRST;
-      pair(challenger, (long) (10_000 * Math.exp(0.2 * noise.nextGaussian())), 10_000);
+      addPair(challenger, (long) (10_000 * Math.exp(0.2 * noise.nextGaussian())), 10_000);
     }
     assertThat(getHistory().changeCount()).isLessThanOrEqualTo(1);
   }
 
   @Test
-  void pairsThatWereUnderWayAtARejectionDoNotReopenIt() {
-    pair(SECOND, 30_000, 10_000);
-    long retryMillis = getHistory().findPlan(SECOND).retryMillis();
-    pair(SECOND, 13_000, 10_000);
-    assertThat(getHistory().findPlan(SECOND).comparison().isRejected()).isTrue();
-    assertThat(getHistory().findPlan(SECOND).retryMillis()).isEqualTo(retryMillis);
+  void delayedRunsOfTheIncumbentDoNotPromoteASlowerPlan() {
+    addRuns(FIRST, 10_000, 1100);
+    for (int index = 0; index < 2; index++) {
+      addRuns(FIRST, 200_000, 1);
+      addPair(SECOND, 60_000, 200_000);
+    }
+    assertThat(getHistory().getBestPlan().planId()).isEqualTo(FIRST);
   }
 
   @Test
-  void driftReopensARejectedPlanAndRetriesTheDisplacedOneEarly() {
-    pair(SECOND, 30_000, 10_000);
-    PlanRecord rejected = getHistory().findPlan(SECOND);
-    assertThat(rejected.comparison().isRejected()).isTrue();
-    serve(FIRST, 200_000, 3);
+  void runThatIsCutOffIsALossOnlyBeyondTheTimeOfItsRival() {
+    long second = 1_000_000_000;
+    for (long nanos : new long[] {10 * second, 10 * second, 1500 * second}) {
+      fixture.trainPlans(
+          new PlanSample(
+              1, CLASS_KEY, SECOND, new byte[0], nanos, nanos, 0, true, FIRST, 600 * second));
+      assertThat(getHistory().findPlan(SECOND).comparison().isRejected())
+          .isEqualTo(nanos > 600 * second);
+    }
+    assertThat(getHistory().findPlan(SECOND).comparison().pairCount()).isOne();
+  }
+
+  @Test
+  void slowFirstRunCountsAsWarmUp() {
+    addPair(SECOND, 100_000_000, 10_000);
+    assertThat(getHistory().findPlan(SECOND).comparison().pairCount()).isZero();
+  }
+
+  @Test
+  void driftReopensTheTestOfARejectedPlan() {
+    addPair(SECOND, 30_000, 10_000);
+    addPair(SECOND, 30_000, 10_000);
+    assertThat(getHistory().findPlan(SECOND).comparison().isRejected()).isTrue();
+    addRuns(FIRST, 200_000, 3);
     assertThat(getHistory().findPlan(SECOND).comparison().isRejected()).isFalse();
-    pair(SECOND, 30_000, 200_000);
-    pair(SECOND, 30_000, 200_000);
+    addPair(SECOND, 30_000, 200_000);
+    addPair(SECOND, 30_000, 200_000);
     assertThat(getHistory().getBestPlan().planId()).isEqualTo(SECOND);
-    assertThat(getHistory().findPlan(FIRST).retryMillis()).isLessThan(rejected.retryMillis());
+  }
+
+  @Test
+  void promotionInvariantHoldsAfterAnySamples() {
+    SplittableRandom random = new SplittableRandom(7);
+    int coveredCount = 0;
+    for (int round = 0; round < 5000; round++) {
+      long planId = random.nextLong(1, 5);
+      double queryFactor = Math.exp(random.nextGaussian() + 2 * Math.sin(round / 200.0));
+      long nanos = (long) (1e6 * queryFactor * Math.exp(0.4 * random.nextGaussian()));
+      fixture.trainPlans(
+          new PlanSample(
+              1,
+              CLASS_KEY,
+              planId,
+              new byte[0],
+              nanos,
+              nanos,
+              0,
+              random.nextInt(10) == 0,
+              getHistory().getBestPlan().planId(),
+              (long) (1e6 * queryFactor)));
+      PlanHistory history = getHistory();
+      double incumbentCost =
+          Math.exp(Math.min(history.getBestPlan().logCost(), history.baseline().logCost()));
+      for (PlanRecord plan : history.getChallengers()) {
+        if (plan.comparison().pairCount() >= 5) {
+          coveredCount++;
+          assertThat(incumbentCost).isLessThanOrEqualTo(1.5001 * Math.exp(plan.logCost()));
+        }
+      }
+    }
+    assertThat(coveredCount).isGreaterThan(1000);
   }
 }

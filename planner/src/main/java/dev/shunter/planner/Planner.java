@@ -100,39 +100,40 @@ public final class Planner {
             profile.getQuery(), profile.getTemplateId(), classKey, valuation, connectors);
     if (policy.kind() != Policy.Kind.LEARNED) {
       return new Decision(
-          subject, forcePlan(template, subject, policy), Reason.FORCED, null, Double.NaN, null);
+          subject, forcePlan(template, subject, policy), Reason.FORCED, Double.NaN, null, null);
     }
-    PlanHistory history = model.histories().find(classKey);
-    QueryClass queryClass =
-        getOrCompute(
-            classes,
-            new ClassKey(template, classKey + profile.hashEpochTimes(model)),
-            () -> new QueryClass(subject, history, nowNanos));
-    queryClass.refreshIfDue(subject, history, nowNanos, background);
-    return queryClass.choosePlan(subject, history, nowNanos);
+    long epochHash = profile.hashEpochTimes(model);
+    while (true) {
+      ClassKey key = new ClassKey(template, subject.classKey() + epochHash);
+      QueryClass queryClass = getOrCompute(classes, key, () -> new QueryClass(nowNanos));
+      if (queryClass.choosePlan(subject, nowNanos, background) instanceof Decision decision) {
+        return decision;
+      }
+      subject = subject.withSuccessorClass();
+    }
   }
 
   private PhysicalPlan forcePlan(QueryTemplate template, PlanningSubject subject, Policy policy) {
     return switch (policy.kind()) {
       case RANDOM -> subject.replan(policy, Restrictions.NONE);
       case FROZEN -> {
-        PlanHistory history = subject.valuation().model().histories().find(subject.classKey());
+        PlanHistory history = subject.findHistory();
         long planId = history == null ? 0 : history.getBestPlan().planId();
         yield getOrCompute(
             forcedPlans,
             new ForcedKey(template, Hashes.combine(subject.classKey(), planId), policy.kind()),
             () ->
-                new QueryClass(subject, history, 0)
-                    .choosePlan(subject, history, 0)
-                    .withoutTrial()
-                    .plan());
+                history != null
+                        && subject.rebuildPlan(history.getBestPlan()) instanceof PhysicalPlan plan
+                    ? plan
+                    : subject.replan(Policy.LEARNED, Restrictions.NONE));
       }
       case CANDIDATE -> {
         List<PhysicalPlan> plans =
             getOrCompute(
                 enumerations,
                 new ClassKey(template, subject.classKey()),
-                () -> CandidateSet.enumerateWidely(subject));
+                () -> CandidateSearch.enumerateWidely(subject));
         if (policy.candidateNumber() >= plans.size()) {
           throw new SqlException(
               SqlState.INVALID_PARAMETER_VALUE,

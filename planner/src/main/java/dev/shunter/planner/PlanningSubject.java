@@ -1,9 +1,15 @@
 package dev.shunter.planner;
 
+import dev.shunter.core.catalog.Table;
 import dev.shunter.core.connector.Connector;
+import dev.shunter.model.Hashes;
+import dev.shunter.model.PlanHistory;
+import dev.shunter.model.PlanRecord;
+import dev.shunter.model.SiteCosts;
 import dev.shunter.planner.estimation.Valuation;
 import dev.shunter.planner.search.LogicalQuery;
 import dev.shunter.planner.search.PhysicalPlan;
+import dev.shunter.planner.search.Placement;
 import dev.shunter.planner.search.PlanSearch;
 import dev.shunter.planner.search.Preference;
 import dev.shunter.planner.search.Restrictions;
@@ -37,11 +43,35 @@ public record PlanningSubject(
     return stalls.matchesAnyStatement(plan) ? null : plan;
   }
 
-  /** Lists the measured plans of the class and the model's favourites, for EXPLAIN. */
+  /** Lists the measured plans of the class and those of lowest predicted cost, for EXPLAIN. */
   public List<PhysicalPlan> listAlternatives() {
-    return CandidateSet.searchCandidates(
-            this, valuation.model().histories().find(classKey), classKey)
-        .plans();
+    return CandidateSearch.searchCandidates(this, classKey);
+  }
+
+  public @Nullable PlanHistory findHistory() {
+    return valuation.model().histories().find(classKey);
+  }
+
+  /** Returns the model time at which a backend of the query last changed its speed, or 0. */
+  public long getBackendDriftTime() {
+    long driftTime = 0;
+    for (Table table : query.tables()) {
+      SiteCosts site = valuation.model().sites().find(Hashes.hashText(table.backend()));
+      driftTime = site == null ? driftTime : Math.max(driftTime, site.driftTime());
+    }
+    return driftTime;
+  }
+
+  /** Returns null if the stored placement does not decode, or is not valid for the query. */
+  @Nullable PhysicalPlan rebuildPlan(PlanRecord record) {
+    Placement placement = Placement.decodeRecipe(record.placement());
+    return placement == null ? null : createSearch(Restrictions.NONE).buildPlan(placement);
+  }
+
+  /** Returns the subject in the class that replaces one whose incumbent cannot be rebuilt. */
+  PlanningSubject withSuccessorClass() {
+    return new PlanningSubject(
+        query, templateId, Hashes.combine(classKey, templateId), valuation, connectors);
   }
 
   public PlanningSubject withValuation(Valuation newValuation) {

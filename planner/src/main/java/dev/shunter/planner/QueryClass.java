@@ -1,221 +1,200 @@
 package dev.shunter.planner;
 
 import dev.shunter.core.error.SqlException;
+import dev.shunter.model.Hashes;
 import dev.shunter.model.Model;
 import dev.shunter.model.PlanHistory;
 import dev.shunter.model.PlanRecord;
 import dev.shunter.model.SiteCosts;
-import dev.shunter.planner.Decision.Guard;
 import dev.shunter.planner.Decision.Reason;
 import dev.shunter.planner.search.PhysicalPlan;
-import dev.shunter.planner.search.Placement;
-import dev.shunter.planner.search.Preference;
 import dev.shunter.planner.search.Restrictions;
 import dev.shunter.planner.search.StallSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One node's cached plans for a template and a bucket of its parameters. The replicated history
- * says which plan is best-known; this class chooses what to serve and what to try next.
+ * says which of them is the incumbent.
  *
- * <p>Thread-safe without locks. A race on the timing fields costs at most a repeated search or an
- * extra proposal.
+ * <p>Thread-safe without locks. A lost update costs at most a repeated search or experiment.
  */
 public final class QueryClass {
-  private static final long FIRST_REFRESH_NANOS = TimeUnit.SECONDS.toNanos(1);
-  private static final long LONGEST_REFRESH_NANOS = TimeUnit.MINUTES.toNanos(10);
-  private static final int REFRESH_BACKOFF = 3;
-  private static final int MAXIMUM_SEARCH_RESULT_COUNT = 16;
-  private static final double REFRESH_LOG_LOAD_CHANGE = Math.log(5);
+  /** A query of this duration repays a search for challengers within its first run. */
+  private static final long LONG_QUERY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-  /** A result takes one training round to appear in the history. */
-  private static final long FEEDBACK_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
+  private static final long LONGEST_SEARCH_INTERVAL_NANOS = TimeUnit.MINUTES.toNanos(10);
+
+  /** Limits the searches while the costs of a backend keep changing. */
+  private static final long DRIFT_SEARCH_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(15);
 
   private final long creationNanos;
-  private final GuardTiming timing = new GuardTiming();
-  private final TrialSelector trials;
-  private final Map<StallSet, Optional<PhysicalPlan>> searchResults = new ConcurrentHashMap<>();
-  private volatile CandidateSet candidates;
+  private final Map<Long, Optional<PhysicalPlan>> measuredPlans = new ConcurrentHashMap<>();
+  private final Map<StallSet, Optional<PhysicalPlan>> hedgePlans = new ConcurrentHashMap<>();
+
+  /** The result of the latest search, in ascending order of predicted cost. */
+  private volatile List<PhysicalPlan> candidates = List.of();
+
   private volatile long runCount;
-  private volatile long refreshNanos;
-  private volatile long refreshIntervalNanos = FIRST_REFRESH_NANOS;
-  private volatile int refreshedDriftCount;
-  private volatile double refreshedLogLoad = Double.NaN;
-  private volatile long experimentNanos;
+  private volatile long searchNanos;
+  private volatile int searchedDriftCount;
+  private volatile long searchedSiteHash;
+  private volatile long nextExperimentNanos;
 
-  /** A plan to run in the background, and what finding it faster would save per second. */
-  public record Experiment(PhysicalPlan plan, double priority) {}
-
-  QueryClass(PlanningSubject subject, @Nullable PlanHistory history, long nowNanos) {
-    PhysicalPlan known = history == null ? null : rebuildPlan(subject, history.getBestPlan());
-    candidates =
-        CandidateSet.createSingle(
-            known != null
-                ? known
-                : subject
-                    .createSearch(Restrictions.NONE)
-                    .findBestPlan(Preference.create(Policy.Kind.LEARNED)));
+  QueryClass(long nowNanos) {
     creationNanos = nowNanos;
-    refreshNanos = nowNanos;
-    trials = new TrialSelector(this, nowNanos);
-    experimentNanos = nowNanos;
-  }
-
-  Decision choosePlan(PlanningSubject subject, @Nullable PlanHistory history, long nowNanos) {
-    PhysicalPlan best = history == null ? null : findOrRebuildPlan(subject, history.getBestPlan());
-    PhysicalPlan predicted = candidates.plans().getFirst();
-    if (history == null || best == null) {
-      Guard guard = timing.createGuard(predicted, predicted.getLatencyNanos(), null);
-      return new Decision(subject, predicted, Reason.PREDICTED, guard, Double.NaN, this);
-    }
-    double bestNanos = Math.exp(history.getBestPlan().logElapsed());
-    PhysicalPlan trial = trials.selectTrial(subject, history, best, predicted, nowNanos);
-    Guard guard =
-        timing.createGuard(
-            best, trial == null ? bestNanos : timing.limitToRecent(bestNanos), history);
-    return trial == null
-        ? new Decision(subject, best, Reason.BEST_KNOWN, guard, bestNanos, this)
-        : new Decision(subject, trial, Reason.TRIAL, guard, bestNanos, this);
-  }
-
-  /** Lists the measured plans other than the best-known one. */
-  public List<Alternative> listMeasuredAlternatives(PlanningSubject subject) {
-    PlanHistory history = subject.valuation().model().histories().find(subject.classKey());
-    List<Alternative> alternatives = new ArrayList<>();
-    if (history != null) {
-      for (PlanRecord record : history.plans().subList(1, history.plans().size())) {
-        PhysicalPlan plan = findOrRebuildPlan(subject, record);
-        if (plan != null) {
-          alternatives.add(new Alternative(plan, history.getExpectedNanos(record), true));
-        }
-      }
-    }
-    return alternatives;
+    searchNanos = nowNanos;
+    nextExperimentNanos = nowNanos;
+    searchedDriftCount = -1;
   }
 
   /**
-   * Searches for a plan without {@code stalls}, once per refresh; returns null if there is none.
+   * Returns null if the placement of the incumbent no longer decodes, or does not fit the query.
    */
-  public @Nullable Alternative searchAlternative(PlanningSubject subject, StallSet stalls) {
-    Optional<PhysicalPlan> result = searchResults.get(stalls);
-    if (result == null) {
-      result = Optional.ofNullable(subject.findPlanWithout(stalls));
-      if (searchResults.size() >= MAXIMUM_SEARCH_RESULT_COUNT) {
-        searchResults.clear();
-      }
-      searchResults.put(stalls, result);
+  @Nullable Decision choosePlan(PlanningSubject subject, long nowNanos, Executor background) {
+    PlanHistory history = subject.findHistory();
+    if (history == null && candidates.isEmpty()) {
+      candidates = List.of(subject.replan(Policy.LEARNED, Restrictions.NONE));
     }
-    return result.map(plan -> new Alternative(plan, plan.getCostNanos(), false)).orElse(null);
-  }
-
-  public GuardTiming getTiming() {
-    return timing;
-  }
-
-  public TrialSelector getTrials() {
-    return trials;
-  }
-
-  /** Searches again in the background, ever less often. A template that runs once never pays. */
-  void refreshIfDue(
-      PlanningSubject subject, @Nullable PlanHistory history, long nowNanos, Executor background) {
+    PhysicalPlan plan =
+        history == null ? candidates.getFirst() : findOrBuildPlan(subject, history.getBestPlan());
+    if (plan == null) {
+      return null;
+    }
+    double expectedNanos = history == null ? plan.getLatencyNanos() : history.getCostNanos();
     long previousRunCount = runCount;
     runCount = previousRunCount + 1;
-    double logLoad = getRelativeLogLoad(subject.valuation().model());
-    boolean hasDrifted =
-        (history != null && history.driftCount() != refreshedDriftCount)
-            || Math.abs(logLoad - refreshedLogLoad) > REFRESH_LOG_LOAD_CHANGE;
-    if (previousRunCount == 0 || (nowNanos - refreshNanos < 0 && !hasDrifted)) {
-      return;
+    boolean isWorthSearching =
+        previousRunCount > 0 || history != null || expectedNanos >= LONG_QUERY_NANOS;
+    CompletionStage<?> search =
+        isWorthSearching ? searchIfDue(subject, plan, history, nowNanos, background) : null;
+    return history == null
+        ? new Decision(subject, plan, Reason.PREDICTED, Double.NaN, this, search)
+        : new Decision(subject, plan, Reason.BEST_KNOWN, expectedNanos, this, search);
+  }
+
+  /** Lists the candidates and those measured plans that this node has built. */
+  public List<PhysicalPlan> listPlans() {
+    List<PhysicalPlan> plans = new ArrayList<>(candidates);
+    measuredPlans.values().forEach(plan -> plan.ifPresent(plans::add));
+    return plans;
+  }
+
+  /** Returns the plan with the lowest predicted cost, or null before the first search. */
+  public @Nullable PhysicalPlan findCheapestPlan() {
+    List<PhysicalPlan> plans = candidates;
+    return plans.isEmpty() ? null : plans.getFirst();
+  }
+
+  /** Tests whether {@link #findOrBuildPlan} would return without building. */
+  public boolean isBuilt(PlanRecord record) {
+    return measuredPlans.containsKey(record.planId()) || findCandidate(record.planId()) != null;
+  }
+
+  /** Returns the plan of a record, or null if its placement is not valid for the query. */
+  public @Nullable PhysicalPlan findOrBuildPlan(PlanningSubject subject, PlanRecord record) {
+    if (findCandidate(record.planId()) instanceof PhysicalPlan candidate) {
+      return candidate;
     }
-    long intervalNanos = hasDrifted ? FIRST_REFRESH_NANOS : refreshIntervalNanos;
-    refreshNanos = nowNanos + intervalNanos;
+    Optional<PhysicalPlan> plan = measuredPlans.get(record.planId());
+    if (plan == null) {
+      plan = Optional.ofNullable(subject.rebuildPlan(record));
+      measuredPlans.put(record.planId(), plan);
+    }
+    return plan.orElse(null);
+  }
+
+  /** Returns the best plan without {@code stalls}, or null if there is none. */
+  public @Nullable PhysicalPlan findPlanWithout(PlanningSubject subject, StallSet stalls) {
+    Optional<PhysicalPlan> plan = hedgePlans.get(stalls);
+    if (plan == null) {
+      plan = Optional.ofNullable(subject.findPlanWithout(stalls));
+      hedgePlans.put(stalls, plan);
+    }
+    return plan.orElse(null);
+  }
+
+  /** Returns this node's executions per nanosecond. */
+  public double getRunRate(long nowNanos) {
+    return (double) runCount / (nowNanos - creationNanos + LONG_QUERY_NANOS);
+  }
+
+  public boolean isExperimentDue(long nowNanos) {
+    return nowNanos - nextExperimentNanos >= 0;
+  }
+
+  public void postponeExperiments(long untilNanos) {
+    nextExperimentNanos = untilNanos;
+  }
+
+  private @Nullable PhysicalPlan findCandidate(long planId) {
+    for (PhysicalPlan plan : candidates) {
+      if (plan.getPlanId() == planId) {
+        return plan;
+      }
+    }
+    return null;
+  }
+
+  /** Searches after drift, and otherwise whenever the age of the class has tripled. */
+  private @Nullable CompletionStage<?> searchIfDue(
+      PlanningSubject subject,
+      PhysicalPlan incumbent,
+      @Nullable PlanHistory history,
+      long nowNanos,
+      Executor background) {
+    int driftCount = history == null ? 0 : history.driftCount();
+    long idleNanos = nowNanos - searchNanos;
+    long intervalNanos =
+        Math.clamp(
+            2 * (searchNanos - creationNanos), LONG_QUERY_NANOS, LONGEST_SEARCH_INTERVAL_NANOS);
+    if (driftCount == searchedDriftCount
+        && idleNanos < intervalNanos
+        && (idleNanos < DRIFT_SEARCH_INTERVAL_NANOS
+            || hashSites(subject, incumbent) == searchedSiteHash)) {
+      return null;
+    }
     try {
-      long seed = ThreadLocalRandom.current().nextLong();
-      background.execute(() -> searchAgain(subject, history, seed));
-      refreshedDriftCount = history == null ? 0 : history.driftCount();
-      refreshedLogLoad = logLoad;
-      refreshIntervalNanos = Math.min(LONGEST_REFRESH_NANOS, REFRESH_BACKOFF * intervalNanos);
+      long seed = Hashes.combine(subject.classKey(), nowNanos);
+      CompletionStage<?> search =
+          CompletableFuture.runAsync(() -> replaceCandidates(subject, seed), background);
+      searchNanos = nowNanos;
+      searchedDriftCount = driftCount;
+      searchedSiteHash = hashSites(subject, incumbent);
+      return search;
     } catch (RejectedExecutionException _) {
       // The background search is saturated; a later execution asks again.
-      refreshNanos = nowNanos + FEEDBACK_NANOS;
+      return null;
     }
   }
 
-  private void searchAgain(PlanningSubject subject, @Nullable PlanHistory history, long seed) {
+  private void replaceCandidates(PlanningSubject subject, long seed) {
     try {
-      CandidateSet found = CandidateSet.searchCandidates(subject, history, seed);
-      if (found.plans().getFirst().getPlanId() != candidates.plans().getFirst().getPlanId()) {
-        trials.postponeTrial(System.nanoTime());
-      }
-      candidates = found;
-      searchResults.clear();
+      candidates = CandidateSearch.searchCandidates(subject, seed);
+      measuredPlans.clear();
+      hedgePlans.clear();
     } catch (SqlException _) {
       // A backend was removed since the query ran, so the class will not be used again.
     }
   }
 
-  /**
-   * Proposes the next challenger to pair with a run of the best-known plan, if there is any. All
-   * {@code nodeCount} nodes together propose about one per training round, so that few experiments
-   * start after the history already has their answer.
-   */
-  public @Nullable Experiment proposeExperiment(
-      PlanHistory history, long rowCap, int nodeCount, long nowNanos) {
-    if (nowNanos - experimentNanos < 0) {
-      return null;
+  /** Hashes the last drift of the plan's backends, and the magnitude of their relative loads. */
+  private static long hashSites(PlanningSubject subject, PhysicalPlan plan) {
+    Model model = subject.valuation().model();
+    long hash = subject.getBackendDriftTime();
+    for (String backend : plan.getBackends()) {
+      double logLoad = model.getLogLoad(backend) - model.getLogLoad(SiteCosts.CENTRAL);
+      hash = Hashes.combine(hash, (long) (logLoad / Math.log(PlanHistory.SLOWDOWN_BOUND)));
     }
-    experimentNanos = nowNanos + drawInterval(nodeCount);
-    ExperimentSelector.Challenger challenger =
-        ExperimentSelector.selectChallenger(
-            candidates, history, rowCap, System.currentTimeMillis());
-    if (challenger == null) {
-      return null;
-    }
-    double frequency = runCount * 1e9 / (nowNanos - creationNanos + FIRST_REFRESH_NANOS);
-    double savedNanos = challenger.savedShare() * Math.exp(history.getBestPlan().logCost());
-    return new Experiment(challenger.plan(), savedNanos * frequency);
-  }
-
-  private static long drawInterval(int nodeCount) {
-    return FEEDBACK_NANOS
-        + (long) (ThreadLocalRandom.current().nextDouble() * (nodeCount - 1) * FEEDBACK_NANOS);
-  }
-
-  /**
-   * Returns the load of the busiest backend of the cheapest plan, beyond that of Shunter itself.
-   */
-  private double getRelativeLogLoad(Model model) {
-    double logLoad = Double.NEGATIVE_INFINITY;
-    for (String backend : candidates.plans().getFirst().getBackends()) {
-      logLoad = Math.max(logLoad, model.getLogLoad(backend));
-    }
-    return logLoad - model.getLogLoad(SiteCosts.CENTRAL);
-  }
-
-  @Nullable PhysicalPlan findOrRebuildPlan(PlanningSubject subject, PlanRecord record) {
-    CandidateSet current = candidates;
-    PhysicalPlan plan = current.findPlan(record.planId());
-    if (plan == null) {
-      plan = rebuildPlan(subject, record);
-      if (plan != null) {
-        candidates = current.withPlan(plan);
-      }
-    }
-    return plan;
-  }
-
-  static @Nullable PhysicalPlan rebuildPlan(PlanningSubject subject, PlanRecord record) {
-    Placement placement = Placement.decodeRecipe(record.recipe());
-    return placement == null ? null : subject.createSearch(Restrictions.NONE).buildPlan(placement);
+    return hash;
   }
 }

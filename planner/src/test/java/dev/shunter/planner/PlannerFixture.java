@@ -17,12 +17,13 @@ import dev.shunter.core.type.Type;
 import dev.shunter.model.Hashes;
 import dev.shunter.model.Model;
 import dev.shunter.model.ModelDelta;
-import dev.shunter.model.PlanHistory;
-import dev.shunter.model.PlanRecord;
+import dev.shunter.model.Observation;
+import dev.shunter.model.PlanSample;
 import dev.shunter.model.SiteCosts;
 import dev.shunter.model.TableStatistics;
 import dev.shunter.model.TableStatistics.ColumnStatistics;
 import dev.shunter.model.WorkFeature;
+import dev.shunter.model.training.Trainer;
 import dev.shunter.planner.estimation.ValueHasher;
 import dev.shunter.planner.search.PhysicalPlan;
 import dev.shunter.sql.AnalysisContext;
@@ -112,60 +113,24 @@ final class PlannerFixture implements Catalog, Connector {
     model = model.applyDelta(delta);
   }
 
-  /** Records one run of 100 ms of the plan, and a drift of {@code backend} a minute later. */
-  void addRunBeforeDrift(Decision decision, String backend) {
-    float logNanos = (float) Math.log(100e6);
-    PhysicalPlan plan = decision.plan();
-    PlanRecord record =
-        new PlanRecord(
-            plan.getPlanId(),
-            plan.getRecipe(),
-            1,
-            logNanos,
-            logNanos,
-            PlanRecord.Comparison.NONE,
+  /** Trains one run of a plan in the class of {@code decision}. */
+  void addRun(Decision decision, long planId, byte[] placement) {
+    PlanningSubject subject = decision.subject();
+    PlanSample sample =
+        new PlanSample(
+            subject.templateId(),
+            subject.classKey(),
+            planId,
+            placement,
+            1000,
+            1000,
             0,
-            1);
-    SiteCosts site = model.sites().find(Hashes.hashText(backend));
-    ModelDelta delta = ModelDelta.createEmpty();
-    delta
-        .histories()
-        .put(
-            decision.subject().classKey(),
-            new PlanHistory(decision.subject().templateId(), List.of(record), 0, 0, 0, 0, 1));
-    delta
-        .sites()
-        .put(
-            Hashes.hashText(backend),
-            new SiteCosts(backend, site.unitNanos(), site.logDeviations(), 0, 60_000, 60_000));
-    model = model.applyDelta(delta);
-  }
-
-  /** Records the plan of {@code best} as best-known, and one pair of it with {@code challenger}. */
-  void addPair(Decision best, PhysicalPlan challenger, double costRatio) {
-    List<PlanRecord> plans =
-        List.of(
-            createRecord(best.plan(), PlanRecord.Comparison.NONE),
-            createRecord(challenger, PlanRecord.Comparison.NONE.addPair(Math.log(costRatio))));
-    ModelDelta delta = ModelDelta.createEmpty();
-    delta
-        .histories()
-        .put(
-            best.subject().classKey(),
-            new PlanHistory(best.subject().templateId(), plans, 0, 0, 0, 0, 1));
-    model = model.applyDelta(delta);
-  }
-
-  private static PlanRecord createRecord(PhysicalPlan plan, PlanRecord.Comparison comparison) {
-    return new PlanRecord(
-        plan.getPlanId(),
-        plan.getRecipe(),
-        1,
-        comparison.mean(),
-        comparison.mean(),
-        comparison,
-        0,
-        1);
+            false,
+            0,
+            0);
+    Observation observation =
+        new Observation(1, false, List.of(sample), List.of(), List.of(), List.of());
+    model = model.applyDelta(Trainer.trainModel(model, List.of(observation)));
   }
 
   Decision choosePlan(String text, String policy) {

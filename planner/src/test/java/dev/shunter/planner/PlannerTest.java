@@ -96,18 +96,6 @@ class PlannerTest {
   }
 
   @Test
-  void triesAnotherPlanOnTheFirstRunAfterAnOperatorHasSlowedDown() {
-    String text = "SELECT kind, count(*) FROM rows.orders GROUP BY kind";
-    Decision before = fixture.choosePlan(text, "learned");
-    assertThat(summarizePlan(before.plan())).isEqualTo("Aggregate+orders");
-    fixture.setUnitNanos("rows", WorkFeature.AGGREGATED_ROW, 1e5f);
-    fixture.addRunBeforeDrift(before, "rows");
-    Decision after = fixture.choosePlan(text, "learned");
-    assertThat(after.reason()).isEqualTo(Decision.Reason.TRIAL);
-    assertThat(summarizePlan(after.plan())).isEqualTo("orders");
-  }
-
-  @Test
   void hotAndColdValuesGetDifferentClassesAndPlans() {
     String text =
         "SELECT i.amount FROM rows.orders o JOIN files.invoices i ON i.parent = o.id WHERE o.parent = ";
@@ -276,21 +264,19 @@ class PlannerTest {
   }
 
   @Test
-  void planThatOnePairShowsThreeTimesFasterServesUnderAGuard() {
-    Decision best = fixture.choosePlan(CHAIN, "learned");
-    PhysicalPlan challenger = fixture.choosePlan(CHAIN, "pull").plan();
-    fixture.addPair(best, challenger, 0.5);
-    assertThat(fixture.choosePlan(CHAIN, "learned").plan()).isSameAs(best.plan());
-    fixture.addPair(best, challenger, 0.3);
-    Decision trial = fixture.choosePlan(CHAIN, "learned");
-    assertThat(trial.plan().getPlanId()).isEqualTo(challenger.getPlanId());
-    assertThat(trial.guard().referencePlan()).isSameAs(best.plan());
+  void classWhoseStoredPlacementDoesNotDecodeStartsAfresh() {
+    Decision first = fixture.choosePlan(CHAIN, "learned");
+    fixture.addRun(first, 1, new byte[] {Byte.MAX_VALUE});
+    Decision restarted = fixture.choosePlan(CHAIN, "learned");
+    assertThat(restarted.reason()).isEqualTo(Decision.Reason.PREDICTED);
+    fixture.addRun(restarted, restarted.plan().getPlanId(), restarted.plan().getRecipe());
+    assertThat(fixture.choosePlan(CHAIN, "learned").reason()).isEqualTo(Decision.Reason.BEST_KNOWN);
   }
 
   @Test
   void frozenPolicyServesTheBestKnownPlanAsADiagnosticRun() {
     Decision pull = fixture.choosePlan(CHAIN, "pull");
-    fixture.addPair(pull, fixture.choosePlan(CHAIN, "bind").plan(), 2);
+    fixture.addRun(pull, pull.plan().getPlanId(), pull.plan().getRecipe());
     Decision frozen = fixture.choosePlan(CHAIN, "frozen");
     assertThat(frozen.plan().getPlanId()).isEqualTo(pull.plan().getPlanId());
     assertThat(frozen.reason()).isEqualTo(Decision.Reason.FORCED);

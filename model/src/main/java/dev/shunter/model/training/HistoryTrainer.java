@@ -21,16 +21,14 @@ final class HistoryTrainer {
   }
 
   void addSamples(List<PlanSample> samples) {
-    samples.stream().collect(groupingBy(PlanSample::classKey)).forEach(this::updateClass);
+    samples.stream()
+        .filter(sample -> Float.isFinite(sample.logLoad()))
+        .collect(groupingBy(PlanSample::classKey))
+        .forEach(this::updateClass);
   }
 
   private void updateClass(long classKey, List<PlanSample> samples) {
-    PlanVerifier verifier =
-        new PlanVerifier(model.histories().find(classKey), samples.size(), time);
-    samples.forEach(verifier::addSample);
-    PlanHistory history = verifier.buildHistory(samples.getFirst().templateId());
-    if (history != null) {
-      updates.put(classKey, history);
-    }
+    updates.put(
+        classKey, PlanHistoryUpdate.applyRound(model.histories().find(classKey), samples, time));
   }
 }

@@ -5,13 +5,10 @@ import dev.shunter.model.Model;
 import dev.shunter.planner.Decision;
 import dev.shunter.planner.Planner;
 import dev.shunter.planner.estimation.ValueHasher;
-import dev.shunter.server.query.admission.AdmissionControl;
 import dev.shunter.server.query.execution.PlanRunner;
 import dev.shunter.server.query.execution.QueryRequest;
 import dev.shunter.server.query.probe.ProbeScheduler;
-import dev.shunter.server.query.race.CongestionMonitor;
-import dev.shunter.server.query.race.Explorer;
-import dev.shunter.server.query.race.PlanGuard;
+import dev.shunter.server.query.race.RaceRunner;
 import dev.shunter.server.query.report.QueryLog;
 import java.util.function.Supplier;
 
@@ -21,26 +18,17 @@ record EngineServices(
     Supplier<ValueHasher> hasher,
     Planner planner,
     PlanRunner runner,
-    AdmissionControl admission,
-    CongestionMonitor congestion,
-    PlanGuard guard,
-    Explorer explorer,
+    RaceRunner races,
     ProbeScheduler probes,
     QueryLog log) {
 
   Decision choosePlan(QueryRequest request, Model model) {
-    long nowNanos = System.nanoTime();
-    Decision decision =
-        planner.choosePlan(
-            request.template(),
-            request.context().parameters(),
-            request.session().selectModel(request.policy(), model),
-            hasher.get(),
-            request.policy(),
-            nowNanos);
-    return decision.reason() == Decision.Reason.TRIAL
-            && !(congestion.isSteady() && runner.hasSpareConnections(decision.plan()))
-        ? decision.withoutTrial()
-        : decision;
+    return planner.choosePlan(
+        request.template(),
+        request.context().parameters(),
+        request.session().selectModel(request.policy(), model),
+        hasher.get(),
+        request.policy(),
+        System.nanoTime());
   }
 }

@@ -13,15 +13,10 @@ import dev.shunter.planner.Decision;
 import dev.shunter.planner.Planner;
 import dev.shunter.planner.estimation.ValueHasher;
 import dev.shunter.planner.search.PhysicalPlan;
-import dev.shunter.server.query.admission.AdmissionControl;
-import dev.shunter.server.query.admission.HeavyQueryQueue;
 import dev.shunter.server.query.execution.PlanRunner;
-import dev.shunter.server.query.execution.QueryRequest;
 import dev.shunter.server.query.execution.RunTrace;
 import dev.shunter.server.query.probe.ProbeScheduler;
-import dev.shunter.server.query.race.CongestionMonitor;
-import dev.shunter.server.query.race.Explorer;
-import dev.shunter.server.query.race.PlanGuard;
+import dev.shunter.server.query.race.RaceRunner;
 import dev.shunter.server.query.report.BackendUsage;
 import dev.shunter.server.query.report.CostRow;
 import dev.shunter.server.query.report.DriftEvent;
@@ -68,42 +63,33 @@ public final class QueryEngine implements AutoCloseable {
     this.cluster = cluster;
     PlanRunner runner = new PlanRunner(executor, backends, options.resultByteLimit());
     QueryLog log = new QueryLog();
-    CongestionMonitor congestion = new CongestionMonitor();
-
-    AdmissionControl admission =
-        new AdmissionControl(
-            options.maximumConcurrentQueries(), new HeavyQueryQueue(), backends::getBackend);
-    cluster.addMemberCountListener(admission::setMemberCount);
     services =
         new EngineServices(
             cluster,
             Suppliers.memoize(() -> new ValueHasher(cluster.getHashKey())),
             new Planner(name -> backends.getBackend(name).getConnector(), backgroundSearch),
             runner,
-            admission,
-            congestion,
-            new PlanGuard(runner, congestion),
-            new Explorer(cluster, runner, log, options.experimentRowCap()),
+            new RaceRunner(cluster, runner, log, options.experimentRowCap()),
             new ProbeScheduler(cluster, runner),
             log);
     maintenance = new MaintenanceScheduler(cluster, runner.getBackends());
   }
 
-  public QueryResult execute(QueryRequest request) {
-    return requireQuorum(() -> new QueryLifecycle(services, request).run().result());
+  public QueryResult execute(RequestSource requests) {
+    return requireQuorum(() -> new QueryLifecycle(services, requests).runQuery().result());
   }
 
   /** Returns the plan as one text column; with {@code analyze}, after running it. */
-  public QueryResult explain(QueryRequest request, boolean analyze) {
+  public QueryResult explain(RequestSource requests, boolean analyze) {
     return requireQuorum(
         () -> {
           if (!analyze) {
             VersionedModel<Model> model = cluster.beginStatement().finish();
-            Decision decision = services.choosePlan(request, model.model());
+            Decision decision = services.choosePlan(requests.createRequest(), model.model());
             return createExplanation(
                 decision, new RunTrace(decision.plan()), model.version(), null);
           }
-          QueryLifecycle.Answer answer = new QueryLifecycle(services, request).run();
+          QueryLifecycle.Answer answer = new QueryLifecycle(services, requests).runQuery();
           QueryResult result = answer.result();
           result.rows().close();
           return createExplanation(
@@ -194,8 +180,7 @@ public final class QueryEngine implements AutoCloseable {
   public void close() {
     maintenance.close();
     services.probes().close();
-    services.explorer().close();
-    services.guard().close();
+    services.races().close();
     backgroundSearch.shutdownNow();
   }
 

@@ -4,28 +4,25 @@ import dev.shunter.cluster.CommitResult;
 import dev.shunter.cluster.NoQuorumException;
 import dev.shunter.cluster.StatementTicket;
 import dev.shunter.cluster.VersionedModel;
-import dev.shunter.core.concurrent.CancellationToken;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
 import dev.shunter.core.vector.BatchSource;
 import dev.shunter.model.Model;
+import dev.shunter.model.Observation;
 import dev.shunter.model.PlanHistory;
-import dev.shunter.model.PlanSample;
 import dev.shunter.model.codec.ObservationCodec;
 import dev.shunter.planner.Decision;
 import dev.shunter.planner.Decision.Reason;
+import dev.shunter.planner.race.Run.Role;
 import dev.shunter.planner.search.PhysicalPlan;
-import dev.shunter.server.query.admission.AdmissionControl;
-import dev.shunter.server.query.admission.AdmissionRequest;
 import dev.shunter.server.query.execution.Attempt;
 import dev.shunter.server.query.execution.QueryRequest;
 import dev.shunter.server.query.execution.RunTrace;
 import dev.shunter.server.query.probe.ResultSizeCheck;
-import dev.shunter.server.query.race.PlanEvidence;
-import dev.shunter.server.query.race.PlanGuard;
+import dev.shunter.server.query.race.RaceOutcome;
 import dev.shunter.server.query.report.QueryLog;
-import java.time.Duration;
-import java.util.List;
+import java.util.Locale;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,99 +30,82 @@ import org.jspecify.annotations.Nullable;
  * majority, and with a model version under which its plan is valid. Used once.
  */
 final class QueryLifecycle {
-  private static final Duration LONGEST_TIMEOUT = Duration.ofDays(7);
-  private static final int THROTTLED_SLOWDOWN = 4;
-
   /** A result with the decision and the measurements behind it. */
   record Answer(QueryResult result, Decision decision, RunTrace trace) {}
 
   private final EngineServices services;
-  private final QueryRequest request;
+  private final RequestSource requests;
+  private final StatementTicket<Model> ticket;
   private final long startNanos = System.nanoTime();
-  private final long deadlineNanos;
-  private volatile @Nullable Attempt lastLoser;
+  private VersionedModel<Model> model;
   private long planningNanos;
-  private volatile boolean isThrottled;
 
-  QueryLifecycle(EngineServices services, QueryRequest request) {
+  QueryLifecycle(EngineServices services, RequestSource requests) {
     this.services = services;
-    this.request = request;
-    Duration timeout = request.timeout();
-    boolean isUnlimited = timeout.isZero() || timeout.compareTo(LONGEST_TIMEOUT) > 0;
-    deadlineNanos = startNanos + (isUnlimited ? LONGEST_TIMEOUT : timeout).toNanos();
+    this.requests = requests;
+    ticket = services.cluster().beginStatement();
+    model = services.cluster().getCurrentModel();
   }
 
-  /** Tests whether the model permits a plan, which decides whether its version may be reported. */
-  static boolean isValidUnder(Model model, Decision decision, PhysicalPlan plan) {
-    PlanHistory history = model.histories().find(decision.subject().classKey());
-    return decision.reason() == Reason.FORCED
-        || history == null
-        || history.isValidPlan(plan.getPlanId());
-  }
-
-  Answer run() {
-    StatementTicket<Model> ticket = services.cluster().beginStatement();
-    VersionedModel<Model> model = services.cluster().getCurrentModel();
+  /** The only loop that runs a query again: after an error, or under a newer model. */
+  Answer runQuery() {
     while (true) {
-      long planningStartNanos = System.nanoTime();
-      Decision decision = services.choosePlan(request, model.model());
-      planningNanos += System.nanoTime() - planningStartNanos;
-      if (!readsBackend(decision.plan())) {
-        return runUnobserved(decision, ticket);
-      }
-      PlanGuard.Outcome outcome;
-      long commitStartNanos;
-      CommitResult<Model> commit;
-      try (var _ = admitQuery(decision)) {
-        if (isThrottled) {
-          // A throttled run is late by design, and a hedge would add the load that it saves.
-          decision = decision.withoutTrial().withSlowdown(THROTTLED_SLOWDOWN);
+      try {
+        if (runRequest(requests.createRequest()) instanceof Answer answer) {
+          return answer;
         }
-        outcome = runGuarded(decision, model.version());
-        commitStartNanos = System.nanoTime();
-        if (!Double.isNaN(decision.bestKnownNanos())) {
-          services
-              .congestion()
-              .addCompletion(
-                  commitStartNanos - startNanos, decision.bestKnownNanos(), commitStartNanos);
-        }
-        commit = commitObservation(ticket, decision, outcome);
+      } catch (SqlException error) {
+        requests.prepareRetry(error);
       }
-      RunTrace trace = outcome.attempt().getTrace();
-      PhysicalPlan plan = outcome.attempt().getFirstPlan();
-      boolean isValid =
-          commit.model().version() == model.version()
-              || isValidUnder(commit.model().model(), decision, plan)
-              || !isValidUnder(model.model(), decision, plan);
-      model = commit.model();
-      if (isValid) {
-        long nowNanos = System.nanoTime();
-        QueryLog.Completion completion =
-            new QueryLog.Completion(
-                PlanEvidence.formatReason(decision, outcome),
-                model.version(),
-                commit.recordId(),
-                nowNanos - startNanos,
-                planningNanos,
-                nowNanos - commitStartNanos,
-                outcome.rows().getRowCount(),
-                null);
-        services.log().addQuery(request, decision, trace, completion);
-        if (decision.reason() != Reason.FORCED
-            && outcome.role() == PlanGuard.Role.FIRST
-            && services.congestion().isSteady()) {
-          services.explorer().offerRun(request, decision, trace, model.model());
-        }
-        return new Answer(
-            new QueryResult(outcome.rows(), model.version(), commit.recordId()), decision, trace);
-      }
-      outcome.rows().close();
     }
   }
 
-  /** Tests whether the time of this run says more about the load than about its plan. */
-  private boolean isCongested() {
-    return isThrottled || services.congestion().isCongested(System.nanoTime());
+  /** Returns null if a model that was published meanwhile forbids the plan that answered. */
+  private @Nullable Answer runRequest(QueryRequest request) {
+    long planningStartNanos = System.nanoTime();
+    Decision decision = services.choosePlan(request, model.model());
+    planningNanos += System.nanoTime() - planningStartNanos;
+    if (!readsBackend(decision.plan())) {
+      return runUnobserved(request, decision);
+    }
+    services.probes().markUsed(decision.subject().query().tables());
+    ResultSizeCheck.refuseIfKnownTooLarge(
+        decision.subject(), services.runner().getResultByteLimit());
+    RaceOutcome outcome = services.races().runRace(request, decision);
+    if (outcome.failure() instanceof SqlException error) {
+      logQuery(request, decision, outcome, null, 0, error.getState());
+    }
+    return commitResult(request, decision, outcome);
+  }
+
+  private @Nullable Answer commitResult(
+      QueryRequest request, Decision decision, RaceOutcome outcome) {
+    BatchSource rows = outcome.getRowsOrThrow();
+    long commitStartNanos = System.nanoTime();
+    Observation observation =
+        outcome.trace().createObservation(decision.reason() == Reason.FORCED, outcome.samples());
+    byte[] record =
+        ObservationCodec.encodeObservation(observation, services.cluster().getWriteFormat());
+    CommitResult<Model> commit = awaitQuorum(rows, () -> ticket.commit(record));
+    PhysicalPlan plan = outcome.run().getPlan();
+    boolean wasValid = isValidPlan(decision, plan);
+    model = commit.model();
+    if (wasValid && !isValidPlan(decision, plan)) {
+      rows.close();
+      return null;
+    }
+    logQuery(
+        request, decision, outcome, commit.recordId(), System.nanoTime() - commitStartNanos, null);
+    return new Answer(
+        new QueryResult(rows, model.version(), commit.recordId()), decision, outcome.trace());
+  }
+
+  /** Tests whether the model permits a plan, which decides whether its version may be reported. */
+  private boolean isValidPlan(Decision decision, PhysicalPlan plan) {
+    PlanHistory history = model.model().histories().find(decision.subject().classKey());
+    return decision.reason() == Reason.FORCED
+        || history == null
+        || history.isValidPlan(plan.getPlanId());
   }
 
   private static boolean readsBackend(PhysicalPlan plan) {
@@ -133,93 +113,49 @@ final class QueryLifecycle {
     return plan.getBackends().size() > systemCount;
   }
 
-  private Answer runUnobserved(Decision decision, StatementTicket<Model> ticket) {
-    Attempt attempt = createAttempt(decision, decision.plan(), request.cancellation());
+  private Answer runUnobserved(QueryRequest request, Decision decision) {
+    Attempt attempt =
+        new Attempt(
+            services.runner(),
+            decision.subject(),
+            decision.plan(),
+            request.context(),
+            request.policy(),
+            new Attempt.Limits(
+                request.deadlineNanos(), request.cancellation(), 0, Attempt.Kind.QUERY));
     BatchSource rows = attempt.run();
+    long version = awaitQuorum(rows, ticket::finish).version();
+    return new Answer(new QueryResult(rows, version, null), decision, attempt.getTrace());
+  }
+
+  /** Closes {@code rows} if {@code operation} finds no majority. */
+  private static <T> T awaitQuorum(BatchSource rows, Supplier<T> operation) {
     try {
-      return new Answer(
-          new QueryResult(rows, ticket.finish().version(), null), decision, attempt.getTrace());
+      return operation.get();
     } catch (NoQuorumException failure) {
       rows.close();
       throw failure;
     }
   }
 
-  private AdmissionControl.Ticket admitQuery(Decision decision) {
-    services.probes().markUsed(decision.subject().query().tables());
-    ResultSizeCheck.refuseIfKnownTooLarge(
-        decision.subject(), services.runner().getResultByteLimit());
-    AdmissionControl.Ticket admission =
-        services.admission().admit(AdmissionRequest.create(request, decision, deadlineNanos));
-    isThrottled = admission.isThrottled();
-    return admission;
-  }
-
-  private PlanGuard.Outcome runGuarded(Decision decision, long modelVersion) {
-    try {
-      PlanGuard.Outcome outcome =
-          services
-              .guard()
-              .runGuarded(
-                  decision,
-                  request.cancellation(),
-                  (attempted, cancellation) -> createAttempt(decision, attempted, cancellation),
-                  attempt -> logLoser(decision, attempt));
-      services.log().addUsage(outcome.attempt().getTrace());
-      return outcome;
-    } catch (SqlException failure) {
-      logFailure(decision, modelVersion, failure.getState());
-      throw failure;
-    }
-  }
-
-  private Attempt createAttempt(
-      Decision decision, PhysicalPlan plan, CancellationToken cancellation) {
-    return new Attempt(
-        services.runner(),
-        decision.subject(),
-        plan,
-        request.context(),
-        request.policy(),
-        new Attempt.Limits(deadlineNanos, cancellation, 0, isThrottled));
-  }
-
-  private CommitResult<Model> commitObservation(
-      StatementTicket<Model> ticket, Decision decision, PlanGuard.Outcome outcome) {
-    RunTrace trace = outcome.attempt().getTrace();
-    List<PlanSample> plans = PlanEvidence.recordWinner(decision, outcome, isCongested());
-    try {
-      return ticket.commit(
-          ObservationCodec.encodeObservation(
-              trace.createObservation(decision.reason() == Reason.FORCED, plans)));
-    } catch (NoQuorumException failure) {
-      outcome.rows().close();
-      throw failure;
-    }
-  }
-
-  private void logFailure(Decision decision, long modelVersion, SqlState state) {
-    Attempt attempt = lastLoser;
-    if (attempt != null) {
-      long elapsedNanos = System.nanoTime() - startNanos;
-      String reason = QueryLog.formatReason(decision.reason());
-      QueryLog.Completion completion =
-          new QueryLog.Completion(
-              reason, modelVersion, null, elapsedNanos, planningNanos, 0, 0, state);
-      services.log().addQuery(request, decision, attempt.getTrace(), completion);
-    }
-  }
-
-  /** Logs an attempt that gave no result. An outage or an error says nothing about costs. */
-  private void logLoser(Decision decision, Attempt attempt) {
-    lastLoser = attempt;
-    RunTrace trace = attempt.getTrace();
-    services.log().addUsage(trace);
-    List<PlanSample> plans = PlanEvidence.listLoserSamples(decision, attempt, isCongested());
-    boolean isDiagnostic = attempt.hasFailed() || decision.reason() == Reason.FORCED;
-    services
-        .cluster()
-        .appendAsync(
-            ObservationCodec.encodeObservation(trace.createObservation(isDiagnostic, plans)));
+  private void logQuery(
+      QueryRequest request,
+      Decision decision,
+      RaceOutcome outcome,
+      @Nullable String observationId,
+      long durabilityNanos,
+      @Nullable SqlState error) {
+    Role role = outcome.run().getRole();
+    QueryLog.Completion completion =
+        new QueryLog.Completion(
+            (role == Role.INCUMBENT ? decision.reason() : role).name().toLowerCase(Locale.ROOT),
+            model.version(),
+            observationId,
+            System.nanoTime() - startNanos,
+            planningNanos,
+            durabilityNanos,
+            outcome.rows() == null ? 0 : outcome.rows().getRowCount(),
+            error);
+    services.log().addQuery(request, decision, outcome.trace(), completion);
   }
 }

@@ -2,7 +2,6 @@ package dev.shunter.server.session;
 
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.concurrent.CancellationToken;
-import dev.shunter.core.connector.SnapshotChangedException;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
 import dev.shunter.core.type.Type;
@@ -11,34 +10,20 @@ import dev.shunter.pgwire.ResultTypeChangedException;
 import dev.shunter.pgwire.StatementResult;
 import dev.shunter.server.query.BackendDirectory;
 import dev.shunter.server.query.QueryResult;
-import dev.shunter.server.query.execution.QueryRequest;
 import dev.shunter.server.security.User;
-import dev.shunter.server.settings.SessionSettings;
-import dev.shunter.server.settings.SettingValues;
 import dev.shunter.sql.Laziness;
 import dev.shunter.sql.PreparedQuery;
 import dev.shunter.sql.QueryTemplate;
 import dev.shunter.sql.RelationName;
 import java.util.ArrayList;
-import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** A session's query, which follows changes of the catalog and checks grants at every use. */
 final class QueryHandle {
   static final List<ResultColumn> EXPLAIN_COLUMNS =
       List.of(new ResultColumn("QUERY PLAN", Type.TEXT));
-
-  /** The errors with which a backend may react to a table that has changed since its discovery. */
-  private static final Set<SqlState> SCHEMA_CHANGE_STATES =
-      EnumSet.of(
-          SqlState.SERIALIZATION_FAILURE,
-          SqlState.FDW_ERROR,
-          SqlState.FDW_INVALID_DATA_TYPE,
-          SqlState.UNDEFINED_TABLE,
-          SqlState.UNDEFINED_COLUMN);
 
   private final ClientSession session;
   private final String text;
@@ -71,21 +56,11 @@ final class QueryHandle {
   StatementResult.Rows execute(List<@Nullable Object> parameters, CancellationToken cancellation) {
     refreshQuery();
     registerBackendReads();
-    long catalogVersion = session.getCatalog().getVersion();
-    QueryResult result;
-    try {
-      result = executeQuery(parameters, cancellation);
-    } catch (SqlException error) {
-      if (SCHEMA_CHANGE_STATES.contains(error.getState()) && hasSchemaChanged(catalogVersion)) {
-        refreshQuery();
-        result = executeQuery(parameters, cancellation);
-      } else if (error instanceof SnapshotChangedException change
-          && query.findSharedScanVariant(change.getBackend()) instanceof PreparedQuery variant) {
-        result = executeRequest(createRequest(variant, parameters, cancellation));
-      } else {
-        throw error;
-      }
-    }
+    QueryResult result =
+        session
+            .getServices()
+            .engine()
+            .execute(new QueryRetries(session, this, parameters, cancellation));
     session.recordResult(result);
     return new StatementResult.Rows(publishColumns(), result.rows());
   }
@@ -101,50 +76,33 @@ final class QueryHandle {
         session
             .getServices()
             .engine()
-            .explain(createRequest(query, parameters, cancellation), isAnalyze);
+            .explain(new QueryRetries(session, this, parameters, cancellation), isAnalyze);
     session.recordResult(result);
     return new StatementResult.Rows("EXPLAIN", EXPLAIN_COLUMNS, result.rows());
   }
 
-  /** The ordinary plan can fail on a value that no row needs; the lazy one decides then. */
-  private QueryResult executeQuery(List<@Nullable Object> parameters, CancellationToken token) {
-    boolean isBound = false;
-    try {
-      QueryRequest request = createRequest(query, parameters, token);
-      isBound = true;
-      return executeRequest(request);
-    } catch (SqlException error) {
-      Laziness laziness = isBound ? Laziness.selectFor(error.getState()) : Laziness.CONSTANTS;
-      PreparedQuery variant =
-          error.getState().isDataError()
-              ? session
-                  .getServices()
-                  .analyzer()
-                  .findLazyVariant(query, session.createAnalysisContext(declaredTypes), laziness)
-              : null;
-      if (variant == null) {
-        throw error;
-      }
-      return executeRequest(createRequest(variant, parameters, token));
-    }
+  String getText() {
+    return text;
+  }
+
+  @Nullable PreparedQuery findLazyVariant(Laziness laziness) {
+    return session
+        .getServices()
+        .analyzer()
+        .findLazyVariant(query, session.createAnalysisContext(declaredTypes), laziness);
   }
 
   /** An error can quote a value of a row or a column that a view omits. */
-  private QueryResult executeRequest(QueryRequest request) {
-    try {
-      return session.getServices().engine().execute(request);
-    } catch (SqlException error) {
-      SqlState state = error.getState();
-      boolean mayQuoteValue =
-          state.getCode().startsWith("22")
-              || state == SqlState.FDW_INVALID_DATA_TYPE
-              || state == SqlState.FDW_ERROR;
-      if (mayQuoteValue && readsUngrantedTable()) {
-        throw new SqlException(state, state.name().toLowerCase(Locale.ROOT).replace('_', ' '))
-            .withHint("The full message is shown only to users with grants on the view's tables.");
-      }
-      throw error;
-    }
+  SqlException redactError(SqlException error) {
+    SqlState state = error.getState();
+    boolean mayQuoteValue =
+        state.getCode().startsWith("22")
+            || state == SqlState.FDW_INVALID_DATA_TYPE
+            || state == SqlState.FDW_ERROR;
+    return mayQuoteValue && readsUngrantedTable()
+        ? new SqlException(state, state.name().toLowerCase(Locale.ROOT).replace('_', ' '))
+            .withHint("The full message is shown only to users with grants on the view's tables.")
+        : error;
   }
 
   private boolean readsUngrantedTable() {
@@ -153,23 +111,7 @@ final class QueryHandle {
         .anyMatch(table -> !user.canReadRelation(table.schema(), table.name()));
   }
 
-  private QueryRequest createRequest(
-      PreparedQuery prepared, List<@Nullable Object> parameters, CancellationToken token) {
-    SettingValues settings = session.settings.getValues();
-    User user = session.getUser();
-    SessionSettings.requirePolicyPrivilege(settings.getPolicy(), user);
-    return new QueryRequest(
-        prepared.getTemplate(),
-        prepared.bindParameters(parameters, session.getEvaluationContext()),
-        text,
-        user.name(),
-        session.profile,
-        settings.getPolicy(),
-        settings.getStatementTimeout(),
-        token);
-  }
-
-  private void refreshQuery() {
+  void refreshQuery() {
     PreparedQuery current =
         session
             .getServices()
@@ -205,7 +147,7 @@ final class QueryHandle {
     session.transaction.registerReads(backends);
   }
 
-  private boolean hasSchemaChanged(long catalogVersion) {
+  boolean hasSchemaChanged(long catalogVersion) {
     List<String> backends =
         query.getTemplate().getTables().stream().map(Table::backend).distinct().toList();
     session.getServices().backends().refreshTables(backends);

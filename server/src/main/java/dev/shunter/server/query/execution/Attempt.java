@@ -2,9 +2,9 @@ package dev.shunter.server.query.execution;
 
 import dev.shunter.core.concurrent.CancellationToken;
 import dev.shunter.core.connector.PushdownRejectedException;
+import dev.shunter.core.connector.RetainedSnapshot;
 import dev.shunter.core.connector.SnapshotChangedException;
 import dev.shunter.core.error.SqlException;
-import dev.shunter.core.error.SqlState;
 import dev.shunter.core.expression.Expression;
 import dev.shunter.core.expression.ExpressionCompiler;
 import dev.shunter.core.function.EvaluationContext;
@@ -39,20 +39,27 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Attempt {
   private static final int MAXIMUM_ADAPTATION_COUNT = 6;
-  private static final int MAXIMUM_SNAPSHOT_RETRY_COUNT = 12;
+  private static final int MAXIMUM_SNAPSHOT_RETRY_COUNT = 8;
   private static final long SNAPSHOT_BACKOFF_NANOS = 2_000_000;
+
+  /** On whose behalf an attempt runs. */
+  public enum Kind {
+    QUERY,
+    /** Never changes its plan. It queues and shares statements as the incumbent does. */
+    EXPERIMENT,
+    /** Never changes its plan, retries or waits for a connection. */
+    PROBE
+  }
 
   /**
    * The limits of an attempt.
    *
-   * @param backgroundRowCap if positive, the attempt is an experiment: it never waits for a
-   *     connection, never changes its plan, and fails when a statement moves more rows than this
-   * @param isSerial whether each statement runs on one connection, without parallel ranges
+   * @param rowCap the most rows that one statement of an experiment or a probe may move
    */
-  public record Limits(
-      long deadlineNanos, CancellationToken cancellation, long backgroundRowCap, boolean isSerial) {
-    public Limits(long deadlineNanos, CancellationToken cancellation, long backgroundRowCap) {
-      this(deadlineNanos, cancellation, backgroundRowCap, false);
+  public record Limits(long deadlineNanos, CancellationToken cancellation, long rowCap, Kind kind) {
+    /** Creates the limits of a probe. */
+    public Limits(long deadlineNanos, CancellationToken cancellation, long rowCap) {
+      this(deadlineNanos, cancellation, rowCap, Kind.PROBE);
     }
   }
 
@@ -65,10 +72,9 @@ public final class Attempt {
   private final Limits limits;
   private final RunTrace trace;
   private final Map<Long, Factor> learnedFactors = new HashMap<>();
-  private final PhysicalPlan firstPlan;
+  private final Map<String, RetainedSnapshot> retainedSnapshots = new HashMap<>();
   private PhysicalPlan plan;
   private volatile @Nullable RunningPlan running;
-  private boolean hasFailed;
   private Restrictions restrictions = Restrictions.NONE;
   private int adaptationCount;
   private int snapshotRetryCount;
@@ -83,7 +89,6 @@ public final class Attempt {
     this.runner = runner;
     this.subject = subject;
     this.plan = plan;
-    firstPlan = plan;
     this.context = context;
     this.policy = policy;
     this.limits = limits;
@@ -92,15 +97,6 @@ public final class Attempt {
 
   public RunTrace getTrace() {
     return trace;
-  }
-
-  public PhysicalPlan getFirstPlan() {
-    return firstPlan;
-  }
-
-  /** Tests whether the attempt ended with an error other than a cancellation or a timeout. */
-  public boolean hasFailed() {
-    return hasFailed;
   }
 
   /** Keeps the plans that replace the first one from using {@code stalls}. */
@@ -126,16 +122,6 @@ public final class Attempt {
   }
 
   public BatchSource run() {
-    try {
-      return runWithRetries();
-    } catch (RuntimeException failure) {
-      hasFailed =
-          !(failure instanceof SqlException error && error.getState() == SqlState.QUERY_CANCELED);
-      throw failure;
-    }
-  }
-
-  private BatchSource runWithRetries() {
     while (true) {
       try {
         BatchSource rows = runWithSnapshots();
@@ -145,7 +131,7 @@ public final class Attempt {
       } catch (SnapshotChangedException change) {
         prepareSnapshotRetry(change);
       } catch (PushdownRejectedException rejection) {
-        if (isBackground()
+        if (isPlanFixed()
             || restrictions.getPushdownLevel(rejection.getBackend()) == PushdownLevel.SCANS) {
           throw rejection;
         }
@@ -154,7 +140,7 @@ public final class Attempt {
       } catch (SqlException error) {
         // A partial aggregate can overflow on rows that a later join would have removed.
         boolean isDataError = error.getState().getCode().startsWith("22");
-        if (isBackground() || !isDataError || !plan.hasPartialAggregation()) {
+        if (isPlanFixed() || !isDataError || !plan.hasPartialAggregation()) {
           throw error;
         }
         restrictions = restrictions.withoutReductions();
@@ -171,7 +157,11 @@ public final class Attempt {
         bound == null ? context : addParameter(bound.parameterIndex(), fetchCount);
     try (Execution execution =
         runner.createExecution(
-            extended, limits.deadlineNanos(), limits.cancellation(), isBackground())) {
+            extended,
+            limits.deadlineNanos(),
+            limits.cancellation(),
+            limits.kind() == Kind.PROBE,
+            Map.copyOf(retainedSnapshots))) {
       while (true) {
         BatchSource rows = runPlan(execution);
         if (rows == null) {
@@ -200,12 +190,11 @@ public final class Attempt {
     try {
       rows = execution.run(compiled.executable(), fragmentId -> getControl(compiled, fragmentId));
     } catch (CapExceededException exceeded) {
-      if (isBackground()) {
+      if (isPlanFixed()) {
         throw exceeded;
       }
     } finally {
       ExecutionStatistics statistics = execution.getStatistics();
-      compiled.recordCompletions(statistics);
       samples =
           trace.addRun(
               plan, statistics, subject.valuation(), System.nanoTime() - startNanos, rows != null);
@@ -223,11 +212,8 @@ public final class Attempt {
 
   private FragmentControl getControl(PlanRunner.CompiledPlan compiled, int fragmentId) {
     FragmentControl control = compiled.controls().getOrDefault(fragmentId, FragmentControl.DEFAULT);
-    if (limits.isSerial()) {
-      control = new FragmentControl(control.rowCap(), control.inputCap(), 1, control.isHeavy());
-    }
-    if (isBackground()) {
-      return FragmentControls.replaceCaps(control, limits.backgroundRowCap());
+    if (isPlanFixed()) {
+      return FragmentControls.replaceCaps(control, limits.rowCap());
     }
     boolean isAdaptive = policy.kind() == Policy.Kind.LEARNED || policy.kind() == Policy.Kind.PRIOR;
     if (!isAdaptive || adaptationCount >= MAXIMUM_ADAPTATION_COUNT) {
@@ -240,13 +226,21 @@ public final class Attempt {
   }
 
   private void prepareSnapshotRetry(SnapshotChangedException change) {
-    runner.getBackends().requestDiscovery(change.getBackend());
-    if (isBackground() || ++snapshotRetryCount > MAXIMUM_SNAPSHOT_RETRY_COUNT) {
+    if (!change.isRetryable()
+        || limits.kind() == Kind.PROBE
+        || ++snapshotRetryCount > MAXIMUM_SNAPSHOT_RETRY_COUNT) {
       throw change;
     }
-    if (restrictions.unstableBackends().contains(change.getBackend())) {
-      LockSupport.parkNanos(
-          ThreadLocalRandom.current().nextLong(snapshotRetryCount * SNAPSHOT_BACKOFF_NANOS));
+    if (change.getRetainedSnapshot() instanceof RetainedSnapshot snapshot) {
+      retainedSnapshots.put(change.getBackend(), snapshot);
+      return;
+    }
+    runner.getBackends().requestDiscovery(change.getBackend());
+    if (isPlanFixed() || restrictions.unstableBackends().contains(change.getBackend())) {
+      long delayNanos =
+          ThreadLocalRandom.current().nextLong(snapshotRetryCount * SNAPSHOT_BACKOFF_NANOS);
+      LockSupport.parkNanos(delayNanos);
+      trace.addDelay(delayNanos);
     } else {
       restrictions = restrictions.withUnstableBackend(change.getBackend());
       replan();
@@ -254,6 +248,7 @@ public final class Attempt {
   }
 
   private void replan() {
+    retainedSnapshots.clear();
     plan =
         subject
             .withValuation(subject.valuation().withOverrides(learnedFactors))
@@ -290,7 +285,7 @@ public final class Attempt {
     return context.withParameters(parameters);
   }
 
-  private boolean isBackground() {
-    return limits.backgroundRowCap() > 0;
+  private boolean isPlanFixed() {
+    return limits.kind() != Kind.QUERY;
   }
 }

@@ -4,13 +4,12 @@ import dev.shunter.core.concurrent.CancellationToken;
 import dev.shunter.core.function.EvaluationContext;
 import dev.shunter.planner.Policy;
 import dev.shunter.sql.QueryTemplate;
-import java.time.Duration;
 
 /**
  * One execution of a query.
  *
  * @param context holds the value of every parameter of the template
- * @param timeout zero for none
+ * @param deadlineNanos the {@link System#nanoTime} at which the statement times out
  */
 public record QueryRequest(
     QueryTemplate template,
@@ -19,5 +18,5 @@ public record QueryRequest(
     String user,
     SessionProfile session,
     Policy policy,
-    Duration timeout,
+    long deadlineNanos,
     CancellationToken cancellation) {}

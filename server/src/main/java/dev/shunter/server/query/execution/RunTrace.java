@@ -7,8 +7,9 @@ import dev.shunter.model.Observation;
 import dev.shunter.model.PlanSample;
 import dev.shunter.model.RowSample;
 import dev.shunter.model.WorkSample;
-import dev.shunter.planner.PlanningSubject;
 import dev.shunter.planner.estimation.Valuation;
+import dev.shunter.planner.race.Run.Result;
+import dev.shunter.planner.race.Run.Status;
 import dev.shunter.planner.search.BlockPlan;
 import dev.shunter.planner.search.PhysicalPlan;
 import dev.shunter.planner.search.PlanAnnotation.Statement;
@@ -125,28 +126,15 @@ public final class RunTrace {
     return elapsedNanos;
   }
 
-  public long getCostNanos() {
-    return (long) BlockPlan.combineCost(elapsedNanos, workNanos);
+  /** Adds time that the attempt spent between runs. */
+  void addDelay(long nanos) {
+    elapsedNanos += nanos;
   }
 
-  /** Creates the sample that charges the whole attempt, retries included, to {@code plan}. */
-  public PlanSample createPlanSample(
-      PlanningSubject subject,
-      PhysicalPlan plan,
-      boolean isLowerBound,
-      long pairedPlanId,
-      long pairedCostNanos) {
-    return new PlanSample(
-        subject.templateId(),
-        subject.classKey(),
-        plan.getPlanId(),
-        plan.getRecipe(),
-        getCostNanos(),
-        elapsedNanos,
-        getLogLoad(subject.valuation().model()),
-        isLowerBound,
-        pairedPlanId,
-        pairedCostNanos);
+  /** Summarizes the whole attempt, so that a plan's cost includes its retries. */
+  public Result createResult(Status status, Model model) {
+    long costNanos = (long) BlockPlan.combineCost(elapsedNanos, workNanos);
+    return new Result(status, lastRun.plan(), costNanos, elapsedNanos, getLogLoad(model));
   }
 
   private float getLogLoad(Model model) {

@@ -37,7 +37,7 @@ public final class ModelViews {
                         Math.exp(plan.logElapsed()) / 1e6,
                         Math.exp(plan.logCost()) / 1e6,
                         pairCount,
-                        pairCount == 0 ? null : Math.exp(plan.comparison().mean()),
+                        pairCount == 0 ? null : Math.exp(plan.comparison().pairedMean()),
                         history.changeCount(),
                         Instant.ofEpochMilli(plan.updateTime())));
               }

@@ -98,7 +98,7 @@ public final class PlanDescriber {
         measured == null ? null : Math.exp(measured.logElapsed()) / 1e6,
         measured == null || measured.comparison().pairCount() == 0
             ? null
-            : Math.exp(measured.comparison().mean()));
+            : Math.exp(measured.comparison().pairedMean()));
   }
 
   private static String summarizeStatement(Remote remote) {

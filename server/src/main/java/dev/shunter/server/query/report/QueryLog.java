@@ -10,7 +10,6 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
@@ -57,10 +56,6 @@ public final class QueryLog {
 
   static String formatId(long id) {
     return HexFormat.of().toHexDigits(id);
-  }
-
-  public static String formatReason(Decision.Reason reason) {
-    return reason.name().toLowerCase(Locale.ROOT);
   }
 
   public void addQuery(

@@ -14,22 +14,19 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
-import java.util.Collections;
 import java.util.List;
-import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
-import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
- * A stalled statement never ends by itself, so an answer proves that the guard has acted. Without
- * an exploration budget no table is probed, so the plans do not depend on timing.
+ * A stalled statement never ends by itself, so an answer proves that a hedge has won. Without an
+ * exploration budget no table is probed, so the plans do not depend on timing.
  */
-class PlanGuardTest {
+class RaceTest {
   private static final String JOIN =
       "SELECT b.parent FROM store.a JOIN store.b ON b.id = a.parent WHERE a.id = 5";
   private static final String AGGREGATE = "SELECT max(parent) FROM store.a WHERE id < 6";
@@ -59,35 +56,18 @@ class PlanGuardTest {
   void hedgeThatStallsGetsAFurtherHedge() throws Exception {
     startNode(16, 32);
     // The join in the backend and the bind join stall, which leaves a scan of the whole table.
-    backend.shouldStall = PlanGuardTest::readsPartOfB;
+    backend.shouldStall = RaceTest::readsPartOfB;
     assertThat(runQuery(JOIN)).isEqualTo(EXPECTED);
     assertThat(backend.stallCount).hasValueGreaterThan(1);
     assertThat(getLastReason()).isEqualTo("hedge");
   }
 
   @Test
-  void referencePlanResumesIfItsReplacementStallsToo() throws Exception {
-    startNode(16, 2);
-    AtomicInteger aggregateCount = new AtomicInteger();
-    backend.shouldStall =
-        fragment ->
-            !containsNode(fragment, PlanNode.Aggregate.class)
-                || aggregateCount.incrementAndGet() == 1;
-    assertThat(runQuery(AGGREGATE)).isEqualTo(EXPECTED);
-    assertThat(getLastReason()).isEqualTo("guard");
-  }
-
-  @Test
-  void aggregatesThatOccupyEveryWorkerAreCancelled() throws Exception {
-    startNode(1, 32);
+  void stalledAggregateIsAnsweredByAHedge() throws Exception {
+    startNode(16, 32);
     backend.shouldStall = fragment -> containsNode(fragment, PlanNode.Aggregate.class);
-    try (ExecutorService clients = Executors.newVirtualThreadPerTaskExecutor()) {
-      Callable<List<String>> client = () -> runQuery(AGGREGATE);
-      for (Future<List<String>> result : clients.invokeAll(Collections.nCopies(8, client))) {
-        assertThat(result.get()).isEqualTo(EXPECTED);
-      }
-    }
-    assertThat(backend.stallCount).hasPositiveValue();
+    assertThat(runQuery(AGGREGATE)).isEqualTo(EXPECTED);
+    assertThat(getLastReason()).isEqualTo("hedge");
   }
 
   @Test

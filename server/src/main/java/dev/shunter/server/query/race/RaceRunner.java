@@ -1,0 +1,35 @@
+package dev.shunter.server.query.race;
+
+import dev.shunter.cluster.ClusterNode;
+import dev.shunter.model.Model;
+import dev.shunter.planner.Decision;
+import dev.shunter.planner.race.ExperimentSampler;
+import dev.shunter.planner.race.HedgeLimiter;
+import dev.shunter.planner.race.RaceLimits;
+import dev.shunter.server.query.execution.PlanRunner;
+import dev.shunter.server.query.execution.QueryRequest;
+import dev.shunter.server.query.report.QueryLog;
+import java.util.concurrent.ThreadLocalRandom;
+
+/** Runs the races of one node. Thread-safe. */
+public final class RaceRunner implements AutoCloseable {
+  private final RaceExecution.Services services;
+
+  public RaceRunner(
+      ClusterNode<Model> cluster, PlanRunner runner, QueryLog log, long experimentRowCap) {
+    var sampler = new ExperimentSampler(() -> ThreadLocalRandom.current().nextDouble());
+    cluster.addMemberCountListener(sampler::setNodeCount);
+    var limits = new RaceLimits(new HedgeLimiter(), sampler, experimentRowCap);
+    services = new RaceExecution.Services(cluster, runner, log, limits, new RaceTimer());
+  }
+
+  /** Blocks until a plan has completed or the query has failed. */
+  public RaceOutcome runRace(QueryRequest request, Decision decision) {
+    return new RaceExecution(services, request, decision).runRace();
+  }
+
+  @Override
+  public void close() {
+    services.timer().close();
+  }
+}

@@ -1,0 +1,107 @@
+package dev.shunter.server.session;
+
+import dev.shunter.core.concurrent.CancellationToken;
+import dev.shunter.core.connector.SnapshotChangedException;
+import dev.shunter.core.error.SqlException;
+import dev.shunter.core.error.SqlState;
+import dev.shunter.server.query.RequestSource;
+import dev.shunter.server.query.execution.QueryRequest;
+import dev.shunter.server.settings.SessionSettings;
+import dev.shunter.server.settings.SettingValues;
+import dev.shunter.sql.Laziness;
+import dev.shunter.sql.PreparedQuery;
+import java.time.Duration;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Chooses the form of a query for each try of one execution, under one deadline. */
+final class QueryRetries implements RequestSource {
+  private static final Duration LONGEST_TIMEOUT = Duration.ofDays(7);
+
+  /** An inferred schema can widen once for each value that does not fit it. */
+  private static final int MAXIMUM_REBIND_COUNT = 3;
+
+  /** The errors with which a backend may react to a table that has changed since its discovery. */
+  private static final Set<SqlState> SCHEMA_CHANGE_STATES =
+      EnumSet.of(
+          SqlState.SERIALIZATION_FAILURE,
+          SqlState.FDW_ERROR,
+          SqlState.FDW_INVALID_DATA_TYPE,
+          SqlState.UNDEFINED_TABLE,
+          SqlState.UNDEFINED_COLUMN);
+
+  private final ClientSession session;
+  private final QueryHandle handle;
+  private final List<@Nullable Object> parameters;
+  private final CancellationToken cancellation;
+  private final long deadlineNanos;
+  private @Nullable PreparedQuery variant;
+  private long catalogVersion;
+  private int rebindCount;
+  private boolean isBound;
+
+  QueryRetries(
+      ClientSession session,
+      QueryHandle handle,
+      List<@Nullable Object> parameters,
+      CancellationToken cancellation) {
+    this.session = session;
+    this.handle = handle;
+    this.parameters = parameters;
+    this.cancellation = cancellation;
+    catalogVersion = session.getCatalog().getVersion();
+    Duration timeout = session.settings.getValues().getStatementTimeout();
+    boolean isUnlimited = timeout.isZero() || timeout.compareTo(LONGEST_TIMEOUT) > 0;
+    deadlineNanos = System.nanoTime() + (isUnlimited ? LONGEST_TIMEOUT : timeout).toNanos();
+  }
+
+  @Override
+  public QueryRequest createRequest() {
+    SettingValues settings = session.settings.getValues();
+    SessionSettings.requirePolicyPrivilege(settings.getPolicy(), session.getUser());
+    PreparedQuery query = variant == null ? handle.getQuery() : variant;
+    isBound = false;
+    var context = query.bindParameters(parameters, session.getEvaluationContext());
+    isBound = true;
+    return new QueryRequest(
+        query.getTemplate(),
+        context,
+        handle.getText(),
+        session.getUser().name(),
+        session.profile,
+        settings.getPolicy(),
+        deadlineNanos,
+        cancellation);
+  }
+
+  @Override
+  public void prepareRetry(SqlException error) {
+    if (error instanceof SnapshotChangedException change && !change.isRetryable()) {
+      throw error;
+    }
+    if (SCHEMA_CHANGE_STATES.contains(error.getState())
+        && rebindCount++ < MAXIMUM_REBIND_COUNT
+        && handle.hasSchemaChanged(catalogVersion)) {
+      catalogVersion = session.getCatalog().getVersion();
+      handle.refreshQuery();
+      variant = null;
+    } else if (variant == null && findVariant(error) instanceof PreparedQuery found) {
+      variant = found;
+    } else {
+      throw handle.redactError(error);
+    }
+  }
+
+  /** The ordinary plan can fail on a value that no row needs; the lazy one decides then. */
+  private @Nullable PreparedQuery findVariant(SqlException error) {
+    if (error instanceof SnapshotChangedException change) {
+      return handle.getQuery().findSharedScanVariant(change.getBackend());
+    }
+    return error.getState().isDataError()
+        ? handle.findLazyVariant(
+            isBound ? Laziness.selectFor(error.getState()) : Laziness.CONSTANTS)
+        : null;
+  }
+}

@@ -42,6 +42,8 @@ built on first read would fix that; it is not built, because 0.125% of the mix n
 
 ## Listing
 
+Narrowing and pinning are superseded by [lake-snapshots](lake-snapshots.md).
+
 | Option | Result |
 |---|---|
 | Cache the list for a second | Stale, so rejected |

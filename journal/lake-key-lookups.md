@@ -1,5 +1,7 @@
 # Lake look-ups without a listing
 
+Superseded by [lake-snapshots](lake-snapshots.md).
+
 ## Problem
 
 SeaweedFS used 1.2 ms of CPU per query of the peak mix at scale 0.1, although only one query in eight reads the

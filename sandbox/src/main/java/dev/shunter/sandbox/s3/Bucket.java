@@ -13,6 +13,7 @@ import java.nio.file.attribute.BasicFileAttributes;
 import java.time.temporal.ChronoUnit;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 
 /** A directory as an S3 bucket. */
@@ -47,11 +48,11 @@ record Bucket(Path directory) {
     Files.move(file, target, StandardCopyOption.ATOMIC_MOVE);
   }
 
-  /** Answers ListObjectsV2 without a delimiter. A continuation token is the last key returned. */
+  /** Answers ListObjectsV2. A continuation token is the last key returned. */
   String formatListing(Map<String, String> parameters) throws IOException, S3Exception {
     String maximumKeyCount = parameters.getOrDefault("max-keys", "1000");
-    if (!"2".equals(parameters.get("list-type"))
-        || !parameters.getOrDefault("delimiter", "").isEmpty()) {
+    String delimiter = parameters.getOrDefault("delimiter", "");
+    if (!"2".equals(parameters.get("list-type")) || !delimiter.matches("/?")) {
       throw new S3Exception(501, "NotImplemented");
     }
     if (!maximumKeyCount.matches("\\d{1,9}")) {
@@ -62,7 +63,8 @@ record Bucket(Path directory) {
     String lastKey =
         parameters.getOrDefault("continuation-token", parameters.getOrDefault("start-after", ""));
     NavigableMap<String, BasicFileAttributes> objects =
-        findObjects(parameters.getOrDefault("prefix", "")).tailMap(lastKey, false);
+        findObjects(parameters.getOrDefault("prefix", ""), delimiter.isEmpty())
+            .tailMap(lastKey, false);
     StringBuilder xml = new StringBuilder("<?xml version=\"1.0\" encoding=\"UTF-8\"?>\n");
     xml.append("<ListBucketResult xmlns=\"http://s3.amazonaws.com/doc/2006-03-01/\">");
     appendElement(xml, "KeyCount", Math.min(pageKeyCount, objects.size()));
@@ -72,9 +74,14 @@ record Bucket(Path directory) {
     }
     for (var object : objects.entrySet().stream().limit(pageKeyCount).toList()) {
       lastKey = object.getKey();
+      String key = isUrlEncoded ? URLEncoder.encode(lastKey, StandardCharsets.UTF_8) : lastKey;
+      if (object.getValue().isDirectory()) {
+        appendElement(xml.append("<CommonPrefixes>"), "Prefix", key);
+        xml.append("</CommonPrefixes>");
+        continue;
+      }
       xml.append("<Contents>");
-      appendElement(
-          xml, "Key", isUrlEncoded ? URLEncoder.encode(lastKey, StandardCharsets.UTF_8) : lastKey);
+      appendElement(xml, "Key", key);
       appendElement(
           xml,
           "LastModified",
@@ -89,17 +96,19 @@ record Bucket(Path directory) {
     return xml.append("</ListBucketResult>").toString();
   }
 
-  private NavigableMap<String, BasicFileAttributes> findObjects(String prefix)
+  private NavigableMap<String, BasicFileAttributes> findObjects(String prefix, boolean isRecursive)
       throws IOException, S3Exception {
     NavigableMap<String, BasicFileAttributes> objects = new TreeMap<>();
     Files.walkFileTree(
         resolveKey(prefix.substring(0, prefix.lastIndexOf('/') + 1)),
+        Set.of(),
+        isRecursive ? Integer.MAX_VALUE : 1,
         new SimpleFileVisitor<>() {
           @Override
           public FileVisitResult visitFile(Path file, BasicFileAttributes attributes) {
             String key = file.toString().substring(directory.toString().length() + 1);
-            if (attributes.isRegularFile() && key.startsWith(prefix)) {
-              objects.put(key, attributes);
+            if (key.startsWith(prefix)) {
+              objects.put(attributes.isDirectory() ? key + "/" : key, attributes);
             }
             return FileVisitResult.CONTINUE;
           }

@@ -8,7 +8,6 @@ import dev.shunter.core.type.Type;
 import dev.shunter.core.vector.Vector;
 import dev.shunter.core.vector.VectorBuilder;
 import java.util.BitSet;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Where one file's values of a table column come from. */
@@ -43,8 +42,7 @@ sealed interface ColumnSource {
    *
    * @param conversion turns a batch of the file's type into the table's; null if they are the same
    */
-  record Stored(FileColumn column, @Nullable UnaryOperator<Vector> conversion)
-      implements ColumnSource {
+  record Stored(FileColumn column, @Nullable ExactCast conversion) implements ColumnSource {
     @Override
     public ValueRange getFileRange() {
       return convertRange(column.getFileRange());
@@ -58,10 +56,10 @@ sealed interface ColumnSource {
     @Override
     public ColumnReader openReader(int rowGroupIndex, BitSet rows, RangeBuffers buffers) {
       ColumnReader reader = column.openReader(rowGroupIndex, rows, buffers);
-      UnaryOperator<Vector> cast = conversion;
+      ExactCast cast = conversion;
       return cast == null
           ? reader
-          : (rowIndexes, rowCount) -> cast.apply(reader.readRows(rowIndexes, rowCount));
+          : (rowIndexes, rowCount) -> cast.convertValues(reader.readRows(rowIndexes, rowCount));
     }
 
     /** Converts bounds like values, which is valid because widening preserves order. */
@@ -72,7 +70,7 @@ sealed interface ColumnSource {
       VectorBuilder bounds = new VectorBuilder(column.getType(), 2);
       bounds.appendValue(range.minimum());
       bounds.appendValue(range.maximum());
-      Vector converted = conversion.apply(bounds.build());
+      Vector converted = conversion.convertBounds(bounds.build());
       return new ValueRange(
           converted.getValue(0), converted.getValue(1), range.canHaveNull(), range.canHaveValue());
     }

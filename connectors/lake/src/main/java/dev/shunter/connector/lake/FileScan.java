@@ -9,15 +9,12 @@ import dev.shunter.connector.lake.parquet.ValueRange;
 import dev.shunter.connector.lake.store.ByteRange;
 import dev.shunter.connector.lake.store.RangeBuffers;
 import dev.shunter.connector.lake.store.ReadScope;
+import dev.shunter.connector.lake.table.DataFile;
+import dev.shunter.connector.lake.table.TypeWidening;
 import dev.shunter.core.catalog.TableColumn;
-import dev.shunter.core.connector.SnapshotChangedException;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
 import dev.shunter.core.expression.Column;
-import dev.shunter.core.expression.CompiledExpression;
-import dev.shunter.core.expression.Expression.Cast;
-import dev.shunter.core.expression.Expression.ColumnReference;
-import dev.shunter.core.expression.ExpressionCompiler;
 import dev.shunter.core.function.EvaluationContext;
 import dev.shunter.core.type.Type;
 import dev.shunter.core.type.TypeKind;
@@ -214,18 +211,19 @@ final class FileScan {
   private ColumnSource createSource(Column column) {
     TableColumn tableColumn = fragment.getTableColumn(column);
     Type tableType = tableColumn.type();
-    if (dataFile.partitionValues().containsKey(tableColumn.name())) {
-      return new ColumnSource.Constant(tableType, dataFile.parsePartitionValue(tableColumn));
-    }
     FileColumn stored = file.findColumn(tableColumn.name());
-    if (stored == null || stored.getType().kind() == TypeKind.UNKNOWN) {
-      return new ColumnSource.Constant(tableType, null);
+    if (stored == null
+        || stored.getType().kind() == TypeKind.UNKNOWN
+        || fragment.isPartitionValue(dataFile, column)) {
+      boolean isInPath = dataFile.partitionValues().containsKey(tableColumn.name());
+      return new ColumnSource.Constant(
+          tableType, isInPath ? dataFile.parsePartitionValue(tableColumn) : null);
     }
+    stored.requireSupported();
     if (stored.getType().equals(tableType)) {
       return new ColumnSource.Stored(stored, null);
     }
-    Type commonType = TypeWidening.findCommonType(tableType, stored.getType());
-    if (commonType == null) {
+    if (!tableType.equals(TypeWidening.findCommonType(tableType, stored.getType()))) {
       throw new SqlException(
           SqlState.FDW_INVALID_DATA_TYPE,
           "column \"%s\" has type %s, but file \"%s\" of backend \"%s\" stores it as %s"
@@ -236,13 +234,10 @@ final class FileScan {
                   backendName,
                   stored.getType()));
     }
-    if (!commonType.equals(tableType)) {
-      throw new SnapshotChangedException(backendName);
-    }
-    Column input = new Column(0, tableColumn.name(), stored.getType());
-    CompiledExpression cast =
-        ExpressionCompiler.compile(new Cast(new ColumnReference(input), tableType), List.of(input));
+    String location =
+        "column \"%s\" in file \"%s\" of backend \"%s\""
+            .formatted(tableColumn.name(), dataFile.object().path(), backendName);
     return new ColumnSource.Stored(
-        stored, vector -> cast.evaluate(new Batch(List.of(vector), vector.size()), context));
+        stored, new ExactCast(stored.getType(), tableType, context, location));
   }
 }

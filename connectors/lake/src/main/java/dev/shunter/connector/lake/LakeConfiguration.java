@@ -2,8 +2,11 @@ package dev.shunter.connector.lake;
 
 import java.net.URI;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,14 +26,26 @@ public record LakeConfiguration(
     @Nullable String secretKey,
     @Nullable String sessionToken,
     @Nullable Path authorityFile,
-    Map<String, TableKeys> tables) {
+    Map<String, TableDeclaration> tables) {
   /**
-   * The declared keys of a table.
+   * What the configuration says about a table. The keys affect plans, never answers.
    *
-   * @param primaryKey must be unique in the data, since answers may rely on it
-   * @param sortedBy the columns by which rows are clustered; affects plans, never answers
+   * @param path its directory or file, relative to the location
+   * @param primaryKey the columns by which single rows are looked up
+   * @param sortedBy the columns by which rows are clustered
    */
-  public record TableKeys(List<String> primaryKey, List<String> sortedBy) {}
+  public record TableDeclaration(
+      @Nullable String path, List<String> primaryKey, List<String> sortedBy) {
+    public TableDeclaration {
+      if (path != null) {
+        if (path.matches("/.*|.*//.*|(.*/)?\\.\\.(/.*)?|.*\\*.*")) {
+          throw new IllegalArgumentException(
+              "path must be a directory or a file inside location, relative to it, but is " + path);
+        }
+        path = path.replaceFirst("^\\.(/|$)", "").replaceFirst("/$", "");
+      }
+    }
+  }
 
   public LakeConfiguration {
     boolean isS3 = "s3".equals(location.getScheme()) && location.getAuthority() != null;
@@ -42,6 +57,12 @@ public record LakeConfiguration(
       throw new IllegalArgumentException(
           "endpoint and access_key need an s3:// location, but location is " + location);
     }
+    List<String> paths =
+        tables.values().stream().map(TableDeclaration::path).filter(Objects::nonNull).toList();
+    if (Set.copyOf(paths).size() < paths.size()) {
+      throw new IllegalArgumentException(
+          "two entries of tables have the same path; use a view for a second name");
+    }
     if ((accessKey == null) != (secretKey == null)) {
       throw new IllegalArgumentException("access_key and secret_key must be set together");
     }
@@ -51,9 +72,10 @@ public record LakeConfiguration(
     }
   }
 
-  /** Creates the configuration of a directory without declared keys. */
-  public static LakeConfiguration createForDirectory(Path directory) {
-    return new LakeConfiguration(directory.toUri(), null, null, null, null, null, null, Map.of());
+  Map<String, String> getDeclaredPaths() {
+    Map<String, String> paths = new HashMap<>();
+    tables.forEach((name, table) -> paths.compute(name, (_, _) -> table.path()));
+    return paths;
   }
 
   boolean isS3() {

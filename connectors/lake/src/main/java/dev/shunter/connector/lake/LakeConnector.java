@@ -1,40 +1,53 @@
 package dev.shunter.connector.lake;
 
+import com.google.common.collect.Maps;
 import dev.shunter.connector.lake.parquet.FooterCache;
+import dev.shunter.connector.lake.snapshot.SharedListings;
 import dev.shunter.connector.lake.store.ObjectStore;
-import dev.shunter.core.catalog.Table;
+import dev.shunter.connector.lake.table.FileSummaries;
+import dev.shunter.connector.lake.table.LakeLayout;
+import dev.shunter.connector.lake.table.TableDiscovery;
+import dev.shunter.connector.lake.table.TableFiles;
+import dev.shunter.connector.lake.table.TableSchemas;
+import dev.shunter.connector.lake.table.UnfinishedFiles;
 import dev.shunter.core.connector.BackendSession;
 import dev.shunter.core.connector.Connector;
+import dev.shunter.core.connector.Discovery;
 import dev.shunter.core.connector.PreparedFragment;
+import dev.shunter.core.connector.RelationFilter;
 import dev.shunter.core.connector.SessionOptions;
 import dev.shunter.core.plan.PlanNode;
 import java.util.List;
-import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the Parquet files of an object store as tables. */
 final class LakeConnector implements Connector {
-  private final String backendName;
   private final ObjectStore store;
-  private final FooterCache footers;
-  private final SharedListings listings;
-  private final PreviousListings previousListings = new PreviousListings();
-  private final TableDiscovery discovery;
+  private final LakeLayout layout;
+  private final TableSchemas schemas;
+  private final LakeResources resources;
 
-  LakeConnector(
-      String backendName,
-      ObjectStore store,
-      Map<String, LakeConfiguration.TableKeys> declaredKeys) {
-    this.backendName = backendName;
+  LakeConnector(String backendName, ObjectStore store, LakeConfiguration configuration) {
     this.store = store;
-    footers = new FooterCache(backendName, store);
-    listings = new SharedListings(store);
-    discovery = new TableDiscovery(backendName, store, footers, declaredKeys);
+    layout = new LakeLayout(configuration.getDeclaredPaths());
+    schemas =
+        new TableSchemas(
+            backendName,
+            Maps.transformValues(
+                configuration.tables(), table -> List.of(table.primaryKey(), table.sortedBy())));
+    FooterCache footers = new FooterCache(backendName, store);
+    TableFiles tableFiles =
+        new TableFiles(
+            layout, new FileSummaries(footers), new UnfinishedFiles(backendName, store, footers));
+    resources = new LakeResources(backendName, footers, new SharedListings(store), tableFiles);
   }
 
   @Override
-  public List<Table> discoverTables() {
-    return discovery.discoverTables();
+  public Discovery discoverRelations(RelationFilter filter) {
+    return new TableDiscovery(
+            resources.backendName(), layout, resources.tableFiles(), schemas, filter)
+        .discoverRelations(store.listObjects("", true));
   }
 
   @Override
@@ -44,7 +57,7 @@ final class LakeConnector implements Connector {
 
   @Override
   public BackendSession openSession(SessionOptions options) {
-    return new LakeSession(backendName, footers, listings, previousListings, options);
+    return new LakeSession(resources, options, Set.of());
   }
 
   @Override

@@ -25,6 +25,6 @@ public final class LakeConnectorFactory implements ConnectorFactory<LakeConfigur
         configuration.isS3()
             ? new S3Store(backendName, configuration)
             : new DirectoryStore(backendName, Path.of(configuration.location()));
-    return new LakeConnector(backendName, store, configuration.tables());
+    return new LakeConnector(backendName, store, configuration);
   }
 }

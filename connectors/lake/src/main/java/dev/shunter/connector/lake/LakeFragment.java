@@ -2,6 +2,8 @@ package dev.shunter.connector.lake;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.shunter.connector.lake.table.DataFile;
+import dev.shunter.connector.lake.table.TableHandle;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.catalog.TableColumn;
 import dev.shunter.core.connector.PreparedFragment;
@@ -148,9 +150,18 @@ final class LakeFragment implements PreparedFragment {
     return (TableHandle) requireNonNull(chain.scan().table().handle());
   }
 
-  List<String> getPrimaryKeyNames() {
-    Table table = chain.scan().table();
-    return table.primaryKey().stream().map(index -> table.columns().get(index).name()).toList();
+  Table getTable() {
+    return chain.scan().table();
+  }
+
+  boolean readsAllColumns() {
+    return chain.scan().columns().size() == getTable().columns().size();
+  }
+
+  /** Tests whether the path of {@code file} states the value of {@code column}. */
+  boolean isPartitionValue(DataFile file, Column column) {
+    String name = getTableColumn(column).name();
+    return file.partitionValues().containsKey(name) && getHandle().partitionNames().contains(name);
   }
 
   TableColumn getTableColumn(Column column) {
@@ -189,7 +200,7 @@ final class LakeFragment implements PreparedFragment {
               .toList();
       form =
           new CompiledForm(
-              new ScanPredicate(chain.scan(), chain.conjuncts()),
+              new ScanPredicate(chain.conjuncts()),
               inputs,
               outputs.stream().map(output -> ExpressionCompiler.compile(output, inputs)).toList());
       compiledForm = form;

@@ -1,21 +1,19 @@
 package dev.shunter.connector.lake;
 
 import dev.shunter.connector.lake.parquet.FooterCache;
-import dev.shunter.connector.lake.parquet.ValueRange;
 import dev.shunter.connector.lake.store.ReadScope;
+import dev.shunter.connector.lake.table.DataFile;
 import dev.shunter.core.connector.BackendOverloadedException;
 import dev.shunter.core.connector.FragmentArguments;
 import dev.shunter.core.connector.SpareConnections;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
-import dev.shunter.core.expression.Column;
 import dev.shunter.core.expression.Expression;
 import dev.shunter.core.expression.ExpressionCompiler;
 import dev.shunter.core.function.EvaluationContext;
 import dev.shunter.core.plan.PlanNode.Limit;
 import dev.shunter.core.vector.Batch;
 import dev.shunter.core.vector.BatchSink;
-import dev.shunter.core.vector.Vector;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReferenceArray;
@@ -23,7 +21,7 @@ import java.util.function.IntConsumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
-/** One execution of a fragment: prunes partitions and row groups, then reads the rest. */
+/** One execution of a fragment: prunes row groups, then reads the rest. */
 final class TableScan {
   /**
    * Row groups are read with one request up to this size, since a request costs as much as 1 MB.
@@ -50,32 +48,29 @@ final class TableScan {
   private long remainingRowCount = Long.MAX_VALUE;
 
   TableScan(
-      String backendName,
+      LakeResources resources,
       LakeFragment fragment,
       ZoneTest zoneTest,
       FragmentArguments arguments,
       SpareConnections spareConnections,
-      FooterCache footers,
       ReadScope scope,
       BatchSink sink) {
-    this.backendName = backendName;
+    backendName = resources.backendName();
     this.fragment = fragment;
     this.zoneTest = zoneTest;
     this.spareConnections = spareConnections;
-    this.footers = footers;
+    footers = resources.footers();
     this.scope = scope;
     this.sink = sink;
     context = arguments.context();
     threadCount = arguments.splitCount();
   }
 
-  /** Returns the files that were not pruned. */
-  List<DataFile> scanFiles(List<DataFile> files) {
-    List<DataFile> candidates = files.stream().filter(this::canPartitionMatch).toList();
+  void scanFiles(List<DataFile> candidates) {
     Limit limit = fragment.getLimit();
     if (limit != null) {
       scanWithLimit(candidates, limit);
-      return candidates;
+      return;
     }
     try (ReadScope statementScope = scope.createChild()) {
       AtomicReferenceArray<List<ReadTask>> tasksByFile =
@@ -96,10 +91,6 @@ final class TableScan {
           tasks.size(),
           statementScope,
           index -> readTask(tasks.get(index), statementScope, this::emitBatch));
-      return IntStream.range(0, candidates.size())
-          .filter(index -> !tasksByFile.get(index).isEmpty())
-          .mapToObj(candidates::get)
-          .toList();
     }
   }
 
@@ -155,38 +146,6 @@ final class TableScan {
       throw new SqlException(state, clause + " must not be negative");
     }
     return rowCount;
-  }
-
-  private boolean canPartitionMatch(DataFile file) {
-    if (file.partitionValues().isEmpty()) {
-      return true;
-    }
-    Predicate<Column> isPartition =
-        column -> file.partitionValues().containsKey(fragment.getTableColumn(column).name());
-    if (!zoneTest.canMatch(
-        column ->
-            isPartition.test(column)
-                ? ValueRange.createConstant(
-                    file.parsePartitionValue(fragment.getTableColumn(column)))
-                : ValueRange.UNKNOWN)) {
-      return false;
-    }
-    for (ScanPredicate.Conjunct conjunct : fragment.getPredicate().getConjuncts()) {
-      if (conjunct.isDecidedByPartition(file, fragment)) {
-        List<Vector> values =
-            conjunct.inputs().stream()
-                .map(fragment::getTableColumn)
-                .map(
-                    column ->
-                        ColumnSource.createConstantVector(
-                            column.type(), file.parsePartitionValue(column), 1))
-                .toList();
-        if (conjunct.retainMatches(values, new int[1], 1, context) == 0) {
-          return false;
-        }
-      }
-    }
-    return true;
   }
 
   private List<ReadTask> planTasks(DataFile file, ReadScope readScope) {

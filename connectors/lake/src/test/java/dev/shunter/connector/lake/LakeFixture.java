@@ -97,8 +97,15 @@ final class LakeFixture {
   }
 
   static Connector openDirectory(Path directory) {
+    return openDirectory(directory, Map.of());
+  }
+
+  static Connector openDirectory(
+      Path directory, Map<String, LakeConfiguration.TableDeclaration> tables) {
     return new LakeConnectorFactory()
-        .createConnector("lake", LakeConfiguration.createForDirectory(directory));
+        .createConnector(
+            "lake",
+            new LakeConfiguration(directory.toUri(), null, null, null, null, null, null, tables));
   }
 
   static Scan createScan(Connector connector, String tableName) {
@@ -145,9 +152,12 @@ final class LakeFixture {
   }
 
   static BackendSession openSession(Connector connector, boolean isMultiStatement) {
-    return connector.openSession(
-        new SessionOptions(
-            isMultiStatement, 4, System.nanoTime() + Duration.ofMinutes(1).toNanos()));
+    return connector.openSession(createOptions(isMultiStatement));
+  }
+
+  static SessionOptions createOptions(boolean isMultiStatement) {
+    return new SessionOptions(
+        isMultiStatement, 4, System.nanoTime() + Duration.ofMinutes(1).toNanos());
   }
 
   static List<String> readRows(Connector connector, PlanNode fragment) {

@@ -14,6 +14,7 @@ import java.net.InetSocketAddress;
 import java.net.URI;
 import java.net.URLEncoder;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -41,7 +42,7 @@ final class MockS3Server implements AutoCloseable {
   private final HttpServer server;
   private final Queue<Long> readLengths = new ConcurrentLinkedQueue<>();
   private final AtomicReference<Pause> nextPause = new AtomicReference<>();
-  private final AtomicInteger listingCount = new AtomicInteger();
+  private final Queue<String> listedPrefixes = new ConcurrentLinkedQueue<>();
   private final AtomicInteger cutCount = new AtomicInteger();
 
   private final Queue<Integer> errorStatuses = new ConcurrentLinkedQueue<>();
@@ -60,10 +61,6 @@ final class MockS3Server implements AutoCloseable {
   }
 
   Connector openConnector() {
-    return openConnector(Map.of());
-  }
-
-  Connector openConnector(Map<String, LakeConfiguration.TableKeys> declaredKeys) {
     return new LakeConnectorFactory()
         .createConnector(
             "lake",
@@ -75,7 +72,7 @@ final class MockS3Server implements AutoCloseable {
                 "secret",
                 null,
                 null,
-                declaredKeys));
+                Map.of()));
   }
 
   /** Returns the lengths of the range reads since the last call. */
@@ -83,9 +80,9 @@ final class MockS3Server implements AutoCloseable {
     return Stream.generate(readLengths::poll).takeWhile(Objects::nonNull).toList();
   }
 
-  /** Returns the number of listing requests since the last call. */
-  int takeListingCount() {
-    return listingCount.getAndSet(0);
+  /** Returns the prefixes listed since the last call; those of recursive listings end in a star. */
+  List<String> takeListedPrefixes() {
+    return Stream.generate(listedPrefixes::poll).takeWhile(Objects::nonNull).toList();
   }
 
   Pause pauseNextResponse(boolean isRead) {
@@ -135,7 +132,7 @@ final class MockS3Server implements AutoCloseable {
     ByteRange range = new ByteRange(Long.parseLong(bounds[1]), Long.parseLong(bounds[2]) + 1);
     readLengths.add((long) range.length());
     return files
-        .listObjects(exchange.getRequestURI().getPath().substring(BUCKET_PATH.length() + 1))
+        .listObjects(exchange.getRequestURI().getPath().substring(BUCKET_PATH.length() + 1), false)
         .stream()
         .filter(
             object -> object.version().equals(exchange.getRequestHeaders().getFirst("If-Match")))
@@ -145,30 +142,41 @@ final class MockS3Server implements AutoCloseable {
   }
 
   private byte[] listObjects(String query) {
-    listingCount.incrementAndGet();
     Map<String, String> parameters =
         Arrays.stream(query.split("&", -1))
             .map(pair -> pair.split("=", 2))
             .collect(Collectors.toMap(pair -> pair[0], pair -> pair.length == 2 ? pair[1] : ""));
+    String prefix = parameters.get("prefix");
+    boolean isRecursive = !parameters.containsKey("delimiter");
+    listedPrefixes.add(isRecursive ? prefix + "*" : prefix);
+    String startKey = parameters.getOrDefault("continuation-token", "");
     List<StoredObject> objects =
-        files.listObjects("").stream()
-            .filter(object -> object.path().startsWith(parameters.get("prefix")))
+        files.listObjects(prefix, isRecursive).stream()
+            .filter(
+                object ->
+                    !object.isDirectory()
+                        || (!isRecursive && object.path().length() > prefix.length() + 1))
+            .filter(object -> object.path().compareTo(startKey) > 0)
             .toList();
-    int startIndex = Integer.parseInt(parameters.getOrDefault("continuation-token", "0"));
-    return objects.stream()
-        .skip(startIndex)
-        .limit(PAGE_SIZE)
-        .map(
-            object ->
-                "<Contents><Key>%s</Key><ETag>%s</ETag><Size>%d</Size></Contents>"
-                    .formatted(
-                        URLEncoder.encode(object.path(), UTF_8), object.version(), object.size()))
-        .collect(
-            Collectors.joining(
-                "",
-                "<ListBucketResult>",
-                "<EncodingType>url</EncodingType><IsTruncated>%s</IsTruncated><NextContinuationToken>%d</NextContinuationToken></ListBucketResult>"
-                    .formatted(startIndex + PAGE_SIZE < objects.size(), startIndex + PAGE_SIZE)))
+    String lastKey = startKey;
+    StringBuilder xml = new StringBuilder("<ListBucketResult><EncodingType>url</EncodingType>");
+    for (StoredObject object : objects.stream().limit(PAGE_SIZE).toList()) {
+      lastKey = object.path();
+      String key = URLEncoder.encode(lastKey, UTF_8);
+      xml.append(
+          object.isDirectory()
+              ? "<CommonPrefixes><Prefix>%s</Prefix></CommonPrefixes>".formatted(key)
+              : "<Contents><Key>%s</Key><ETag>%s</ETag><Size>%d</Size><LastModified>%s</LastModified></Contents>"
+                  .formatted(
+                      key,
+                      object.version(),
+                      object.size(),
+                      Instant.ofEpochMilli(object.modifiedMillis())));
+    }
+    return xml.append(
+            "<IsTruncated>%s</IsTruncated><NextContinuationToken>%s</NextContinuationToken></ListBucketResult>"
+                .formatted(objects.size() > PAGE_SIZE, lastKey))
+        .toString()
         .getBytes(UTF_8);
   }
 }

@@ -10,7 +10,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.connector.Connector;
-import dev.shunter.core.connector.SnapshotChangedException;
 import dev.shunter.core.expression.ComparisonOperator;
 import dev.shunter.core.plan.PlanNode.Filter;
 import dev.shunter.core.plan.PlanNode.Scan;
@@ -156,8 +155,37 @@ final class ParquetFormatTest {
     Scan outdatedScan = createScan(connector, "t");
     writeQuery(directory.resolve("t/2.parquet"), "SELECT 1.6::DOUBLE AS a");
     assertThatThrownBy(() -> readRows(connector, outdatedScan))
-        .isInstanceOf(SnapshotChangedException.class);
+        .hasMessageContaining("stores it as double precision");
     assertThat(readRows(connector, createScan(connector, "t"))).containsExactly("1", "1.6");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "9007199254740993, 0.5::DOUBLE",
+    "0.12345678901234567890, 0.5::FLOAT",
+    "[9007199254740993], [0.5::DOUBLE]"
+  })
+  void refusesToRoundAValueIntoTheWiderType(String exactValue, String floatValue) throws Exception {
+    writeQuery(directory.resolve("t/1.parquet"), "SELECT " + exactValue + " AS a");
+    writeQuery(directory.resolve("t/2.parquet"), "SELECT " + floatValue + " AS a");
+    assertThatThrownBy(() -> readRows(connector, createScan(connector, "t")))
+        .hasMessageContainingAll("t/1.parquet", "rounded");
+  }
+
+  /** Changes the converted type of column {@code qq} from INT_32 to UTF8. */
+  @Test
+  void refusesOnlyTheColumnWithAnInvalidAnnotation() throws Exception {
+    Path file = directory.resolve("t.parquet");
+    writeQuery(file, "SELECT 1 AS qq, 2 AS b");
+    String content = HexFormat.of().formatHex(Files.readAllBytes(file));
+    Files.write(file, HexFormat.of().parseHex(content.replace("71712522", "71712500")));
+    Scan scan = createScan(connector, "t");
+    assertThatThrownBy(() -> readRows(connector, scan))
+        .hasMessageContainingAll(
+            "t.parquet", "qq", "STRING cannot annotate the physical type INT32");
+    assertThat(
+            readRows(connector, new Scan(scan.table(), scan.columns().subList(1, 2), List.of(1))))
+        .containsExactly("2");
   }
 
   @Test

@@ -10,6 +10,7 @@ import dev.hardwood.metadata.ColumnOrder;
 import dev.hardwood.metadata.PageLocation;
 import dev.hardwood.metadata.RepetitionType;
 import dev.hardwood.metadata.Statistics;
+import dev.hardwood.schema.ColumnSchema;
 import dev.hardwood.schema.SchemaNode;
 import dev.hardwood.schema.SchemaNode.GroupNode;
 import dev.hardwood.schema.SchemaNode.PrimitiveNode;
@@ -22,6 +23,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
 
@@ -38,15 +40,19 @@ public final class FileColumn {
   private final SchemaNode field;
   private final List<Integer> leafIndexes = new ArrayList<>();
   private final List<ValueDecoder> decoders = new ArrayList<>();
+  private final List<String> defects = new ArrayList<>();
   private final boolean isFlat;
   private final Type type;
   private final AtomicReferenceArray<@Nullable ValueRange> rowGroupRanges;
   private final AtomicReferenceArray<@Nullable PageIndex> pageIndexes;
   private volatile @Nullable ValueRange fileRange;
 
-  FileColumn(ParquetFile file, SchemaNode field) {
+  FileColumn(ParquetFile file, SchemaNode field, boolean hasDuplicateName) {
     this.file = file;
     this.field = field;
+    if (hasDuplicateName) {
+      defects.add("two columns have this name");
+    }
     collectLeaves(field);
     isFlat = field instanceof PrimitiveNode && field.repetitionType() != RepetitionType.REPEATED;
     type = isFlat ? decoders.getFirst().type() : NestedReader.getType(field, decoders);
@@ -56,6 +62,16 @@ public final class FileColumn {
 
   public Type getType() {
     return type;
+  }
+
+  /** Throws 0A000 if the values cannot be decoded. The file's other columns remain readable. */
+  public void requireSupported() {
+    if (!defects.isEmpty()) {
+      throw file.createFailure(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "column \"" + field.name() + "\": " + defects.getFirst(),
+          null);
+    }
   }
 
   /** Returns the union of the row groups' ranges. */
@@ -223,11 +239,25 @@ public final class FileColumn {
   private void collectLeaves(SchemaNode node) {
     if (node instanceof PrimitiveNode leaf) {
       leafIndexes.add(leaf.columnIndex());
-      decoders.add(
-          ValueDecoders.createDecoder(
-              file.getLeafSchema(leaf.columnIndex()), file.getMetadata().keyValueMetadata()));
-    } else {
-      ((GroupNode) node).children().forEach(this::collectLeaves);
+      ColumnSchema schema = file.getLeafSchema(leaf.columnIndex());
+      if (!ValueDecoders.hasValidAnnotation(schema)) {
+        defects.add(
+            "the logical type %s cannot annotate the physical type %s"
+                .formatted(
+                    schema
+                        .logicalType()
+                        .getClass()
+                        .getSimpleName()
+                        .replace("Type", "")
+                        .toUpperCase(Locale.ROOT),
+                    schema.type()));
+      }
+      decoders.add(ValueDecoders.createDecoder(schema, file.getMetadata().keyValueMetadata()));
+    } else if (node instanceof GroupNode group) {
+      if (group.isVariant()) {
+        defects.add("the logical type VARIANT is not supported");
+      }
+      group.children().forEach(this::collectLeaves);
     }
   }
 }

@@ -121,9 +121,10 @@ final class PageCursor {
   }
 
   /** Hardwood decodes all levels as RLE, whatever the page declares. */
-  private static void checkLevelEncoding(int maximumLevel, Encoding encoding) throws IOException {
+  private static void checkLevelEncoding(int maximumLevel, Encoding encoding) {
     if (maximumLevel > 0 && encoding != Encoding.RLE) {
-      throw new IOException("levels in the encoding " + encoding + " are not supported");
+      throw new UnsupportedOperationException(
+          "levels in the encoding " + encoding + " are not supported");
     }
   }
 

@@ -21,6 +21,7 @@ import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
 import dev.shunter.core.type.Type;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
@@ -33,9 +34,16 @@ import org.jspecify.annotations.Nullable;
 
 /** The metadata of one version of a Parquet file. Holds no rows. Thread-safe. */
 public final class ParquetFile {
+  /** The SQLSTATE for a file that starts as Parquet and has no footer. */
+  public static final SqlState INCOMPLETE_STATE = SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE;
+
+  /** The SQLSTATE for a file that neither starts nor ends as Parquet. */
+  public static final SqlState OTHER_FORMAT_STATE = SqlState.WRONG_OBJECT_TYPE;
+
   private static final int TAIL_LENGTH = 64 << 10;
   private static final int TRAILER_LENGTH = 8;
   private static final String MAGIC = "PAR1";
+  private static final String ENCRYPTED_MAGIC = "PARE";
 
   /** The ratio of parsed metadata's heap size to its size in the file. */
   private static final int METADATA_EXPANSION = 12;
@@ -62,7 +70,7 @@ public final class ParquetFile {
           FileSchema.fromSchemaElements(
               metadata.schema().stream().map(ParquetFile::repairInterval).toList());
       for (SchemaNode field : schema.getRootNode().children()) {
-        columns.putIfAbsent(field.name(), new FileColumn(this, field));
+        columns.put(field.name(), new FileColumn(this, field, columns.containsKey(field.name())));
       }
       for (RowGroup rowGroup : metadata.rowGroups()) {
         for (ColumnChunk chunk : rowGroup.columns()) {
@@ -85,6 +93,10 @@ public final class ParquetFile {
 
   public @Nullable FileColumn findColumn(String name) {
     return columns.get(name);
+  }
+
+  public boolean hasProperty(String key) {
+    return metadata.keyValueMetadata().containsKey(key);
   }
 
   public int getRowGroupCount() {
@@ -154,15 +166,24 @@ public final class ParquetFile {
 
   /** Turns a decoding failure into an error that names the file; passes a SQL error through. */
   SqlException createReadFailure(Exception cause) {
-    return cause instanceof SqlException failure
-        ? failure
-        : new SqlException(
-            SqlState.DATA_CORRUPTED,
-            "cannot read Parquet file "
-                + describeLocation()
-                + ": "
-                + Objects.requireNonNullElse(cause.getMessage(), cause.toString()),
-            cause);
+    return switch (cause) {
+      case SqlException failure -> failure;
+      case UnsupportedOperationException _ ->
+          createFailure(SqlState.FEATURE_NOT_SUPPORTED, cause.getMessage(), cause);
+      case IOException _,
+          UncheckedIOException _,
+          IllegalArgumentException _,
+          IllegalStateException _
+          when cause.getMessage() != null ->
+          createFailure(SqlState.DATA_CORRUPTED, cause.getMessage(), cause);
+      default ->
+          createFailure(SqlState.DATA_CORRUPTED, "its metadata or a page is malformed", cause);
+    };
+  }
+
+  SqlException createFailure(SqlState state, @Nullable String reason, @Nullable Exception cause) {
+    return new SqlException(
+        state, "cannot read Parquet file " + describeLocation() + ": " + reason, cause);
   }
 
   String describeLocation() {
@@ -192,16 +213,28 @@ public final class ParquetFile {
         : new ByteRange(offset, offset + length);
   }
 
+  private SqlException explainMissingFooter(byte[] tail, ReadScope scope) {
+    byte[] head =
+        tail.length == object.size()
+            ? tail
+            : store.readRange(object, new ByteRange(0, MAGIC.length()), scope);
+    String magic = new String(head, 0, Math.min(head.length, MAGIC.length()), UTF_8);
+    if (MAGIC.startsWith(magic)) {
+      return createFailure(
+          INCOMPLETE_STATE, "it is incomplete, since it has no footer; finish or remove it", null);
+    }
+    return magic.equals(ENCRYPTED_MAGIC)
+        ? createFailure(SqlState.FEATURE_NOT_SUPPORTED, "encryption is not supported", null)
+        : createFailure(OTHER_FORMAT_STATE, "it is in another format; convert or remove it", null);
+  }
+
   private ByteBuffer readFooter(ReadScope scope) throws IOException {
     long size = object.size();
     byte[] tail =
         store.readRange(object, new ByteRange(Math.max(0, size - TAIL_LENGTH), size), scope);
     if (tail.length < TRAILER_LENGTH
         || !new String(tail, tail.length - MAGIC.length(), MAGIC.length(), UTF_8).equals(MAGIC)) {
-      throw new IOException(
-          "it does not end with "
-              + MAGIC
-              + ", so it is incomplete, encrypted or in another format");
+      throw explainMissingFooter(tail, scope);
     }
     int footerEnd = tail.length - TRAILER_LENGTH;
     int length = ByteBuffer.wrap(tail).order(ByteOrder.LITTLE_ENDIAN).getInt(footerEnd);

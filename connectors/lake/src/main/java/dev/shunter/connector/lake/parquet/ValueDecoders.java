@@ -8,6 +8,7 @@ import dev.hardwood.metadata.LogicalType;
 import dev.hardwood.metadata.PhysicalType;
 import dev.hardwood.schema.ColumnSchema;
 import dev.shunter.connector.lake.parquet.IntegerReader.Conversion;
+import dev.shunter.core.error.SqlException;
 import dev.shunter.core.text.Bytes;
 import dev.shunter.core.type.Interval;
 import dev.shunter.core.type.TextCodec;
@@ -32,13 +33,43 @@ final class ValueDecoders {
   private static final long MICROSECONDS_PER_DAY = 86_400_000_000L;
   private static final long JULIAN_DAY_OF_EPOCH = 2_440_588;
   private static final long FIRST_GREGORIAN_DAY = LocalDate.of(1582, 10, 15).toEpochDay();
+  private static final long START_OF_1900 =
+      LocalDate.of(1900, 1, 1).toEpochDay() * MICROSECONDS_PER_DAY;
   private static final int UNSIGNED_LONG_PRECISION = 20;
 
   private ValueDecoders() {}
 
+  /** Tests whether the format allows a column's logical type on its physical type. */
+  static boolean hasValidAnnotation(ColumnSchema schema) {
+    PhysicalType type = schema.type();
+    boolean isBinary = type == PhysicalType.BYTE_ARRAY || type == PhysicalType.FIXED_LEN_BYTE_ARRAY;
+    int length = type == PhysicalType.FIXED_LEN_BYTE_ARRAY ? schema.typeLength() : 0;
+    return switch (schema.logicalType()) {
+      case LogicalType.StringType _, LogicalType.EnumType _, LogicalType.JsonType _ -> isBinary;
+      case LogicalType.UuidType _ -> length == 16;
+      case LogicalType.Float16Type _ -> length == 2;
+      case LogicalType.IntervalType _ -> length == 12;
+      case LogicalType.DecimalType _ ->
+          isBinary || type == PhysicalType.INT32 || type == PhysicalType.INT64;
+      case LogicalType.IntType integer ->
+          type == (integer.bitWidth() == Long.SIZE ? PhysicalType.INT64 : PhysicalType.INT32);
+      case LogicalType.DateType _ -> type == PhysicalType.INT32;
+      case LogicalType.TimeType time ->
+          type
+              == (time.unit() == LogicalType.TimeUnit.MILLIS
+                  ? PhysicalType.INT32
+                  : PhysicalType.INT64);
+      case LogicalType.TimestampType _ -> type == PhysicalType.INT64;
+      case null, default -> true;
+    };
+  }
+
   static ValueDecoder createDecoder(ColumnSchema schema, Map<String, String> fileMetadata) {
     boolean isLegacy = usesHybridCalendar(fileMetadata, schema.type() == PhysicalType.INT96);
-    return switch (schema.logicalType()) {
+    String writerZone = fileMetadata.getOrDefault("org.apache.spark.timeZone", "UTC");
+    long earliest =
+        isLegacy && !writerZone.matches("(Etc/)?(UTC|GMT)|Z") ? START_OF_1900 : Long.MIN_VALUE;
+    return switch (hasValidAnnotation(schema) ? schema.logicalType() : null) {
       case LogicalType.NullType _ ->
           new ValueDecoder(Type.UNKNOWN, false, (_, _, output) -> output.appendNull());
       case LogicalType.StringType _, LogicalType.EnumType _ ->
@@ -81,12 +112,15 @@ final class ValueDecoders {
               new Conversion(
                   0,
                   timestamp.unit() == LogicalType.TimeUnit.MICROS ? Long.MAX_VALUE : 0,
-                  value -> convertTimestamp(value, timestamp.unit(), isLegacy)));
-      case null, default -> createPhysicalDecoder(schema.type(), isLegacy);
+                  value ->
+                      requireRebasable(
+                          convertTimestamp(value, timestamp.unit(), isLegacy), earliest)));
+      case null, default -> createPhysicalDecoder(schema.type(), isLegacy, earliest);
     };
   }
 
-  private static ValueDecoder createPhysicalDecoder(PhysicalType type, boolean isLegacy) {
+  private static ValueDecoder createPhysicalDecoder(
+      PhysicalType type, boolean isLegacy, long earliest) {
     return switch (type) {
       case BOOLEAN ->
           new ValueDecoder(
@@ -106,7 +140,10 @@ final class ValueDecoders {
               true,
               (page, index, output) -> output.appendDouble(((DoublePage) page).get(index)));
       case INT96 ->
-          createBytesDecoder(Type.TIMESTAMP, false, bytes -> decodeInt96(bytes, isLegacy));
+          createBytesDecoder(
+              Type.TIMESTAMP,
+              false,
+              bytes -> requireRebasable(decodeInt96(bytes, isLegacy), earliest));
       // An unknown logical type, with an order of its own, looks like no annotation.
       case BYTE_ARRAY, FIXED_LEN_BYTE_ARRAY ->
           createBytesDecoder(Type.BYTEA, false, bytes -> bytes);
@@ -218,6 +255,15 @@ final class ValueDecoders {
     }
     long days = Math.floorDiv(microseconds, MICROSECONDS_PER_DAY);
     return microseconds + (convertDate(days, true) - days) * MICROSECONDS_PER_DAY;
+  }
+
+  /** Spark's legacy mode shifts earlier timestamps by the history of the writer's time zone. */
+  private static long requireRebasable(long microseconds, long earliest) {
+    if (microseconds < earliest) {
+      throw SqlException.createUnsupported(
+          "a timestamp before 1900 from Spark's legacy mode outside UTC");
+    }
+    return microseconds;
   }
 
   private static long convertToMicroseconds(long value, LogicalType.TimeUnit unit) {

@@ -2,9 +2,13 @@ package dev.shunter.connector.lake.store;
 
 import dev.shunter.core.connector.BackendUnavailableException;
 import dev.shunter.core.connector.SnapshotChangedException;
+import dev.shunter.core.error.SqlException;
+import dev.shunter.core.error.SqlState;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.FileSystemLoopException;
 import java.nio.file.FileVisitOption;
 import java.nio.file.FileVisitResult;
 import java.nio.file.Files;
@@ -29,28 +33,25 @@ public final class DirectoryStore implements ObjectStore {
   }
 
   @Override
-  public List<StoredObject> listObjects(String prefix) {
+  public List<StoredObject> listObjects(String prefix, boolean isRecursive) {
     List<StoredObject> objects = new ArrayList<>();
     try {
       Files.walkFileTree(
-          root.resolve(
-              prefix.contains("/") ? prefix.substring(0, prefix.lastIndexOf('/')) : prefix),
+          root.resolve(prefix),
           Set.of(FileVisitOption.FOLLOW_LINKS),
-          Integer.MAX_VALUE,
+          isRecursive ? Integer.MAX_VALUE : 1,
           new SimpleFileVisitor<>() {
             @Override
             public FileVisitResult preVisitDirectory(
                 Path directory, BasicFileAttributes attributes) {
-              String path = root.relativize(directory).toString();
-              return path.startsWith(prefix) || prefix.startsWith(path)
-                  ? FileVisitResult.CONTINUE
-                  : FileVisitResult.SKIP_SUBTREE;
+              return visitFile(directory, attributes);
             }
 
             @Override
             public FileVisitResult visitFile(Path file, BasicFileAttributes attributes) {
-              if (attributes.isRegularFile()
-                  && root.relativize(file).toString().startsWith(prefix)) {
+              if (attributes.isSymbolicLink()) {
+                objects.add(describeUnreadable(file, "the target of the link is missing"));
+              } else if (!attributes.isOther()) {
                 objects.add(describeFile(file, attributes));
               }
               return FileVisitResult.CONTINUE;
@@ -59,10 +60,15 @@ public final class DirectoryStore implements ObjectStore {
             @Override
             public FileVisitResult visitFileFailed(Path file, IOException failure)
                 throws IOException {
-              if (failure instanceof NoSuchFileException || file.endsWith("lost+found")) {
-                return FileVisitResult.CONTINUE;
+              switch (failure) {
+                case NoSuchFileException _ -> {}
+                case AccessDeniedException _ when !file.equals(root) ->
+                    objects.add(describeUnreadable(file, "permission denied"));
+                case FileSystemLoopException _ ->
+                    objects.add(describeUnreadable(file, "the link forms a cycle"));
+                default -> throw failure;
               }
-              throw failure;
+              return FileVisitResult.CONTINUE;
             }
           });
     } catch (IOException e) {
@@ -93,10 +99,21 @@ public final class DirectoryStore implements ObjectStore {
       return buffer.array();
     } catch (NoSuchFileException _) {
       throw new SnapshotChangedException(backendName);
+    } catch (AccessDeniedException e) {
+      throw new SqlException(
+          SqlState.INSUFFICIENT_PRIVILEGE,
+          "cannot read \"%s\" of backend \"%s\": permission denied"
+              .formatted(object.path(), backendName),
+          e);
     } catch (IOException e) {
       scope.throwIfAborted();
       throw new BackendUnavailableException(backendName, "cannot read " + file + ": " + e, e);
     }
+  }
+
+  @Override
+  public boolean hasPartialWrites() {
+    return true;
   }
 
   @Override
@@ -111,8 +128,13 @@ public final class DirectoryStore implements ObjectStore {
 
   private StoredObject describeFile(Path file, BasicFileAttributes attributes) {
     return new StoredObject(
-        root.relativize(file).toString(),
-        attributes.size(),
-        attributes.fileKey() + "@" + attributes.lastModifiedTime().to(TimeUnit.NANOSECONDS));
+        root.relativize(file).toString() + (attributes.isDirectory() ? "/" : ""),
+        attributes.isDirectory() ? 0 : attributes.size(),
+        attributes.fileKey() + "@" + attributes.lastModifiedTime().to(TimeUnit.NANOSECONDS),
+        attributes.lastModifiedTime().toMillis());
+  }
+
+  private StoredObject describeUnreadable(Path file, String reason) {
+    return new StoredObject(root.relativize(file).toString(), -1, reason, 0);
   }
 }

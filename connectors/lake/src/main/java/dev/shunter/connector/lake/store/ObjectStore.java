@@ -5,10 +5,15 @@ import java.util.List;
 /** Read access to files. Every method reports an unreachable store as HV00N. Thread-safe. */
 public interface ObjectStore extends AutoCloseable {
   /**
-   * Lists, ordered by path, at least the objects under a prefix that contains a slash, or the
-   * top-level object of that name.
+   * Lists, ordered by path, at least the objects in a directory, or the file of that path.
+   *
+   * @param prefix a directory if it is empty or ends with a slash
+   * @param isRecursive whether to list the content of subdirectories, or only their names
    */
-  List<StoredObject> listObjects(String prefix);
+  List<StoredObject> listObjects(String prefix, boolean isRecursive);
+
+  /** Tests whether a file is visible while it is written. */
+  boolean hasPartialWrites();
 
   /**
    * Reads bytes of exactly the listed version of an object.

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.ByteArrayInputStream;
 import java.net.URLDecoder;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -35,7 +36,14 @@ record S3Listing(List<StoredObject> objects, @Nullable String continuationToken)
       if (event == XMLStreamConstants.START_ELEMENT) {
         String name = reader.getLocalName();
         switch (name) {
-          case "Key", "Size", "ETag", "IsTruncated", "NextContinuationToken", "EncodingType" ->
+          case "Key",
+              "Prefix",
+              "LastModified",
+              "Size",
+              "ETag",
+              "IsTruncated",
+              "NextContinuationToken",
+              "EncodingType" ->
               fields.put(name, reader.getElementText());
           default -> {}
         }
@@ -45,14 +53,15 @@ record S3Listing(List<StoredObject> objects, @Nullable String continuationToken)
             new StoredObject(
                 takeField(fields, "Key"),
                 Long.parseLong(takeField(fields, "Size")),
-                takeField(fields, "ETag")));
+                takeField(fields, "ETag"),
+                Instant.parse(takeField(fields, "LastModified")).toEpochMilli()));
+      } else if (event == XMLStreamConstants.END_ELEMENT
+          && reader.getLocalName().equals("CommonPrefixes")) {
+        objects.add(StoredObject.createDirectory(takeField(fields, "Prefix")));
       }
     }
     if ("url".equals(fields.get("EncodingType"))) {
-      objects.replaceAll(
-          object ->
-              new StoredObject(
-                  URLDecoder.decode(object.path(), UTF_8), object.size(), object.version()));
+      objects.replaceAll(object -> object.withPath(URLDecoder.decode(object.path(), UTF_8)));
     }
     return new S3Listing(
         objects,

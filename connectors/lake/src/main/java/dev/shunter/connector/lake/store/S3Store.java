@@ -12,6 +12,7 @@ import dev.shunter.core.connector.SnapshotChangedException;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
 import java.nio.ByteBuffer;
+import java.time.DateTimeException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -46,15 +47,16 @@ public final class S3Store implements ObjectStore {
   }
 
   @Override
-  public List<StoredObject> listObjects(String prefix) {
+  public List<StoredObject> listObjects(String prefix, boolean isRecursive) {
     List<StoredObject> objects = new ArrayList<>();
     Map<String, String> parameters = createListParameters(prefix);
+    if (!isRecursive) {
+      parameters.put("delimiter", "/");
+    }
     while (true) {
       S3Listing listing = requestListing(parameters, ReadScope.createWithoutDeadline());
       for (StoredObject object : listing.objects()) {
-        objects.add(
-            new StoredObject(
-                object.path().substring(keyPrefix.length()), object.size(), object.version()));
+        objects.add(object.withPath(object.path().substring(keyPrefix.length())));
       }
       String token = listing.continuationToken();
       if (token == null) {
@@ -88,10 +90,21 @@ public final class S3Store implements ObjectStore {
       throw new SnapshotChangedException(backendName);
     }
     if (!isSuccess || response.body().length != range.length()) {
-      throw createFailure("reading \"" + object.path() + "\"", response);
+      String action = "reading \"" + object.path() + "\"";
+      // The listing has succeeded, so a refusal concerns only this object.
+      throw status == 403
+          ? new SqlException(
+              SqlState.INSUFFICIENT_PRIVILEGE,
+              "backend \"" + backendName + "\": " + describeFailure(action, response))
+          : createFailure(action, response);
     }
     latency.recordRead(range, System.nanoTime() - startNanos, scope);
     return response.body();
+  }
+
+  @Override
+  public boolean hasPartialWrites() {
+    return false;
   }
 
   @Override
@@ -133,7 +146,7 @@ public final class S3Store implements ObjectStore {
   private S3Listing parseListing(ByteBuffer body) {
     try {
       return S3Listing.parseListing(body.array());
-    } catch (XMLStreamException | IllegalArgumentException e) {
+    } catch (XMLStreamException | DateTimeException | IllegalArgumentException e) {
       throw new BackendUnavailableException(
           backendName, "the response is not an S3 object list: " + e.getMessage(), e);
     }
@@ -144,16 +157,19 @@ public final class S3Store implements ObjectStore {
         || entityTag.replace("\"", "").equals(object.version().replace("\"", ""));
   }
 
-  private SqlException createFailure(String action, S3Client.Response response) {
+  private static String describeFailure(String action, S3Client.Response response) {
     Matcher matcher =
         Pattern.compile("<Code>(\\w+)</Code>").matcher(new String(response.body(), UTF_8));
     String code = matcher.find() ? matcher.group(1) : "";
-    String reason =
-        action
-            + " returned HTTP status "
-            + response.status()
-            + (code.isEmpty() ? " with " + response.body().length + " bytes" : " (" + code + ")");
-    return response.status() == 429 || code.equals("SlowDown")
+    return action
+        + " returned HTTP status "
+        + response.status()
+        + (code.isEmpty() ? " with " + response.body().length + " bytes" : " (" + code + ")");
+  }
+
+  private SqlException createFailure(String action, S3Client.Response response) {
+    String reason = describeFailure(action, response);
+    return response.status() == 429 || reason.endsWith("(SlowDown)")
         ? new BackendOverloadedException(backendName, reason)
         : new BackendUnavailableException(backendName, reason, null);
   }

@@ -1,4 +1,4 @@
-package dev.shunter.connector.lake;
+package dev.shunter.connector.lake.table;
 
 import dev.shunter.core.type.Type;
 import dev.shunter.core.type.TypeKind;
@@ -7,11 +7,11 @@ import java.util.EnumSet;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the type of a column that files store with different types. */
-final class TypeWidening {
+public final class TypeWidening {
   private TypeWidening() {}
 
   /** Returns the narrowest type that holds the values of both, or null if there is none. */
-  static @Nullable Type findCommonType(Type first, Type second) {
+  public static @Nullable Type findCommonType(Type first, Type second) {
     if (first.equals(second) || second.kind() == TypeKind.UNKNOWN) {
       return first;
     }

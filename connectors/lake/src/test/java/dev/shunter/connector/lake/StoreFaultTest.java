@@ -12,10 +12,7 @@ import dev.shunter.core.connector.BackendUnavailableException;
 import dev.shunter.core.connector.Connector;
 import dev.shunter.core.connector.FragmentArguments;
 import dev.shunter.core.connector.SessionOptions;
-import dev.shunter.core.connector.SnapshotChangedException;
-import dev.shunter.core.expression.ComparisonOperator;
 import dev.shunter.core.function.EvaluationContext;
-import dev.shunter.core.plan.PlanNode.Filter;
 import dev.shunter.core.plan.PlanNode.Scan;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -24,7 +21,6 @@ import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -32,8 +28,8 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Freshness, pinned file lists, cancellation and unreachable stores. */
-final class SnapshotAndFaultTest {
+/** Cancellation and unreachable stores. */
+final class StoreFaultTest {
   @TempDir Path directory;
   private MockS3Server server;
   private Connector s3Connector;
@@ -49,71 +45,6 @@ final class SnapshotAndFaultTest {
   void stopServer() {
     s3Connector.close();
     server.close();
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void seesEveryEarlierChangeAndPinsFilesPerSession(boolean isS3) throws Exception {
-    Connector connector = isS3 ? s3Connector : LakeFixture.openDirectory(directory);
-    Scan scan = createScan(connector, "t");
-    try (BackendSession session = LakeFixture.openSession(connector, true)) {
-      assertThat(readRows(connector, session, scan, 1)).containsExactly("1");
-      writeQuery(directory.resolve("t/b.parquet"), "SELECT 2 AS v");
-      assertThat(readRows(connector, session, scan, 1)).containsExactly("1");
-      assertThat(readRows(connector, scan)).containsExactly("1", "2");
-
-      writeQuery(directory.resolve("t/a b+ü.parquet"), "SELECT 3 AS v");
-      assertThatThrownBy(() -> readRows(connector, session, scan, 1))
-          .isInstanceOf(SnapshotChangedException.class);
-      assertThat(readRows(connector, scan)).containsExactly("3", "2");
-    }
-    Files.delete(directory.resolve("t/b.parquet"));
-    assertThat(readRows(connector, scan)).containsExactly("3");
-  }
-
-  @Test
-  void keepsPartitionsOfEarlierStatementsInLaterListings() throws Exception {
-    writeQuery(directory.resolve("u/p=a/1.parquet"), "SELECT 1 AS v");
-    writeQuery(directory.resolve("u/p=ab/1.parquet"), "SELECT 2 AS v");
-    Scan scan = createScan(s3Connector, "u");
-    try (BackendSession session = LakeFixture.openSession(s3Connector, true)) {
-      assertThat(
-              readRows(
-                  s3Connector,
-                  session,
-                  new Filter(scan, LakeFixture.matchKeys(scan, "p", List.of("c", "a", "a"))),
-                  1))
-          .containsExactly("1|a");
-      writeQuery(directory.resolve("u/p=a/2.parquet"), "SELECT 3 AS v");
-      writeQuery(directory.resolve("u/p=c/1.parquet"), "SELECT 4 AS v");
-      assertThat(readRows(s3Connector, session, scan, 1)).containsExactly("1|a", "2|ab");
-      writeQuery(directory.resolve("u/p=ab/2.parquet"), "SELECT 5 AS v");
-      assertThat(
-              readRows(
-                  s3Connector,
-                  session,
-                  new Filter(scan, LakeFixture.matchKeys(scan, "p", List.of("ab"))),
-                  1))
-          .containsExactly("2|ab");
-    }
-    assertThat(readRows(s3Connector, scan)).hasSize(5);
-  }
-
-  @Test
-  void neverSharesListingThatStartedEarlier() throws Exception {
-    Scan scan = createScan(s3Connector, "t");
-    MockS3Server.Pause pause = server.pauseNextResponse(false);
-    CompletableFuture<List<String>> earlier =
-        CompletableFuture.supplyAsync(
-            () -> readRows(s3Connector, scan), Thread::startVirtualThread);
-    pause.reached().join();
-    writeQuery(directory.resolve("t/b.parquet"), "SELECT 2 AS v");
-    CompletableFuture<List<String>> later =
-        CompletableFuture.supplyAsync(
-            () -> readRows(s3Connector, scan), Thread::startVirtualThread);
-    pause.released().completeOnTimeout(null, 200, TimeUnit.MILLISECONDS);
-    assertThat(earlier.join()).containsExactly("1");
-    assertThat(later.join()).containsExactly("1", "2");
   }
 
   @ParameterizedTest
@@ -198,29 +129,6 @@ final class SnapshotAndFaultTest {
           });
       assertThat(rowCounts).hasSize(16).containsOnly(1);
     }
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void listsOnlyThePartitionsWithTheCommonPrefixOfARange(boolean isS3) throws Exception {
-    for (String month : List.of("2025-11", "2025-12", "2026-09", "2026-10", "2026-11")) {
-      writeQuery(directory.resolve("u/p=" + month + "/1.parquet"), "SELECT 1 AS v");
-    }
-    Connector connector = isS3 ? s3Connector : LakeFixture.openDirectory(directory);
-    Scan scan = createScan(connector, "u");
-    Filter range =
-        new Filter(
-            new Filter(
-                scan, LakeFixture.compareColumn(scan, "p", ComparisonOperator.GREATER, "2026-10")),
-            LakeFixture.compareColumn(scan, "p", ComparisonOperator.LESS_OR_EQUAL, "2026-12"));
-    server.takeListingCount();
-    try (BackendSession session = LakeFixture.openSession(connector, true)) {
-      assertThat(readRows(connector, session, range, 1)).containsExactly("1|2026-11");
-      assertThat(server.takeListingCount()).isEqualTo(isS3 ? 1 : 0);
-      writeQuery(directory.resolve("u/p=2026-12/1.parquet"), "SELECT 2 AS v");
-      assertThat(readRows(connector, session, scan, 1)).hasSize(5);
-    }
-    assertThat(readRows(connector, range)).containsExactly("1|2026-11", "2|2026-12");
   }
 
   @Test

@@ -1,0 +1,135 @@
+package dev.shunter.connector.lake;
+
+import dev.shunter.connector.lake.parquet.ValueRange;
+import dev.shunter.connector.lake.snapshot.LakeSnapshot;
+import dev.shunter.connector.lake.snapshot.ListedObjects;
+import dev.shunter.connector.lake.snapshot.ListingKey;
+import dev.shunter.connector.lake.store.ReadScope;
+import dev.shunter.connector.lake.table.DataFile;
+import dev.shunter.connector.lake.table.DataPaths;
+import dev.shunter.connector.lake.table.TableEntries;
+import dev.shunter.connector.lake.table.TableFiles;
+import dev.shunter.connector.lake.table.TableHandle;
+import dev.shunter.core.error.SqlException;
+import dev.shunter.core.error.SqlState;
+import dev.shunter.core.function.EvaluationContext;
+import dev.shunter.core.vector.Vector;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+
+/** Finds the files that a fragment's predicate does not exclude by their paths. */
+final class FileFinder {
+  /** A request costs about as much as listing this many directories within another request. */
+  private static final int DIRECTORIES_PER_REQUEST = 6;
+
+  private final LakeFragment fragment;
+  private final ZoneTest zoneTest;
+  private final EvaluationContext context;
+
+  FileFinder(LakeFragment fragment, ZoneTest zoneTest, EvaluationContext context) {
+    this.fragment = fragment;
+    this.zoneTest = zoneTest;
+    this.context = context;
+  }
+
+  /**
+   * Descends level by level, and tests the names of the directories that exist. Constructing a name
+   * from the predicate would miss other spellings, and files outside the usual layout.
+   */
+  List<DataFile> findFiles(LakeSnapshot snapshot, TableFiles tableFiles, ReadScope scope) {
+    List<DataFile> files = new ArrayList<>();
+    List<ListingKey> keys = List.of(createKey(fragment.getHandle().prefix(), Set.of(), snapshot));
+    while (!keys.isEmpty()) {
+      List<ListedObjects> listings = snapshot.pinListings(keys);
+      List<ListingKey> nextKeys = new ArrayList<>();
+      for (int index = 0; index < keys.size(); index++) {
+        ListingKey key = keys.get(index);
+        TableEntries entries =
+            listings.get(index).getEntries(fragment.getTable(), tableFiles, scope);
+        if (entries.hasNewColumn() && fragment.readsAllColumns()) {
+          throw new SqlException(
+              SqlState.FDW_ERROR,
+              "table " + fragment.getTable() + " has a new column; repeat the query");
+        }
+        List<ListingKey> innerKeys = findInnerKeys(key, entries, snapshot);
+        nextKeys.addAll(innerKeys);
+        if (!innerKeys.contains(new ListingKey(key.prefix(), true))) {
+          entries.files().stream().filter(this::canMatch).forEach(files::add);
+        }
+      }
+      keys = nextKeys;
+    }
+    files.sort(Comparator.comparing(file -> file.object().path()));
+    return files;
+  }
+
+  /** Returns the listings that cover the matching subdirectories which {@code key} omits. */
+  private List<ListingKey> findInnerKeys(
+      ListingKey key, TableEntries entries, LakeSnapshot snapshot) {
+    if (key.isRecursive()) {
+      return List.of();
+    }
+    List<ListingKey> keys =
+        entries.directories().stream()
+            .filter(
+                directory ->
+                    directory.object().path().length() > key.prefix().length() + 1
+                        && canMatch(directory))
+            .map(
+                directory ->
+                    createKey(
+                        directory.object().path(), directory.partitionValues().keySet(), snapshot))
+            .toList();
+    return keys.size()
+            > Math.max(
+                DIRECTORIES_PER_REQUEST, entries.directories().size() / DIRECTORIES_PER_REQUEST)
+        ? List.of(new ListingKey(key.prefix(), true))
+        : keys;
+  }
+
+  private ListingKey createKey(String prefix, Set<String> decidedNames, LakeSnapshot snapshot) {
+    ListingKey recursiveKey = new ListingKey(prefix, DataPaths.isDirectory(prefix));
+    TableHandle handle = fragment.getHandle();
+    boolean canPrune =
+        handle.isListedByPartition()
+            && !snapshot.getPinnedKeys().contains(recursiveKey)
+            && fragment.getPredicate().getConjuncts().stream()
+                .flatMap(conjunct -> conjunct.inputs().stream())
+                .map(column -> fragment.getTableColumn(column).name())
+                .anyMatch(
+                    name -> handle.partitionNames().contains(name) && !decidedNames.contains(name));
+    return canPrune ? new ListingKey(prefix, false) : recursiveKey;
+  }
+
+  private boolean canMatch(DataFile file) {
+    if (file.partitionValues().isEmpty()) {
+      return true;
+    }
+    if (!zoneTest.canMatch(
+        column ->
+            fragment.isPartitionValue(file, column)
+                ? ValueRange.createConstant(
+                    file.parsePartitionValue(fragment.getTableColumn(column)))
+                : ValueRange.UNKNOWN)) {
+      return false;
+    }
+    for (ScanPredicate.Conjunct conjunct : fragment.getPredicate().getConjuncts()) {
+      if (conjunct.isDecidedByPartition(file, fragment)) {
+        List<Vector> values =
+            conjunct.inputs().stream()
+                .map(fragment::getTableColumn)
+                .map(
+                    column ->
+                        ColumnSource.createConstantVector(
+                            column.type(), file.parsePartitionValue(column), 1))
+                .toList();
+        if (conjunct.retainMatches(values, new int[1], 1, context) == 0) {
+          return false;
+        }
+      }
+    }
+    return true;
+  }
+}

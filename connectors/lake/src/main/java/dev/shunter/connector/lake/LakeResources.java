@@ -1,0 +1,9 @@
+package dev.shunter.connector.lake;
+
+import dev.shunter.connector.lake.parquet.FooterCache;
+import dev.shunter.connector.lake.snapshot.SharedListings;
+import dev.shunter.connector.lake.table.TableFiles;
+
+/** What the sessions of one connector share. */
+record LakeResources(
+    String backendName, FooterCache footers, SharedListings listings, TableFiles tableFiles) {}

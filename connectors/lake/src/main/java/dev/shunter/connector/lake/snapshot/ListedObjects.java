@@ -1,0 +1,45 @@
+package dev.shunter.connector.lake.snapshot;
+
+import dev.shunter.connector.lake.store.ReadScope;
+import dev.shunter.connector.lake.store.StoredObject;
+import dev.shunter.connector.lake.table.TableEntries;
+import dev.shunter.connector.lake.table.TableFiles;
+import dev.shunter.core.catalog.Table;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The result of a listing. Equal consecutive results share an instance, and what it derives. */
+public final class ListedObjects {
+  private record Interpretation(Table table, TableEntries entries) {}
+
+  private final List<StoredObject> objects;
+  private volatile @Nullable Interpretation interpretation;
+
+  ListedObjects(List<StoredObject> objects) {
+    this.objects = objects;
+  }
+
+  public TableEntries getEntries(Table table, TableFiles tableFiles, ReadScope scope) {
+    Interpretation known = interpretation;
+    if (known == null || !known.table().equals(table)) {
+      known = new Interpretation(table, tableFiles.selectEntries(table, objects, scope));
+      interpretation = known;
+    }
+    return known.entries();
+  }
+
+  List<StoredObject> getObjects() {
+    return objects;
+  }
+
+  /** Ignores the versions of directories, which a hidden file also changes. */
+  boolean hasSameContent(ListedObjects other) {
+    return equals(other) || removeDirectoryVersions().equals(other.removeDirectoryVersions());
+  }
+
+  private List<StoredObject> removeDirectoryVersions() {
+    return objects.stream()
+        .map(object -> object.isDirectory() ? StoredObject.createDirectory(object.path()) : object)
+        .toList();
+  }
+}

@@ -1,0 +1,101 @@
+package dev.shunter.connector.lake.snapshot;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import dev.shunter.connector.lake.store.ObjectStore;
+import dev.shunter.connector.lake.store.StoredObject;
+import dev.shunter.connector.lake.table.TableFiles;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Lists objects for concurrent queries with one request in flight per key. A query only shares a
+ * listing that starts after its own call, so it never sees an outdated list.
+ */
+public final class SharedListings {
+  private static final int MAXIMUM_OBJECT_COUNT = 500_000;
+
+  /**
+   * A listing confirms the previous one only within this time, which bounds the life of an object
+   * that both can miss. See journal/lake-snapshots.md.
+   */
+  private static final Duration MAXIMUM_GAP = Duration.ofSeconds(1);
+
+  /**
+   * A listing, which alone proves nothing because it is not atomic. The store held exactly {@code
+   * objects} from the end of the first of a run of equal listings to the start of the last.
+   *
+   * @param sinceNanos the end of the first listing of the run
+   * @param untilNanos the start of this listing; before {@code sinceNanos} if it is the first
+   */
+  record Listing(ListedObjects objects, long sinceNanos, long untilNanos, long endNanos) {}
+
+  private final ObjectStore store;
+  private final long originNanos = System.nanoTime();
+
+  /** The keys that have a running listing loop. */
+  private final Set<ListingKey> runningKeys = new HashSet<>();
+
+  private final Map<ListingKey, CompletableFuture<Listing>> unstartedListings = new HashMap<>();
+  private final Cache<ListingKey, Listing> previousListings =
+      Caffeine.newBuilder()
+          .maximumWeight(MAXIMUM_OBJECT_COUNT)
+          .weigher(
+              (ListingKey _, Listing listing) ->
+                  Math.min(listing.objects().getObjects().size() + 1, MAXIMUM_OBJECT_COUNT / 4))
+          .executor(Runnable::run)
+          .build();
+
+  public SharedListings(ObjectStore store) {
+    this.store = store;
+  }
+
+  synchronized CompletableFuture<Listing> requestListing(ListingKey key) {
+    if (runningKeys.add(key)) {
+      Thread.startVirtualThread(() -> runListings(key));
+    }
+    return unstartedListings.computeIfAbsent(key, _ -> new CompletableFuture<>());
+  }
+
+  private void runListings(ListingKey key) {
+    for (var request = takeRequest(key); request != null; request = takeRequest(key)) {
+      try {
+        Listing listing = listObjects(key);
+        previousListings.put(key, listing);
+        request.complete(listing);
+      } catch (RuntimeException | Error e) {
+        request.completeExceptionally(e);
+      }
+    }
+  }
+
+  private Listing listObjects(ListingKey key) {
+    long startNanos = System.nanoTime() - originNanos;
+    List<StoredObject> objects =
+        store.listObjects(key.prefix(), key.isRecursive()).stream()
+            .filter(object -> TableFiles.isSignificant(object, key.prefix()))
+            .toList();
+    long endNanos = System.nanoTime() - originNanos;
+    Listing previous = previousListings.getIfPresent(key);
+    if (previous == null || !previous.objects().getObjects().equals(objects)) {
+      return new Listing(new ListedObjects(objects), endNanos, startNanos, endNanos);
+    }
+    boolean isSameRun = startNanos - previous.endNanos() <= MAXIMUM_GAP.toNanos();
+    return new Listing(
+        previous.objects(), isSameRun ? previous.sinceNanos() : endNanos, startNanos, endNanos);
+  }
+
+  private synchronized @Nullable CompletableFuture<Listing> takeRequest(ListingKey key) {
+    CompletableFuture<Listing> request = unstartedListings.remove(key);
+    if (request == null) {
+      runningKeys.remove(key);
+    }
+    return request;
+  }
+}

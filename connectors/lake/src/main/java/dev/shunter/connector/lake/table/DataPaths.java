@@ -1,0 +1,69 @@
+package dev.shunter.connector.lake.table;
+
+import dev.shunter.connector.lake.store.StoredObject;
+import java.util.Arrays;
+import java.util.List;
+import java.util.regex.Pattern;
+
+/** What writers' conventions say about the names of files and directories. */
+public final class DataPaths {
+  private static final String CODEC = "(\\.(gz|gzip|snappy|sz|zst|zstd|lz4|lzo|br|brotli|bz2))?";
+  private static final Pattern EXTENSION =
+      Pattern.compile("(?i)\\.(parquet|parq|pq|pqt)" + CODEC + "$");
+  private static final Pattern HIDDEN_PATH =
+      Pattern.compile(
+          "(^|/)(\\.|_[^/=]*(/|$)|lost\\+found(/|$))|\\.(tmp|temp|crc|partial|inprogress|_COPYING_)$");
+  private static final Pattern DATA_NAME =
+      Pattern.compile("part-\\d.*|.*\\.(orc|avro)|(?![A-Z]+$)[^.]*");
+  private static final Pattern TEXT_NAME =
+      Pattern.compile(
+          "(?i).*\\.(csv|tsv|jsonl?|ndjson|txt|md|log|xml|ya?ml|html|pdf|png|jpe?g)" + CODEC);
+
+  /** A number, a date or a generated id, which divides a table and names none. */
+  private static final Pattern ANONYMOUS_DIRECTORY =
+      Pattern.compile("\\d[\\d_.:TZ -]*|[\\p{XDigit}-]{16,}");
+
+  private DataPaths() {}
+
+  /** Tests whether a path, relative to a table or a location, is a marker or uncommitted output. */
+  public static boolean isHidden(String relativePath) {
+    return HIDDEN_PATH.matcher(relativePath).find();
+  }
+
+  /** Tests whether a prefix denotes a directory, as opposed to one file. */
+  public static boolean isDirectory(String prefix) {
+    return prefix.isEmpty() || prefix.endsWith("/");
+  }
+
+  static boolean isCovered(String path, String prefix) {
+    return isDirectory(prefix) ? path.startsWith(prefix) : path.equals(prefix);
+  }
+
+  /** Tests whether a file holds rows even if it is not Parquet, so that it must not be skipped. */
+  static boolean hasDataName(StoredObject object) {
+    return EXTENSION.matcher(object.path()).find()
+        || DATA_NAME.matcher(object.getFileName()).matches();
+  }
+
+  static boolean hasTextName(StoredObject object) {
+    return TEXT_NAME.matcher(object.path()).matches();
+  }
+
+  static boolean isPartition(String directoryName) {
+    return directoryName.indexOf('=') > 0;
+  }
+
+  static boolean isAnonymous(String directoryName) {
+    return ANONYMOUS_DIRECTORY.matcher(directoryName).matches();
+  }
+
+  static String removeExtension(String name) {
+    return EXTENSION.matcher(name).replaceFirst("");
+  }
+
+  /** Returns the names of the directories in a path, outermost first. */
+  static List<String> splitDirectories(String path) {
+    List<String> segments = Arrays.asList(path.split("/", -1));
+    return segments.subList(0, segments.size() - 1);
+  }
+}

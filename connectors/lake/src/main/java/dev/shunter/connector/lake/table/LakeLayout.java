@@ -1,0 +1,74 @@
+package dev.shunter.connector.lake.table;
+
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** Assigns paths to tables, and names the tables. */
+public final class LakeLayout {
+  /** Of two nested prefixes, the inner one comes first. */
+  private final Map<String, String> declaredNames = new TreeMap<>(Comparator.reverseOrder());
+
+  /** Takes the configured path of each declared table, by name, without outer slashes. */
+  public LakeLayout(Map<String, String> declaredPaths) {
+    declaredPaths.forEach(
+        (name, path) -> {
+          declaredNames.put(path, name);
+          declaredNames.put(path + "/", name);
+        });
+  }
+
+  Set<String> getDeclaredNames() {
+    return Set.copyOf(declaredNames.values());
+  }
+
+  boolean isDeclared(String prefix) {
+    return declaredNames.containsKey(prefix);
+  }
+
+  /** Tests whether {@code path} belongs to a table that is declared inside {@code prefix}. */
+  boolean isInNestedDeclaration(String path, String prefix) {
+    return declaredNames.keySet().stream()
+        .anyMatch(
+            declared -> declared.length() > prefix.length() && DataPaths.isCovered(path, declared));
+  }
+
+  /**
+   * Returns the prefix of the table that holds {@code path}, or null if the path is hidden. It is
+   * the innermost declared path, or else the last named directory above any partition.
+   */
+  @Nullable String findTablePrefix(String path) {
+    for (String prefix : declaredNames.keySet()) {
+      if (DataPaths.isCovered(path, prefix)) {
+        return DataPaths.isHidden(path.substring(prefix.length())) ? null : prefix;
+      }
+    }
+    if (DataPaths.isHidden(path)) {
+      return null;
+    }
+    List<String> directories = DataPaths.splitDirectories(path);
+    int prefixLength = directories.isEmpty() ? path.length() : 0;
+    int offset = 0;
+    for (String directory : directories) {
+      if (DataPaths.isPartition(directory)) {
+        break;
+      }
+      offset += directory.length() + 1;
+      if (prefixLength == 0 || !DataPaths.isAnonymous(directory)) {
+        prefixLength = offset;
+      }
+    }
+    return path.substring(0, prefixLength);
+  }
+
+  /** Returns the declared name, or else the prefix with underscores; empty for the location. */
+  String getTableName(String prefix) {
+    String declaredName = declaredNames.get(prefix);
+    return declaredName != null
+        ? declaredName
+        : DataPaths.removeExtension(prefix.replaceFirst("/$", "")).replace('/', '_');
+  }
+}

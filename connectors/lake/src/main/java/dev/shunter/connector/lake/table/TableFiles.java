@@ -1,0 +1,227 @@
+package dev.shunter.connector.lake.table;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.shunter.connector.lake.parquet.ParquetFile;
+import dev.shunter.connector.lake.store.ReadScope;
+import dev.shunter.connector.lake.store.StoredObject;
+import dev.shunter.connector.lake.table.FileSummaries.Summary;
+import dev.shunter.core.catalog.Table;
+import dev.shunter.core.catalog.TableColumn;
+import dev.shunter.core.connector.SnapshotChangedException;
+import dev.shunter.core.error.SqlException;
+import dev.shunter.core.error.SqlState;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * Selects a table's data files from a listing. Discovery and queries apply the same rules, so a
+ * change of layout or schema is noticed by the first query that lists it.
+ */
+public final class TableFiles {
+  private static final Pattern WORDS = Pattern.compile("[\\p{L}_ -]{3,}");
+  private static final Pattern COMMIT_MARKER = Pattern.compile("(.*/|)_(started|committed)_(\\d+)");
+
+  private final LakeLayout layout;
+  private final FileSummaries summaries;
+  private final UnfinishedFiles unfinishedFiles;
+
+  public TableFiles(LakeLayout layout, FileSummaries summaries, UnfinishedFiles unfinishedFiles) {
+    this.layout = layout;
+    this.summaries = summaries;
+    this.unfinishedFiles = unfinishedFiles;
+  }
+
+  /** Tests whether an object under {@code prefix} can affect which files are selected. */
+  public static boolean isSignificant(StoredObject object, String prefix) {
+    return DataPaths.isCovered(object.path(), prefix)
+        && (!DataPaths.isHidden(object.path().substring(prefix.length()))
+            || TableFormat.findRoot(object.path()) != null
+            || COMMIT_MARKER.matcher(object.path()).matches());
+  }
+
+  /**
+   * Interprets a listing of all or a part of {@code table}.
+   *
+   * @throws SqlException HV000, on which the server reads the tables again, if the listing
+   *     contradicts {@code table}
+   */
+  public TableEntries selectEntries(Table table, List<StoredObject> objects, ReadScope scope) {
+    TableHandle handle = (TableHandle) requireNonNull(table.handle());
+    Map<DataFile, Summary> files;
+    try {
+      files = selectFiles(handle.prefix(), objects, scope);
+      rejectSeparateTables(handle.prefix(), files);
+    } catch (UnservedTableException e) {
+      throw new SqlException(
+          SqlState.FDW_ERROR, "cannot read table " + table + ": " + e.getMessage(), e);
+    }
+    for (StoredObject object : objects) {
+      if (object.size() == 0
+          && !object.isDirectory()
+          && DataPaths.hasDataName(object)
+          && layout.findTablePrefix(object.path()) != null) {
+        unfinishedFiles.awaitWriter(object, scope);
+      }
+    }
+    Set<String> newNames = new HashSet<>();
+    files.forEach(
+        (file, summary) -> {
+          if (summary.failure() instanceof SnapshotChangedException change) {
+            throw change;
+          } else if (summary.hasFailed(ParquetFile.INCOMPLETE_STATE)) {
+            unfinishedFiles.awaitWriter(file.object(), scope);
+          } else if (!Collections.disjoint(summary.independentNames(), handle.partitionNames())
+              || !fitsPartitionTypes(file, table)) {
+            throw new SqlException(
+                SqlState.FDW_ERROR,
+                "the schema of table %s has changed: the partition values of \"%s\" have another type, or differ from its stored values"
+                    .formatted(table, file.object().path()));
+          }
+          summary.columns().forEach(column -> newNames.add(column.name()));
+          newNames.addAll(file.partitionValues().keySet());
+        });
+    table.columns().forEach(column -> newNames.remove(column.name()));
+    List<DataFile> directories =
+        objects.stream()
+            .filter(object -> object.isDirectory() && layout.findTablePrefix(object.path()) != null)
+            .map(object -> DataFile.parsePath(object, handle.prefix()))
+            // A directory without usable values is never pruned, and may turn out to be empty.
+            .map(
+                directory ->
+                    fitsPartitionTypes(directory, table)
+                        ? directory
+                        : new DataFile(directory.object(), Map.of()))
+            .toList();
+    return new TableEntries(List.copyOf(files.keySet()), directories, !newNames.isEmpty());
+  }
+
+  private static boolean fitsPartitionTypes(DataFile file, Table table) {
+    TableHandle handle = (TableHandle) requireNonNull(table.handle());
+    for (TableColumn column : table.columns()) {
+      if (handle.partitionNames().contains(column.name())
+          && file.partitionValues().get(column.name()) instanceof String value) {
+        if (handle.inferredTypes().containsKey(column.name())
+            && !TableSchemas.fitsInferredType(value, column.type())) {
+          return false;
+        }
+        try {
+          Object _ = file.parsePartitionValue(column);
+        } catch (SqlException _) {
+          return false;
+        }
+      }
+    }
+    return true;
+  }
+
+  /**
+   * Returns the data files among the {@code objects} under a table's prefix, including those whose
+   * footer cannot be read, or throws {@link UnservedTableException}.
+   */
+  Map<DataFile, Summary> selectFiles(
+      String prefix, Collection<StoredObject> objects, ReadScope scope) {
+    List<StoredObject> ownObjects =
+        objects.stream()
+            .filter(object -> !layout.isInNestedDeclaration(object.path(), prefix))
+            .toList();
+    rejectOverwrittenOutput(ownObjects);
+    List<DataFile> candidates = new ArrayList<>();
+    for (StoredObject object : ownObjects) {
+      if (TableFormat.findRoot(object.path()) instanceof TableFormat.Root root) {
+        throw root.prefix().length() > prefix.length() && !layout.isDeclared(prefix)
+            ? createAmbiguity(prefix, root.prefix())
+            : new UnservedTableException(root.format().describeRefusal());
+      }
+      if (object.size() != 0 && layout.findTablePrefix(object.path()) != null) {
+        if (object.size() < 0) {
+          throw new UnservedTableException(
+              "\"" + object.path() + "\" cannot be read: " + object.version());
+        }
+        candidates.add(DataFile.parsePath(object, prefix));
+      }
+    }
+    Map<DataFile, Summary> files = summaries.summarizeFiles(candidates, scope);
+    files
+        .entrySet()
+        .removeIf(
+            entry ->
+                entry.getValue().hasFailed(ParquetFile.OTHER_FORMAT_STATE)
+                    && !DataPaths.hasDataName(entry.getKey().object()));
+    files.forEach(
+        (file, summary) -> {
+          if (summary.format() != null) {
+            throw new UnservedTableException(summary.format().describeRefusal());
+          }
+          if (!layout.isDeclared(prefix)) {
+            rejectNamedDirectory(prefix, file.object().path());
+          }
+        });
+    return files;
+  }
+
+  /** Tests whether a directory's files are named in words and have unrelated columns. */
+  boolean hasFilePerTable(String prefix, Map<DataFile, Summary> files) {
+    if (layout.isDeclared(prefix)
+        || !files.keySet().stream()
+            .map(file -> DataPaths.removeExtension(file.object().path().substring(prefix.length())))
+            .allMatch(WORDS.asMatchPredicate())) {
+      return false;
+    }
+    List<List<TableColumn>> schemas = files.values().stream().map(Summary::columns).toList();
+    long columnCount =
+        schemas.stream().flatMap(List::stream).map(TableColumn::name).distinct().count();
+    return columnCount > 0 && schemas.stream().noneMatch(schema -> schema.size() == columnCount);
+  }
+
+  void rejectSeparateTables(String prefix, Map<DataFile, Summary> files) {
+    if (hasFilePerTable(prefix, files)) {
+      throw new UnservedTableException(
+          "the files in \"%s\" have different columns, so each is a table; to read them as one, declare that path under tables"
+              .formatted(prefix));
+    }
+  }
+
+  private static void rejectNamedDirectory(String prefix, String path) {
+    String directory = prefix;
+    for (String name : DataPaths.splitDirectories(path.substring(prefix.length()))) {
+      directory += name + "/";
+      if (!DataPaths.isPartition(name) && !DataPaths.isAnonymous(name)) {
+        throw createAmbiguity(prefix, directory);
+      }
+    }
+  }
+
+  private static UnservedTableException createAmbiguity(String prefix, String directory) {
+    return new UnservedTableException(
+        "\"%s\" may be a part of \"%s\" or another table; declare the one that is a table as a path under tables"
+            .formatted(directory, prefix));
+  }
+
+  /** Databricks leaves replaced and uncommitted files in place, and lists the valid ones. */
+  private static void rejectOverwrittenOutput(List<StoredObject> objects) {
+    Map<String, String> committedIds = new HashMap<>();
+    for (StoredObject object : objects) {
+      Matcher marker = COMMIT_MARKER.matcher(object.path());
+      if (marker.matches()) {
+        // In path order, a directory's commits precede its starts.
+        if (marker.group(2).equals("committed")) {
+          committedIds.putIfAbsent(marker.group(1), marker.group(3));
+        }
+        if (!marker.group(3).equals(committedIds.get(marker.group(1)))) {
+          throw new UnservedTableException(
+              "\"%s\" has an unfinished or a second Databricks commit, so its files may include replaced rows"
+                  .formatted(marker.group(1)));
+        }
+      }
+    }
+  }
+}

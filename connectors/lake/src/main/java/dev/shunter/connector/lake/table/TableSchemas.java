@@ -1,0 +1,176 @@
+package dev.shunter.connector.lake.table;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.shunter.connector.lake.table.FileSummaries.Summary;
+import dev.shunter.core.catalog.Table;
+import dev.shunter.core.catalog.TableColumn;
+import dev.shunter.core.error.SqlException;
+import dev.shunter.core.type.Type;
+import dev.shunter.core.type.TypeKind;
+import java.time.LocalDate;
+import java.time.format.DateTimeParseException;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Derives a table's columns, which are the union of those of its files and directories. */
+public final class TableSchemas {
+  private static final Logger LOGGER = LoggerFactory.getLogger(TableSchemas.class);
+  private static final Pattern INTEGER = Pattern.compile("-?\\d{1,18}");
+
+  /** Up to these sizes, one listing of a table costs less than two of its directories. */
+  private static final int SMALL_TABLE_PARTITION_COUNT = 12;
+
+  private static final int SMALL_TABLE_FILE_COUNT = 200;
+
+  private final String backendName;
+  private final Map<String, List<List<String>>> declaredAccessPaths;
+  private final Map<String, Table> previousTables = new ConcurrentHashMap<>();
+
+  /** Takes the column names of each declared key, by table name. */
+  public TableSchemas(String backendName, Map<String, List<List<String>>> declaredAccessPaths) {
+    this.backendName = backendName;
+    this.declaredAccessPaths = declaredAccessPaths;
+  }
+
+  Table createTable(String tableName, String prefix, Map<DataFile, Summary> files) {
+    Map<String, Type> types = mergeColumns(files.values());
+    if (types.isEmpty()) {
+      SqlException failure = files.values().iterator().next().failure();
+      // A table does not vanish while its only file is replaced; reading a bad file still fails.
+      if (previousTables.get(prefix) instanceof Table previous) {
+        return previous;
+      }
+      throw new UnservedTableException(
+          failure == null ? "its files have no column" : requireNonNull(failure.getMessage()));
+    }
+    Map<String, Set<String>> directoryValues = new LinkedHashMap<>();
+    for (DataFile file : files.keySet()) {
+      file.partitionValues()
+          .forEach(
+              (name, value) ->
+                  directoryValues.computeIfAbsent(name, _ -> new HashSet<>()).add(value));
+    }
+    Map<String, Type> inferredTypes = new LinkedHashMap<>();
+    directoryValues.forEach(
+        (name, values) -> {
+          if (types.getOrDefault(name, Type.UNKNOWN).kind() == TypeKind.UNKNOWN) {
+            inferredTypes.put(name, inferPartitionType(values));
+          }
+        });
+    types.putAll(inferredTypes);
+    Set<String> partitionNames = new LinkedHashSet<>(directoryValues.keySet());
+    files.values().forEach(summary -> partitionNames.removeAll(summary.independentNames()));
+
+    List<TableColumn> columns = new ArrayList<>();
+    types.forEach(
+        (name, type) ->
+            columns.add(
+                new TableColumn(name, type.kind() == TypeKind.UNKNOWN ? Type.TEXT : type, true)));
+    boolean isLarge =
+        files.size() > SMALL_TABLE_FILE_COUNT
+            || files.keySet().stream().map(DataFile::partitionValues).distinct().count()
+                > SMALL_TABLE_PARTITION_COUNT;
+    return createTable(
+        tableName,
+        columns,
+        new TableHandle(
+            prefix,
+            Collections.unmodifiableSet(partitionNames),
+            Map.copyOf(inferredTypes),
+            isLarge));
+  }
+
+  /** A declared key is only an access path, because nothing enforces its uniqueness. */
+  Table createTable(String tableName, List<TableColumn> columns, TableHandle handle) {
+    List<String> names = columns.stream().map(TableColumn::name).toList();
+    Map<Boolean, List<List<String>>> keysByValidity =
+        Stream.concat(
+                handle.partitionNames().stream().map(List::of),
+                declaredAccessPaths.getOrDefault(tableName, List.of()).stream())
+            .filter(key -> !key.isEmpty())
+            .distinct()
+            .collect(Collectors.partitioningBy(names::containsAll));
+    List<List<Integer>> accessPaths =
+        requireNonNull(keysByValidity.get(true)).stream()
+            .map(key -> key.stream().map(names::indexOf).toList())
+            .toList();
+    Table table =
+        new Table(
+            backendName,
+            backendName,
+            tableName,
+            List.copyOf(columns),
+            List.of(),
+            accessPaths,
+            handle);
+    if (!table.equals(previousTables.put(handle.prefix(), table))) {
+      for (List<String> key : requireNonNull(keysByValidity.get(false))) {
+        LOGGER.warn(
+            "The declared key {} is ignored, since table {} has the columns {}", key, table, names);
+      }
+    }
+    return table;
+  }
+
+  /** Keeps the earlier type where two have no common one; reading the other file then fails. */
+  private static Map<String, Type> mergeColumns(Collection<Summary> summaries) {
+    Map<String, Type> types = new LinkedHashMap<>();
+    for (Summary summary : new LinkedHashSet<>(summaries)) {
+      for (TableColumn column : summary.columns()) {
+        types.merge(
+            column.name(),
+            column.type(),
+            (earlier, later) ->
+                Objects.requireNonNullElse(TypeWidening.findCommonType(earlier, later), earlier));
+      }
+    }
+    return types;
+  }
+
+  /** Tests whether a directory's value would have left the {@code inferredType} as it is. */
+  static boolean fitsInferredType(String value, Type inferredType) {
+    return inferredType.equals(Type.TEXT)
+        || DataFile.isNullValue(value, inferredType)
+        || inferPartitionType(Set.of(value)).equals(inferredType);
+  }
+
+  private static Type inferPartitionType(Set<String> values) {
+    List<String> presentValues =
+        values.stream().filter(value -> !DataFile.isNullValue(value, Type.BIGINT)).toList();
+    if (presentValues.isEmpty()) {
+      return Type.TEXT;
+    }
+    if (presentValues.stream().allMatch(INTEGER.asMatchPredicate())) {
+      return presentValues.stream().anyMatch(TableSchemas::isPaddedCode) ? Type.TEXT : Type.BIGINT;
+    }
+    return presentValues.stream().allMatch(TableSchemas::isDate) ? Type.DATE : Type.TEXT;
+  }
+
+  /** Padding of a month or a day is not significant; that of a longer code is. */
+  private static boolean isPaddedCode(String digits) {
+    return digits.length() > 2 && digits.startsWith("0");
+  }
+
+  private static boolean isDate(String text) {
+    try {
+      return text.length() == "YYYY-MM-DD".length() && LocalDate.parse(text).getYear() > 0;
+    } catch (DateTimeParseException _) {
+      return false;
+    }
+  }
+}

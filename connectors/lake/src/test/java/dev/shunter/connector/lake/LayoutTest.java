@@ -1,0 +1,209 @@
+package dev.shunter.connector.lake;
+
+import static dev.shunter.connector.lake.LakeFixture.compareColumn;
+import static dev.shunter.connector.lake.LakeFixture.createScan;
+import static dev.shunter.connector.lake.LakeFixture.readRows;
+import static dev.shunter.connector.lake.LakeFixture.writeQuery;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.collect.Maps;
+import dev.shunter.connector.lake.LakeConfiguration.TableDeclaration;
+import dev.shunter.core.catalog.Table;
+import dev.shunter.core.catalog.UnservedRelation;
+import dev.shunter.core.connector.Connector;
+import dev.shunter.core.connector.RelationFilter;
+import dev.shunter.core.expression.ComparisonOperator;
+import dev.shunter.core.plan.PlanNode.Filter;
+import dev.shunter.core.plan.PlanNode.Scan;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Which files form which table. */
+final class LayoutTest {
+  @TempDir Path directory;
+  private Connector connector;
+
+  @BeforeEach
+  void openConnector() {
+    connector = LakeFixture.openDirectory(directory);
+  }
+
+  @Test
+  void selectsDataFilesByContent() throws Exception {
+    writeFiles(
+        "t/a.parquet",
+        "t/b.parquet.gzip",
+        "t/c.c000",
+        "t/d.json",
+        "t/e.parquet.tmp",
+        "t/_temporary/f.parquet");
+    writeText("t/README.md");
+    assertThat(readTable("t")).containsExactly("0", "1", "2", "3");
+    assertThat(findReasons()).containsOnlyKeys("t/*.md");
+    writeText("t/old.orc");
+    assertThatThrownBy(() -> readTable("t")).hasMessageContainingAll("old.orc", "another format");
+  }
+
+  @Test
+  void namesNestedTables() throws Exception {
+    writeFiles(
+        "finance/invoices/a.parquet",
+        "finance/refunds/year=2024/a.parquet",
+        "events/2024/01/a.parquet",
+        "events/2025/01/a.parquet",
+        "a/b/1.parquet",
+        "a_b/1.parquet");
+    assertThat(connector.discoverTables())
+        .extracting(Table::name)
+        .containsExactlyInAnyOrder("a_b", "events", "finance_invoices", "finance_refunds");
+    assertThat(readTable("finance_refunds")).containsExactly("1|2024");
+    assertThat(readTable("events")).containsExactly("2", "3");
+    assertThat(readTable("a_b")).containsExactly("5");
+    assertThat(findReasons()).containsOnlyKeys("a/b/");
+  }
+
+  @Test
+  void separatesFilesWithUnrelatedColumns() throws Exception {
+    writeQuery(directory.resolve("shop/orders.parquet"), "SELECT 1 AS id, 2 AS total");
+    writeQuery(directory.resolve("shop/customers.parquet"), "SELECT 3 AS id, 'x' AS name");
+    assertThat(readTable("shop_orders")).containsExactly("1|2");
+    assertThat(findReasons()).containsOnlyKeys("shop");
+  }
+
+  @Test
+  void refusesAnAmbiguousDirectoryUntilAPathIsDeclared() throws Exception {
+    writeFiles("t/a.parquet");
+    Scan outdatedScan = createScan(connector, "t");
+    writeQuery(directory.resolve("t/extra/b.parquet"), "SELECT 1 AS v");
+    assertThatThrownBy(() -> readRows(connector, outdatedScan)).hasMessageContaining("t/extra/");
+    assertThat(findReasons()).containsOnlyKeys("t");
+    assertThat(readTable("t_extra")).containsExactly("1");
+
+    declarePaths(Map.of("whole", "./t/", "absent", "u"));
+    assertThat(readTable("whole")).containsExactly("0", "1");
+    assertThat(findReasons()).containsOnlyKeys("absent");
+    declarePaths(Map.of("extra", "t/extra/b.parquet"));
+    assertThat(readTable("t")).containsExactly("0");
+    assertThat(readTable("extra")).containsExactly("1");
+    declarePaths(Map.of("everything", "."));
+    assertThat(readTable("everything")).containsExactly("0", "1");
+  }
+
+  @Test
+  void namesAPartitionedLocationAfterItsBackend() throws Exception {
+    writeFiles("year=2024/a.parquet", "year=2025/a.parquet");
+    assertThat(readTable("lake")).containsExactly("0|2024", "1|2025");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "_delta_log/0.json, Delta",
+    "metadata/v1.metadata.json, Iceberg",
+    ".hoodie/hoodie.properties, Hudi",
+    "snapshot/snapshot-1, Paimon",
+    "_spark_metadata/0, Spark",
+    "base_0000001/bucket_00000, Hive",
+    "p=1/delta_2_2/bucket_00000, Hive",
+    "_started_77, Databricks"
+  })
+  void neverReadsATableFormatAsPlainFiles(String marker, String expectedFormat) throws Exception {
+    writeFiles("silver/rates/a.parquet", "base_2024/a.parquet");
+    Scan outdatedScan = createScan(connector, "silver_rates");
+    writeText("silver/rates/" + marker);
+    assertThatThrownBy(() -> readRows(connector, outdatedScan))
+        .hasMessageContaining(expectedFormat);
+    assertThat(connector.discoverTables()).extracting(Table::name).containsExactly("base_2024");
+    assertThat(findReasons().get("silver_rates")).contains(expectedFormat);
+    declarePaths(Map.of("outer", "silver"));
+    assertThat(findReasons().get("outer")).contains(expectedFormat);
+  }
+
+  @Test
+  void prefersStoredValuesToATruncatingDirectory() throws Exception {
+    writeQuery(
+        directory.resolve("t/created=2024-01-01/name=a/1.parquet"),
+        "SELECT TIMESTAMP '2024-01-01 13:30' AS created, 'a' AS name");
+    Scan outdatedScan = createScan(connector, "t");
+    writeQuery(directory.resolve("t/created=2024-01-02/name=b/1.parquet"), "SELECT 'beta' AS name");
+    assertThatThrownBy(() -> readMatches(outdatedScan, "name", "beta"))
+        .hasMessageContaining("schema");
+    assertThat(readTable("t")).containsExactly("2024-01-01 13:30:00|a", "2024-01-02 00:00:00|beta");
+    assertThat(readMatches(createScan(connector, "t"), "name", "beta")).hasSize(1);
+  }
+
+  @Test
+  void noticesANewColumnAndANewPartitionType() throws Exception {
+    writeFiles("t/zip=12345/1.parquet");
+    Scan outdatedScan = createScan(connector, "t");
+    writeQuery(directory.resolve("t/zip=12345/2.parquet"), "SELECT 1 AS v, 2 AS w");
+    assertThatThrownBy(() -> readRows(connector, outdatedScan)).hasMessageContaining("new column");
+    Scan laterScan = createScan(connector, "t");
+    writeFiles("t/zip=01234/1.parquet");
+    assertThatThrownBy(() -> readRows(connector, laterScan)).hasMessageContaining("another type");
+    assertThat(readTable("t")).startsWith("0|NULL|01234");
+  }
+
+  @Test
+  void reliesOnNoDeclaredKey() throws Exception {
+    writeFiles("t/1.parquet");
+    connector =
+        LakeFixture.openDirectory(
+            directory, Map.of("t", new TableDeclaration(null, List.of("v"), List.of())));
+    Scan scan = createScan(connector, "t");
+    assertThat(scan.table().primaryKey()).isEmpty();
+    assertThat(readMatches(scan, "v", 0L)).hasSize(1);
+    writeFiles("t/2.parquet");
+    assertThat(readMatches(scan, "v", 0L)).hasSize(2);
+  }
+
+  @Test
+  void keepsOtherTablesIfAnEntryIsUnreadable() throws Exception {
+    writeFiles("t/1.parquet", "u/1.parquet");
+    Files.createSymbolicLink(directory.resolve("t/2.parquet"), directory.resolve("absent"));
+    assertThat(findReasons().get("t")).contains("t/2.parquet");
+    assertThat(readTable("u")).containsExactly("1");
+  }
+
+  /** Writes one row per file, whose value is the index of its path. */
+  private void writeFiles(String... paths) throws Exception {
+    for (int index = 0; index < paths.length; index++) {
+      writeQuery(directory.resolve(paths[index]), "SELECT " + index + " AS v");
+    }
+  }
+
+  private void writeText(String path) throws IOException {
+    Files.createDirectories(directory.resolve(path).getParent());
+    Files.writeString(directory.resolve(path), "some text");
+  }
+
+  private void declarePaths(Map<String, String> paths) {
+    connector =
+        LakeFixture.openDirectory(
+            directory,
+            Maps.transformValues(paths, path -> new TableDeclaration(path, List.of(), List.of())));
+  }
+
+  private List<String> readTable(String name) {
+    return readRows(connector, createScan(connector, name));
+  }
+
+  private List<String> readMatches(Scan scan, String name, Object value) {
+    return readRows(
+        connector, new Filter(scan, compareColumn(scan, name, ComparisonOperator.EQUAL, value)));
+  }
+
+  private Map<String, String> findReasons() {
+    return connector.discoverRelations(RelationFilter.ALL).unservedRelations().stream()
+        .collect(Collectors.toMap(UnservedRelation::name, UnservedRelation::reason));
+  }
+}

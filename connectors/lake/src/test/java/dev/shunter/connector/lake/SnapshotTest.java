@@ -1,0 +1,218 @@
+package dev.shunter.connector.lake;
+
+import static dev.shunter.connector.lake.LakeFixture.createScan;
+import static dev.shunter.connector.lake.LakeFixture.matchKeys;
+import static dev.shunter.connector.lake.LakeFixture.openSession;
+import static dev.shunter.connector.lake.LakeFixture.readRows;
+import static dev.shunter.connector.lake.LakeFixture.writeQuery;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
+
+import dev.shunter.core.connector.BackendSession;
+import dev.shunter.core.connector.Connector;
+import dev.shunter.core.connector.SnapshotChangedException;
+import dev.shunter.core.plan.PlanNode;
+import dev.shunter.core.plan.PlanNode.Filter;
+import dev.shunter.core.plan.PlanNode.Project;
+import dev.shunter.core.plan.PlanNode.Scan;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A session sees every earlier change, and one state of all its tables. */
+final class SnapshotTest {
+  @TempDir Path directory;
+  private MockS3Server server;
+  private Connector connector;
+
+  @BeforeEach
+  void startServer() throws Exception {
+    writeQuery(directory.resolve("t/a b+ü.parquet"), "SELECT 1 AS v");
+    copyFile("u/1.parquet");
+    server = new MockS3Server(directory);
+    connector = server.openConnector();
+  }
+
+  @AfterEach
+  void stopServer() {
+    connector.close();
+    server.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void seesEveryEarlierChangeAndPinsFilesPerSession(boolean isS3) throws Exception {
+    selectStore(isS3);
+    Scan scan = createScan(connector, "t");
+    try (BackendSession session = openSession(connector, true)) {
+      assertThat(readRows(connector, session, scan, 1)).containsExactly("1");
+      writeQuery(directory.resolve("t/b.parquet"), "SELECT 2 AS v");
+      assertThat(readRows(connector, session, scan, 1)).containsExactly("1");
+      assertThat(readRows(connector, scan)).containsExactly("1", "2");
+
+      writeQuery(directory.resolve("t/a b+ü.parquet"), "SELECT 3 AS v");
+      assertThatThrownBy(() -> readRows(connector, session, scan, 1))
+          .isInstanceOf(SnapshotChangedException.class);
+      assertThat(readRows(connector, scan)).containsExactly("3", "2");
+    }
+    Files.delete(directory.resolve("t/b.parquet"));
+    assertThat(readRows(connector, scan)).containsExactly("3");
+  }
+
+  @Test
+  void retriesWithBothTablesPinnedTogether() throws Exception {
+    Scan parents = createScan(connector, "t");
+    Scan children = createScan(connector, "u");
+    SnapshotChangedException change;
+    try (BackendSession session = openSession(connector, true)) {
+      assertThat(readRows(connector, session, parents, 1)).hasSize(1);
+      copyFile("t/2.parquet");
+      copyFile("u/2.parquet");
+      change =
+          catchThrowableOfType(
+              SnapshotChangedException.class, () -> readRows(connector, session, children, 1));
+    }
+    try (BackendSession session =
+        change.getRetainedSnapshot().openSession(LakeFixture.createOptions(true))) {
+      assertThat(readRows(connector, session, parents, 1)).hasSize(2);
+      copyFile("t/3.parquet");
+      copyFile("u/3.parquet");
+      assertThat(readRows(connector, session, children, 1)).hasSize(2);
+      session.verifySnapshot();
+    }
+  }
+
+  @Test
+  void findsAFileThatMovesBehindARunningListing() throws Exception {
+    for (String name : List.of("3", "4", "9")) {
+      copyFile("u/" + name + ".parquet");
+    }
+    Scan scan = createScan(connector, "u");
+    MockS3Server.Pause pause = server.pauseNextResponse(false);
+    CompletableFuture<List<String>> rows = startReading(scan);
+    pause.reached().join();
+    Files.move(directory.resolve("u/9.parquet"), directory.resolve("u/0.parquet"));
+    pause.released().complete(null);
+    assertThat(rows.join()).hasSize(4);
+  }
+
+  /** A file moves back and forth, and is always in at least one of the tables. */
+  @Test
+  void seesNoImpossibleStateOfReversedTransfers() throws Exception {
+    selectStore(false);
+    List<PlanNode> counts =
+        Stream.of("t", "u")
+            .<PlanNode>map(name -> new Project(createScan(connector, name), List.of()))
+            .toList();
+    List<Path> paths = List.of(copyFile("t/9.parquet"), directory.resolve("u/9.parquet"));
+    FutureTask<Void> writer =
+        new FutureTask<>(
+            () -> {
+              for (int step = 0; step < 300; step++) {
+                Files.createLink(paths.get(1 - step % 2), paths.get(step % 2));
+                Files.delete(paths.get(step % 2));
+                // Some file systems advance their timestamps only with the timer tick.
+                Thread.sleep(10L * (step % 2));
+              }
+              return null;
+            });
+    Thread.ofPlatform().start(writer);
+    Set<Integer> totals = new HashSet<>();
+    while (!writer.isDone() || totals.isEmpty()) {
+      try (BackendSession session = openSession(connector, true)) {
+        totals.add(
+            counts.stream().mapToInt(count -> readRows(connector, session, count, 1).size()).sum());
+      } catch (SnapshotChangedException _) {
+        // The server would retry.
+      }
+    }
+    writer.get();
+    assertThat(totals).isSubsetOf(3, 4);
+  }
+
+  @Test
+  void neverSharesListingThatStartedEarlier() throws Exception {
+    Scan scan = createScan(connector, "t");
+    readRows(connector, scan);
+    MockS3Server.Pause pause = server.pauseNextResponse(false);
+    CompletableFuture<List<String>> earlier = startReading(scan);
+    pause.reached().join();
+    writeQuery(directory.resolve("t/b.parquet"), "SELECT 2 AS v");
+    CompletableFuture<List<String>> later = startReading(scan);
+    pause.released().completeOnTimeout(null, 200, TimeUnit.MILLISECONDS);
+    assertThat(earlier.join()).startsWith("1");
+    assertThat(later.join()).containsExactly("1", "2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void listsOnlyMatchingPartitionsInEverySpelling(boolean isS3) throws Exception {
+    selectStore(isS3);
+    for (int index = 0; index < 20; index++) {
+      copyFile("w/p=" + index + "x/1.parquet");
+    }
+    copyFile("w/p=a-b/1.parquet");
+    Scan scan = createScan(connector, "w");
+    copyFile("w/p=a%2Db/1.parquet");
+    copyFile("w/2024/%70=a-b/1.parquet");
+    server.takeListedPrefixes();
+    assertThat(readRows(connector, new Filter(scan, matchKeys(scan, "p", List.of("a-b")))))
+        .hasSize(3);
+    if (isS3) {
+      assertThat(server.takeListedPrefixes())
+          .containsOnly("w/", "w/p=a-b/*", "w/p=a%2Db/*", "w/2024/", "w/2024/%70=a-b/*");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 40})
+  void waitsForAFileThatIsBeingWritten(int writtenLength) throws Exception {
+    selectStore(false);
+    Scan scan = createScan(connector, "u");
+    Path file = directory.resolve("u/1.parquet");
+    byte[] content = Files.readAllBytes(file);
+    Files.write(file, Arrays.copyOf(content, writtenLength));
+    CompletableFuture<List<String>> rows =
+        startReading(scan)
+            .exceptionally(
+                failure ->
+                    failure.getCause() instanceof SnapshotChangedException
+                        ? readRows(connector, scan)
+                        : List.of(failure.toString()));
+    Thread.sleep(100);
+    Files.write(file, content);
+    assertThat(rows.join()).containsExactly("1");
+  }
+
+  private void selectStore(boolean isS3) {
+    if (!isS3) {
+      connector.close();
+      connector = LakeFixture.openDirectory(directory);
+    }
+  }
+
+  private Path copyFile(String path) throws IOException {
+    Files.createDirectories(directory.resolve(path).getParent());
+    return Files.copy(directory.resolve("t/a b+ü.parquet"), directory.resolve(path));
+  }
+
+  private CompletableFuture<List<String>> startReading(Scan scan) {
+    return CompletableFuture.supplyAsync(
+        () -> readRows(connector, scan), Thread::startVirtualThread);
+  }
+}

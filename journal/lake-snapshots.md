@@ -1,0 +1,69 @@
+# One state of the lake per query
+
+## Problem
+
+Each table, or partition, was listed once, when a query first needed it. A writer that published
+revision N to table A and then to B showed B newer than A in 178 of 115,296 joins. The same cause
+has two more forms. A listing is not atomic, so a compaction that writes behind the cursor and deletes
+ahead of it loses rows. And a look-up by a declared key listed nothing if it found its key, so it
+missed a duplicate in a new file.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| List everything again after the query | Doubles the dominant cost. A 10 s query would never succeed beside a new file every few seconds |
+| Drop files that are newer than the query's start | `LastModified` has seconds, and for a multipart upload it is the upload's start. Deletions have no time |
+| List all of the query's tables twice, before its first statement | The partitions of a bind join are unknown then, so it lists whole tables: 20.6 ms of SeaweedFS's CPU each, against 3.4 for a partition |
+| `ListObjectVersions` | Exact, but only in versioned buckets and with another right. Not built |
+| Give each listing an interval, and intersect the intervals | Chosen |
+
+## Argument
+
+Take two consecutive listings of a prefix that are equal in every path and version. A version is the
+ETag with `LastModified`, or the inode with the modification time, so each listed object existed
+without interruption from the end of the first listing to the start of the second. That span is the
+listing's interval; further equal listings extend it. The second listing always starts after the query
+asked for it. The first may be another query's, so under load the proof costs no request.
+
+A query repeats the listings that end too early until all its intervals share an instant. When a later
+statement needs another prefix, the earlier prefixes are listed again if necessary. If they are unchanged,
+the earlier results also hold at the new instant. Otherwise the attempt fails at once, and its retry pins
+all known prefixes together before it reads. A retry that needs still more prefixes runs to its end before
+it fails, so the third attempt knows them all. Writes after the last listing never matter, unless they
+replace a file that is still to be read.
+
+What remains is an object that both listings miss: created after the first passed its position, and
+deleted before the second reached it.
+
+- In a directory that changes the directory's modification time, which is part of the comparison. The
+  proof is exact up to the file system's timestamp resolution, as a file's version already was.
+- An unversioned S3 bucket has no token that records it. The two listings are at most 1 s apart, so the
+  argument assumes that a visible data object lives longer than 1 s plus two listings. To do harm, it
+  must also be deleted during the second listing. This is an assumption, not a proof.
+
+The search fails with 40001 after 8 rounds and 2 s. That happens if a prefix changes during every
+listing, for example a whole-table listing of 3 s beside a new file every 2 s.
+
+## Narrowed listings
+
+The prefix `v=a-b/` was constructed from the predicate, which missed `v=a%2Db/`, a file beside the
+partitions, and a new `_delta_log/`. Now the table's directory is listed with a delimiter, and the
+predicate is evaluated on the names that exist. That also prunes by numbers, dates and any expression.
+
+SeaweedFS 36 partitions, 300 requests each, on a loaded machine:
+
+| Request | Server CPU, ms |
+|---|---|
+| Whole table | 20.6 |
+| Directory names | 5.5 |
+| One partition | 3.4 |
+| HEAD | 2.5 |
+| Read of 30 kB | 3.2 |
+
+So correctness costs a query by partition 5.5 ms, and a look-up by key without a partition 20.6 ms, before
+sharing. A directory costs 0.47 ms within a whole listing, so tables of up to 12 partitions are listed whole.
+
+One case depends on the schema refresh. A large table's files all repeat their directory's value in a
+stored column, and then a new file stores other values. Queries that list the file refresh the schema at
+once. Until then, others prune it by its directory. Closing that would mean listing every partition.

@@ -1,5 +1,6 @@
 package dev.shunter.bench.environment;
 
+import dev.shunter.sandbox.Engines;
 import dev.shunter.bench.load.Endpoint;
 import dev.shunter.bench.workload.ParameterDomains;
 import dev.shunter.bench.workload.PeakWorkload;
@@ -88,7 +89,9 @@ public final class BenchEnvironment implements AutoCloseable {
     return sandbox;
   }
 
-  /** Returns a directory that is deleted on close. */
+  public boolean hasStandins() { return sandbox.getSpecification().engines() == Engines.STANDIN; }
+
+/** Returns a directory that is deleted on close. */
   public Path getScratchDirectory() {
     return scratchDirectory;
   }

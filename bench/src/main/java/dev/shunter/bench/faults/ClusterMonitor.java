@@ -1,5 +1,6 @@
 package dev.shunter.bench.faults;
 
+import dev.shunter.bench.history.ExecutionHistory;
 import dev.shunter.bench.answer.Answer;
 import dev.shunter.bench.load.Endpoint;
 import dev.shunter.sandbox.data.Sql;
@@ -19,14 +20,13 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 
-/** Polls every planner for trained observations, model checksums and finished executions. */
+/** Polls every planner for trained observations and model checksums. */
 final class ClusterMonitor implements AutoCloseable {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
   private static final Duration RESPONSE_TIMEOUT = Duration.ofSeconds(20);
   private static final int IDS_PER_QUERY = 10_000;
 
-  /** Concurrent queries appear in {@code shunter.queries} slightly out of order. */
-  private static final int REREAD_QUERY_COUNT = 100;
+  
 
   /** Only every so many polls read the system views, which cost more than the observations. */
   private static final int POLLS_PER_VIEW_READ = 4;
@@ -35,12 +35,13 @@ final class ClusterMonitor implements AutoCloseable {
   private final Set<String> pendingIds = ConcurrentHashMap.newKeySet();
   private final Map<String, Long> trainedNanosById = new ConcurrentHashMap<>();
   private final Map<Long, Set<String>> checksumsByVersion = new ConcurrentHashMap<>();
-  private final Map<String, History.Execution> executionsByKey = new ConcurrentHashMap<>();
+  private final ExecutionHistory executions;
   private final List<Thread> pollers;
   private volatile boolean isClosed;
 
   ClusterMonitor(List<Endpoint> planners) {
     this.planners = planners;
+executions = new ExecutionHistory(planners);
     pollers =
         planners.stream()
             .map(planner -> Thread.ofPlatform().daemon().start(() -> pollPlanner(planner)))
@@ -76,28 +77,28 @@ final class ClusterMonitor implements AutoCloseable {
         writes,
         trainedNanosById,
         missingIds,
-        List.copyOf(executionsByKey.values()),
+        executions.getExecutions(),
         checksumsByVersion);
   }
 
   @Override
   public void close() {
     isClosed = true;
+executions.close();
     pollers.forEach(poller -> Tasks.runStep("stop a poller", poller::join));
   }
 
   private void pollPlanner(Endpoint planner) {
     while (!isClosed) {
       try (Connection connection = planner.openConnection(RESPONSE_TIMEOUT)) {
-        // A restarted planner numbers its queries from 1 again.
-        long lastQueryId = 0;
+        
         for (int pollIndex = 0; !isClosed; pollIndex++) {
           for (String id : selectTrained(connection, pendingIds)) {
             trainedNanosById.putIfAbsent(id, System.nanoTime());
             pendingIds.remove(id);
           }
           if (pollIndex % POLLS_PER_VIEW_READ == 0) {
-            lastQueryId = readExecutions(connection, lastQueryId);
+            
             readChecksums(connection);
           }
           LockSupport.parkNanos(POLL_INTERVAL.toNanos());
@@ -139,38 +140,5 @@ final class ClusterMonitor implements AutoCloseable {
     }
   }
 
-  /** Reads the executions after {@code lastQueryId}, and returns the highest id. */
-  private long readExecutions(Connection connection, long lastQueryId) throws SQLException {
-    long nowNanos = System.nanoTime();
-    long highestId = lastQueryId;
-    try (Statement statement = connection.createStatement();
-        ResultSet rows =
-            statement.executeQuery(
-                """
-                SELECT query_id || ' ' || finished_at, extract(epoch FROM now() - finished_at),
-                    class_id, plan_id, placement, reason, execution_ms, coalesce(best_known_ms, 'NaN'),
-                    query_id, elapsed_ms - planning_ms - durability_ms,
-                    current_setting('shunter.node')
-                FROM shunter.queries
-                WHERE policy = 'learned' AND error_code IS NULL AND query_id > %d
-                """
-                    .formatted(lastQueryId - REREAD_QUERY_COUNT))) {
-      while (rows.next()) {
-        highestId = Math.max(highestId, rows.getLong(9));
-        executionsByKey.putIfAbsent(
-            rows.getString(1),
-            new History.Execution(
-                nowNanos - (long) (rows.getDouble(2) * 1e9),
-                rows.getString(11),
-                rows.getString(3),
-                rows.getString(4),
-                rows.getString(5),
-                rows.getString(6),
-                rows.getDouble(7),
-                rows.getDouble(10),
-                rows.getDouble(8)));
-      }
-    }
-    return highestId;
-  }
+  
 }

@@ -1,5 +1,11 @@
 package dev.shunter.bench.faults;
 
+import dev.shunter.bench.slowdown.Run;
+import java.util.ArrayList;
+import dev.shunter.bench.history.Execution;
+import org.jspecify.annotations.Nullable;
+import java.util.IdentityHashMap;
+import dev.shunter.bench.workload.QueryClass;
 import static java.util.Objects.requireNonNull;
 
 import dev.shunter.bench.load.LatencySummary;
@@ -99,42 +105,22 @@ final class FaultReport {
     System.out.printf(
         "%d observations followed; from answer to model: p99 %.1f s, maximum %.1f s%n",
         lag.queryCount(), lag.p99Millis() / 1000, lag.maximumMillis() / 1000);
-    System.out.printf(
-        "%d model checksums and %d sets of concurrent plans compared%n",
-        history.checksumsByVersion().size(), SlowdownCheck.listComparisons(history).size());
-    List<List<SlowdownCheck.Pair>> controls = SlowdownCheck.listControlComparisons(history);
-    System.out.printf(
-        "Control, each plan against its own experiments: %d of %d sets above the bound%n",
-        controls.stream().filter(SlowdownCheck::isMostlySlow).count(), controls.size());
-    printSingleRuns("Runs that relied on another plan", SingleRunCheck.listComparisons(history));
-    printSingleRuns("The same with all guarded runs", SingleRunCheck.listAllComparisons(history));
-    history.executions().stream()
-        .filter(run -> !run.isExploration() && !Double.isNaN(run.bestKnownMillis()))
-        .collect(
-            Collectors.groupingBy(History.Execution::reason, TreeMap::new, Collectors.toList()))
-        .forEach(
-            (reason, runs) ->
-                System.out.printf(
-                    "Runs with the reason %s above 3 x best_known_ms + 5 ms: %d of %d%n",
-                    reason,
-                    runs.stream()
-                        .filter(
-                            run ->
-                                SlowdownCheck.exceedsBound(
-                                    run.executionMillis(), run.bestKnownMillis()))
-                        .count(),
-                    runs.size()));
-  }
+    System.out.printf("%d model checksums compared%n", history.checksumsByVersion().size());
+}
 
-  private static void printSingleRuns(String label, List<SingleRunCheck.Comparison> runs) {
-    System.out.printf(
-        "%s: %d of %d above the bound; noise explains %.1f; %d even against the slowest concurrent run%n",
-        label,
-        runs.stream().filter(SingleRunCheck.Comparison::exceedsBound).count(),
-        runs.size(),
-        SingleRunCheck.computeNoiseCount(runs),
-        runs.stream().filter(SingleRunCheck.Comparison::exceedsBoundOnEveryRun).count());
+/** Returns the runs of the peak mix that needed no process while it had failed. */
+List<Run> listUnaffectedRuns() {
+  List<QueryRecord> records = new ArrayList<>();
+  var observationIds = new IdentityHashMap<QueryRecord, @Nullable String>();
+  for (History.Operation operation : history.operations()) {
+    if (operation.record().query().queryClass() != QueryClass.AD_HOC
+        && history.outages().stream().noneMatch(outage -> outage.overlaps(operation.record()) && isAffected(outage, operation))) {
+      records.add(operation.record());
+      observationIds.put(operation.record(), operation.observationId());
+    }
   }
+  return Run.matchExecutions(records, observationIds::get, history.executions());
+}
 
   void printViolations(List<Violation> violations) {
     violations.stream()
@@ -180,18 +166,16 @@ final class FaultReport {
   void writeExecutions(Path file) throws IOException {
     try (var output = new PrintWriter(Files.newBufferedWriter(file))) {
       output.println(
-          "end_s\tplanner\tclass_id\tplan_id\treason\texecution_ms\trace_ms\tbest_known_ms\tplacement");
-      for (History.Execution run : history.executions()) {
+          "end_s\tplanner\tclass_id\tplan_id\treason\telapsed_ms\terror_code\tplacement");
+      for (Execution run : history.executions()) {
         output.printf(
-            "%.4f\t%s\t%s\t%s\t%s\t%.2f\t%.2f\t%.2f\t%s%n",
+            "%.4f\t%s\t%s\t%s\t%s\t%.2f\t%s\t%s%n",
             getSecond(run.endNanos()),
             run.planner(),
             run.classId(),
             run.planId(),
             run.reason(),
-            run.executionMillis(),
-            run.raceMillis(),
-            run.bestKnownMillis(),
+            run.elapsedMillis(), run.errorCode(),
             run.placement());
       }
     }

@@ -1,5 +1,6 @@
 package dev.shunter.bench.faults;
 
+import dev.shunter.bench.history.Execution;
 import dev.shunter.bench.load.QueryRecord;
 import java.util.List;
 import java.util.Map;
@@ -70,47 +71,7 @@ record History(
     }
   }
 
-  /**
-   * A successful run under the learned policy, from {@code shunter.queries}.
-   *
-   * @param executionMillis the time of the plan that produced the result
-   * @param raceMillis the time of all plans of the run, waits for connections included
-   * @param bestKnownMillis NaN if the class had no best-known plan
-   */
-  record Execution(
-      long endNanos,
-      String planner,
-      String classId,
-      String planId,
-      String placement,
-      String reason,
-      double executionMillis,
-      double raceMillis,
-      double bestKnownMillis) {
-    long getStartNanos() {
-      return endNanos - (long) (executionMillis * 1e6);
-    }
-
-    long getRaceStartNanos() {
-      return endNanos - (long) (raceMillis * 1e6);
-    }
-
-    /**
-     * Tests whether the best-known plan answered, or ran for a third of the time without an answer.
-     */
-    boolean isCoveredByBestKnownPlan() {
-      return reason.equals("best_known") || reason.equals("hedge");
-    }
-
-    /** Tests whether the best-known plan joined late, but itself took a third of the time. */
-    boolean isBoundedByItsGuard() {
-      return reason.equals("guard") && !SlowdownCheck.exceedsBound(raceMillis, executionMillis);
-    }
-
-    boolean isExploration() {
-      return reason.equals("experiment");
-    }
-  }
+  
 
   List<QueryRecord> getRecords() {
     return operations.stream().map(Operation::record).toList();

@@ -1,5 +1,7 @@
 package dev.shunter.bench.learning;
 
+import dev.shunter.bench.history.Poller;
+import dev.shunter.bench.environment.ClusterControl;
 import static java.util.Objects.requireNonNull;
 
 import dev.shunter.bench.report.CheckList;
@@ -23,7 +25,8 @@ import java.util.stream.Stream;
 
 /**
  * Checks the exploration budget against the SQL stand-ins' own accounting. There, an experiment is
- * recognized by its timeout, which is far shorter than that of a client's query.
+ * recognized by its timeout, which is far shorter than that of a client's query. On real
+ * engines, only the share of queries is checked.
  */
 final class BudgetAudit implements AutoCloseable {
   private static final double BUSY_SHARE = 0.05;
@@ -60,7 +63,7 @@ final class BudgetAudit implements AutoCloseable {
         .backends()
         .forEach(
             (backend, kind) -> {
-              if (kind != BackendKind.LAKE) {
+              if (kind != BackendKind.LAKE && cluster.environment().hasStandins()) {
                 experiments.put(backend, new ConcurrentLinkedQueue<>());
                 lastSequences.put(backend, getStandin(backend).readActivity().statementCount());
               }
@@ -82,7 +85,10 @@ final class BudgetAudit implements AutoCloseable {
         .plannerSetting("exploration.row_cap", ROW_CAP);
   }
 
-  BusyTime getBusyTime() {
+  static boolean isExperimentTimeout(long timeoutMillis) { return timeoutMillis > 0 && timeoutMillis <= 1000 * LONGEST_STATEMENT_SECONDS; }
+
+BusyTime getBusyTime() {
+poller.pollNow();
     return new BusyTime(
         experiments.values().stream()
             .flatMap(Queue::stream)
@@ -92,7 +98,7 @@ final class BudgetAudit implements AutoCloseable {
   }
 
   /**
-   * The two arrays hold the times, in seconds since 1970, at which queries and experiments ended.
+   * The two arrays hold the times, in seconds, at which queries and experiments ended.
    */
   void checkBudget(CheckList checks, double[] querySeconds, double[] experimentSeconds)
       throws SQLException {
@@ -176,7 +182,7 @@ final class BudgetAudit implements AutoCloseable {
     poller.close();
   }
 
-  private void readNewStatements(String backend) {
+  private synchronized void readNewStatements(String backend) {
     for (StatementRecord statement :
         getStandin(backend).readStatements(lastSequences.getOrDefault(backend, 0L))) {
       missedCount.addAndGet(
@@ -184,8 +190,7 @@ final class BudgetAudit implements AutoCloseable {
               - 1
               - requireNonNull(lastSequences.put(backend, statement.sequence())));
       busyMicros.merge(backend, statement.getBusyMicros(), Long::sum);
-      if (statement.timeoutMillis() > 0
-          && statement.timeoutMillis() <= 1000 * LONGEST_STATEMENT_SECONDS) {
+      if (isExperimentTimeout(statement.timeoutMillis())) {
         requireNonNull(experiments.get(backend)).add(statement);
       }
     }

@@ -1,5 +1,14 @@
 package dev.shunter.bench.learning;
 
+import dev.shunter.bench.slowdown.Run;
+import dev.shunter.bench.load.Observation;
+import dev.shunter.bench.slowdown.PlanReplay;
+import dev.shunter.bench.history.ExecutionHistory;
+import dev.shunter.bench.slowdown.SlowdownCheck;
+import dev.shunter.bench.history.Execution;
+import dev.shunter.bench.slowdown.SlowdownReport;
+import java.util.IdentityHashMap;
+import dev.shunter.bench.environment.ClusterControl;
 import dev.shunter.bench.answer.Answer;
 import dev.shunter.bench.answer.AnswerCheck;
 import dev.shunter.bench.environment.BenchEnvironment;
@@ -17,7 +26,6 @@ import dev.shunter.bench.workload.PeakWorkload;
 import dev.shunter.bench.workload.Query;
 import dev.shunter.bench.workload.QueryClass;
 import dev.shunter.bench.workload.Template;
-import dev.shunter.sandbox.Engines;
 import dev.shunter.sandbox.Sandbox;
 import dev.shunter.sandbox.SandboxException;
 import dev.shunter.sandbox.support.Tasks;
@@ -26,7 +34,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.EnumSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -47,11 +54,11 @@ import picocli.CommandLine.Option;
 @Command(
     name = "exploration",
     description =
-        "Checks the exploration budget and the 3x bound under load and faults, on stand-ins.")
+        "Checks the exploration budget and the 3x bound under load and faults.")
 public final class ExplorationCommand implements Callable<Integer> {
   private static final Duration QUERY_TIMEOUT = Duration.ofSeconds(20);
-  private static final int REPLAYED_QUERIES_PER_TEMPLATE = 2;
-  private static final int PRINTED_VIOLATION_COUNT = 8;
+  private static final double STALL_LIMIT_MILLIS = 1000;
+private static final Duration REPLACEMENT_TIME = Duration.ofSeconds(10);
   private static final double MISESTIMATE_SHARE = 0.02;
 
   /** One connection in this many runs random plans in the last step. */
@@ -60,8 +67,8 @@ public final class ExplorationCommand implements Callable<Integer> {
   /** What follows the cold start, in this order. */
   enum Step {
     OVERHEAD,
-    REPLAY,
-    LONG_QUERY,
+    /** One more steady phase. Every phase ends with a replay. */
+REPLAY, LONG_QUERY,
     FAULTS,
     MISESTIMATES,
     SLOWDOWNS,
@@ -85,12 +92,12 @@ public final class ExplorationCommand implements Callable<Integer> {
       names = "--steps",
       split = ",",
       paramLabel = "STEP",
-      description = "The steps after the cold start: ${COMPLETION-CANDIDATES}. Default: all.")
+      description = "The steps after the cold start: ${COMPLETION-CANDIDATES}. Default: all. Real engines omit long_query and slowdowns.")
   private Set<Step> steps = EnumSet.allOf(Step.class);
 
   private final CheckList checks = new CheckList();
-  private final SlowdownAudit slowdowns = new SlowdownAudit();
-  private final Map<String, List<QueryRecord>> recordsByPhase = new LinkedHashMap<>();
+  private final Queue<String> replayFailures = new ConcurrentLinkedQueue<>();
+  private final List<QueryRecord> allRecords = new ArrayList<>();
   private final TextTable phaseTable =
       new TextTable(28, "phase", LatencySummary.HEADINGS, "experiments", "their busy time %");
 
@@ -107,33 +114,31 @@ public final class ExplorationCommand implements Callable<Integer> {
     try (BenchEnvironment environment =
         new BenchEnvironment(environmentOptions, BudgetAudit::declareBudget)) {
       ClusterControl cluster = new ClusterControl(environment);
-      if (environment.getSandbox().getSpecification().engines() != Engines.STANDIN
-          || cluster.getPlannerNames().size() < 3) {
-        throw new SandboxException("this benchmark needs stand-ins and at least 3 planners");
-      }
+      if (cluster.getPlannerNames().size() < 3) {
+throw new SandboxException("this benchmark needs at least 3 planners");
+}
+if (!environment.hasStandins() && steps.removeAll(Set.of(Step.LONG_QUERY, Step.SLOWDOWNS))) {
+System.out.println("Omitting the steps long_query and slowdowns, which need stand-ins");
+}
       environment.getReference();
       PeakWorkload workload = environment.createWorkload();
-      PlannerHistory history = new PlannerHistory(environment.listPlanners(PolicyRunner.LEARNED));
+      ExecutionHistory history = new ExecutionHistory(environment.listPlanners(PolicyRunner.LEARNED));
       BudgetAudit budget = new BudgetAudit(cluster);
       try (history;
           budget;
           LoadDriver driver = createDriver(environment.listPlanners(PolicyRunner.LEARNED))) {
         new PhaseRunner(cluster, driver, workload, budget, history).runSteps();
       }
-      List<QueryRecord> records = recordsByPhase.values().stream().flatMap(List::stream).toList();
-      double epochOffset = System.currentTimeMillis() / 1e3 - System.nanoTime() / 1e9;
-      budget.checkBudget(
-          checks,
-          Stream.concat(records.stream().map(QueryRecord::endNanos), unloggedEndNanos.stream())
-              .mapToDouble(endNanos -> epochOffset + endNanos / 1e9)
-              .toArray(),
-          history.getExperimentSeconds());
-      auditExecutions(history);
+      budget.checkBudget(checks,
+Stream.concat(allRecords.stream().map(QueryRecord::endNanos), unloggedEndNanos.stream()).mapToDouble(endNanos -> endNanos / 1e9).toArray(),
+history.getExecutions().stream().filter(Execution::isExploration).mapToDouble(execution -> execution.endNanos() / 1e9).toArray());
+replayFailures.forEach(System.out::println);
+checks.requireAtMost("replay: errors and wrong answers", replayFailures.size(), 0);
       if (steps.contains(Step.UNBOUNDED)) {
         runUnboundedExploration(environment, workload);
       }
       AnswerCheck answers =
-          AnswerCheck.checkAnswers(records, environment.getReference()::openConnection);
+          AnswerCheck.checkAnswers(allRecords, environment.getReference()::openConnection);
       answers.printSummary();
       checks.requireAtMost("wrong answers", answers.failures().size(), 0);
     }
@@ -146,14 +151,18 @@ public final class ExplorationCommand implements Callable<Integer> {
     private final LoadDriver driver;
     private final PeakWorkload workload;
     private final BudgetAudit budget;
-    private final PlannerHistory history;
+    private final ExecutionHistory history;
+private final Map<QueryRecord, String> observationIds = Collections.synchronizedMap(new IdentityHashMap<>());
+
+/** When a backend's speed last changed. Earlier measurements make no plan a known one. */
+private long driftNanos = System.nanoTime();
 
     PhaseRunner(
         ClusterControl cluster,
         LoadDriver driver,
         PeakWorkload workload,
         BudgetAudit budget,
-        PlannerHistory history) {
+        ExecutionHistory history) {
       this.cluster = cluster;
       this.driver = driver;
       this.workload = workload;
@@ -163,26 +172,28 @@ public final class ExplorationCommand implements Callable<Integer> {
 
     void runSteps() throws SQLException {
       phaseTable.printHeadings();
-      runPhase("cold start", workload);
-      runPhase("warm-up", workload);
+      checks.requireAtMost("cold start: errors", LatencySummary.summarizeRecords(runPhase("cold start", workload)).errorCount(), 0);
+double steadyP99Millis = LatencySummary.summarizeRecords(runPhase("warm-up", workload)).p99Millis();
       if (steps.contains(Step.OVERHEAD)) {
         measureOverhead();
       }
       if (steps.contains(Step.REPLAY)) {
-        replayPlans(cluster.environment(), workload);
+        steadyP99Millis = LatencySummary.summarizeRecords(runPhase("steady", workload)).p99Millis();
       }
       if (steps.contains(Step.LONG_QUERY)) {
         unloggedEndNanos.addAll(
             new LongExperimentCheck(cluster)
-                .runChecks(checks, BudgetAudit.LONGEST_STATEMENT_SECONDS));
+                .runChecks(checks));
+driftNanos = System.nanoTime();
       }
       if (steps.contains(Step.FAULTS)) {
         CompletableFuture<Void> faults =
             CompletableFuture.runAsync(
                 () -> Tasks.runStep("inject faults", () -> injectFaults(cluster)),
                 task -> new Thread(task).start());
-        runPhase("planner faults", workload);
-        faults.join();
+        List<QueryRecord> records = sendLoad("planner faults", workload, Duration.ofSeconds(phaseSeconds));
+faults.join();
+checkSlowdowns("planner faults", records);
         runPhase("after the faults", workload);
       }
       if (steps.contains(Step.MISESTIMATES)) {
@@ -190,8 +201,8 @@ public final class ExplorationCommand implements Callable<Integer> {
       }
       if (steps.contains(Step.SLOWDOWNS)) {
         runSlowPhase("sales transfers 10x slower", "sales", "transfer", 10);
-        runSlowPhase("warehouse joins 20x slower", "warehouse", "join", 20);
-        runSlowPhase("routes joins take minutes", "routes", "join", 1e6);
+        checkJoinStall("warehouse", 20, steadyP99Millis);
+checkJoinStall("routes", 10_000, steadyP99Millis);
         runPhase("all restored", workload);
       }
     }
@@ -201,12 +212,19 @@ public final class ExplorationCommand implements Callable<Integer> {
       List<QueryRecord> exploring = new ArrayList<>();
       List<QueryRecord> paused = new ArrayList<>();
       Duration duration = Duration.ofSeconds(phaseSeconds).dividedBy(4);
-      for (int round = 1; round <= roundCount; round++) {
-        exploring.addAll(runPhase("exploring", workload, duration));
-        cluster.setExplorationPaused(true);
-        paused.addAll(runPhase("paused", workload, duration));
-        cluster.setExplorationPaused(false);
-      }
+double experimentShare = Double.NaN;
+for (int round = 1; round <= roundCount; round++) {
+  BudgetAudit.BusyTime startTime = budget.getBusyTime();
+  exploring.addAll(sendLoad("exploring", workload, duration));
+  experimentShare = budget.getBusyTime().getExperimentShareSince(startTime);
+  cluster.setExplorationPaused(true);
+  paused.addAll(sendLoad("paused", workload, duration));
+  cluster.setExplorationPaused(false);
+}
+checkSlowdowns("exploring", exploring);
+if (cluster.environment().hasStandins()) {
+  checks.requireAtMost("experiments and probes in the last round, % of backend time", 100 * experimentShare, 1);
+}
       checks.requireAtMost(
           "p99 while exploring / p99 while paused",
           LatencySummary.summarizeRecords(exploring).p99Millis()
@@ -231,40 +249,61 @@ public final class ExplorationCommand implements Callable<Integer> {
               : workload.get();
     }
 
-    private void runSlowPhase(String name, String backend, String operator, double factor) {
-      Sandbox sandbox = cluster.environment().getSandbox();
-      sandbox.slow(backend, operator, factor);
-      try {
-        runPhase(name, workload);
-      } finally {
-        sandbox.slow(backend, operator, 1);
-      }
-    }
+    /** Shunter can join any tables itself, so every query has a plan without the stalled operator. */
+private void checkJoinStall(String backend, int factor, double steadyP99Millis) throws SQLException {
+  String name = "%s joins %dx slower".formatted(backend, factor);
+  List<QueryRecord> records = runSlowPhase(name, backend, "join", factor);
+  checks.requireAtMost(name + ": p99 / steady p99", LatencySummary.summarizeRecords(records).p99Millis() / steadyP99Millis, 3);
+  List<QueryRecord> lateRecords = records.stream().filter(record -> record.getLatencyMillis() > STALL_LIMIT_MILLIS).toList();
+  checks.requireAtMost(name + ": queries that failed or took over 1 s", lateRecords.size(), 0);
+  checks.requireAtMost(name + ": seconds until the last of those arrived",
+      lateRecords.isEmpty() ? 0 : (lateRecords.getLast().scheduledNanos() - records.getFirst().scheduledNanos()) / 1e9, (double) REPLACEMENT_TIME.toSeconds());
+}
 
-    private void runPhase(String name, Supplier<Query> queries) {
-      runPhase(name, queries, Duration.ofSeconds(phaseSeconds));
-    }
-
-    private List<QueryRecord> runPhase(String name, Supplier<Query> queries, Duration duration) {
-      BudgetAudit.BusyTime startTime = budget.getBusyTime();
-      int startCount = history.getExperimentSeconds().length;
-      List<QueryRecord> records =
-          driver.runLoad(
-              queries,
-              recordsByPhase.isEmpty()
-                  ? loadOptions.createWarmUpRate(phaseSeconds)
-                  : _ -> loadOptions.rate,
-              duration,
-              slowdowns);
-      recordsByPhase.computeIfAbsent(name, _ -> new ArrayList<>()).addAll(records);
-      phaseTable.printRow(
-          name,
-          LatencySummary.summarizeRecords(records).getCells(),
-          history.getExperimentSeconds().length - startCount,
-          100 * budget.getBusyTime().getExperimentShareSince(startTime));
-      return records;
-    }
+private List<QueryRecord> runSlowPhase(String name, String backend, String operator, double factor) throws SQLException {
+  Sandbox sandbox = cluster.environment().getSandbox();
+  sandbox.slow(backend, operator, factor);
+  driftNanos = System.nanoTime();
+  try {
+    return runPhase(name, workload);
+  } finally {
+    sandbox.slow(backend, operator, 1);
+    driftNanos = System.nanoTime();
   }
+}
+
+private List<QueryRecord> runPhase(String name, Supplier<Query> queries) throws SQLException {
+  List<QueryRecord> records = sendLoad(name, queries, Duration.ofSeconds(phaseSeconds));
+  checkSlowdowns(name, records);
+  return records;
+}
+
+private void checkSlowdowns(String name, List<QueryRecord> records) throws SQLException {
+  List<Execution> executions = history.getExecutions().stream().filter(execution -> execution.endNanos() >= driftNanos).toList();
+  try (var replay = new PlanReplay(cluster.environment(), replayFailures)) {
+    SlowdownReport report = SlowdownCheck.checkRuns(Run.matchExecutions(records, observationIds::remove, executions), executions, replay);
+    report.printSummary();
+    checks.requireAtMost(name + ": runs above 3x due to the plan, race or queue", report.comparedCount() == 0 ? Double.NaN : report.listViolations().size(), 0);
+  }
+}
+
+private List<QueryRecord> sendLoad(String name, Supplier<Query> queries, Duration duration) {
+  BudgetAudit.BusyTime startTime = budget.getBusyTime();
+  long startNanos = System.nanoTime();
+  List<QueryRecord> records = driver.runLoad(queries, allRecords.isEmpty() ? loadOptions.createWarmUpRate(phaseSeconds) : _ -> loadOptions.rate, duration,
+      (record, connection) -> {
+        if (connection != null) {
+          observationIds.put(record, Observation.readLastId(connection));
+        }
+      });
+  allRecords.addAll(records);
+  history.pollPlanners();
+  phaseTable.printRow(name, LatencySummary.summarizeRecords(records).getCells(),
+      history.getExecutions().stream().filter(execution -> execution.isExploration() && execution.endNanos() >= startNanos).count(),
+      100 * budget.getBusyTime().getExperimentShareSince(startTime));
+  return records;
+}
+}
 
   /** Pauses a follower, and then kills and restarts the leader, if this machine runs them all. */
   private void injectFaults(ClusterControl cluster) throws SQLException, InterruptedException {
@@ -290,52 +329,6 @@ public final class ExplorationCommand implements Callable<Integer> {
     sandbox.kill(leader);
     Thread.sleep(step);
     sandbox.start(leader);
-  }
-
-  private void replayPlans(BenchEnvironment environment, PeakWorkload workload)
-      throws SQLException {
-    List<Query> queries =
-        PeakWorkload.getWeights().keySet().stream()
-            .flatMap(
-                template ->
-                    Stream.generate(() -> workload.drawQuery(template.getName()))
-                        .limit(REPLAYED_QUERIES_PER_TEMPLATE))
-            .toList();
-    Queue<String> failures = new ConcurrentLinkedQueue<>();
-    try (PolicyRunner runner =
-        new PolicyRunner(
-            environment.listPlanners(PolicyRunner.LEARNED).getFirst(),
-            AnswerCheck.computeAnswers(queries, environment.getReference()::openConnection),
-            failures)) {
-      checks.requireAtMost(
-          "replay: served plan / known plan, worst ratio of medians",
-          SlowdownAudit.replayKnownPlans(runner, queries),
-          SlowdownAudit.BOUND);
-      unloggedEndNanos.addAll(runner.getAnswerNanos());
-    }
-    failures.forEach(System.out::println);
-    checks.requireAtMost("replay: errors and wrong answers", failures.size(), 0);
-  }
-
-  private void auditExecutions(PlannerHistory history) {
-    System.out.println(
-        "\nExecutions against the concurrent median of their best-known plan, and the causes of those above the bound");
-    TextTable table = new TextTable(28, "phase", SlowdownAudit.HEADINGS);
-    table.printHeadings();
-    List<String> violations = new ArrayList<>();
-    recordsByPhase.forEach(
-        (phase, records) -> {
-          SlowdownAudit.Summary summary = slowdowns.auditExecutions(records, history);
-          table.printRow(phase, summary.getCells());
-          summary.violations().stream()
-              .limit(PRINTED_VIOLATION_COUNT)
-              .forEach(violation -> violations.add(phase + ": " + violation));
-          checks.requireAtMost(
-              phase + ": runs above 3x due to the plan or the guard",
-              summary.comparedCount() == 0 ? Double.NaN : summary.violations().size(),
-              0);
-        });
-    violations.forEach(System.out::println);
   }
 
   /** Shows what exploring costs if clients wait for random plans and no permit limits them. */

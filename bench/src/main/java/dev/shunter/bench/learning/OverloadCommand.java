@@ -1,5 +1,8 @@
 package dev.shunter.bench.learning;
 
+import java.util.SplittableRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.Collections;
 import dev.shunter.bench.environment.BenchEnvironment;
 import dev.shunter.bench.environment.EnvironmentOptions;
 import dev.shunter.bench.load.ClosedLoop;
@@ -42,6 +45,9 @@ import picocli.CommandLine.Option;
 public final class OverloadCommand implements Callable<Integer> {
   private static final double IDLE_SHARE = 0.01;
   private static final int ANALYST_COUNT = 4;
+private static final double FAIRNESS_LIMIT = 1.5;
+private static final int LONG_QUERY_COUNT = 30;
+private static final Duration LONG_QUERY_DURATION = Duration.ofSeconds(12);
   private static final int TIMELINE_PART_COUNT = 10;
   private static final String OVERLOAD_STATE = "53000";
   private static final double TIMELY_MILLIS = 1000;
@@ -49,8 +55,7 @@ public final class OverloadCommand implements Callable<Integer> {
 
   private enum Part {
     STEP,
-    FAIRNESS,
-    OVERLOAD
+    FAIRNESS, LONG_QUERIES, OVERLOAD
   }
 
   @Mixin private EnvironmentOptions environmentOptions = new EnvironmentOptions();
@@ -67,10 +72,13 @@ public final class OverloadCommand implements Callable<Integer> {
       names = "--overload-connections",
       paramLabel = "COUNT",
       description =
-          "Connections from the rate search on: enough that the excess reaches the planners instead of queueing in the driver.")
-  private int overloadConnectionCount = 5000;
+          "The overload runs once behind each of these connection counts.", split = ",")
+private List<Integer> overloadConnectionCounts = List.of(640, 5000);
 
-  @Option(
+  @Option(names = "--overload-duration", paramLabel = "SECONDS", description = "The time at twice the sustainable rate.")
+private int overloadSeconds = 60;
+
+@Option(
       names = "--part",
       split = ",",
       paramLabel = "PART",
@@ -86,7 +94,7 @@ public final class OverloadCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws SQLException {
-    loadOptions.validateOptions(warmUpSeconds, phaseSeconds, overloadConnectionCount);
+    loadOptions.validateOptions(warmUpSeconds, phaseSeconds, overloadSeconds, Collections.min(overloadConnectionCounts));
     try (BenchEnvironment environment = new BenchEnvironment(environmentOptions)) {
       PeakWorkload workload = environment.createWorkload();
       List<Endpoint> planners = environment.listPlanners(PolicyRunner.LEARNED);
@@ -112,16 +120,11 @@ public final class OverloadCommand implements Callable<Integer> {
           checkFairness(environment, driver, workload);
         }
       }
-      if (parts.contains(Part.OVERLOAD)) {
-        try (LoadDriver driver =
-            new LoadDriver(
-                planners,
-                overloadConnectionCount,
-                LoadDriver.DEFAULT_TIMEOUT,
-                environmentOptions.seed)) {
-          checkOverload(driver, workload);
-        }
-      }
+      for (int connectionCount : parts.contains(Part.OVERLOAD) ? overloadConnectionCounts : List.<Integer>of()) {
+try (var driver = new LoadDriver(planners, connectionCount, LoadDriver.DEFAULT_TIMEOUT, environmentOptions.seed)) {
+checkOverload(driver, workload, connectionCount + " connections: ");
+}}
+if (parts.contains(Part.LONG_QUERIES)) { checkLongQueries(environment); }
     }
     return checks.printChecks("overload");
   }
@@ -162,24 +165,44 @@ public final class OverloadCommand implements Callable<Integer> {
           "those analysts", LatencySummary.summarizeRecords(heavyRecords.join()).getCells());
       checks.requireAtMost(
           "dashboards' p99 beside " + ANALYST_COUNT + " analysts / alone",
-          shared.p99Millis() / alone.p99Millis(),
-          2);
+          shared.p99Millis() / alone.p99Millis(), FAIRNESS_LIMIT);
+// The same number of heavy queries then arrives through the dashboards' connections.
+double heavyShare = (double) heavyRecords.join().size() / records.size();
+var random = new SplittableRandom(environmentOptions.seed).split();
+List<QueryRecord> pooled = driver.runLoad(() -> random.nextDouble(1 + heavyShare) < 1 ? dashboards.get() : heavyQueries.get(nextIndex.getAndIncrement() % heavyQueries.size()),
+    loadOptions.rate * (1 + heavyShare), Duration.ofSeconds(phaseSeconds));
+checks.requireAtMost("dashboards' p99 in one pool with the analysts / alone",
+    printPhase("dashboards in a shared pool", pooled.stream().filter(record -> record.query().queryClass() != QueryClass.AD_HOC).toList()).p99Millis() / alone.p99Millis(), FAIRNESS_LIMIT);
     }
   }
 
-  private void checkOverload(LoadDriver driver, PeakWorkload workload) {
+  private void checkLongQueries(BenchEnvironment environment) throws SQLException {
+if (!environment.hasStandins()) {
+  System.out.println("Omitting the part long_queries, which needs stand-ins");
+  return;
+}
+try (var query = new LongQuery(environment);
+    var driver = new LoadDriver(environment.listPlanners(PolicyRunner.LEARNED), LONG_QUERY_COUNT, LONG_QUERY_DURATION.multipliedBy(LONG_QUERY_COUNT), environmentOptions.seed)) {
+  query.setDuration(LONG_QUERY_DURATION);
+  AtomicInteger sentCount = new AtomicInteger();
+  List<QueryRecord> records = driver.runLoad(() -> LongQuery.QUERY, _ -> sentCount.getAndIncrement() < LONG_QUERY_COUNT ? Double.MAX_VALUE : 0, LONG_QUERY_DURATION, LoadDriver.Listener.NONE);
+  checks.requireAtMost("errors of " + records.size() + " concurrent queries of 12 s", printPhase("concurrent long queries", records).errorCount(), 0);
+}
+}
+
+private void checkOverload(LoadDriver driver, PeakWorkload workload, String label) {
     Duration duration = Duration.ofSeconds(phaseSeconds);
     double sustainableRate =
         RateSearch.findHighestRate(driver, workload, loadOptions.rate, duration, _ -> {});
     double normalRate = Math.min(loadOptions.rate, sustainableRate / 2);
     table.printHeadings();
     LatencySummary before = runPhase("before overload", driver, workload, normalRate);
-    long endNanos = System.nanoTime() + duration.toNanos();
+    long endNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(overloadSeconds);
     List<QueryRecord> records =
         driver.runLoad(
             workload,
-            second -> second < phaseSeconds ? 2 * sustainableRate : normalRate,
-            duration.multipliedBy(2).plus(RECOVERY_TIME),
+            second -> second < overloadSeconds ? 2 * sustainableRate : normalRate,
+            duration.plusSeconds(overloadSeconds).plus(RECOVERY_TIME),
             LoadDriver.Listener.NONE);
     List<QueryRecord> overloaded =
         records.stream().filter(record -> record.scheduledNanos() < endNanos).toList();
@@ -219,24 +242,23 @@ public final class OverloadCommand implements Callable<Integer> {
                     .mapToDouble(record -> (record.startNanos() - record.scheduledNanos()) / 1e6))
             .getCells());
     checks.requireAtLeast(
-        "answers within 1 s per second / sustainable rate",
+        label + "answers within 1 s per second / sustainable rate",
         overloaded.stream().filter(record -> record.getLatencyMillis() <= TIMELY_MILLIS).count()
-            / sustainableRate
-            / phaseSeconds,
+            / sustainableRate / overloadSeconds,
         0.9);
     checks.requireAtMost(
-        "errors other than " + OVERLOAD_STATE,
+        label + "errors other than " + OVERLOAD_STATE,
         LatencySummary.summarizeRecords(overloaded).errorCount() - refusals.size(),
         0);
     checks.requireAtMost(
-        "milliseconds until a refusal, median",
+        label + "milliseconds until a refusal, median",
         LatencySummary.summarizeLatencies(
                 refusals.stream()
                     .mapToDouble(record -> (record.endNanos() - record.scheduledNanos()) / 1e6))
             .p50Millis(),
         100);
     checks.requireAtMost(
-        "p99 from 5 s after overload / before", after.p99Millis() / before.p99Millis(), 2);
+        label + "p99 from 5 s after overload / before", after.p99Millis() / before.p99Millis(), 2);
   }
 
   private LatencySummary runPhase(

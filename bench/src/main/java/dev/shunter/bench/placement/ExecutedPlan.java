@@ -19,9 +19,7 @@ record ExecutedPlan(JsonNode description) {
     }
   }
 
-  double getPlanningMillis() {
-    return description.at("/query/planningMs").asDouble();
-  }
+  
 
   /** Returns the row counts of statements and central operators; less than one row counts as 1. */
   Stream<Estimate> streamRowEstimates() {

@@ -177,7 +177,7 @@ public final class PlacementCommand implements Callable<Integer> {
     List<Query> queries = listQueries(environment, suite);
     try (PolicyRunner runner =
         new PolicyRunner(
-            environment.listPlanners(PolicyRunner.LEARNED).getFirst(), expectedAnswers, failures)) {
+            environment.listPlanners(PolicyRunner.LEARNED).getFirst(), expectedAnswers::get, failures)) {
       System.out.printf("%nSuite %s: first runs of %d queries%n", suite.getLabel(), queries.size());
       for (Query query : omitsReference ? List.<Query>of() : queries) {
         // Warms the backends' caches and the JIT compiler; this policy trains nothing. Without a
@@ -281,7 +281,7 @@ public final class PlacementCommand implements Callable<Integer> {
         threadIndex -> {
           try (PolicyRunner runner =
               new PolicyRunner(
-                  planners.get(threadIndex % planners.size()), expectedAnswers, failures)) {
+                  planners.get(threadIndex % planners.size()), expectedAnswers::get, failures)) {
             while (System.nanoTime() < endNanos) {
               runner.timeQuery(
                   queries.get(nextIndex.getAndIncrement() % queries.size()),

@@ -1,5 +1,10 @@
 package dev.shunter.bench.placement;
 
+import java.util.function.Function;
+import java.util.LinkedHashMap;
+import dev.shunter.sandbox.SandboxException;
+import java.util.regex.Pattern;
+import java.util.regex.Matcher;
 import static java.util.Objects.requireNonNull;
 
 import dev.shunter.bench.answer.Answer;
@@ -12,7 +17,6 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -25,17 +29,19 @@ public final class PolicyRunner implements AutoCloseable {
   public static final String LEARNED = "learned";
   private static final String QUERY_CANCELED = "57014";
   private static final String INVALID_PARAMETER_VALUE = "22023";
+private static final Pattern PLAN_ID = Pattern.compile("^Plan (\\S+):", Pattern.MULTILINE);
 
-  /** Resource limits that a hopeless plan may reach instead of its timeout. */
+  /** Resource limits that a slow plan may reach instead of its timeout. */
   private static final Set<String> RESOURCE_STATES = Set.of("53100", "53200", "54000");
 
   private final Connection connection;
-  private final Map<Query, Answer> expectedAnswers;
+  private final Function<Query, @Nullable Answer> expectedAnswers;
   private final Queue<String> failures;
   private final List<Long> answerNanos = new ArrayList<>();
+private @Nullable StandinClock clock;
 
   /** Adds a description of each error and wrong answer to {@code failures}. */
-  public PolicyRunner(Endpoint planner, Map<Query, Answer> expectedAnswers, Queue<String> failures)
+  public PolicyRunner(Endpoint planner, Function<Query, @Nullable Answer> expectedAnswers, Queue<String> failures)
       throws SQLException {
     connection = planner.openConnection();
     this.expectedAnswers = expectedAnswers;
@@ -51,10 +57,44 @@ public final class PolicyRunner implements AutoCloseable {
     return Objects.requireNonNullElse(timeCandidate(query, policy, timeoutMillis), Timing.FAILED);
   }
 
-  /** Returns null if the policy names a candidate beyond the last one. */
-  public @Nullable Timing timeCandidate(Query query, String policy, double timeoutMillis)
-      throws SQLException {
-    configureSession(policy, timeoutMillis);
+  /** Makes later timings modelled ones; null returns to the client's time. */
+public void setClock(@Nullable StandinClock clock) { this.clock = clock; }
+
+/** Returns the policy that runs each of the first {@code limit} candidates, by plan id. Runs none. */
+public Map<String, String> listCandidates(Query query, int limit) throws SQLException {
+  Map<String, String> policies = new LinkedHashMap<>();
+  for (int index = 0; index < limit; index++) {
+    String policy = "candidate:" + index;
+    configureSession(policy, 0);
+    try {
+      List<String> lines = Answer.executeQuery(connection, query.withText("EXPLAIN " + query.text())).rows();
+      Matcher planId = PLAN_ID.matcher(String.join("\n", lines));
+      if (!planId.find()) {
+        throw new SandboxException("EXPLAIN names no plan id: " + lines);
+      }
+      policies.putIfAbsent(planId.group(1), policy);
+    } catch (SQLException exception) {
+      if (!INVALID_PARAMETER_VALUE.equals(exception.getSQLState())) {
+        throw exception;
+      }
+      break;
+    }
+  }
+  return policies;
+}
+
+/** Returns null if the policy names a candidate beyond the last one. */
+public @Nullable Timing timeCandidate(Query query, String policy, double timeoutMillis) throws SQLException {
+  configureSession(policy, timeoutMillis);
+  if (clock == null) {
+    return runQuery(query, policy, timeoutMillis);
+  }
+  clock.startQuery();
+  Timing timing = runQuery(query, policy, timeoutMillis);
+  return timing == null ? null : clock.convertTiming(timing);
+}
+
+private @Nullable Timing runQuery(Query query, String policy, double timeoutMillis) throws SQLException {
     long startNanos = System.nanoTime();
     Timing timing = Timing.FAILED;
     String difference;
@@ -64,7 +104,7 @@ public final class PolicyRunner implements AutoCloseable {
       answerNanos.add(System.nanoTime());
       difference =
           AnswerComparison.findDifference(
-              query, requireNonNull(expectedAnswers.get(query)), answer);
+              query, requireNonNull(expectedAnswers.apply(query)), answer);
     } catch (SQLException e) {
       String state = String.valueOf(e.getSQLState());
       if (state.equals(QUERY_CANCELED) || RESOURCE_STATES.contains(state)) {
@@ -104,24 +144,6 @@ public final class PolicyRunner implements AutoCloseable {
     Map<String, Timing> medians = new HashMap<>();
     runs.forEach((policy, timings) -> medians.put(policy, Timing.getMedian(timings)));
     return medians;
-  }
-
-  public Observation readLastObservation() throws SQLException {
-    configureSession(LEARNED, 0);
-    return Observation.readLast(connection);
-  }
-
-  /** Returns the plans that were measured for the last query's class, except the one it ran. */
-  public Set<String> readOtherKnownPlanIds() throws SQLException {
-    Observation observation = readLastObservation();
-    return new HashSet<>(
-        Answer.executeText(
-                connection,
-                "SELECT plan_id FROM shunter.plans WHERE class_id = %s AND plan_id <> %s"
-                    .formatted(
-                        Sql.quoteLiteral(observation.classId()),
-                        Sql.quoteLiteral(observation.planId())))
-            .rows());
   }
 
   /** Returns the observation of the last query that was answered. */

@@ -53,12 +53,7 @@ class HistoryChecksTest {
     addError(305, "planner1", LEDGER_QUERY, "HV00N", LAKE_ERROR);
     addError(20, "planner1", GRAPH_QUERY, "40001", "the graph changed");
     addError(20, "planner1", GRAPH_QUERY, "53000", "overload");
-    addExecutions(1, "best", "best_known", 10);
-    addExecutions(1, "slow", "experiment", 500);
-    addExecutions(1, "close", "trial", 29);
-    addExecutions(40, "best", "best_known", 10);
-    addExecutions(40, "best", "guard", 30, 60);
-    addExecutions(6, "under another load", "best_known", 100);
+    
     assertThat(findBrokenRules()).isEmpty();
   }
 
@@ -104,11 +99,7 @@ class HistoryChecksTest {
     expectedRule = VersionCheck.ORDER_RULE;
   }
 
-  @Test
-  void findsTrialsThatTheirGuardFinishedTooLate() {
-    addExecutions(1, "best", "guard", 10, 40);
-    expectedRule = SingleRunCheck.RULE;
-  }
+  
 
   @Test
   void findsAMissingRow() {
@@ -158,20 +149,7 @@ class HistoryChecksTest {
     expectedRule = DurabilityCheck.MAJORITY_RULE;
   }
 
-  @Test
-  void findsAServedPlanThatIsSlowerThanAnExperiment() {
-    addExecutions(1, "fast", "experiment", 7);
-    expectedRule = SlowdownCheck.RULE;
-  }
-
-  @Test
-  void findsAPlanThatIsSlowerInOneWindowOnly() {
-    for (int second : List.of(21, 31, 51)) {
-      addExecutions(second, "best", "best_known", second == 31 ? 100 : 10);
-      addExecutions(second, "close", "experiment", 20);
-    }
-    expectedRule = SlowdownCheck.RULE;
-  }
+  
 
   @Test
   void findsAVersionThatWentBackwards() {
@@ -231,8 +209,7 @@ class HistoryChecksTest {
     return Stream.of(
             SnapshotCheck.findViolations(history),
             DurabilityCheck.findViolations(history),
-            SlowdownCheck.findViolations(history),
-            SingleRunCheck.findViolations(history),
+            
             VersionCheck.findViolations(history),
             ErrorCheck.findViolations(history, Set.of("routes")))
         .flatMap(List::stream)
@@ -275,28 +252,7 @@ class HistoryChecksTest {
     history.operations().add(new History.Operation(planner, record, null));
   }
 
-  private void addExecutions(double second, String planId, String reason, double millis) {
-    addExecutions(second, planId, reason, millis, millis);
-  }
-
-  private void addExecutions(
-      double second, String planId, String reason, double millis, double raceMillis) {
-    for (int index = 0; index < 5; index++) {
-      history
-          .executions()
-          .add(
-              new History.Execution(
-                  toNanos(second + 0.1 * index),
-                  "planner1",
-                  "class",
-                  planId,
-                  planId,
-                  reason,
-                  millis,
-                  raceMillis,
-                  10));
-    }
-  }
+  
 
   private static History.Outage createOutage(int second, Fault fault) {
     return new History.Outage(

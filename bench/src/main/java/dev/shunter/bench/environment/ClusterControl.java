@@ -1,9 +1,8 @@
-package dev.shunter.bench.learning;
+package dev.shunter.bench.environment;
 
 import dev.shunter.bench.answer.Answer;
 import dev.shunter.bench.environment.BenchEnvironment;
 import dev.shunter.bench.load.LoadDriver;
-import dev.shunter.bench.placement.PolicyRunner;
 import dev.shunter.sandbox.PlannerDescription;
 import dev.shunter.sandbox.process.Commands;
 import dev.shunter.sandbox.support.LocalFiles;
@@ -13,34 +12,34 @@ import java.sql.SQLException;
 import java.util.List;
 
 /** Administrative actions on the planners of a sandbox. */
-record ClusterControl(BenchEnvironment environment) {
-  List<String> getPlannerNames() {
+public record ClusterControl(BenchEnvironment environment) {
+  public List<String> getPlannerNames() {
     return environment.getSandbox().getCluster().planners().stream()
         .map(PlannerDescription::name)
         .toList();
   }
 
   /** Runs a query on a new connection to the first planner. */
-  Answer executeQuery(String text) throws SQLException {
+  public Answer executeQuery(String text) throws SQLException {
     try (Connection connection =
         environment
-            .listPlanners(PolicyRunner.LEARNED)
+            .listPlanners("learned")
             .getFirst()
             .openConnection(LoadDriver.DEFAULT_TIMEOUT)) {
       return Answer.executeText(connection, text);
     }
   }
 
-  String findLeader() throws SQLException {
+  public String findLeader() throws SQLException {
     return executeQuery("SELECT name FROM shunter.nodes WHERE is_leader").rows().getFirst();
   }
 
-  void setExplorationPaused(boolean isPaused) {
+  public void setExplorationPaused(boolean isPaused) {
     runClusterCommand(isPaused ? "pause-exploration" : "resume-exploration");
   }
 
   /** Publishes the empty model. The planners keep running, and so keep their compiled code. */
-  void eraseModel() {
+  public void eraseModel() {
     runClusterCommand("republish", "0");
   }
 

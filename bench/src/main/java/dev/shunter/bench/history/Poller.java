@@ -1,4 +1,4 @@
-package dev.shunter.bench.learning;
+package dev.shunter.bench.history;
 
 import dev.shunter.sandbox.SandboxException;
 import dev.shunter.sandbox.support.Tasks;
@@ -8,11 +8,11 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 
 /** Repeats an action in the background. The action also runs once more on close. */
-final class Poller implements AutoCloseable {
+public final class Poller implements AutoCloseable {
   private final ScheduledExecutorService executor = Executors.newSingleThreadScheduledExecutor();
   private final Runnable poll;
 
-  Poller(String purpose, Duration interval, Tasks.Action action) {
+  public Poller(String purpose, Duration interval, Tasks.Action action) {
     poll =
         () -> {
           try {
@@ -24,7 +24,10 @@ final class Poller implements AutoCloseable {
     executor.scheduleWithFixedDelay(poll, 0, interval.toNanos(), TimeUnit.NANOSECONDS);
   }
 
-  @Override
+  /** Runs the action on the calling thread. */
+public void pollNow() { poll.run(); }
+
+@Override
   public void close() {
     executor.close();
     poll.run();

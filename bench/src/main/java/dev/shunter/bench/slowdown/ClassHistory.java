@@ -1,0 +1,52 @@
+package dev.shunter.bench.slowdown;
+
+import java.util.HashMap;
+import java.time.Duration;
+import java.util.List;
+import dev.shunter.bench.history.Execution;
+import java.util.Comparator;
+import java.util.stream.Collectors;
+import java.util.Map;
+import static java.util.Objects.requireNonNull;
+/** The runs of one query class since the last drift, and the plans that are known for it. */
+final class ClassHistory {
+  /** A plan is known after this many completed runs; the first plan of a class, after one. */
+  private static final int KNOWN_RUN_COUNT = 5;
+
+  /** The time that a measurement gets to reach every planner's model. */
+  private static final Duration MODEL_LAG = Duration.ofSeconds(3);
+
+  private final List<Run> runs;
+  private final Map<String, Long> knownNanosByPlan = new HashMap<>();
+  private final Map<String, Run> medianRunsByPlan = new HashMap<>();
+
+  /**
+   * @param runs the answered runs, in order of their start
+   * @param completions all completed executions, also those that answered no client, in order
+   */
+  ClassHistory(List<Run> runs, List<Execution> completions) {
+    this.runs = runs;
+    Map<String, Integer> runCounts = new HashMap<>();
+    for (Execution execution : completions) {
+      if (runCounts.merge(execution.planId(), 1, Integer::sum) == KNOWN_RUN_COUNT || knownNanosByPlan.isEmpty()) {
+        knownNanosByPlan.putIfAbsent(execution.planId(), execution.endNanos() + MODEL_LAG.toNanos());
+      }
+    }
+    runs.stream().sorted(Comparator.comparingDouble(Run::getMillis)).collect(Collectors.groupingBy(Run::getPlanId))
+        .forEach((planId, sorted) -> medianRunsByPlan.put(planId, sorted.get((sorted.size() - 1) / 2)));
+  }
+
+  List<Run> getRuns() { return runs; }
+
+  List<String> listKnownPlans(long timeNanos) {
+    return knownNanosByPlan.entrySet().stream().filter(plan -> plan.getValue() <= timeNanos).map(Map.Entry::getKey).toList();
+  }
+
+  /** Returns the run with the median time among those that {@code planId} answered. */
+  Run getMedianRun(String planId) { return requireNonNull(medianRunsByPlan.get(planId)); }
+
+  /** Returns the lowest median client time of the plans known at {@code timeNanos}, or NaN. */
+  double getBestKnownMillis(long timeNanos) {
+    return listKnownPlans(timeNanos).stream().filter(medianRunsByPlan::containsKey).mapToDouble(planId -> getMedianRun(planId).getMillis()).min().orElse(Double.NaN);
+  }
+}

@@ -1,5 +1,6 @@
 package dev.shunter.bench.environment;
 
+import dev.shunter.bench.workload.generated.GeneratedSchema;
 import dev.shunter.sandbox.Engines;
 import dev.shunter.bench.load.Endpoint;
 import dev.shunter.bench.workload.ParameterDomains;
@@ -37,7 +38,7 @@ import org.jspecify.annotations.Nullable;
 public final class BenchEnvironment implements AutoCloseable {
   private final Path scratchDirectory;
   private final long seed;
-  private final boolean isTpch;
+  private final Suite suite;
   private final Deque<AutoCloseable> resources = new ConcurrentLinkedDeque<>();
   private final Sandbox sandbox;
 
@@ -50,12 +51,12 @@ public final class BenchEnvironment implements AutoCloseable {
 
   /** Applies {@code customizer} to the options of the sandbox, unless it attaches to one. */
   public BenchEnvironment(EnvironmentOptions options, Consumer<SandboxOptions.Builder> customizer) {
-    this(options, false, customizer);
+    this(options, Suite.PEAK, customizer);
   }
 
   private BenchEnvironment(
-      EnvironmentOptions options, boolean isTpch, Consumer<SandboxOptions.Builder> customizer) {
-    this.isTpch = isTpch;
+      EnvironmentOptions options, Suite suite, Consumer<SandboxOptions.Builder> customizer) {
+    this.suite = suite;
     seed = options.seed;
     Path directory =
         Tasks.callStep(
@@ -63,26 +64,25 @@ public final class BenchEnvironment implements AutoCloseable {
     scratchDirectory = directory;
     resources.push(() -> LocalFiles.deleteRecursively(directory));
     Runtime.getRuntime().addShutdownHook(new Thread(this::close));
-    if (options.directory == null || isTpch) {
-      SandboxOptions.Builder builder =
-          options.createBuilder(
-              directory.resolve("sandbox"),
-              isTpch ? Tpch.loadSchema() : DatasetSchema.loadFreight());
-      if (isTpch) {
-        System.out.println("Generating TPC-H data");
-        builder.dataDirectory(
-            Tpch.generateDataset(directory.resolve("tpch"), options.scale).directory());
-      }
-      customizer.accept(builder);
+    if (options.directory == null || !suite.usesFreightData()) {
+Path dataDirectory = directory.resolve(suite.getLabel());
+Dataset generated = switch (suite) {
+case TPCH -> Tpch.generateDataset(dataDirectory, options.scale);
+case HELD_OUT -> new GeneratedSchema(options.seed, options.scale).generateDataset(dataDirectory);
+default -> null;
+};
+SandboxOptions.Builder builder = options.createBuilder(directory.resolve("sandbox"), generated == null ? DatasetSchema.loadFreight() : generated.schema());
+if (generated != null) { builder.dataDirectory(dataDirectory); }
+customizer.accept(builder);
       sandbox = registerResource(Sandbox.up(builder.build()));
     } else {
       sandbox = Sandbox.attach(options.directory);
     }
   }
 
-  /** Creates an environment with the data of {@code suite}; TPC-H always gets a new sandbox. */
+  /** Creates an environment with the data of {@code suite}; data other than freight gets a new sandbox. */
   public static BenchEnvironment createForSuite(EnvironmentOptions options, Suite suite) {
-    return new BenchEnvironment(options, suite == Suite.TPCH, _ -> {});
+    return new BenchEnvironment(options, suite, _ -> {});
   }
 
   public Sandbox getSandbox() {
@@ -126,7 +126,7 @@ public final class BenchEnvironment implements AutoCloseable {
       System.out.println("Loading the reference database");
       reference = registerResource(ReferenceDatabase.start(scratchDirectory, getDataset()));
       sandbox.getAddedDatasets().forEach(reference::addRows);
-      if (isTpch) {
+      if (suite == Suite.TPCH) {
         Tpch.indexReference(reference);
       }
     }
@@ -135,7 +135,7 @@ public final class BenchEnvironment implements AutoCloseable {
 
   public synchronized ParameterDomains getDomains() throws SQLException {
     if (domains == null) {
-      domains = isTpch ? ParameterDomains.EMPTY : ParameterDomains.readDomains(getDataset(), seed);
+      domains = !suite.usesFreightData() ? ParameterDomains.EMPTY : ParameterDomains.readDomains(getDataset(), seed);
     }
     return domains;
   }
@@ -151,7 +151,7 @@ public final class BenchEnvironment implements AutoCloseable {
   public List<Query> createQueries(Suite suite, UnaryOperator<Template> rewrite)
       throws SQLException {
     ParameterDomains currentDomains = getDomains();
-    return suite.readTemplates(sandbox.getSpecification().scale()).stream()
+    return suite.readTemplates(sandbox.getSpecification().scale(), seed).stream()
         .map(template -> rewrite.apply(template).createFixedQuery(currentDomains, seed))
         .toList();
   }

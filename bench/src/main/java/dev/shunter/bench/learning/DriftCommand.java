@@ -1,5 +1,6 @@
 package dev.shunter.bench.learning;
 
+import dev.shunter.bench.environment.ClusterControl;
 import dev.shunter.bench.answer.Answer;
 import dev.shunter.bench.answer.AnswerCheck;
 import dev.shunter.bench.environment.BenchEnvironment;
@@ -353,4 +354,6 @@ public final class DriftCommand implements Callable<Integer> {
           0);
     }
   }
+
+
 }

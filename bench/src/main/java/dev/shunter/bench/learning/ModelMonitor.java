@@ -1,5 +1,6 @@
 package dev.shunter.bench.learning;
 
+import dev.shunter.bench.history.Poller;
 import dev.shunter.bench.answer.Answer;
 import dev.shunter.bench.load.Endpoint;
 import dev.shunter.bench.load.LatencySummary;
@@ -110,4 +111,6 @@ final class ModelMonitor implements AutoCloseable {
               : 1;
     }
   }
+
+
 }

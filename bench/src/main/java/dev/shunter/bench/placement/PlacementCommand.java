@@ -1,5 +1,6 @@
 package dev.shunter.bench.placement;
 
+import dev.shunter.sandbox.Engines;
 import dev.shunter.bench.answer.Answer;
 import dev.shunter.bench.answer.AnswerCheck;
 import dev.shunter.bench.environment.BenchEnvironment;
@@ -57,8 +58,11 @@ public final class PlacementCommand implements Callable<Integer> {
       names = "--suite",
       split = ",",
       paramLabel = "SUITE",
-      description = "The suites to run: ${COMPLETION-CANDIDATES}. TPC-H gets a sandbox of its own.")
-  private List<Suite> suites = List.of(Suite.values());
+      description = "The suites to run: ${COMPLETION-CANDIDATES}. Those with other data than freight get their own sandbox.")
+  private List<Suite> suites = List.of(Suite.PEAK, Suite.ADHOC, Suite.TRAPS, Suite.TPCH);
+
+@Option(names = "--size-factor", paramLabel = "FACTOR", description = "For the suite held_out, the stand-ins take as long as with this many times the rows.")
+private double sizeFactor = 1;
 
   @Option(
       names = "--train",
@@ -118,7 +122,10 @@ public final class PlacementCommand implements Callable<Integer> {
       throw new SandboxException(
           "--policies must include one of " + QueryMeasurement.FIXED_POLICIES);
     }
-    List<Suite> freightSuites = suites.stream().filter(suite -> suite != Suite.TPCH).toList();
+    if (!(sizeFactor >= 1) || (sizeFactor > 1 && environmentOptions.engines != Engines.STANDIN)) {
+throw new SandboxException("--size-factor must be at least 1, and exactly 1 on real engines, but is " + sizeFactor);
+}
+List<Suite> freightSuites = suites.stream().filter(Suite::usesFreightData).toList();
     if (!freightSuites.isEmpty()) {
       try (BenchEnvironment environment = new BenchEnvironment(environmentOptions)) {
         PeakWorkload workload = environment.createWorkload();
@@ -144,7 +151,12 @@ public final class PlacementCommand implements Callable<Integer> {
         measureSuite(environment, Suite.TPCH, null);
       }
     }
-    System.out.printf("%nErrors and wrong answers: %d%n", failures.size());
+    if (suites.contains(Suite.HELD_OUT)) {
+try (var environment = BenchEnvironment.createForSuite(environmentOptions, Suite.HELD_OUT)) {
+var options = new HeldOutBenchmark.Options(policies.stream().filter(QueryMeasurement.FIXED_POLICIES::contains).toList(), candidateLimit, suiteOptions.repetitionCount, trainingSeconds, sizeFactor, getTimeoutMillis());
+resultLines.add(new HeldOutBenchmark(options, failures).measureQueries(environment, listQueries(environment, Suite.HELD_OUT)));
+}}
+System.out.printf("%nErrors and wrong answers: %d%n", failures.size());
     failures.stream()
         .distinct()
         .limit(PRINTED_FAILURE_COUNT)

@@ -4,9 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.shunter.sandbox.SandboxException;
 import dev.shunter.sandbox.data.Dataset;
-import dev.shunter.sandbox.data.DuckDb;
 import dev.shunter.sandbox.data.Sql;
-import dev.shunter.sandbox.data.TableDefinition;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -38,15 +36,8 @@ public final class ParameterDomains {
   /** Reads the domains from the dataset's files; {@code seed} decides which keys are popular. */
   public static ParameterDomains readDomains(Dataset dataset, long seed) throws SQLException {
     ParameterDomains result = new ParameterDomains();
-    try (Connection connection = DuckDb.openInMemory()) {
-      for (TableDefinition table : dataset.getTables()) {
-        String schema = table.sourceName().substring(0, table.sourceName().indexOf('.'));
-        Sql.executeStatement(
-            connection,
-            "CREATE SCHEMA IF NOT EXISTS %s; CREATE VIEW %s AS %s"
-                .formatted(schema, table.sourceName(), dataset.formatQuery(table)));
-      }
-      long lastDay =
+    try (Connection connection = dataset.openDatabase()) {
+long lastDay =
           Sql.queryLong(
               connection, "SELECT max(ordered_at)::DATE - DATE '1970-01-01' FROM sales.orders");
       Sql.executeStatement(

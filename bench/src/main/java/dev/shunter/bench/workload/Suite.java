@@ -1,5 +1,6 @@
 package dev.shunter.bench.workload;
 
+import dev.shunter.bench.workload.generated.GeneratedSchema;
 import java.util.List;
 import java.util.Locale;
 
@@ -9,19 +10,23 @@ public enum Suite {
   PEAK,
   ADHOC,
   TRAPS,
-  /** The only suite that is not on the freight data. */
-  TPCH;
+  TPCH,
+/** Queries and a schema that are generated from the seed. Nothing may be tuned to them. */
+HELD_OUT;
+
+public boolean usesFreightData() { return this != TPCH && this != HELD_OUT; }
 
   public String getLabel() {
     return name().toLowerCase(Locale.ROOT);
   }
 
-  public List<Template> readTemplates(double scale) {
+  public List<Template> readTemplates(double scale, long seed) {
     return switch (this) {
       case PEAK -> List.copyOf(PeakWorkload.getWeights().keySet());
       case ADHOC -> Template.readTemplates("ad-hoc.sql", QueryClass.AD_HOC);
       case TRAPS -> Template.readTemplates("traps.sql", QueryClass.AD_HOC);
-      case TPCH -> Tpch.readTemplates(scale);
+      case HELD_OUT -> new GeneratedSchema(seed, scale).createTemplates();
+case TPCH -> Tpch.readTemplates(scale);
     };
   }
 }

@@ -111,7 +111,7 @@ final class WorkloadTest {
   void ordersEveryLimitedResult() {
     List<Query> queries =
         Stream.of(Suite.values())
-            .flatMap(suite -> suite.readTemplates(1).stream())
+            .flatMap(suite -> suite.readTemplates(1, 1).stream())
             .map(template -> template.createFixedQuery(domains, 1))
             .toList();
     assertThat(queries).extracting(Query::templateName).doesNotHaveDuplicates();
@@ -126,11 +126,11 @@ final class WorkloadTest {
 
   @Test
   void hasEnoughFederatedQueriesPerSuite() {
-    assertThat(Suite.ADHOC.readTemplates(1))
+    assertThat(Suite.ADHOC.readTemplates(1, 1))
         .hasSizeGreaterThanOrEqualTo(60)
         .extracting(Template::countBackends)
         .containsOnly(2, 3, 4, 5);
-    assertThat(Suite.TRAPS.readTemplates(1)).hasSizeGreaterThanOrEqualTo(15);
+    assertThat(Suite.TRAPS.readTemplates(1, 1)).hasSizeGreaterThanOrEqualTo(15);
   }
 
   private static double getShare(Predicate<Query> condition) {

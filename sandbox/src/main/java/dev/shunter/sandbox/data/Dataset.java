@@ -1,5 +1,6 @@
 package dev.shunter.sandbox.data;
 
+import java.sql.SQLException;
 import dev.shunter.sandbox.support.Tasks;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -30,7 +31,17 @@ public record Dataset(DatasetSchema schema, Path directory) {
         });
   }
 
-  /** Returns a DuckDB query for the table's rows, with the declared columns and types. */
+  /** Opens a DuckDB database with a view of each file, under the name that the table was declared with. */
+public Connection openDatabase() throws SQLException {
+  Connection connection = DuckDb.openInMemory();
+  for (TableDefinition table : getTables()) {
+    String name = table.sourceName();
+    Sql.executeStatement(connection, "CREATE SCHEMA IF NOT EXISTS %s; CREATE VIEW %s AS %s".formatted(name.substring(0, name.indexOf('.')), name, formatQuery(table)));
+  }
+  return connection;
+}
+
+/** Returns a DuckDB query for the table's rows, with the declared columns and types. */
   public String formatQuery(TableDefinition table) {
     return formatTypedQuery(table, formatFileScan(table));
   }

@@ -230,7 +230,7 @@ WHERE destination.code = {hub.code}
 ORDER BY l.lane_id;
 
 -- name: order_credit_check
--- weight: 4.5
+-- weight: 3.5
 SELECT c.name, c.credit_limit - o.total_amount AS remaining_credit,
        (SELECT count(*) FROM sales.order_lines n WHERE n.order_id = o.order_id) AS line_count
 FROM sales.orders o

@@ -1,9 +1,9 @@
 package dev.shunter.bench.answer;
 
-import java.util.stream.Stream;
 import dev.shunter.bench.workload.Query;
 import java.math.BigDecimal;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,7 +23,9 @@ public final class AnswerComparison {
     if (expected.equals(actual)) {
       return null;
     }
-    boolean isForeign = Stream.concat(expected.columns().stream(), actual.columns().stream()).anyMatch(column -> column.typeOid() == 0);
+    boolean isForeign =
+        Stream.concat(expected.columns().stream(), actual.columns().stream())
+            .anyMatch(column -> column.typeOid() == 0);
     if (isForeign
         ? expected.columns().size() != actual.columns().size()
         : !expected.columns().equals(actual.columns())) {

@@ -1,7 +1,5 @@
 package dev.shunter.bench.environment;
 
-import dev.shunter.bench.workload.generated.GeneratedSchema;
-import dev.shunter.sandbox.Engines;
 import dev.shunter.bench.load.Endpoint;
 import dev.shunter.bench.workload.ParameterDomains;
 import dev.shunter.bench.workload.PeakWorkload;
@@ -9,6 +7,8 @@ import dev.shunter.bench.workload.Query;
 import dev.shunter.bench.workload.Suite;
 import dev.shunter.bench.workload.Template;
 import dev.shunter.bench.workload.Tpch;
+import dev.shunter.bench.workload.generated.GeneratedSchema;
+import dev.shunter.sandbox.Engines;
 import dev.shunter.sandbox.PlannerDescription;
 import dev.shunter.sandbox.ReferenceDatabase;
 import dev.shunter.sandbox.Sandbox;
@@ -65,22 +65,32 @@ public final class BenchEnvironment implements AutoCloseable {
     resources.push(() -> LocalFiles.deleteRecursively(directory));
     Runtime.getRuntime().addShutdownHook(new Thread(this::close));
     if (options.directory == null || !suite.usesFreightData()) {
-Path dataDirectory = directory.resolve(suite.getLabel());
-Dataset generated = switch (suite) {
-case TPCH -> Tpch.generateDataset(dataDirectory, options.scale);
-case HELD_OUT -> new GeneratedSchema(options.seed, options.scale).generateDataset(dataDirectory);
-default -> null;
-};
-SandboxOptions.Builder builder = options.createBuilder(directory.resolve("sandbox"), generated == null ? DatasetSchema.loadFreight() : generated.schema());
-if (generated != null) { builder.dataDirectory(dataDirectory); }
-customizer.accept(builder);
+      Path dataDirectory = directory.resolve(suite.getLabel());
+      Dataset generated =
+          switch (suite) {
+            case TPCH -> Tpch.generateDataset(dataDirectory, options.scale);
+            case HELD_OUT ->
+                new GeneratedSchema(options.seed, options.scale).generateDataset(dataDirectory);
+            default -> null;
+          };
+      SandboxOptions.Builder builder =
+          options.createBuilder(
+              directory.resolve("sandbox"),
+              generated == null ? DatasetSchema.loadFreight() : generated.schema());
+      if (generated != null) {
+        builder.dataDirectory(dataDirectory);
+      }
+      customizer.accept(builder);
       sandbox = registerResource(Sandbox.up(builder.build()));
     } else {
       sandbox = Sandbox.attach(options.directory);
     }
   }
 
-  /** Creates an environment with the data of {@code suite}; data other than freight gets a new sandbox. */
+  /**
+   * Creates an environment with the data of {@code suite}; data other than freight gets a new
+   * sandbox.
+   */
   public static BenchEnvironment createForSuite(EnvironmentOptions options, Suite suite) {
     return new BenchEnvironment(options, suite, _ -> {});
   }
@@ -89,9 +99,11 @@ customizer.accept(builder);
     return sandbox;
   }
 
-  public boolean hasStandins() { return sandbox.getSpecification().engines() == Engines.STANDIN; }
+  public boolean hasStandins() {
+    return sandbox.getSpecification().engines() == Engines.STANDIN;
+  }
 
-/** Returns a directory that is deleted on close. */
+  /** Returns a directory that is deleted on close. */
   public Path getScratchDirectory() {
     return scratchDirectory;
   }
@@ -135,7 +147,10 @@ customizer.accept(builder);
 
   public synchronized ParameterDomains getDomains() throws SQLException {
     if (domains == null) {
-      domains = !suite.usesFreightData() ? ParameterDomains.EMPTY : ParameterDomains.readDomains(getDataset(), seed);
+      domains =
+          !suite.usesFreightData()
+              ? ParameterDomains.EMPTY
+              : ParameterDomains.readDomains(getDataset(), seed);
     }
     return domains;
   }

@@ -1,7 +1,6 @@
 package dev.shunter.bench.environment;
 
 import dev.shunter.bench.answer.Answer;
-import dev.shunter.bench.environment.BenchEnvironment;
 import dev.shunter.bench.load.LoadDriver;
 import dev.shunter.sandbox.PlannerDescription;
 import dev.shunter.sandbox.process.Commands;
@@ -22,10 +21,7 @@ public record ClusterControl(BenchEnvironment environment) {
   /** Runs a query on a new connection to the first planner. */
   public Answer executeQuery(String text) throws SQLException {
     try (Connection connection =
-        environment
-            .listPlanners("learned")
-            .getFirst()
-            .openConnection(LoadDriver.DEFAULT_TIMEOUT)) {
+        environment.listPlanners("learned").getFirst().openConnection(LoadDriver.DEFAULT_TIMEOUT)) {
       return Answer.executeText(connection, text);
     }
   }

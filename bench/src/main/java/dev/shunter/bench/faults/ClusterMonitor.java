@@ -1,7 +1,7 @@
 package dev.shunter.bench.faults;
 
-import dev.shunter.bench.history.ExecutionHistory;
 import dev.shunter.bench.answer.Answer;
+import dev.shunter.bench.history.ExecutionHistory;
 import dev.shunter.bench.load.Endpoint;
 import dev.shunter.sandbox.data.Sql;
 import dev.shunter.sandbox.support.Tasks;
@@ -26,8 +26,6 @@ final class ClusterMonitor implements AutoCloseable {
   private static final Duration RESPONSE_TIMEOUT = Duration.ofSeconds(20);
   private static final int IDS_PER_QUERY = 10_000;
 
-  
-
   /** Only every so many polls read the system views, which cost more than the observations. */
   private static final int POLLS_PER_VIEW_READ = 4;
 
@@ -41,7 +39,7 @@ final class ClusterMonitor implements AutoCloseable {
 
   ClusterMonitor(List<Endpoint> planners) {
     this.planners = planners;
-executions = new ExecutionHistory(planners);
+    executions = new ExecutionHistory(planners);
     pollers =
         planners.stream()
             .map(planner -> Thread.ofPlatform().daemon().start(() -> pollPlanner(planner)))
@@ -84,21 +82,21 @@ executions = new ExecutionHistory(planners);
   @Override
   public void close() {
     isClosed = true;
-executions.close();
+    executions.close();
     pollers.forEach(poller -> Tasks.runStep("stop a poller", poller::join));
   }
 
   private void pollPlanner(Endpoint planner) {
     while (!isClosed) {
       try (Connection connection = planner.openConnection(RESPONSE_TIMEOUT)) {
-        
+
         for (int pollIndex = 0; !isClosed; pollIndex++) {
           for (String id : selectTrained(connection, pendingIds)) {
             trainedNanosById.putIfAbsent(id, System.nanoTime());
             pendingIds.remove(id);
           }
           if (pollIndex % POLLS_PER_VIEW_READ == 0) {
-            
+
             readChecksums(connection);
           }
           LockSupport.parkNanos(POLL_INTERVAL.toNanos());
@@ -139,6 +137,4 @@ executions.close();
       }
     }
   }
-
-  
 }

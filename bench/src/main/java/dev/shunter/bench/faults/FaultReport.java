@@ -1,25 +1,25 @@
 package dev.shunter.bench.faults;
 
-import dev.shunter.bench.slowdown.Run;
-import java.util.ArrayList;
-import dev.shunter.bench.history.Execution;
-import org.jspecify.annotations.Nullable;
-import java.util.IdentityHashMap;
-import dev.shunter.bench.workload.QueryClass;
 import static java.util.Objects.requireNonNull;
 
+import dev.shunter.bench.history.Execution;
 import dev.shunter.bench.load.LatencySummary;
 import dev.shunter.bench.load.QueryRecord;
 import dev.shunter.bench.report.TextTable;
+import dev.shunter.bench.slowdown.Run;
+import dev.shunter.bench.workload.QueryClass;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Prints what the clients of a history experienced. Times are seconds since the first arrival. */
 final class FaultReport {
@@ -106,21 +106,23 @@ final class FaultReport {
         "%d observations followed; from answer to model: p99 %.1f s, maximum %.1f s%n",
         lag.queryCount(), lag.p99Millis() / 1000, lag.maximumMillis() / 1000);
     System.out.printf("%d model checksums compared%n", history.checksumsByVersion().size());
-}
-
-/** Returns the runs of the peak mix that needed no process while it had failed. */
-List<Run> listUnaffectedRuns() {
-  List<QueryRecord> records = new ArrayList<>();
-  var observationIds = new IdentityHashMap<QueryRecord, @Nullable String>();
-  for (History.Operation operation : history.operations()) {
-    if (operation.record().query().queryClass() != QueryClass.AD_HOC
-        && history.outages().stream().noneMatch(outage -> outage.overlaps(operation.record()) && isAffected(outage, operation))) {
-      records.add(operation.record());
-      observationIds.put(operation.record(), operation.observationId());
-    }
   }
-  return Run.matchExecutions(records, observationIds::get, history.executions());
-}
+
+  /** Returns the runs of the peak mix that needed no process while it had failed. */
+  List<Run> listUnaffectedRuns() {
+    List<QueryRecord> records = new ArrayList<>();
+    var observationIds = new IdentityHashMap<QueryRecord, @Nullable String>();
+    for (History.Operation operation : history.operations()) {
+      if (operation.record().query().queryClass() != QueryClass.AD_HOC
+          && history.outages().stream()
+              .noneMatch(
+                  outage -> outage.overlaps(operation.record()) && isAffected(outage, operation))) {
+        records.add(operation.record());
+        observationIds.put(operation.record(), operation.observationId());
+      }
+    }
+    return Run.matchExecutions(records, observationIds::get, history.executions());
+  }
 
   void printViolations(List<Violation> violations) {
     violations.stream()
@@ -175,7 +177,8 @@ List<Run> listUnaffectedRuns() {
             run.classId(),
             run.planId(),
             run.reason(),
-            run.elapsedMillis(), run.errorCode(),
+            run.elapsedMillis(),
+            run.errorCode(),
             run.placement());
       }
     }

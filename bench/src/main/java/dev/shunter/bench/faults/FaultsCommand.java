@@ -1,16 +1,14 @@
 package dev.shunter.bench.faults;
 
-import dev.shunter.bench.slowdown.PlanReplay;
-import java.util.ArrayDeque;
-import dev.shunter.bench.slowdown.SlowdownCheck;
-import dev.shunter.bench.slowdown.SlowdownReport;
-import java.util.Queue;
 import dev.shunter.bench.answer.AnswerCheck;
 import dev.shunter.bench.environment.BenchEnvironment;
 import dev.shunter.bench.environment.EnvironmentOptions;
 import dev.shunter.bench.load.LoadOptions;
 import dev.shunter.bench.load.QueryRecord;
 import dev.shunter.bench.report.CheckList;
+import dev.shunter.bench.slowdown.PlanReplay;
+import dev.shunter.bench.slowdown.SlowdownCheck;
+import dev.shunter.bench.slowdown.SlowdownReport;
 import dev.shunter.sandbox.Engines;
 import dev.shunter.sandbox.Sandbox;
 import dev.shunter.sandbox.SandboxException;
@@ -30,10 +28,12 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -221,7 +221,7 @@ public final class FaultsCommand implements Callable<Integer> {
     Map<String, List<Violation>> violationsByCheck = new TreeMap<>();
     violationsByCheck.put("P1: torn or stale snapshots", SnapshotCheck.findViolations(history));
     violationsByCheck.put("P2: lost or late observations", DurabilityCheck.findViolations(history));
-    
+
     violationsByCheck.put("P4: version conflicts", VersionCheck.findViolations(history));
     violationsByCheck.put(
         "P5: unexplained errors",
@@ -238,15 +238,18 @@ public final class FaultsCommand implements Callable<Integer> {
         AnswerCheck.checkAnswers(mixRecords, environment.getReference()::openConnection);
     answers.printSummary();
     var checks = new CheckList();
-Queue<String> replayFailures = new ArrayDeque<>();
-try (var replay = new PlanReplay(environment, replayFailures)) {
-  SlowdownReport slowdowns = SlowdownCheck.checkRuns(report.listUnaffectedRuns(), history.executions(), replay);
-  slowdowns.printSummary();
-  checks.requireAtLeast("runs compared with their best-known plan", slowdowns.comparedCount(), 1);
-  checks.requireAtMost("P3: runs above 3x due to the plan, race or queue", slowdowns.listViolations().size(), 0);
-}
-replayFailures.forEach(System.out::println);
-checks.requireAtMost("replay: errors and wrong answers", replayFailures.size(), 0);
+    Queue<String> replayFailures = new ArrayDeque<>();
+    try (var replay = new PlanReplay(environment, replayFailures)) {
+      SlowdownReport slowdowns =
+          SlowdownCheck.checkRuns(report.listUnaffectedRuns(), history.executions(), replay);
+      slowdowns.printSummary();
+      checks.requireAtLeast(
+          "runs compared with their best-known plan", slowdowns.comparedCount(), 1);
+      checks.requireAtMost(
+          "P3: runs above 3x due to the plan, race or queue", slowdowns.listViolations().size(), 0);
+    }
+    replayFailures.forEach(System.out::println);
+    checks.requireAtMost("replay: errors and wrong answers", replayFailures.size(), 0);
     checks.requireAtLeast("answers compared with the reference", answers.checkedCount(), 1);
     checks.requireAtLeast(
         "answers compared with the writes",

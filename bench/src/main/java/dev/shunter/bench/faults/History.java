@@ -71,8 +71,6 @@ record History(
     }
   }
 
-  
-
   List<QueryRecord> getRecords() {
     return operations.stream().map(Operation::record).toList();
   }

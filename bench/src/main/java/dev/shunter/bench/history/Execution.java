@@ -1,6 +1,7 @@
 package dev.shunter.bench.history;
 
 import org.jspecify.annotations.Nullable;
+
 /**
  * A row of {@code shunter.queries} under the learned policy.
  *
@@ -8,5 +9,14 @@ import org.jspecify.annotations.Nullable;
  * @param observationId null unless the run answered a client
  * @param errorCode null if the run completed
  */
-public record Execution(long endNanos, String planner, @Nullable String observationId, String classId, String planId,
-    String placement, String reason, boolean isExploration, double elapsedMillis, @Nullable String errorCode) {}
+public record Execution(
+    long endNanos,
+    String planner,
+    @Nullable String observationId,
+    String classId,
+    String planId,
+    String placement,
+    String reason,
+    boolean isExploration,
+    double elapsedMillis,
+    @Nullable String errorCode) {}

@@ -25,9 +25,11 @@ public final class Poller implements AutoCloseable {
   }
 
   /** Runs the action on the calling thread. */
-public void pollNow() { poll.run(); }
+  public void pollNow() {
+    poll.run();
+  }
 
-@Override
+  @Override
   public void close() {
     executor.close();
     poll.run();

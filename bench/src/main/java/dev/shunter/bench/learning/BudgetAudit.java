@@ -1,9 +1,9 @@
 package dev.shunter.bench.learning;
 
-import dev.shunter.bench.history.Poller;
-import dev.shunter.bench.environment.ClusterControl;
 import static java.util.Objects.requireNonNull;
 
+import dev.shunter.bench.environment.ClusterControl;
+import dev.shunter.bench.history.Poller;
 import dev.shunter.bench.report.CheckList;
 import dev.shunter.bench.report.TextTable;
 import dev.shunter.sandbox.SandboxOptions;
@@ -25,8 +25,8 @@ import java.util.stream.Stream;
 
 /**
  * Checks the exploration budget against the SQL stand-ins' own accounting. There, an experiment is
- * recognized by its timeout, which is far shorter than that of a client's query. On real
- * engines, only the share of queries is checked.
+ * recognized by its timeout, which is far shorter than that of a client's query. On real engines,
+ * only the share of queries is checked.
  */
 final class BudgetAudit implements AutoCloseable {
   private static final double BUSY_SHARE = 0.05;
@@ -85,10 +85,12 @@ final class BudgetAudit implements AutoCloseable {
         .plannerSetting("exploration.row_cap", ROW_CAP);
   }
 
-  static boolean isExperimentTimeout(long timeoutMillis) { return timeoutMillis > 0 && timeoutMillis <= 1000 * LONGEST_STATEMENT_SECONDS; }
+  static boolean isExperimentTimeout(long timeoutMillis) {
+    return timeoutMillis > 0 && timeoutMillis <= 1000 * LONGEST_STATEMENT_SECONDS;
+  }
 
-BusyTime getBusyTime() {
-poller.pollNow();
+  BusyTime getBusyTime() {
+    poller.pollNow();
     return new BusyTime(
         experiments.values().stream()
             .flatMap(Queue::stream)
@@ -97,9 +99,7 @@ poller.pollNow();
         busyMicros.values().stream().mapToLong(Long::longValue).sum());
   }
 
-  /**
-   * The two arrays hold the times, in seconds, at which queries and experiments ended.
-   */
+  /** The two arrays hold the times, in seconds, at which queries and experiments ended. */
   void checkBudget(CheckList checks, double[] querySeconds, double[] experimentSeconds)
       throws SQLException {
     double queryShare =

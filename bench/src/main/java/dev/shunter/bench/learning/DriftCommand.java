@@ -1,9 +1,9 @@
 package dev.shunter.bench.learning;
 
-import dev.shunter.bench.environment.ClusterControl;
 import dev.shunter.bench.answer.Answer;
 import dev.shunter.bench.answer.AnswerCheck;
 import dev.shunter.bench.environment.BenchEnvironment;
+import dev.shunter.bench.environment.ClusterControl;
 import dev.shunter.bench.environment.EnvironmentOptions;
 import dev.shunter.bench.learning.DriftReport.Measurement;
 import dev.shunter.bench.load.Endpoint;
@@ -354,6 +354,4 @@ public final class DriftCommand implements Callable<Integer> {
           0);
     }
   }
-
-
 }

@@ -1,26 +1,25 @@
 package dev.shunter.bench.learning;
 
-import dev.shunter.bench.slowdown.Run;
-import dev.shunter.bench.load.Observation;
-import dev.shunter.bench.slowdown.PlanReplay;
-import dev.shunter.bench.history.ExecutionHistory;
-import dev.shunter.bench.slowdown.SlowdownCheck;
-import dev.shunter.bench.history.Execution;
-import dev.shunter.bench.slowdown.SlowdownReport;
-import java.util.IdentityHashMap;
-import dev.shunter.bench.environment.ClusterControl;
 import dev.shunter.bench.answer.Answer;
 import dev.shunter.bench.answer.AnswerCheck;
 import dev.shunter.bench.environment.BenchEnvironment;
+import dev.shunter.bench.environment.ClusterControl;
 import dev.shunter.bench.environment.EnvironmentOptions;
+import dev.shunter.bench.history.Execution;
+import dev.shunter.bench.history.ExecutionHistory;
 import dev.shunter.bench.load.Endpoint;
 import dev.shunter.bench.load.LatencySummary;
 import dev.shunter.bench.load.LoadDriver;
 import dev.shunter.bench.load.LoadOptions;
+import dev.shunter.bench.load.Observation;
 import dev.shunter.bench.load.QueryRecord;
 import dev.shunter.bench.placement.PolicyRunner;
 import dev.shunter.bench.report.CheckList;
 import dev.shunter.bench.report.TextTable;
+import dev.shunter.bench.slowdown.PlanReplay;
+import dev.shunter.bench.slowdown.Run;
+import dev.shunter.bench.slowdown.SlowdownCheck;
+import dev.shunter.bench.slowdown.SlowdownReport;
 import dev.shunter.bench.workload.ParameterDomains;
 import dev.shunter.bench.workload.PeakWorkload;
 import dev.shunter.bench.workload.Query;
@@ -34,6 +33,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.EnumSet;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -53,12 +53,11 @@ import picocli.CommandLine.Option;
 /** Checks the exploration budget and the bound on slowdown through a sequence of conditions. */
 @Command(
     name = "exploration",
-    description =
-        "Checks the exploration budget and the 3x bound under load and faults.")
+    description = "Checks the exploration budget and the 3x bound under load and faults.")
 public final class ExplorationCommand implements Callable<Integer> {
   private static final Duration QUERY_TIMEOUT = Duration.ofSeconds(20);
   private static final double STALL_LIMIT_MILLIS = 1000;
-private static final Duration REPLACEMENT_TIME = Duration.ofSeconds(10);
+  private static final Duration REPLACEMENT_TIME = Duration.ofSeconds(10);
   private static final double MISESTIMATE_SHARE = 0.02;
 
   /** One connection in this many runs random plans in the last step. */
@@ -68,7 +67,8 @@ private static final Duration REPLACEMENT_TIME = Duration.ofSeconds(10);
   enum Step {
     OVERHEAD,
     /** One more steady phase. Every phase ends with a replay. */
-REPLAY, LONG_QUERY,
+    REPLAY,
+    LONG_QUERY,
     FAULTS,
     MISESTIMATES,
     SLOWDOWNS,
@@ -92,7 +92,8 @@ REPLAY, LONG_QUERY,
       names = "--steps",
       split = ",",
       paramLabel = "STEP",
-      description = "The steps after the cold start: ${COMPLETION-CANDIDATES}. Default: all. Real engines omit long_query and slowdowns.")
+      description =
+          "The steps after the cold start: ${COMPLETION-CANDIDATES}. Default: all. Real engines omit long_query and slowdowns.")
   private Set<Step> steps = EnumSet.allOf(Step.class);
 
   private final CheckList checks = new CheckList();
@@ -115,25 +116,32 @@ REPLAY, LONG_QUERY,
         new BenchEnvironment(environmentOptions, BudgetAudit::declareBudget)) {
       ClusterControl cluster = new ClusterControl(environment);
       if (cluster.getPlannerNames().size() < 3) {
-throw new SandboxException("this benchmark needs at least 3 planners");
-}
-if (!environment.hasStandins() && steps.removeAll(Set.of(Step.LONG_QUERY, Step.SLOWDOWNS))) {
-System.out.println("Omitting the steps long_query and slowdowns, which need stand-ins");
-}
+        throw new SandboxException("this benchmark needs at least 3 planners");
+      }
+      if (!environment.hasStandins() && steps.removeAll(Set.of(Step.LONG_QUERY, Step.SLOWDOWNS))) {
+        System.out.println("Omitting the steps long_query and slowdowns, which need stand-ins");
+      }
       environment.getReference();
       PeakWorkload workload = environment.createWorkload();
-      ExecutionHistory history = new ExecutionHistory(environment.listPlanners(PolicyRunner.LEARNED));
+      ExecutionHistory history =
+          new ExecutionHistory(environment.listPlanners(PolicyRunner.LEARNED));
       BudgetAudit budget = new BudgetAudit(cluster);
       try (history;
           budget;
           LoadDriver driver = createDriver(environment.listPlanners(PolicyRunner.LEARNED))) {
         new PhaseRunner(cluster, driver, workload, budget, history).runSteps();
       }
-      budget.checkBudget(checks,
-Stream.concat(allRecords.stream().map(QueryRecord::endNanos), unloggedEndNanos.stream()).mapToDouble(endNanos -> endNanos / 1e9).toArray(),
-history.getExecutions().stream().filter(Execution::isExploration).mapToDouble(execution -> execution.endNanos() / 1e9).toArray());
-replayFailures.forEach(System.out::println);
-checks.requireAtMost("replay: errors and wrong answers", replayFailures.size(), 0);
+      budget.checkBudget(
+          checks,
+          Stream.concat(allRecords.stream().map(QueryRecord::endNanos), unloggedEndNanos.stream())
+              .mapToDouble(endNanos -> endNanos / 1e9)
+              .toArray(),
+          history.getExecutions().stream()
+              .filter(Execution::isExploration)
+              .mapToDouble(execution -> execution.endNanos() / 1e9)
+              .toArray());
+      replayFailures.forEach(System.out::println);
+      checks.requireAtMost("replay: errors and wrong answers", replayFailures.size(), 0);
       if (steps.contains(Step.UNBOUNDED)) {
         runUnboundedExploration(environment, workload);
       }
@@ -152,10 +160,11 @@ checks.requireAtMost("replay: errors and wrong answers", replayFailures.size(), 
     private final PeakWorkload workload;
     private final BudgetAudit budget;
     private final ExecutionHistory history;
-private final Map<QueryRecord, String> observationIds = Collections.synchronizedMap(new IdentityHashMap<>());
+    private final Map<QueryRecord, String> observationIds =
+        Collections.synchronizedMap(new IdentityHashMap<>());
 
-/** When a backend's speed last changed. Earlier measurements make no plan a known one. */
-private long driftNanos = System.nanoTime();
+    /** When a backend's speed last changed. Earlier measurements make no plan a known one. */
+    private long driftNanos = System.nanoTime();
 
     PhaseRunner(
         ClusterControl cluster,
@@ -172,8 +181,12 @@ private long driftNanos = System.nanoTime();
 
     void runSteps() throws SQLException {
       phaseTable.printHeadings();
-      checks.requireAtMost("cold start: errors", LatencySummary.summarizeRecords(runPhase("cold start", workload)).errorCount(), 0);
-double steadyP99Millis = LatencySummary.summarizeRecords(runPhase("warm-up", workload)).p99Millis();
+      checks.requireAtMost(
+          "cold start: errors",
+          LatencySummary.summarizeRecords(runPhase("cold start", workload)).errorCount(),
+          0);
+      double steadyP99Millis =
+          LatencySummary.summarizeRecords(runPhase("warm-up", workload)).p99Millis();
       if (steps.contains(Step.OVERHEAD)) {
         measureOverhead();
       }
@@ -181,19 +194,18 @@ double steadyP99Millis = LatencySummary.summarizeRecords(runPhase("warm-up", wor
         steadyP99Millis = LatencySummary.summarizeRecords(runPhase("steady", workload)).p99Millis();
       }
       if (steps.contains(Step.LONG_QUERY)) {
-        unloggedEndNanos.addAll(
-            new LongExperimentCheck(cluster)
-                .runChecks(checks));
-driftNanos = System.nanoTime();
+        unloggedEndNanos.addAll(new LongExperimentCheck(cluster).runChecks(checks));
+        driftNanos = System.nanoTime();
       }
       if (steps.contains(Step.FAULTS)) {
         CompletableFuture<Void> faults =
             CompletableFuture.runAsync(
                 () -> Tasks.runStep("inject faults", () -> injectFaults(cluster)),
                 task -> new Thread(task).start());
-        List<QueryRecord> records = sendLoad("planner faults", workload, Duration.ofSeconds(phaseSeconds));
-faults.join();
-checkSlowdowns("planner faults", records);
+        List<QueryRecord> records =
+            sendLoad("planner faults", workload, Duration.ofSeconds(phaseSeconds));
+        faults.join();
+        checkSlowdowns("planner faults", records);
         runPhase("after the faults", workload);
       }
       if (steps.contains(Step.MISESTIMATES)) {
@@ -202,7 +214,7 @@ checkSlowdowns("planner faults", records);
       if (steps.contains(Step.SLOWDOWNS)) {
         runSlowPhase("sales transfers 10x slower", "sales", "transfer", 10);
         checkJoinStall("warehouse", 20, steadyP99Millis);
-checkJoinStall("routes", 10_000, steadyP99Millis);
+        checkJoinStall("routes", 10_000, steadyP99Millis);
         runPhase("all restored", workload);
       }
     }
@@ -212,19 +224,21 @@ checkJoinStall("routes", 10_000, steadyP99Millis);
       List<QueryRecord> exploring = new ArrayList<>();
       List<QueryRecord> paused = new ArrayList<>();
       Duration duration = Duration.ofSeconds(phaseSeconds).dividedBy(4);
-double experimentShare = Double.NaN;
-for (int round = 1; round <= roundCount; round++) {
-  BudgetAudit.BusyTime startTime = budget.getBusyTime();
-  exploring.addAll(sendLoad("exploring", workload, duration));
-  experimentShare = budget.getBusyTime().getExperimentShareSince(startTime);
-  cluster.setExplorationPaused(true);
-  paused.addAll(sendLoad("paused", workload, duration));
-  cluster.setExplorationPaused(false);
-}
-checkSlowdowns("exploring", exploring);
-if (cluster.environment().hasStandins()) {
-  checks.requireAtMost("experiments and probes in the last round, % of backend time", 100 * experimentShare, 1);
-}
+      double experimentShare = Double.NaN;
+      for (int round = 1; round <= roundCount; round++) {
+        BudgetAudit.BusyTime startTime = budget.getBusyTime();
+        exploring.addAll(sendLoad("exploring", workload, duration));
+        experimentShare = budget.getBusyTime().getExperimentShareSince(startTime);
+        cluster.setExplorationPaused(true);
+        paused.addAll(sendLoad("paused", workload, duration));
+        cluster.setExplorationPaused(false);
+      }
+      checkSlowdowns("exploring", exploring);
+      if (cluster.environment().hasStandins()) {
+        checks.requireAtMost(
+            "experiments and probes in the last round, % of backend time",
+            100 * experimentShare, 1);
+      }
       checks.requireAtMost(
           "p99 while exploring / p99 while paused",
           LatencySummary.summarizeRecords(exploring).p99Millis()
@@ -249,61 +263,96 @@ if (cluster.environment().hasStandins()) {
               : workload.get();
     }
 
-    /** Shunter can join any tables itself, so every query has a plan without the stalled operator. */
-private void checkJoinStall(String backend, int factor, double steadyP99Millis) throws SQLException {
-  String name = "%s joins %dx slower".formatted(backend, factor);
-  List<QueryRecord> records = runSlowPhase(name, backend, "join", factor);
-  checks.requireAtMost(name + ": p99 / steady p99", LatencySummary.summarizeRecords(records).p99Millis() / steadyP99Millis, 3);
-  List<QueryRecord> lateRecords = records.stream().filter(record -> record.getLatencyMillis() > STALL_LIMIT_MILLIS).toList();
-  checks.requireAtMost(name + ": queries that failed or took over 1 s", lateRecords.size(), 0);
-  checks.requireAtMost(name + ": seconds until the last of those arrived",
-      lateRecords.isEmpty() ? 0 : (lateRecords.getLast().scheduledNanos() - records.getFirst().scheduledNanos()) / 1e9, (double) REPLACEMENT_TIME.toSeconds());
-}
+    /**
+     * Shunter can join any tables itself, so every query has a plan without the stalled operator.
+     */
+    private void checkJoinStall(String backend, int factor, double steadyP99Millis)
+        throws SQLException {
+      String name = "%s joins %dx slower".formatted(backend, factor);
+      List<QueryRecord> records = runSlowPhase(name, backend, "join", factor);
+      checks.requireAtMost(
+          name + ": p99 / steady p99",
+          LatencySummary.summarizeRecords(records).p99Millis() / steadyP99Millis,
+          3);
+      List<QueryRecord> lateRecords =
+          records.stream()
+              .filter(record -> record.getLatencyMillis() > STALL_LIMIT_MILLIS)
+              .toList();
+      checks.requireAtMost(name + ": queries that failed or took over 1 s", lateRecords.size(), 0);
+      checks.requireAtMost(
+          name + ": seconds until the last of those arrived",
+          lateRecords.isEmpty()
+              ? 0
+              : (lateRecords.getLast().scheduledNanos() - records.getFirst().scheduledNanos())
+                  / 1e9,
+          (double) REPLACEMENT_TIME.toSeconds());
+    }
 
-private List<QueryRecord> runSlowPhase(String name, String backend, String operator, double factor) throws SQLException {
-  Sandbox sandbox = cluster.environment().getSandbox();
-  sandbox.slow(backend, operator, factor);
-  driftNanos = System.nanoTime();
-  try {
-    return runPhase(name, workload);
-  } finally {
-    sandbox.slow(backend, operator, 1);
-    driftNanos = System.nanoTime();
+    private List<QueryRecord> runSlowPhase(
+        String name, String backend, String operator, double factor) throws SQLException {
+      Sandbox sandbox = cluster.environment().getSandbox();
+      sandbox.slow(backend, operator, factor);
+      driftNanos = System.nanoTime();
+      try {
+        return runPhase(name, workload);
+      } finally {
+        sandbox.slow(backend, operator, 1);
+        driftNanos = System.nanoTime();
+      }
+    }
+
+    private List<QueryRecord> runPhase(String name, Supplier<Query> queries) throws SQLException {
+      List<QueryRecord> records = sendLoad(name, queries, Duration.ofSeconds(phaseSeconds));
+      checkSlowdowns(name, records);
+      return records;
+    }
+
+    private void checkSlowdowns(String name, List<QueryRecord> records) throws SQLException {
+      List<Execution> executions =
+          history.getExecutions().stream()
+              .filter(execution -> execution.endNanos() >= driftNanos)
+              .toList();
+      try (var replay = new PlanReplay(cluster.environment(), replayFailures)) {
+        SlowdownReport report =
+            SlowdownCheck.checkRuns(
+                Run.matchExecutions(records, observationIds::remove, executions),
+                executions,
+                replay);
+        report.printSummary();
+        checks.requireAtMost(
+            name + ": runs above 3x due to the plan, race or queue",
+            report.comparedCount() == 0 ? Double.NaN : report.listViolations().size(),
+            0);
+      }
+    }
+
+    private List<QueryRecord> sendLoad(String name, Supplier<Query> queries, Duration duration) {
+      BudgetAudit.BusyTime startTime = budget.getBusyTime();
+      long startNanos = System.nanoTime();
+      List<QueryRecord> records =
+          driver.runLoad(
+              queries,
+              allRecords.isEmpty()
+                  ? loadOptions.createWarmUpRate(phaseSeconds)
+                  : _ -> loadOptions.rate,
+              duration,
+              (record, connection) -> {
+                if (connection != null) {
+                  observationIds.put(record, Observation.readLastId(connection));
+                }
+              });
+      allRecords.addAll(records);
+      history.pollPlanners();
+      phaseTable.printRow(
+          name,
+          LatencySummary.summarizeRecords(records).getCells(),
+          history.getExecutions().stream()
+              .filter(execution -> execution.isExploration() && execution.endNanos() >= startNanos)
+              .count(),
+          100 * budget.getBusyTime().getExperimentShareSince(startTime));
+      return records;
+    }
   }
-}
-
-private List<QueryRecord> runPhase(String name, Supplier<Query> queries) throws SQLException {
-  List<QueryRecord> records = sendLoad(name, queries, Duration.ofSeconds(phaseSeconds));
-  checkSlowdowns(name, records);
-  return records;
-}
-
-private void checkSlowdowns(String name, List<QueryRecord> records) throws SQLException {
-  List<Execution> executions = history.getExecutions().stream().filter(execution -> execution.endNanos() >= driftNanos).toList();
-  try (var replay = new PlanReplay(cluster.environment(), replayFailures)) {
-    SlowdownReport report = SlowdownCheck.checkRuns(Run.matchExecutions(records, observationIds::remove, executions), executions, replay);
-    report.printSummary();
-    checks.requireAtMost(name + ": runs above 3x due to the plan, race or queue", report.comparedCount() == 0 ? Double.NaN : report.listViolations().size(), 0);
-  }
-}
-
-private List<QueryRecord> sendLoad(String name, Supplier<Query> queries, Duration duration) {
-  BudgetAudit.BusyTime startTime = budget.getBusyTime();
-  long startNanos = System.nanoTime();
-  List<QueryRecord> records = driver.runLoad(queries, allRecords.isEmpty() ? loadOptions.createWarmUpRate(phaseSeconds) : _ -> loadOptions.rate, duration,
-      (record, connection) -> {
-        if (connection != null) {
-          observationIds.put(record, Observation.readLastId(connection));
-        }
-      });
-  allRecords.addAll(records);
-  history.pollPlanners();
-  phaseTable.printRow(name, LatencySummary.summarizeRecords(records).getCells(),
-      history.getExecutions().stream().filter(execution -> execution.isExploration() && execution.endNanos() >= startNanos).count(),
-      100 * budget.getBusyTime().getExperimentShareSince(startTime));
-  return records;
-}
-}
 
   /** Pauses a follower, and then kills and restarts the leader, if this machine runs them all. */
   private void injectFaults(ClusterControl cluster) throws SQLException, InterruptedException {

@@ -1,22 +1,23 @@
 package dev.shunter.bench.learning;
 
-import java.util.ArrayList;
-import java.util.List;
 import dev.shunter.bench.answer.Answer;
-import dev.shunter.sandbox.profile.StandinActivity;
-import dev.shunter.sandbox.support.Tasks;
+import dev.shunter.bench.environment.ClusterControl;
 import dev.shunter.bench.load.LoadDriver;
-import java.sql.SQLException;
-import java.sql.Statement;
 import dev.shunter.bench.placement.PolicyRunner;
-import java.util.stream.IntStream;
-import java.time.Duration;
-import java.sql.Connection;
-import java.util.concurrent.locks.LockSupport;
 import dev.shunter.bench.report.CheckList;
 import dev.shunter.sandbox.Sandbox;
+import dev.shunter.sandbox.profile.StandinActivity;
+import dev.shunter.sandbox.support.Tasks;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import dev.shunter.bench.environment.ClusterControl;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.IntStream;
+
 /**
  * Checks, on an idle cluster, that a query of two seconds gets an experiment, and that the backend
  * ends an experiment of an hour while its planner is frozen.
@@ -39,7 +40,12 @@ final class LongExperimentCheck {
 
   /** Returns when the check's queries ended, each of which earned a share of an experiment. */
   List<Long> runChecks(CheckList checks) throws SQLException {
-    try (Connection connection = cluster.environment().listPlanners(PolicyRunner.LEARNED).getFirst().openConnection(LoadDriver.DEFAULT_TIMEOUT);
+    try (Connection connection =
+            cluster
+                .environment()
+                .listPlanners(PolicyRunner.LEARNED)
+                .getFirst()
+                .openConnection(LoadDriver.DEFAULT_TIMEOUT);
         var query = new LongQuery(cluster.environment())) {
       query.setDuration(QUERY_DURATION);
       int runCount = 0;
@@ -53,17 +59,27 @@ final class LongExperimentCheck {
         experimentSeconds = runStalledQuery(connection);
         query.setDuration(QUERY_DURATION);
       }
-      checks.requireAtMost("runs of a two-second query until its experiment", runCount, MAXIMUM_RUN_COUNT);
-      checks.requireAtMost("seconds until the backend ends the experiment of a frozen planner", experimentSeconds, BudgetAudit.LONGEST_STATEMENT_SECONDS);
+      checks.requireAtMost(
+          "runs of a two-second query until its experiment", runCount, MAXIMUM_RUN_COUNT);
+      checks.requireAtMost(
+          "seconds until the backend ends the experiment of a frozen planner",
+          experimentSeconds,
+          BudgetAudit.LONGEST_STATEMENT_SECONDS);
     }
     return endNanos;
   }
 
-  /** Starts and later cancels the query. Returns how long its experiment ran, or NaN without one. */
+  /**
+   * Starts and later cancels the query. Returns how long its experiment ran, or NaN without one.
+   */
   private double runStalledQuery(Connection connection) throws SQLException {
     try (Statement statement = connection.createStatement()) {
       long startNanos = System.nanoTime();
-      CompletableFuture<Boolean> result = CompletableFuture.supplyAsync(() -> Tasks.callStep("run the long query", () -> statement.execute(LongQuery.QUERY.text())));
+      CompletableFuture<Boolean> result =
+          CompletableFuture.supplyAsync(
+              () ->
+                  Tasks.callStep(
+                      "run the long query", () -> statement.execute(LongQuery.QUERY.text())));
       LockSupport.parkNanos(EXPERIMENT_WAIT.toNanos());
       double seconds = isExperimentActive() ? timeOrphanedExperiment(startNanos) : Double.NaN;
       statement.cancel();
@@ -88,8 +104,13 @@ final class LongExperimentCheck {
 
   private boolean isExperimentActive() {
     StandinActivity activity = sandbox.getStandin(LongQuery.BACKEND).readActivity();
-    return IntStream.range(0, activity.activeStatements().size()).anyMatch(index ->
-        BudgetAudit.isExperimentTimeout(activity.activeTimeoutsMillis().get(index))
-            && activity.activeStatements().get(index).matches("(?s).*WHERE.*" + LongQuery.FILTERED_COLUMN + ".*"));
+    return IntStream.range(0, activity.activeStatements().size())
+        .anyMatch(
+            index ->
+                BudgetAudit.isExperimentTimeout(activity.activeTimeoutsMillis().get(index))
+                    && activity
+                        .activeStatements()
+                        .get(index)
+                        .matches("(?s).*WHERE.*" + LongQuery.FILTERED_COLUMN + ".*"));
   }
 }

@@ -1,17 +1,21 @@
 package dev.shunter.bench.learning;
 
 import dev.shunter.bench.answer.Answer;
-import java.sql.SQLException;
-import java.time.Duration;
-import java.sql.Connection;
-import dev.shunter.sandbox.Sandbox;
 import dev.shunter.bench.environment.BenchEnvironment;
 import dev.shunter.bench.workload.Query;
+import dev.shunter.sandbox.Sandbox;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+
 /** A query that scans a stand-in, whose scans are slowed so that it takes a chosen time. */
 final class LongQuery implements AutoCloseable {
   static final String BACKEND = "events";
   static final String FILTERED_COLUMN = "delay_minutes";
-  static final Query QUERY = Query.createAdHoc("long_query", """
+  static final Query QUERY =
+      Query.createAdHoc(
+          "long_query",
+          """
       SELECT k.mode, count(*) FROM events.carrier_events e JOIN sales.carriers k ON k.carrier_id = e.carrier_id
       WHERE e.delay_minutes = 17 GROUP BY 1""");
 
@@ -33,8 +37,12 @@ final class LongQuery implements AutoCloseable {
     }
   }
 
-  void setDuration(Duration duration) { sandbox.slow(BACKEND, "scan", factorPerSecond * duration.toSeconds()); }
+  void setDuration(Duration duration) {
+    sandbox.slow(BACKEND, "scan", factorPerSecond * duration.toSeconds());
+  }
 
   @Override
-  public void close() { sandbox.slow(BACKEND, "scan", 1); }
+  public void close() {
+    sandbox.slow(BACKEND, "scan", 1);
+  }
 }

@@ -1,7 +1,7 @@
 package dev.shunter.bench.learning;
 
-import dev.shunter.bench.history.Poller;
 import dev.shunter.bench.answer.Answer;
+import dev.shunter.bench.history.Poller;
 import dev.shunter.bench.load.Endpoint;
 import dev.shunter.bench.load.LatencySummary;
 import dev.shunter.bench.load.LoadDriver;
@@ -111,6 +111,4 @@ final class ModelMonitor implements AutoCloseable {
               : 1;
     }
   }
-
-
 }

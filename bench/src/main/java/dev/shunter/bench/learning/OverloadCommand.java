@@ -1,8 +1,5 @@
 package dev.shunter.bench.learning;
 
-import java.util.SplittableRandom;
-import java.util.concurrent.TimeUnit;
-import java.util.Collections;
 import dev.shunter.bench.environment.BenchEnvironment;
 import dev.shunter.bench.environment.EnvironmentOptions;
 import dev.shunter.bench.load.ClosedLoop;
@@ -22,12 +19,15 @@ import dev.shunter.bench.workload.QueryClass;
 import dev.shunter.bench.workload.Suite;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
@@ -45,9 +45,9 @@ import picocli.CommandLine.Option;
 public final class OverloadCommand implements Callable<Integer> {
   private static final double IDLE_SHARE = 0.01;
   private static final int ANALYST_COUNT = 4;
-private static final double FAIRNESS_LIMIT = 1.5;
-private static final int LONG_QUERY_COUNT = 30;
-private static final Duration LONG_QUERY_DURATION = Duration.ofSeconds(12);
+  private static final double FAIRNESS_LIMIT = 1.5;
+  private static final int LONG_QUERY_COUNT = 30;
+  private static final Duration LONG_QUERY_DURATION = Duration.ofSeconds(12);
   private static final int TIMELINE_PART_COUNT = 10;
   private static final String OVERLOAD_STATE = "53000";
   private static final double TIMELY_MILLIS = 1000;
@@ -55,7 +55,9 @@ private static final Duration LONG_QUERY_DURATION = Duration.ofSeconds(12);
 
   private enum Part {
     STEP,
-    FAIRNESS, LONG_QUERIES, OVERLOAD
+    FAIRNESS,
+    LONG_QUERIES,
+    OVERLOAD
   }
 
   @Mixin private EnvironmentOptions environmentOptions = new EnvironmentOptions();
@@ -71,14 +73,17 @@ private static final Duration LONG_QUERY_DURATION = Duration.ofSeconds(12);
   @Option(
       names = "--overload-connections",
       paramLabel = "COUNT",
-      description =
-          "The overload runs once behind each of these connection counts.", split = ",")
-private List<Integer> overloadConnectionCounts = List.of(640, 5000);
+      description = "The overload runs once behind each of these connection counts.",
+      split = ",")
+  private List<Integer> overloadConnectionCounts = List.of(640, 5000);
 
-  @Option(names = "--overload-duration", paramLabel = "SECONDS", description = "The time at twice the sustainable rate.")
-private int overloadSeconds = 60;
+  @Option(
+      names = "--overload-duration",
+      paramLabel = "SECONDS",
+      description = "The time at twice the sustainable rate.")
+  private int overloadSeconds = 60;
 
-@Option(
+  @Option(
       names = "--part",
       split = ",",
       paramLabel = "PART",
@@ -94,7 +99,8 @@ private int overloadSeconds = 60;
 
   @Override
   public Integer call() throws SQLException {
-    loadOptions.validateOptions(warmUpSeconds, phaseSeconds, overloadSeconds, Collections.min(overloadConnectionCounts));
+    loadOptions.validateOptions(
+        warmUpSeconds, phaseSeconds, overloadSeconds, Collections.min(overloadConnectionCounts));
     try (BenchEnvironment environment = new BenchEnvironment(environmentOptions)) {
       PeakWorkload workload = environment.createWorkload();
       List<Endpoint> planners = environment.listPlanners(PolicyRunner.LEARNED);
@@ -120,11 +126,17 @@ private int overloadSeconds = 60;
           checkFairness(environment, driver, workload);
         }
       }
-      for (int connectionCount : parts.contains(Part.OVERLOAD) ? overloadConnectionCounts : List.<Integer>of()) {
-try (var driver = new LoadDriver(planners, connectionCount, LoadDriver.DEFAULT_TIMEOUT, environmentOptions.seed)) {
-checkOverload(driver, workload, connectionCount + " connections: ");
-}}
-if (parts.contains(Part.LONG_QUERIES)) { checkLongQueries(environment); }
+      for (int connectionCount :
+          parts.contains(Part.OVERLOAD) ? overloadConnectionCounts : List.<Integer>of()) {
+        try (var driver =
+            new LoadDriver(
+                planners, connectionCount, LoadDriver.DEFAULT_TIMEOUT, environmentOptions.seed)) {
+          checkOverload(driver, workload, connectionCount + " connections: ");
+        }
+      }
+      if (parts.contains(Part.LONG_QUERIES)) {
+        checkLongQueries(environment);
+      }
     }
     return checks.printChecks("overload");
   }
@@ -165,32 +177,60 @@ if (parts.contains(Part.LONG_QUERIES)) { checkLongQueries(environment); }
           "those analysts", LatencySummary.summarizeRecords(heavyRecords.join()).getCells());
       checks.requireAtMost(
           "dashboards' p99 beside " + ANALYST_COUNT + " analysts / alone",
-          shared.p99Millis() / alone.p99Millis(), FAIRNESS_LIMIT);
-// The same number of heavy queries then arrives through the dashboards' connections.
-double heavyShare = (double) heavyRecords.join().size() / records.size();
-var random = new SplittableRandom(environmentOptions.seed).split();
-List<QueryRecord> pooled = driver.runLoad(() -> random.nextDouble(1 + heavyShare) < 1 ? dashboards.get() : heavyQueries.get(nextIndex.getAndIncrement() % heavyQueries.size()),
-    loadOptions.rate * (1 + heavyShare), Duration.ofSeconds(phaseSeconds));
-checks.requireAtMost("dashboards' p99 in one pool with the analysts / alone",
-    printPhase("dashboards in a shared pool", pooled.stream().filter(record -> record.query().queryClass() != QueryClass.AD_HOC).toList()).p99Millis() / alone.p99Millis(), FAIRNESS_LIMIT);
+          shared.p99Millis() / alone.p99Millis(),
+          FAIRNESS_LIMIT);
+      // The same number of heavy queries then arrives through the dashboards' connections.
+      double heavyShare = (double) heavyRecords.join().size() / records.size();
+      var random = new SplittableRandom(environmentOptions.seed).split();
+      List<QueryRecord> pooled =
+          driver.runLoad(
+              () ->
+                  random.nextDouble(1 + heavyShare) < 1
+                      ? dashboards.get()
+                      : heavyQueries.get(nextIndex.getAndIncrement() % heavyQueries.size()),
+              loadOptions.rate * (1 + heavyShare),
+              Duration.ofSeconds(phaseSeconds));
+      checks.requireAtMost(
+          "dashboards' p99 in one pool with the analysts / alone",
+          printPhase(
+                      "dashboards in a shared pool",
+                      pooled.stream()
+                          .filter(record -> record.query().queryClass() != QueryClass.AD_HOC)
+                          .toList())
+                  .p99Millis()
+              / alone.p99Millis(),
+          FAIRNESS_LIMIT);
     }
   }
 
   private void checkLongQueries(BenchEnvironment environment) throws SQLException {
-if (!environment.hasStandins()) {
-  System.out.println("Omitting the part long_queries, which needs stand-ins");
-  return;
-}
-try (var query = new LongQuery(environment);
-    var driver = new LoadDriver(environment.listPlanners(PolicyRunner.LEARNED), LONG_QUERY_COUNT, LONG_QUERY_DURATION.multipliedBy(LONG_QUERY_COUNT), environmentOptions.seed)) {
-  query.setDuration(LONG_QUERY_DURATION);
-  AtomicInteger sentCount = new AtomicInteger();
-  List<QueryRecord> records = driver.runLoad(() -> LongQuery.QUERY, _ -> sentCount.getAndIncrement() < LONG_QUERY_COUNT ? Double.MAX_VALUE : 0, LONG_QUERY_DURATION, LoadDriver.Listener.NONE);
-  checks.requireAtMost("errors of " + records.size() + " concurrent queries of 12 s", printPhase("concurrent long queries", records).errorCount(), 0);
-}
-}
+    if (!environment.hasStandins()) {
+      System.out.println("Omitting the part long_queries, which needs stand-ins");
+      return;
+    }
+    try (var query = new LongQuery(environment);
+        var driver =
+            new LoadDriver(
+                environment.listPlanners(PolicyRunner.LEARNED),
+                LONG_QUERY_COUNT,
+                LONG_QUERY_DURATION.multipliedBy(LONG_QUERY_COUNT),
+                environmentOptions.seed)) {
+      query.setDuration(LONG_QUERY_DURATION);
+      AtomicInteger sentCount = new AtomicInteger();
+      List<QueryRecord> records =
+          driver.runLoad(
+              () -> LongQuery.QUERY,
+              _ -> sentCount.getAndIncrement() < LONG_QUERY_COUNT ? Double.MAX_VALUE : 0,
+              LONG_QUERY_DURATION,
+              LoadDriver.Listener.NONE);
+      checks.requireAtMost(
+          "errors of " + records.size() + " concurrent queries of 12 s",
+          printPhase("concurrent long queries", records).errorCount(),
+          0);
+    }
+  }
 
-private void checkOverload(LoadDriver driver, PeakWorkload workload, String label) {
+  private void checkOverload(LoadDriver driver, PeakWorkload workload, String label) {
     Duration duration = Duration.ofSeconds(phaseSeconds);
     double sustainableRate =
         RateSearch.findHighestRate(driver, workload, loadOptions.rate, duration, _ -> {});
@@ -244,7 +284,8 @@ private void checkOverload(LoadDriver driver, PeakWorkload workload, String labe
     checks.requireAtLeast(
         label + "answers within 1 s per second / sustainable rate",
         overloaded.stream().filter(record -> record.getLatencyMillis() <= TIMELY_MILLIS).count()
-            / sustainableRate / overloadSeconds,
+            / sustainableRate
+            / overloadSeconds,
         0.9);
     checks.requireAtMost(
         label + "errors other than " + OVERLOAD_STATE,

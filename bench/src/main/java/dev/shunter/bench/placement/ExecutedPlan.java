@@ -19,8 +19,6 @@ record ExecutedPlan(JsonNode description) {
     }
   }
 
-  
-
   /** Returns the row counts of statements and central operators; less than one row counts as 1. */
   Stream<Estimate> streamRowEstimates() {
     return streamEstimates("predictedRows", "rowInterval", "actualRows", 1);

@@ -1,27 +1,31 @@
 package dev.shunter.bench.placement;
 
-import java.time.Duration;
-import java.sql.SQLException;
-import java.util.List;
-import dev.shunter.bench.environment.BenchEnvironment;
-import dev.shunter.bench.answer.Answer;
-import java.util.concurrent.locks.LockSupport;
-import dev.shunter.sandbox.data.Sql;
-import dev.shunter.bench.environment.ClusterControl;
-import dev.shunter.sandbox.Sandbox;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.Iterator;
-import dev.shunter.bench.workload.generated.GeneratedSchema;
-import java.util.Queue;
-import dev.shunter.sandbox.SandboxSpecification;
-import dev.shunter.bench.workload.Query;
-import java.util.ArrayList;
-import java.util.concurrent.TimeUnit;
-import dev.shunter.bench.load.Endpoint;
-import java.sql.Connection;
 import static java.util.Objects.requireNonNull;
-/** Runs each query of a {@link GeneratedSchema} three times, and only then looks for its best plan. */
+
+import dev.shunter.bench.answer.Answer;
+import dev.shunter.bench.environment.BenchEnvironment;
+import dev.shunter.bench.environment.ClusterControl;
+import dev.shunter.bench.load.Endpoint;
+import dev.shunter.bench.workload.Query;
+import dev.shunter.bench.workload.generated.GeneratedSchema;
+import dev.shunter.sandbox.Sandbox;
+import dev.shunter.sandbox.SandboxSpecification;
+import dev.shunter.sandbox.data.Sql;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+
+/**
+ * Runs each query of a {@link GeneratedSchema} three times, and only then looks for its best plan.
+ */
 record HeldOutBenchmark(Options options, Queue<String> failures) {
   private static final int RUN_COUNT = 3;
   private static final double MAXIMUM_SCALED_TIMEOUT_MILLIS = 600_000;
@@ -35,8 +39,17 @@ record HeldOutBenchmark(Options options, Queue<String> failures) {
    * @param sizeFactor the factor on the stand-ins' modelled times
    * @param timeoutMillis the longest run at factor 1
    */
-  record Options(List<String> fixedPolicies, int candidateLimit, int repetitionCount, int trainingSeconds, double sizeFactor, double timeoutMillis) {
-    double getScaledTimeoutMillis() { return Math.max(timeoutMillis, Math.min(MAXIMUM_SCALED_TIMEOUT_MILLIS, sizeFactor * timeoutMillis)); }
+  record Options(
+      List<String> fixedPolicies,
+      int candidateLimit,
+      int repetitionCount,
+      int trainingSeconds,
+      double sizeFactor,
+      double timeoutMillis) {
+    double getScaledTimeoutMillis() {
+      return Math.max(
+          timeoutMillis, Math.min(MAXIMUM_SCALED_TIMEOUT_MILLIS, sizeFactor * timeoutMillis));
+    }
   }
 
   /** Returns the RESULT line. */
@@ -56,14 +69,17 @@ record HeldOutBenchmark(Options options, Queue<String> failures) {
       new ClusterControl(environment).eraseModel();
     }
     Endpoint planner = environment.listPlanners(PolicyRunner.LEARNED).getFirst();
-    trainModel(planner, new GeneratedSchema(specification.seed(), specification.scale()).createTrainingQueries());
+    trainModel(
+        planner,
+        new GeneratedSchema(specification.seed(), specification.scale()).createTrainingQueries());
     try (var runner = new PolicyRunner(planner, expectedAnswers::get, failures)) {
       Map<Query, List<Timing>> runs = new HashMap<>();
       for (int round = 1; round <= RUN_COUNT; round++) {
         System.out.printf("Run %d of %d queries%n", round, queries.size());
         LockSupport.parkNanos(ROUND_INTERVAL.toNanos());
         for (Query query : queries) {
-          runs.computeIfAbsent(query, _ -> new ArrayList<>()).add(runner.timeQuery(query, PolicyRunner.LEARNED, options.getScaledTimeoutMillis()));
+          runs.computeIfAbsent(query, _ -> new ArrayList<>())
+              .add(runner.timeQuery(query, PolicyRunner.LEARNED, options.getScaledTimeoutMillis()));
         }
       }
       // Probes would change the model, and with it the numbers of the candidates.
@@ -81,8 +97,11 @@ record HeldOutBenchmark(Options options, Queue<String> failures) {
     long endNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(options.trainingSeconds());
     int answerCount = 0;
     try (Connection connection = planner.openConnection()) {
-      for (long nanos = endNanos - System.nanoTime(); nanos > 0; nanos = endNanos - System.nanoTime()) {
-        Sql.executeStatement(connection, "SET statement_timeout = " + (1 + TimeUnit.NANOSECONDS.toMillis(nanos)));
+      for (long nanos = endNanos - System.nanoTime();
+          nanos > 0;
+          nanos = endNanos - System.nanoTime()) {
+        Sql.executeStatement(
+            connection, "SET statement_timeout = " + (1 + TimeUnit.NANOSECONDS.toMillis(nanos)));
         Query query = queries.next();
         try {
           Answer.executeQuery(connection, query);

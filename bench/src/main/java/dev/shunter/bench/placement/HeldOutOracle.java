@@ -1,27 +1,31 @@
 package dev.shunter.bench.placement;
 
-import dev.shunter.sandbox.profile.Operator;
-import java.sql.SQLException;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.Collections;
-import java.util.stream.Stream;
-import java.util.Comparator;
+import static java.util.Objects.requireNonNull;
+
 import dev.shunter.bench.workload.Query;
 import dev.shunter.sandbox.Sandbox;
-import java.util.HashMap;
-import java.util.Map;
+import dev.shunter.sandbox.profile.Operator;
 import dev.shunter.sandbox.profile.Profile;
-import java.util.stream.Collectors;
 import dev.shunter.sandbox.support.Tasks;
-import static java.util.Objects.requireNonNull;
+import java.sql.SQLException;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
 /**
  * Finds the fastest plan of a query, and times it and the fixed policies. With a size factor, plans
  * are ranked at the stand-ins' normal speed by their modelled times at that factor, and only the
  * fastest one then runs at full length.
  */
 record HeldOutOracle(Sandbox sandbox, PolicyRunner runner, HeldOutBenchmark.Options options) {
-  /** A candidate is cut off at this multiple of the best candidate's real time, plus the constant. */
+  /**
+   * A candidate is cut off at this multiple of the best candidate's real time, plus the constant.
+   */
   private static final double CUTOFF_RATIO = 2;
 
   private static final double CUTOFF_MILLIS = 200;
@@ -40,9 +44,21 @@ record HeldOutOracle(Sandbox sandbox, PolicyRunner runner, HeldOutBenchmark.Opti
 
   /** Multiplies every cost of the stand-ins, except that of a statement, by {@code factor}. */
   static void setSizeFactor(Sandbox sandbox, double factor) {
-    Map<Operator, Double> slowdowns = Stream.of(Operator.values()).collect(Collectors.toMap(operator -> operator, _ -> factor));
-    Tasks.runConcurrently("scale the stand-ins", sandbox.getSpecification().schema().backends().keySet(),
-        backend -> sandbox.getStandin(backend).updateProfile(profile -> new Profile(profile.workerCount(), profile.capabilities(), profile.unitMicros(), slowdowns)));
+    Map<Operator, Double> slowdowns =
+        Stream.of(Operator.values()).collect(Collectors.toMap(operator -> operator, _ -> factor));
+    Tasks.runConcurrently(
+        "scale the stand-ins",
+        sandbox.getSpecification().schema().backends().keySet(),
+        backend ->
+            sandbox
+                .getStandin(backend)
+                .updateProfile(
+                    profile ->
+                        new Profile(
+                            profile.workerCount(),
+                            profile.capabilities(),
+                            profile.unitMicros(),
+                            slowdowns)));
   }
 
   Result measureQuery(Query query) throws SQLException {
@@ -58,15 +74,22 @@ record HeldOutOracle(Sandbox sandbox, PolicyRunner runner, HeldOutBenchmark.Opti
       firstRuns.put(policy, firstRun);
       fixedPolicies.put(policy, repeatPolicy(query, policy, firstRun, options.timeoutMillis()));
     }
-    Map.Entry<String, Timing> fastest = Collections.min(firstRuns.entrySet(),
-        Map.Entry.comparingByValue(Comparator.comparing(Timing::isLowerBound).thenComparingDouble(Timing::millis)));
+    Map.Entry<String, Timing> fastest =
+        Collections.min(
+            firstRuns.entrySet(),
+            Map.Entry.comparingByValue(
+                Comparator.comparing(Timing::isLowerBound).thenComparingDouble(Timing::millis)));
     Timing cold = fastest.getValue();
     if (isScaled) {
       runner.setClock(null);
       setSizeFactor(sandbox, options.sizeFactor());
       cold = runner.timeQuery(query, fastest.getKey(), options.getScaledTimeoutMillis());
     }
-    return new Result(cold, repeatPolicy(query, fastest.getKey(), cold, options.getScaledTimeoutMillis()), fastest.getValue(), fixedPolicies);
+    return new Result(
+        cold,
+        repeatPolicy(query, fastest.getKey(), cold, options.getScaledTimeoutMillis()),
+        fastest.getValue(),
+        fixedPolicies);
   }
 
   private Map<String, Timing> runCandidates(Query query) throws SQLException {
@@ -79,14 +102,27 @@ record HeldOutOracle(Sandbox sandbox, PolicyRunner runner, HeldOutBenchmark.Opti
       timings.put(policy, timing);
       if (!timing.isLowerBound() && timing.millis() < bestMillis) {
         bestMillis = timing.millis();
-        cutoffMillis = Math.min(options.timeoutMillis(), CUTOFF_RATIO * (System.nanoTime() - startNanos) / 1e6 + CUTOFF_MILLIS);
+        cutoffMillis =
+            Math.min(
+                options.timeoutMillis(),
+                CUTOFF_RATIO * (System.nanoTime() - startNanos) / 1e6 + CUTOFF_MILLIS);
       }
     }
     return timings;
   }
 
-  private Timing repeatPolicy(Query query, String policy, Timing firstRun, double timeoutMillis) throws SQLException {
-    return firstRun.millis() > SINGLE_RUN_MILLIS ? firstRun
-        : requireNonNull(runner.alternatePolicies(query, List.of(policy), options.repetitionCount(), timeoutMillis, SINGLE_RUN_MILLIS / options.repetitionCount()).get(policy));
+  private Timing repeatPolicy(Query query, String policy, Timing firstRun, double timeoutMillis)
+      throws SQLException {
+    return firstRun.millis() > SINGLE_RUN_MILLIS
+        ? firstRun
+        : requireNonNull(
+            runner
+                .alternatePolicies(
+                    query,
+                    List.of(policy),
+                    options.repetitionCount(),
+                    timeoutMillis,
+                    SINGLE_RUN_MILLIS / options.repetitionCount())
+                .get(policy));
   }
 }

@@ -1,6 +1,5 @@
 package dev.shunter.bench.placement;
 
-import dev.shunter.sandbox.Engines;
 import dev.shunter.bench.answer.Answer;
 import dev.shunter.bench.answer.AnswerCheck;
 import dev.shunter.bench.environment.BenchEnvironment;
@@ -13,6 +12,7 @@ import dev.shunter.bench.report.ErrorReport;
 import dev.shunter.bench.workload.PeakWorkload;
 import dev.shunter.bench.workload.Query;
 import dev.shunter.bench.workload.Suite;
+import dev.shunter.sandbox.Engines;
 import dev.shunter.sandbox.SandboxException;
 import dev.shunter.sandbox.support.Tasks;
 import java.sql.Connection;
@@ -58,11 +58,16 @@ public final class PlacementCommand implements Callable<Integer> {
       names = "--suite",
       split = ",",
       paramLabel = "SUITE",
-      description = "The suites to run: ${COMPLETION-CANDIDATES}. Those with other data than freight get their own sandbox.")
+      description =
+          "The suites to run: ${COMPLETION-CANDIDATES}. Those with other data than freight get their own sandbox.")
   private List<Suite> suites = List.of(Suite.PEAK, Suite.ADHOC, Suite.TRAPS, Suite.TPCH);
 
-@Option(names = "--size-factor", paramLabel = "FACTOR", description = "For the suite held_out, the stand-ins take as long as with this many times the rows.")
-private double sizeFactor = 1;
+  @Option(
+      names = "--size-factor",
+      paramLabel = "FACTOR",
+      description =
+          "For the suite held_out, the stand-ins take as long as with this many times the rows.")
+  private double sizeFactor = 1;
 
   @Option(
       names = "--train",
@@ -123,9 +128,10 @@ private double sizeFactor = 1;
           "--policies must include one of " + QueryMeasurement.FIXED_POLICIES);
     }
     if (!(sizeFactor >= 1) || (sizeFactor > 1 && environmentOptions.engines != Engines.STANDIN)) {
-throw new SandboxException("--size-factor must be at least 1, and exactly 1 on real engines, but is " + sizeFactor);
-}
-List<Suite> freightSuites = suites.stream().filter(Suite::usesFreightData).toList();
+      throw new SandboxException(
+          "--size-factor must be at least 1, and exactly 1 on real engines, but is " + sizeFactor);
+    }
+    List<Suite> freightSuites = suites.stream().filter(Suite::usesFreightData).toList();
     if (!freightSuites.isEmpty()) {
       try (BenchEnvironment environment = new BenchEnvironment(environmentOptions)) {
         PeakWorkload workload = environment.createWorkload();
@@ -152,11 +158,21 @@ List<Suite> freightSuites = suites.stream().filter(Suite::usesFreightData).toLis
       }
     }
     if (suites.contains(Suite.HELD_OUT)) {
-try (var environment = BenchEnvironment.createForSuite(environmentOptions, Suite.HELD_OUT)) {
-var options = new HeldOutBenchmark.Options(policies.stream().filter(QueryMeasurement.FIXED_POLICIES::contains).toList(), candidateLimit, suiteOptions.repetitionCount, trainingSeconds, sizeFactor, getTimeoutMillis());
-resultLines.add(new HeldOutBenchmark(options, failures).measureQueries(environment, listQueries(environment, Suite.HELD_OUT)));
-}}
-System.out.printf("%nErrors and wrong answers: %d%n", failures.size());
+      try (var environment = BenchEnvironment.createForSuite(environmentOptions, Suite.HELD_OUT)) {
+        var options =
+            new HeldOutBenchmark.Options(
+                policies.stream().filter(QueryMeasurement.FIXED_POLICIES::contains).toList(),
+                candidateLimit,
+                suiteOptions.repetitionCount,
+                trainingSeconds,
+                sizeFactor,
+                getTimeoutMillis());
+        resultLines.add(
+            new HeldOutBenchmark(options, failures)
+                .measureQueries(environment, listQueries(environment, Suite.HELD_OUT)));
+      }
+    }
+    System.out.printf("%nErrors and wrong answers: %d%n", failures.size());
     failures.stream()
         .distinct()
         .limit(PRINTED_FAILURE_COUNT)
@@ -189,7 +205,9 @@ System.out.printf("%nErrors and wrong answers: %d%n", failures.size());
     List<Query> queries = listQueries(environment, suite);
     try (PolicyRunner runner =
         new PolicyRunner(
-            environment.listPlanners(PolicyRunner.LEARNED).getFirst(), expectedAnswers::get, failures)) {
+            environment.listPlanners(PolicyRunner.LEARNED).getFirst(),
+            expectedAnswers::get,
+            failures)) {
       System.out.printf("%nSuite %s: first runs of %d queries%n", suite.getLabel(), queries.size());
       for (Query query : omitsReference ? List.<Query>of() : queries) {
         // Warms the backends' caches and the JIT compiler; this policy trains nothing. Without a

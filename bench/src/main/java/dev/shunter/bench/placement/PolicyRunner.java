@@ -1,10 +1,5 @@
 package dev.shunter.bench.placement;
 
-import java.util.function.Function;
-import java.util.LinkedHashMap;
-import dev.shunter.sandbox.SandboxException;
-import java.util.regex.Pattern;
-import java.util.regex.Matcher;
 import static java.util.Objects.requireNonNull;
 
 import dev.shunter.bench.answer.Answer;
@@ -12,16 +7,21 @@ import dev.shunter.bench.answer.AnswerComparison;
 import dev.shunter.bench.load.Endpoint;
 import dev.shunter.bench.load.Observation;
 import dev.shunter.bench.workload.Query;
+import dev.shunter.sandbox.SandboxException;
 import dev.shunter.sandbox.data.Sql;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
+import java.util.function.Function;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Times queries on one planner connection under chosen policies, and checks every answer. */
@@ -29,7 +29,7 @@ public final class PolicyRunner implements AutoCloseable {
   public static final String LEARNED = "learned";
   private static final String QUERY_CANCELED = "57014";
   private static final String INVALID_PARAMETER_VALUE = "22023";
-private static final Pattern PLAN_ID = Pattern.compile("^Plan (\\S+):", Pattern.MULTILINE);
+  private static final Pattern PLAN_ID = Pattern.compile("^Plan (\\S+):", Pattern.MULTILINE);
 
   /** Resource limits that a slow plan may reach instead of its timeout. */
   private static final Set<String> RESOURCE_STATES = Set.of("53100", "53200", "54000");
@@ -38,10 +38,11 @@ private static final Pattern PLAN_ID = Pattern.compile("^Plan (\\S+):", Pattern.
   private final Function<Query, @Nullable Answer> expectedAnswers;
   private final Queue<String> failures;
   private final List<Long> answerNanos = new ArrayList<>();
-private @Nullable StandinClock clock;
+  private @Nullable StandinClock clock;
 
   /** Adds a description of each error and wrong answer to {@code failures}. */
-  public PolicyRunner(Endpoint planner, Function<Query, @Nullable Answer> expectedAnswers, Queue<String> failures)
+  public PolicyRunner(
+      Endpoint planner, Function<Query, @Nullable Answer> expectedAnswers, Queue<String> failures)
       throws SQLException {
     connection = planner.openConnection();
     this.expectedAnswers = expectedAnswers;
@@ -58,43 +59,50 @@ private @Nullable StandinClock clock;
   }
 
   /** Makes later timings modelled ones; null returns to the client's time. */
-public void setClock(@Nullable StandinClock clock) { this.clock = clock; }
+  public void setClock(@Nullable StandinClock clock) {
+    this.clock = clock;
+  }
 
-/** Returns the policy that runs each of the first {@code limit} candidates, by plan id. Runs none. */
-public Map<String, String> listCandidates(Query query, int limit) throws SQLException {
-  Map<String, String> policies = new LinkedHashMap<>();
-  for (int index = 0; index < limit; index++) {
-    String policy = "candidate:" + index;
-    configureSession(policy, 0);
-    try {
-      List<String> lines = Answer.executeQuery(connection, query.withText("EXPLAIN " + query.text())).rows();
-      Matcher planId = PLAN_ID.matcher(String.join("\n", lines));
-      if (!planId.find()) {
-        throw new SandboxException("EXPLAIN names no plan id: " + lines);
+  /**
+   * Returns the policy that runs each of the first {@code limit} candidates, by plan id. Runs none.
+   */
+  public Map<String, String> listCandidates(Query query, int limit) throws SQLException {
+    Map<String, String> policies = new LinkedHashMap<>();
+    for (int index = 0; index < limit; index++) {
+      String policy = "candidate:" + index;
+      configureSession(policy, 0);
+      try {
+        List<String> lines =
+            Answer.executeQuery(connection, query.withText("EXPLAIN " + query.text())).rows();
+        Matcher planId = PLAN_ID.matcher(String.join("\n", lines));
+        if (!planId.find()) {
+          throw new SandboxException("EXPLAIN names no plan id: " + lines);
+        }
+        policies.putIfAbsent(planId.group(1), policy);
+      } catch (SQLException exception) {
+        if (!INVALID_PARAMETER_VALUE.equals(exception.getSQLState())) {
+          throw exception;
+        }
+        break;
       }
-      policies.putIfAbsent(planId.group(1), policy);
-    } catch (SQLException exception) {
-      if (!INVALID_PARAMETER_VALUE.equals(exception.getSQLState())) {
-        throw exception;
-      }
-      break;
     }
+    return policies;
   }
-  return policies;
-}
 
-/** Returns null if the policy names a candidate beyond the last one. */
-public @Nullable Timing timeCandidate(Query query, String policy, double timeoutMillis) throws SQLException {
-  configureSession(policy, timeoutMillis);
-  if (clock == null) {
-    return runQuery(query, policy, timeoutMillis);
+  /** Returns null if the policy names a candidate beyond the last one. */
+  public @Nullable Timing timeCandidate(Query query, String policy, double timeoutMillis)
+      throws SQLException {
+    configureSession(policy, timeoutMillis);
+    if (clock == null) {
+      return runQuery(query, policy, timeoutMillis);
+    }
+    clock.startQuery();
+    Timing timing = runQuery(query, policy, timeoutMillis);
+    return timing == null ? null : clock.convertTiming(timing);
   }
-  clock.startQuery();
-  Timing timing = runQuery(query, policy, timeoutMillis);
-  return timing == null ? null : clock.convertTiming(timing);
-}
 
-private @Nullable Timing runQuery(Query query, String policy, double timeoutMillis) throws SQLException {
+  private @Nullable Timing runQuery(Query query, String policy, double timeoutMillis)
+      throws SQLException {
     long startNanos = System.nanoTime();
     Timing timing = Timing.FAILED;
     String difference;

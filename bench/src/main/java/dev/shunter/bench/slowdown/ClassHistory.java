@@ -1,13 +1,15 @@
 package dev.shunter.bench.slowdown;
 
-import java.util.HashMap;
-import java.time.Duration;
-import java.util.List;
-import dev.shunter.bench.history.Execution;
-import java.util.Comparator;
-import java.util.stream.Collectors;
-import java.util.Map;
 import static java.util.Objects.requireNonNull;
+
+import dev.shunter.bench.history.Execution;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+
 /** The runs of one query class since the last drift, and the plans that are known for it. */
 final class ClassHistory {
   /** A plan is known after this many completed runs; the first plan of a class, after one. */
@@ -28,25 +30,41 @@ final class ClassHistory {
     this.runs = runs;
     Map<String, Integer> runCounts = new HashMap<>();
     for (Execution execution : completions) {
-      if (runCounts.merge(execution.planId(), 1, Integer::sum) == KNOWN_RUN_COUNT || knownNanosByPlan.isEmpty()) {
-        knownNanosByPlan.putIfAbsent(execution.planId(), execution.endNanos() + MODEL_LAG.toNanos());
+      if (runCounts.merge(execution.planId(), 1, Integer::sum) == KNOWN_RUN_COUNT
+          || knownNanosByPlan.isEmpty()) {
+        knownNanosByPlan.putIfAbsent(
+            execution.planId(), execution.endNanos() + MODEL_LAG.toNanos());
       }
     }
-    runs.stream().sorted(Comparator.comparingDouble(Run::getMillis)).collect(Collectors.groupingBy(Run::getPlanId))
-        .forEach((planId, sorted) -> medianRunsByPlan.put(planId, sorted.get((sorted.size() - 1) / 2)));
+    runs.stream()
+        .sorted(Comparator.comparingDouble(Run::getMillis))
+        .collect(Collectors.groupingBy(Run::getPlanId))
+        .forEach(
+            (planId, sorted) -> medianRunsByPlan.put(planId, sorted.get((sorted.size() - 1) / 2)));
   }
 
-  List<Run> getRuns() { return runs; }
+  List<Run> getRuns() {
+    return runs;
+  }
 
   List<String> listKnownPlans(long timeNanos) {
-    return knownNanosByPlan.entrySet().stream().filter(plan -> plan.getValue() <= timeNanos).map(Map.Entry::getKey).toList();
+    return knownNanosByPlan.entrySet().stream()
+        .filter(plan -> plan.getValue() <= timeNanos)
+        .map(Map.Entry::getKey)
+        .toList();
   }
 
   /** Returns the run with the median time among those that {@code planId} answered. */
-  Run getMedianRun(String planId) { return requireNonNull(medianRunsByPlan.get(planId)); }
+  Run getMedianRun(String planId) {
+    return requireNonNull(medianRunsByPlan.get(planId));
+  }
 
   /** Returns the lowest median client time of the plans known at {@code timeNanos}, or NaN. */
   double getBestKnownMillis(long timeNanos) {
-    return listKnownPlans(timeNanos).stream().filter(medianRunsByPlan::containsKey).mapToDouble(planId -> getMedianRun(planId).getMillis()).min().orElse(Double.NaN);
+    return listKnownPlans(timeNanos).stream()
+        .filter(medianRunsByPlan::containsKey)
+        .mapToDouble(planId -> getMedianRun(planId).getMillis())
+        .min()
+        .orElse(Double.NaN);
   }
 }

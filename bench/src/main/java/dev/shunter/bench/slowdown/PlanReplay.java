@@ -1,19 +1,21 @@
 package dev.shunter.bench.slowdown;
 
-import dev.shunter.bench.placement.StandinClock;
-import dev.shunter.bench.answer.Answer;
-import dev.shunter.bench.placement.Timing;
-import dev.shunter.sandbox.support.Tasks;
-import java.sql.SQLException;
-import dev.shunter.bench.placement.PolicyRunner;
-import java.util.HashMap;
-import java.sql.Connection;
-import java.util.Queue;
-import dev.shunter.bench.environment.BenchEnvironment;
-import java.util.Map;
-import dev.shunter.bench.workload.Query;
-import dev.shunter.bench.environment.ClusterControl;
 import static java.util.Objects.requireNonNull;
+
+import dev.shunter.bench.answer.Answer;
+import dev.shunter.bench.environment.BenchEnvironment;
+import dev.shunter.bench.environment.ClusterControl;
+import dev.shunter.bench.placement.PolicyRunner;
+import dev.shunter.bench.placement.StandinClock;
+import dev.shunter.bench.placement.Timing;
+import dev.shunter.bench.workload.Query;
+import dev.shunter.sandbox.support.Tasks;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Queue;
+
 /**
  * Times plans by running them again on an idle cluster: the fastest of three runs, with modelled
  * times on stand-ins. Exploration is paused while it is open.
@@ -32,7 +34,11 @@ public final class PlanReplay implements PlanTimer, AutoCloseable {
   public PlanReplay(BenchEnvironment environment, Queue<String> failures) throws SQLException {
     cluster = new ClusterControl(environment);
     reference = environment.getReference().openConnection();
-    runner = new PolicyRunner(environment.listPlanners(PolicyRunner.LEARNED).getFirst(), expectedAnswers::get, failures);
+    runner =
+        new PolicyRunner(
+            environment.listPlanners(PolicyRunner.LEARNED).getFirst(),
+            expectedAnswers::get,
+            failures);
     if (environment.hasStandins()) {
       runner.setClock(new StandinClock(environment.getSandbox(), 1));
     }
@@ -40,22 +46,25 @@ public final class PlanReplay implements PlanTimer, AutoCloseable {
 
   @Override
   public double measureMillis(Query query, String planId, double timeoutMillis) {
-    return Tasks.callStep("replay " + query, () -> {
-      if (candidates.isEmpty()) {
-        setExplorationPaused(true);
-      }
-      if (!candidates.containsKey(query)) {
-        candidates.put(query, runner.listCandidates(query, CANDIDATE_LIMIT));
-        expectedAnswers.put(query, Answer.executeQuery(reference, query));
-      }
-      String policy = requireNonNull(candidates.get(query)).get(planId);
-      return policy == null ? Double.NaN : repeatPlan(query, policy, timeoutMillis);
-    });
+    return Tasks.callStep(
+        "replay " + query,
+        () -> {
+          if (candidates.isEmpty()) {
+            setExplorationPaused(true);
+          }
+          if (!candidates.containsKey(query)) {
+            candidates.put(query, runner.listCandidates(query, CANDIDATE_LIMIT));
+            expectedAnswers.put(query, Answer.executeQuery(reference, query));
+          }
+          String policy = requireNonNull(candidates.get(query)).get(planId);
+          return policy == null ? Double.NaN : repeatPlan(query, policy, timeoutMillis);
+        });
   }
 
   @Override
   public void close() throws SQLException {
-    try (reference; runner) {
+    try (reference;
+        runner) {
       if (!candidates.isEmpty()) {
         setExplorationPaused(false);
       }

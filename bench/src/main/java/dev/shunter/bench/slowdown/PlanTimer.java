@@ -1,6 +1,7 @@
 package dev.shunter.bench.slowdown;
 
 import dev.shunter.bench.workload.Query;
+
 /** Gives the time of one plan for one query's parameters, without load. */
 @FunctionalInterface
 public interface PlanTimer {

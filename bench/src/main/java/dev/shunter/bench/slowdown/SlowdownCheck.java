@@ -1,18 +1,19 @@
 package dev.shunter.bench.slowdown;
 
-import java.util.Set;
-import java.util.List;
-import java.util.stream.Collectors;
-import java.util.HashSet;
-import java.util.HashMap;
-import java.util.Comparator;
-import dev.shunter.bench.history.Execution;
-import java.util.IdentityHashMap;
-import java.util.Map;
-import dev.shunter.bench.workload.Query;
 import static java.util.Objects.requireNonNull;
+
+import dev.shunter.bench.history.Execution;
 import dev.shunter.bench.slowdown.SlowdownReport.Cause;
 import dev.shunter.bench.slowdown.SlowdownReport.SlowRun;
+import dev.shunter.bench.workload.Query;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * P3: no query runs more than 3 times slower than its best-known plan. Times come from the clients
@@ -35,21 +36,31 @@ public final class SlowdownCheck {
   private final Map<String, ClassHistory> classes = new HashMap<>();
   private final Map<String, Set<ClassHistory>> classesByTemplate = new HashMap<>();
   private final Map<ReplayKey, Double> replayedMillis = new HashMap<>();
-  
+
   private final IdentityHashMap<Run, Double> bestKnownMillis = new IdentityHashMap<>();
   private final IdentityHashMap<Run, SlowRun> slowRuns = new IdentityHashMap<>();
 
   private SlowdownCheck(List<Run> runs, List<Execution> executions, PlanTimer timer) {
     this.runs = runs;
     this.timer = timer;
-    Map<String, List<Execution>> completions = executions.stream().filter(execution -> execution.errorCode() == null)
-        .sorted(Comparator.comparingLong(Execution::endNanos)).collect(Collectors.groupingBy(Execution::classId));
-    runs.stream().filter(run -> run.execution() != null).sorted(Comparator.comparingLong(Run::getStartNanos)).collect(Collectors.groupingBy(Run::getClassId))
-        .forEach((classId, classRuns) -> {
-          var history = new ClassHistory(classRuns, completions.getOrDefault(classId, List.of()));
-          classes.put(classId, history);
-          classesByTemplate.computeIfAbsent(classRuns.getFirst().getTemplate(), _ -> new HashSet<>()).add(history);
-        });
+    Map<String, List<Execution>> completions =
+        executions.stream()
+            .filter(execution -> execution.errorCode() == null)
+            .sorted(Comparator.comparingLong(Execution::endNanos))
+            .collect(Collectors.groupingBy(Execution::classId));
+    runs.stream()
+        .filter(run -> run.execution() != null)
+        .sorted(Comparator.comparingLong(Run::getStartNanos))
+        .collect(Collectors.groupingBy(Run::getClassId))
+        .forEach(
+            (classId, classRuns) -> {
+              var history =
+                  new ClassHistory(classRuns, completions.getOrDefault(classId, List.of()));
+              classes.put(classId, history);
+              classesByTemplate
+                  .computeIfAbsent(classRuns.getFirst().getTemplate(), _ -> new HashSet<>())
+                  .add(history);
+            });
   }
 
   /**
@@ -57,13 +68,18 @@ public final class SlowdownCheck {
    *
    * @param executions all executions since the last such change
    */
-  public static SlowdownReport checkRuns(List<Run> runs, List<Execution> executions, PlanTimer timer) {
+  public static SlowdownReport checkRuns(
+      List<Run> runs, List<Execution> executions, PlanTimer timer) {
     var check = new SlowdownCheck(runs, executions, timer);
     check.classes.values().forEach(check::checkServedPlans);
     check.checkSingleRuns();
-    return new SlowdownReport(check.bestKnownMillis.size(),
-        check.slowRuns.values().stream().sorted(Comparator.comparingDouble(slow -> -slow.run().getMillis())).toList(),
-        check.replayedMillis.size(), (int) check.replayedMillis.values().stream().filter(millis -> millis.isNaN()).count());
+    return new SlowdownReport(
+        check.bestKnownMillis.size(),
+        check.slowRuns.values().stream()
+            .sorted(Comparator.comparingDouble(slow -> -slow.run().getMillis()))
+            .toList(),
+        check.replayedMillis.size(),
+        (int) check.replayedMillis.values().stream().filter(millis -> millis.isNaN()).count());
   }
 
   /** Checks each plan that answered three times in a row; neither load nor noise excuses it. */
@@ -72,11 +88,14 @@ public final class SlowdownCheck {
     for (int index = 2; index < classRuns.size(); index++) {
       Run run = classRuns.get(index);
       String planId = run.getPlanId();
-      if (classRuns.subList(index - 2, index).stream().allMatch(previous -> previous.getPlanId().equals(planId))) {
+      if (classRuns.subList(index - 2, index).stream()
+          .allMatch(previous -> previous.getPlanId().equals(planId))) {
         Run median = history.getMedianRun(planId);
         for (String knownPlanId : history.listKnownPlans(run.getStartNanos())) {
-          double knownMillis = knownPlanId.equals(planId) ? Double.NaN : replayPlan(median, knownPlanId);
-          if (exceedsBound(run.getMillis(), knownMillis) && exceedsBound(replayPlan(median, planId), knownMillis)) {
+          double knownMillis =
+              knownPlanId.equals(planId) ? Double.NaN : replayPlan(median, knownPlanId);
+          if (exceedsBound(run.getMillis(), knownMillis)
+              && exceedsBound(replayPlan(median, planId), knownMillis)) {
             slowRuns.put(run, new SlowRun(run, Cause.PLAN, knownMillis));
           }
         }
@@ -87,16 +106,25 @@ public final class SlowdownCheck {
   private void checkSingleRuns() {
     for (Run run : runs) {
       // A failed run has no class, so it is compared with the slowest class of its template.
-      listClasses(run).stream().mapToDouble(history -> history.getBestKnownMillis(run.getStartNanos())).filter(Double::isFinite).max()
+      listClasses(run).stream()
+          .mapToDouble(history -> history.getBestKnownMillis(run.getStartNanos()))
+          .filter(Double::isFinite)
+          .max()
           .ifPresent(millis -> bestKnownMillis.put(run, millis));
     }
-    List<Run> compared = runs.stream().filter(bestKnownMillis::containsKey).sorted(Comparator.comparingDouble(run -> -run.getMillis())).toList();
+    List<Run> compared =
+        runs.stream()
+            .filter(bestKnownMillis::containsKey)
+            .sorted(Comparator.comparingDouble(run -> -run.getMillis()))
+            .toList();
     var load = new ConcurrentLoad(compared, this::getBestKnownMillis);
     int violationCount = 0;
     for (Run run : compared) {
       double bestMillis = getBestKnownMillis(run);
       if (exceedsBound(run.getMillis(), bestMillis) && !slowRuns.containsKey(run)) {
-        Cause cause = findCause(run, load.estimateDelayMillis(run), violationCount < REPLAYED_VIOLATION_COUNT);
+        Cause cause =
+            findCause(
+                run, load.estimateDelayMillis(run), violationCount < REPLAYED_VIOLATION_COUNT);
         violationCount += cause.isViolation() ? 1 : 0;
         slowRuns.put(run, new SlowRun(run, cause, bestMillis));
       }
@@ -113,28 +141,40 @@ public final class SlowdownCheck {
     } else if (!mayReplay) {
       return Cause.SCHEDULING;
     }
-    double knownMillis = listClasses(run).stream().flatMap(history -> history.listKnownPlans(run.getStartNanos()).stream())
-        .mapToDouble(planId -> replayPlan(run, planId)).filter(Double::isFinite).min().orElse(getBestKnownMillis(run));
+    double knownMillis =
+        listClasses(run).stream()
+            .flatMap(history -> history.listKnownPlans(run.getStartNanos()).stream())
+            .mapToDouble(planId -> replayPlan(run, planId))
+            .filter(Double::isFinite)
+            .min()
+            .orElse(getBestKnownMillis(run));
     if (!exceedsBound(run.getMillis(), knownMillis + delayMillis)) {
       return Cause.PARAMETERS;
     }
-    return run.execution() != null && exceedsBound(replayPlan(run, run.getPlanId()), knownMillis) ? Cause.PLAN : Cause.SCHEDULING;
+    return run.execution() != null && exceedsBound(replayPlan(run, run.getPlanId()), knownMillis)
+        ? Cause.PLAN
+        : Cause.SCHEDULING;
   }
 
-  
-
   private double replayPlan(Run run, String planId) {
-    return replayedMillis.computeIfAbsent(new ReplayKey(run.record().query(), run.getStartNanos(), planId),
+    return replayedMillis.computeIfAbsent(
+        new ReplayKey(run.record().query(), run.getStartNanos(), planId),
         key -> timer.measureMillis(key.query(), planId, run.getMillis() + NOISE_MILLIS));
   }
 
   private Set<ClassHistory> listClasses(Run run) {
     ClassHistory history = classes.get(run.getClassId());
-    return history == null ? classesByTemplate.getOrDefault(run.getTemplate(), Set.of()) : Set.of(history);
+    return history == null
+        ? classesByTemplate.getOrDefault(run.getTemplate(), Set.of())
+        : Set.of(history);
   }
 
-  private double getBestKnownMillis(Run run) { return requireNonNull(bestKnownMillis.get(run)); }
+  private double getBestKnownMillis(Run run) {
+    return requireNonNull(bestKnownMillis.get(run));
+  }
 
   /** Returns false if either time is NaN. */
-  private static boolean exceedsBound(double millis, double bestMillis) { return millis > BOUND * bestMillis + ALLOWANCE_MILLIS; }
+  private static boolean exceedsBound(double millis, double bestMillis) {
+    return millis > BOUND * bestMillis + ALLOWANCE_MILLIS;
+  }
 }

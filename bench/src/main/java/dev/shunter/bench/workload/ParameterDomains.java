@@ -37,7 +37,7 @@ public final class ParameterDomains {
   public static ParameterDomains readDomains(Dataset dataset, long seed) throws SQLException {
     ParameterDomains result = new ParameterDomains();
     try (Connection connection = dataset.openDatabase()) {
-long lastDay =
+      long lastDay =
           Sql.queryLong(
               connection, "SELECT max(ordered_at)::DATE - DATE '1970-01-01' FROM sales.orders");
       Sql.executeStatement(

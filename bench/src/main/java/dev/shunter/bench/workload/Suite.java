@@ -11,10 +11,12 @@ public enum Suite {
   ADHOC,
   TRAPS,
   TPCH,
-/** Queries and a schema that are generated from the seed. Nothing may be tuned to them. */
-HELD_OUT;
+  /** Queries and a schema that are generated from the seed. Nothing may be tuned to them. */
+  HELD_OUT;
 
-public boolean usesFreightData() { return this != TPCH && this != HELD_OUT; }
+  public boolean usesFreightData() {
+    return this != TPCH && this != HELD_OUT;
+  }
 
   public String getLabel() {
     return name().toLowerCase(Locale.ROOT);
@@ -26,7 +28,7 @@ public boolean usesFreightData() { return this != TPCH && this != HELD_OUT; }
       case ADHOC -> Template.readTemplates("ad-hoc.sql", QueryClass.AD_HOC);
       case TRAPS -> Template.readTemplates("traps.sql", QueryClass.AD_HOC);
       case HELD_OUT -> new GeneratedSchema(seed, scale).createTemplates();
-case TPCH -> Tpch.readTemplates(scale);
+      case TPCH -> Tpch.readTemplates(scale);
     };
   }
 }

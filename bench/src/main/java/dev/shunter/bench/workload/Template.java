@@ -83,12 +83,12 @@ public final class Template {
   /** Counts the freight backends that the text names. */
   public int countBackends() {
     return listBackends(boundText).size();
-}
+  }
 
-/** Returns the freight backends that {@code text} names, each once. */
-public static List<String> listBackends(String text) {
-return BACKEND_NAME.matcher(text).results().map(match -> match.group(1)).distinct().toList();
-}
+  /** Returns the freight backends that {@code text} names, each once. */
+  public static List<String> listBackends(String text) {
+    return BACKEND_NAME.matcher(text).results().map(match -> match.group(1)).distinct().toList();
+  }
 
   /**
    * Returns a query with literals, whose values depend only on the seed and the template's name.

@@ -53,7 +53,7 @@ class HistoryChecksTest {
     addError(305, "planner1", LEDGER_QUERY, "HV00N", LAKE_ERROR);
     addError(20, "planner1", GRAPH_QUERY, "40001", "the graph changed");
     addError(20, "planner1", GRAPH_QUERY, "53000", "overload");
-    
+
     assertThat(findBrokenRules()).isEmpty();
   }
 
@@ -98,8 +98,6 @@ class HistoryChecksTest {
     addOperation(20, 21, VersionCheck.VERSION_QUERY, "planted", List.of("6"));
     expectedRule = VersionCheck.ORDER_RULE;
   }
-
-  
 
   @Test
   void findsAMissingRow() {
@@ -148,8 +146,6 @@ class HistoryChecksTest {
     addAnswer(205, 7, "planted", 1001, 1001, 1001);
     expectedRule = DurabilityCheck.MAJORITY_RULE;
   }
-
-  
 
   @Test
   void findsAVersionThatWentBackwards() {
@@ -209,7 +205,6 @@ class HistoryChecksTest {
     return Stream.of(
             SnapshotCheck.findViolations(history),
             DurabilityCheck.findViolations(history),
-            
             VersionCheck.findViolations(history),
             ErrorCheck.findViolations(history, Set.of("routes")))
         .flatMap(List::stream)
@@ -251,8 +246,6 @@ class HistoryChecksTest {
     var record = new QueryRecord(query, start, start, toNanos(second + 1), 0, -1, null, error);
     history.operations().add(new History.Operation(planner, record, null));
   }
-
-  
 
   private static History.Outage createOutage(int second, Fault fault) {
     return new History.Outage(

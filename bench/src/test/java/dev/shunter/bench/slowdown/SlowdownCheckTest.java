@@ -1,21 +1,25 @@
 package dev.shunter.bench.slowdown;
 
-import java.util.ArrayList;
-import java.util.List;
-import dev.shunter.bench.load.QueryRecord;
-import dev.shunter.bench.answer.Answer;
-import java.util.SplittableRandom;
-import org.junit.jupiter.api.BeforeEach;
-import org.jspecify.annotations.Nullable;
-import org.junit.jupiter.api.Test;
-import java.util.HashMap;
-import dev.shunter.bench.history.Execution;
-import java.util.Map;
-import dev.shunter.bench.workload.Query;
-import dev.shunter.bench.workload.QueryClass;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
-/** Plants violations beside two minutes of noisy traffic, in which each plan runs against itself. */
+
+import dev.shunter.bench.answer.Answer;
+import dev.shunter.bench.history.Execution;
+import dev.shunter.bench.load.QueryRecord;
+import dev.shunter.bench.workload.Query;
+import dev.shunter.bench.workload.QueryClass;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Plants violations beside two minutes of noisy traffic, in which each plan runs against itself.
+ */
 class SlowdownCheckTest {
   private static final int DURATION_SECONDS = 120;
   private static final double PAUSE_SECOND = 50;
@@ -23,23 +27,32 @@ class SlowdownCheckTest {
 
   private final List<Run> runs = new ArrayList<>();
   private final List<Execution> executions = new ArrayList<>();
-  private final Map<String, Double> planMillis = new HashMap<>(Map.of("fast", 10.0, "twin", 10.0, "slow", 1000.0));
+  private final Map<String, Double> planMillis =
+      new HashMap<>(Map.of("fast", 10.0, "twin", 10.0, "slow", 1000.0));
 
   /** Times vary log-normally, 1% get a delay of up to 200 ms, and the planner pauses for 2 s. */
   @BeforeEach
   void addNoisyTraffic() {
     var random = new SplittableRandom(1);
     for (double second = 0; second < DURATION_SECONDS; second += random.nextExponential() / 200) {
-      double pauseMillis = second >= PAUSE_SECOND ? Math.max(0, 1000 * (PAUSE_SECOND + 2 - second)) : 0;
+      double pauseMillis =
+          second >= PAUSE_SECOND ? Math.max(0, 1000 * (PAUSE_SECOND + 2 - second)) : 0;
       double noiseMillis = random.nextInt(100) == 0 ? random.nextDouble(200) : 0;
-      addRun("background" + random.nextInt(20), second, random.nextBoolean() ? "fast" : "twin", 10 * Math.exp(0.6 * random.nextGaussian()) + noiseMillis + pauseMillis);
+      addRun(
+          "background" + random.nextInt(20),
+          second,
+          random.nextBoolean() ? "fast" : "twin",
+          10 * Math.exp(0.6 * random.nextGaussian()) + noiseMillis + pauseMillis);
     }
   }
 
   @Test
   void acceptsAPlanAgainstItselfAndCountsItsSlowRuns() {
     SlowdownReport report = checkRuns();
-    assertThat(report.slowRuns()).hasSizeGreaterThan(500).extracting(SlowdownReport.SlowRun::cause).containsOnly(SlowdownReport.Cause.LOAD, SlowdownReport.Cause.NOISE);
+    assertThat(report.slowRuns())
+        .hasSizeGreaterThan(500)
+        .extracting(SlowdownReport.SlowRun::cause)
+        .containsOnly(SlowdownReport.Cause.LOAD, SlowdownReport.Cause.NOISE);
   }
 
   @Test
@@ -89,7 +102,10 @@ class SlowdownCheckTest {
   @Test
   void findsATimeout() {
     addRun("planted", 1, "fast", 10);
-    runs.add(new Run(createRecord("planted", "", 60, 20_000, new QueryRecord.QueryError("57014", "timeout")), null));
+    runs.add(
+        new Run(
+            createRecord("planted", "", 60, 20_000, new QueryRecord.QueryError("57014", "timeout")),
+            null));
     assertViolations(1, SlowdownReport.Cause.SCHEDULING);
   }
 
@@ -109,15 +125,27 @@ class SlowdownCheckTest {
     runs.add(new Run(record, addExecution("planted", "fast", record.endNanos())));
     SlowdownReport report = checkRuns();
     assertThat(report.listViolations()).isEmpty();
-    assertThat(report.slowRuns()).extracting(SlowdownReport.SlowRun::cause).contains(SlowdownReport.Cause.PARAMETERS);
+    assertThat(report.slowRuns())
+        .extracting(SlowdownReport.SlowRun::cause)
+        .contains(SlowdownReport.Cause.PARAMETERS);
   }
 
   private void assertViolations(int expectedCount, SlowdownReport.Cause expectedCause) {
-    assertThat(checkRuns().listViolations()).hasSize(expectedCount).allMatch(slow -> slow.cause() == expectedCause && slow.run().getTemplate().equals("planted"));
+    assertThat(checkRuns().listViolations())
+        .hasSize(expectedCount)
+        .allMatch(
+            slow -> slow.cause() == expectedCause && slow.run().getTemplate().equals("planted"));
   }
 
   private SlowdownReport checkRuns() {
-    return SlowdownCheck.checkRuns(runs, executions, (query, planId, timeoutMillis) -> Math.min(timeoutMillis, requireNonNull(planMillis.get(planId)) * (query.parameters().contains(HOT_KEY) ? 100 : 1)));
+    return SlowdownCheck.checkRuns(
+        runs,
+        executions,
+        (query, planId, timeoutMillis) ->
+            Math.min(
+                timeoutMillis,
+                requireNonNull(planMillis.get(planId))
+                    * (query.parameters().contains(HOT_KEY) ? 100 : 1)));
   }
 
   private void addRun(String template, double second, String planId, double millis) {
@@ -125,16 +153,33 @@ class SlowdownCheckTest {
     runs.add(new Run(record, addExecution(template, planId, record.endNanos())));
   }
 
-  /** The planner claims that every run was an exploring hedge of 1 ms, which the check must ignore. */
+  /**
+   * The planner claims that every run was an exploring hedge of 1 ms, which the check must ignore.
+   */
   private Execution addExecution(String classId, String planId, long endNanos) {
-    executions.add(new Execution(endNanos, "planner1", null, classId, planId, planId, "hedge", true, 1, null));
+    executions.add(
+        new Execution(endNanos, "planner1", null, classId, planId, planId, "hedge", true, 1, null));
     return executions.getLast();
   }
 
-  private static QueryRecord createRecord(String template, String key, double second, double millis, QueryRecord.@Nullable QueryError error) {
-    return new QueryRecord(new Query(template, QueryClass.LOOKUP, "TABLE sales.orders", List.of(key)), toNanos(second), toNanos(second), toNanos(second + millis / 1000), 0, 1,
-        error == null ? new Answer(List.of(), List.of()) : null, error);
+  private static QueryRecord createRecord(
+      String template,
+      String key,
+      double second,
+      double millis,
+      QueryRecord.@Nullable QueryError error) {
+    return new QueryRecord(
+        new Query(template, QueryClass.LOOKUP, "TABLE sales.orders", List.of(key)),
+        toNanos(second),
+        toNanos(second),
+        toNanos(second + millis / 1000),
+        0,
+        1,
+        error == null ? new Answer(List.of(), List.of()) : null,
+        error);
   }
 
-  private static long toNanos(double seconds) { return (long) (seconds * 1e9); }
+  private static long toNanos(double seconds) {
+    return (long) (seconds * 1e9);
+  }
 }

@@ -34,7 +34,7 @@ final class ReorderedTemplatesTest {
     ParameterDomains domains = ParameterDomains.readDomains(dataset, 2);
     List<Template> templates =
         Stream.of(Suite.PEAK, Suite.ADHOC)
-            .flatMap(suite -> suite.readTemplates(1).stream())
+            .flatMap(suite -> suite.readTemplates(1, 1).stream())
             .filter(
                 template ->
                     !ReorderedTemplates.reorderJoins(template).getText().equals(template.getText()))

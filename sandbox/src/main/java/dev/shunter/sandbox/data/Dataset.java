@@ -1,9 +1,9 @@
 package dev.shunter.sandbox.data;
 
-import java.sql.SQLException;
 import dev.shunter.sandbox.support.Tasks;
 import java.nio.file.Path;
 import java.sql.Connection;
+import java.sql.SQLException;
 import java.util.List;
 import java.util.stream.Collectors;
 
@@ -31,17 +31,23 @@ public record Dataset(DatasetSchema schema, Path directory) {
         });
   }
 
-  /** Opens a DuckDB database with a view of each file, under the name that the table was declared with. */
-public Connection openDatabase() throws SQLException {
-  Connection connection = DuckDb.openInMemory();
-  for (TableDefinition table : getTables()) {
-    String name = table.sourceName();
-    Sql.executeStatement(connection, "CREATE SCHEMA IF NOT EXISTS %s; CREATE VIEW %s AS %s".formatted(name.substring(0, name.indexOf('.')), name, formatQuery(table)));
+  /**
+   * Opens a DuckDB database with a view of each file, under the name that the table was declared
+   * with.
+   */
+  public Connection openDatabase() throws SQLException {
+    Connection connection = DuckDb.openInMemory();
+    for (TableDefinition table : getTables()) {
+      String name = table.sourceName();
+      Sql.executeStatement(
+          connection,
+          "CREATE SCHEMA IF NOT EXISTS %s; CREATE VIEW %s AS %s"
+              .formatted(name.substring(0, name.indexOf('.')), name, formatQuery(table)));
+    }
+    return connection;
   }
-  return connection;
-}
 
-/** Returns a DuckDB query for the table's rows, with the declared columns and types. */
+  /** Returns a DuckDB query for the table's rows, with the declared columns and types. */
   public String formatQuery(TableDefinition table) {
     return formatTypedQuery(table, formatFileScan(table));
   }

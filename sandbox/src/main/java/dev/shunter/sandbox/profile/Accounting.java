@@ -66,7 +66,8 @@ public final class Accounting {
 
   synchronized StandinActivity getActivity() {
     return new StandinActivity(
-        activeEntries.stream().map(entry -> entry.text).toList(), activeEntries.stream().map(entry -> entry.timeoutMillis).toList(),
+        activeEntries.stream().map(entry -> entry.text).toList(),
+        activeEntries.stream().map(entry -> entry.timeoutMillis).toList(),
         statementCount,
         totalBusyMicros,
         totalRowCount);

@@ -10,4 +10,8 @@ import java.util.List;
  * @param statementCount the finished statements, which is also the latest record's sequence
  */
 public record StandinActivity(
-    List<String> activeStatements, List<Long> activeTimeoutsMillis, long statementCount, long busyMicros, long rowCount) {}
+    List<String> activeStatements,
+    List<Long> activeTimeoutsMillis,
+    long statementCount,
+    long busyMicros,
+    long rowCount) {}

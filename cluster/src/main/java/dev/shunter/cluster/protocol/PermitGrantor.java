@@ -1,5 +1,6 @@
 package dev.shunter.cluster.protocol;
 
+import java.util.ArrayList;
 import dev.shunter.cluster.ExplorationBudget;
 import dev.shunter.cluster.protocol.Message.BudgetReport;
 import dev.shunter.cluster.protocol.Message.PermitRelease;
@@ -16,7 +17,7 @@ import java.util.List;
  *
  * <p>The holder measures its lease from before the proposal, and every other node measures the
  * lease's horizon from after the commit. So a successor outwaits both a deposed leader and its
- * permits without comparing clocks.
+ * permits without comparing clocks. A long permit is sent only once a lease covers it, so the horizon is long only while such a permit is.
  */
 public final class PermitGrantor {
   private static final long LEASE_NANOS = Duration.ofSeconds(5).toNanos();
@@ -26,20 +27,26 @@ public final class PermitGrantor {
   /** Covers clocks whose rates differ by 5%. */
   private static final double CLOCK_RATE_MARGIN = 1.05;
 
-  private final Peers peers;
+  /** A reserved permit that waits for a lease whose horizon reaches {@code endNanos}. */
+ private record PendingGrant(String requester, PermitResponse response, long endNanos) {}
+
+ private final Peers peers;
   private final Environment environment;
-  private ExplorationBudget budget = ExplorationBudget.NONE;
+  private final List<PendingGrant> pendingGrants = new ArrayList<>();
+ private ExplorationBudget budget = ExplorationBudget.NONE;
   private PermitLedger ledger;
   private PermitLease lease = ControlState.INITIAL.exploration().lease();
   private long predecessorExpiryNanos;
-  private long nextRenewalTick;
+  private long latestPermitEndNanos;
+ private long nextRenewalTick;
   private boolean isPaused;
 
   PermitGrantor(Peers peers, Environment environment) {
     this.peers = peers;
     this.environment = environment;
     predecessorExpiryNanos = environment.getNanoTime();
-    ledger = new PermitLedger(budget, true, predecessorExpiryNanos);
+    latestPermitEndNanos = predecessorExpiryNanos;
+ ledger = new PermitLedger(budget, true, predecessorExpiryNanos);
   }
 
   public void setBudget(ExplorationBudget newBudget) {
@@ -60,11 +67,9 @@ public final class PermitGrantor {
     if (lease.holder() != peers.getIncarnation()) {
       long nowNanos = environment.getNanoTime();
       long expiryNanos = nowNanos + (long) (lease.horizonNanos() * CLOCK_RATE_MARGIN);
-      if (expiryNanos - predecessorExpiryNanos > 0) {
-        predecessorExpiryNanos = expiryNanos;
-      }
-      ledger = new PermitLedger(budget, false, predecessorExpiryNanos);
-    }
+      extendHorizon(expiryNanos); predecessorExpiryNanos = latestPermitEndNanos;
+      ledger = new PermitLedger(budget, false, predecessorExpiryNanos); pendingGrants.clear(); }
+ pendingGrants.removeIf(this::sendIfCovered);
   }
 
   void handleRequest(String sender, PermitRequest request) {
@@ -75,14 +80,20 @@ public final class PermitGrantor {
         isEnabled()
             && !isPaused
             && timeout.isPositive()
-            && holdsLease(nowNanos, timeout.toNanos())
+            && holdsLease(nowNanos)
             && ledger.reservePermit(
                 request.permitId(), request.backends(), timeout.toNanos(), nowNanos);
     if (!isGranted) {
       ledger.countDenial();
+      peers.sendTo(sender, new PermitResponse(request.permitId(), Duration.ZERO));
+      return;
     }
-    peers.sendTo(
-        sender, new PermitResponse(request.permitId(), isGranted ? timeout : Duration.ZERO));
+    var grant = new PendingGrant(sender, new PermitResponse(request.permitId(), timeout), nowNanos + timeout.toNanos());
+    extendHorizon(grant.endNanos());
+    if (!sendIfCovered(grant)) {
+      pendingGrants.add(grant);
+      renewLease(nowNanos);
+    }
   }
 
   void handleRelease(PermitRelease release) {
@@ -96,25 +107,39 @@ public final class PermitGrantor {
       return;
     }
     if (isEnabled() && peers.getTickCount() >= nextRenewalTick) {
-      nextRenewalTick = peers.getTickCount() + RENEWAL_TICKS;
-      long horizonNanos = LEASE_NANOS + budget.maximumExperimentDuration().toNanos();
-      environment.appendCommand(new PermitLease(peers.getIncarnation(), nowNanos, horizonNanos));
-    }
+      renewLease(nowNanos);
+ }
     if (peers.getTickCount() % REPORT_TICKS == 0) {
       environment.sendMessage(
           peers.getView().getMemberNames(), new BudgetReport(ledger.getStatus(isPaused, nowNanos)));
     }
   }
 
+  private void renewLease(long nowNanos) {
+    nextRenewalTick = peers.getTickCount() + RENEWAL_TICKS;
+    long horizonNanos = Math.max(LEASE_NANOS + ledger.getOrdinaryTimeoutNanos(), latestPermitEndNanos - nowNanos);
+    environment.appendCommand(new PermitLease(peers.getIncarnation(), nowNanos, horizonNanos));
+  }
+
+  private void extendHorizon(long endNanos) {
+    if (endNanos - latestPermitEndNanos > 0) { latestPermitEndNanos = endNanos; }
+  }
+
+  private boolean sendIfCovered(PendingGrant grant) {
+    boolean isCovered = grant.endNanos() - lease.requestNanos() <= lease.horizonNanos();
+    if (isCovered) { peers.sendTo(grant.requester(), grant.response()); }
+    return isCovered;
+  }
+
   private boolean isEnabled() {
     return budget.queryShare() > 0 && budget.busyShare() > 0;
   }
 
-  private boolean holdsLease(long nowNanos, long timeoutNanos) {
+  private boolean holdsLease(long nowNanos) {
     long leaseAgeNanos = nowNanos - lease.requestNanos();
     return lease.holder() == peers.getIncarnation()
         && leaseAgeNanos < LEASE_NANOS
-        && leaseAgeNanos + timeoutNanos <= lease.horizonNanos()
+        
         && nowNanos - predecessorExpiryNanos >= 0;
   }
 }

@@ -14,14 +14,16 @@ import java.util.TreeMap;
 /**
  * The token buckets of the exploration budget.
  *
- * <p>A backend's bucket holds twice the longest experiment, reservations included, and grants only
- * while it could afford the longest one. Short experiments therefore cannot starve a long one.
+ * <p>A backend's bucket holds twice the longest experiment, reservations included. It grants only
+ * while it could afford any ordinary experiment, so the shortest ones cannot starve the others.
  */
 final class PermitLedger {
   /** The time for a release to arrive after its permit's deadline. */
   static final long RELEASE_GRACE_NANOS = Duration.ofSeconds(1).toNanos();
 
-  private final Map<String, Bucket> buckets = new TreeMap<>();
+  private static final long ORDINARY_TIMEOUT_NANOS = Duration.ofSeconds(10).toNanos();
+
+ private final Map<String, Bucket> buckets = new TreeMap<>();
   private final Map<Long, Reservation> reservations = new HashMap<>();
   private final long accrualStartNanos;
   private final boolean isInitiallyFull;
@@ -61,6 +63,9 @@ final class PermitLedger {
     }
   }
 
+  /** Returns the longest timeout for which every bucket and lease keeps a reserve. */
+  long getOrdinaryTimeoutNanos() { return Math.min(ORDINARY_TIMEOUT_NANOS, budget.maximumExperimentDuration().toNanos()); }
+
   void countDenial() {
     deniedCount++;
   }
@@ -74,7 +79,7 @@ final class PermitLedger {
       Bucket bucket = refillBucket(backend, nowNanos);
       if (bucket.runningCount >= budget.concurrentExperiments()
           || bucket.balanceNanos - bucket.reservedNanos
-              < budget.maximumExperimentDuration().toNanos()) {
+              < Math.max(timeoutNanos, getOrdinaryTimeoutNanos())) {
         return false;
       }
     }

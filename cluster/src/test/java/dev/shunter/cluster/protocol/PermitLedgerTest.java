@@ -66,6 +66,16 @@ class PermitLedgerTest {
   }
 
   @Test
+  void longPermitNeedsItsWholeTimeoutButShortOnesDoNotWaitForIt() {
+    var budget = new ExplorationBudget(0.05, 60, 0.05, Map.of("sales", 20), Duration.ofMinutes(5), 4);
+    var ledger = new PermitLedger(budget, false, 0);
+    ledger.countStatements(1000, 0);
+    assertThat(runExperiment(ledger, 11_000, 50, 0)).isTrue();
+    assertThat(runExperiment(ledger, 299_000, 300_000, 0)).isFalse();
+    assertThat(runExperiment(ledger, 301_000, 300_000, 0)).isTrue();
+  }
+
+  @Test
   void startsEmptyAfterAChangeOfLeader() {
     var ledger = new PermitLedger(BUDGET, false, 0);
     ledger.countStatements(1000, 0);

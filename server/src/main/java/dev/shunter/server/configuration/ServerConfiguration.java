@@ -98,7 +98,7 @@ public record ServerConfiguration(
       @Default("0.05") @Range(minimum = 0, maximum = 1) double busyShare,
       @Default("200") @Range(minimum = 0) int queryBurst,
       @Default("4") @Range(minimum = 0) int concurrentExperiments,
-      @Default("10s") Duration maxDuration,
+      @Default("5min") Duration maxDuration,
       @Default("2000000") @Range(minimum = 1, maximum = Long.MAX_VALUE) long rowCap) {}
 
   /**

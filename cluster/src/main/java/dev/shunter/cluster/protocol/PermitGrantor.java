@@ -1,6 +1,5 @@
 package dev.shunter.cluster.protocol;
 
-import java.util.ArrayList;
 import dev.shunter.cluster.ExplorationBudget;
 import dev.shunter.cluster.protocol.Message.BudgetReport;
 import dev.shunter.cluster.protocol.Message.PermitRelease;
@@ -9,6 +8,7 @@ import dev.shunter.cluster.protocol.Message.PermitResponse;
 import dev.shunter.cluster.state.Command.PermitLease;
 import dev.shunter.cluster.state.ControlState;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 
@@ -17,7 +17,8 @@ import java.util.List;
  *
  * <p>The holder measures its lease from before the proposal, and every other node measures the
  * lease's horizon from after the commit. So a successor outwaits both a deposed leader and its
- * permits without comparing clocks. A long permit is sent only once a lease covers it, so the horizon is long only while such a permit is.
+ * permits without comparing clocks. A long permit is sent only once a lease covers it, so the
+ * horizon is long only while such a permit is.
  */
 public final class PermitGrantor {
   private static final long LEASE_NANOS = Duration.ofSeconds(5).toNanos();
@@ -28,17 +29,17 @@ public final class PermitGrantor {
   private static final double CLOCK_RATE_MARGIN = 1.05;
 
   /** A reserved permit that waits for a lease whose horizon reaches {@code endNanos}. */
- private record PendingGrant(String requester, PermitResponse response, long endNanos) {}
+  private record PendingGrant(String requester, PermitResponse response, long endNanos) {}
 
- private final Peers peers;
+  private final Peers peers;
   private final Environment environment;
   private final List<PendingGrant> pendingGrants = new ArrayList<>();
- private ExplorationBudget budget = ExplorationBudget.NONE;
+  private ExplorationBudget budget = ExplorationBudget.NONE;
   private PermitLedger ledger;
   private PermitLease lease = ControlState.INITIAL.exploration().lease();
   private long predecessorExpiryNanos;
   private long latestPermitEndNanos;
- private long nextRenewalTick;
+  private long nextRenewalTick;
   private boolean isPaused;
 
   PermitGrantor(Peers peers, Environment environment) {
@@ -46,7 +47,7 @@ public final class PermitGrantor {
     this.environment = environment;
     predecessorExpiryNanos = environment.getNanoTime();
     latestPermitEndNanos = predecessorExpiryNanos;
- ledger = new PermitLedger(budget, true, predecessorExpiryNanos);
+    ledger = new PermitLedger(budget, true, predecessorExpiryNanos);
   }
 
   public void setBudget(ExplorationBudget newBudget) {
@@ -67,9 +68,12 @@ public final class PermitGrantor {
     if (lease.holder() != peers.getIncarnation()) {
       long nowNanos = environment.getNanoTime();
       long expiryNanos = nowNanos + (long) (lease.horizonNanos() * CLOCK_RATE_MARGIN);
-      extendHorizon(expiryNanos); predecessorExpiryNanos = latestPermitEndNanos;
-      ledger = new PermitLedger(budget, false, predecessorExpiryNanos); pendingGrants.clear(); }
- pendingGrants.removeIf(this::sendIfCovered);
+      extendHorizon(expiryNanos);
+      predecessorExpiryNanos = latestPermitEndNanos;
+      ledger = new PermitLedger(budget, false, predecessorExpiryNanos);
+      pendingGrants.clear();
+    }
+    pendingGrants.removeIf(this::sendIfCovered);
   }
 
   void handleRequest(String sender, PermitRequest request) {
@@ -88,7 +92,9 @@ public final class PermitGrantor {
       peers.sendTo(sender, new PermitResponse(request.permitId(), Duration.ZERO));
       return;
     }
-    var grant = new PendingGrant(sender, new PermitResponse(request.permitId(), timeout), nowNanos + timeout.toNanos());
+    var grant =
+        new PendingGrant(
+            sender, new PermitResponse(request.permitId(), timeout), nowNanos + timeout.toNanos());
     extendHorizon(grant.endNanos());
     if (!sendIfCovered(grant)) {
       pendingGrants.add(grant);
@@ -108,7 +114,7 @@ public final class PermitGrantor {
     }
     if (isEnabled() && peers.getTickCount() >= nextRenewalTick) {
       renewLease(nowNanos);
- }
+    }
     if (peers.getTickCount() % REPORT_TICKS == 0) {
       environment.sendMessage(
           peers.getView().getMemberNames(), new BudgetReport(ledger.getStatus(isPaused, nowNanos)));
@@ -117,17 +123,22 @@ public final class PermitGrantor {
 
   private void renewLease(long nowNanos) {
     nextRenewalTick = peers.getTickCount() + RENEWAL_TICKS;
-    long horizonNanos = Math.max(LEASE_NANOS + ledger.getOrdinaryTimeoutNanos(), latestPermitEndNanos - nowNanos);
+    long horizonNanos =
+        Math.max(LEASE_NANOS + ledger.getOrdinaryTimeoutNanos(), latestPermitEndNanos - nowNanos);
     environment.appendCommand(new PermitLease(peers.getIncarnation(), nowNanos, horizonNanos));
   }
 
   private void extendHorizon(long endNanos) {
-    if (endNanos - latestPermitEndNanos > 0) { latestPermitEndNanos = endNanos; }
+    if (endNanos - latestPermitEndNanos > 0) {
+      latestPermitEndNanos = endNanos;
+    }
   }
 
   private boolean sendIfCovered(PendingGrant grant) {
     boolean isCovered = grant.endNanos() - lease.requestNanos() <= lease.horizonNanos();
-    if (isCovered) { peers.sendTo(grant.requester(), grant.response()); }
+    if (isCovered) {
+      peers.sendTo(grant.requester(), grant.response());
+    }
     return isCovered;
   }
 
@@ -139,7 +150,6 @@ public final class PermitGrantor {
     long leaseAgeNanos = nowNanos - lease.requestNanos();
     return lease.holder() == peers.getIncarnation()
         && leaseAgeNanos < LEASE_NANOS
-        
         && nowNanos - predecessorExpiryNanos >= 0;
   }
 }

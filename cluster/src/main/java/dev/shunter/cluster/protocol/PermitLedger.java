@@ -23,7 +23,7 @@ final class PermitLedger {
 
   private static final long ORDINARY_TIMEOUT_NANOS = Duration.ofSeconds(10).toNanos();
 
- private final Map<String, Bucket> buckets = new TreeMap<>();
+  private final Map<String, Bucket> buckets = new TreeMap<>();
   private final Map<Long, Reservation> reservations = new HashMap<>();
   private final long accrualStartNanos;
   private final boolean isInitiallyFull;
@@ -64,7 +64,9 @@ final class PermitLedger {
   }
 
   /** Returns the longest timeout for which every bucket and lease keeps a reserve. */
-  long getOrdinaryTimeoutNanos() { return Math.min(ORDINARY_TIMEOUT_NANOS, budget.maximumExperimentDuration().toNanos()); }
+  long getOrdinaryTimeoutNanos() {
+    return Math.min(ORDINARY_TIMEOUT_NANOS, budget.maximumExperimentDuration().toNanos());
+  }
 
   void countDenial() {
     deniedCount++;

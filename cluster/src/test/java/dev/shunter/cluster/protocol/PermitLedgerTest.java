@@ -67,7 +67,8 @@ class PermitLedgerTest {
 
   @Test
   void longPermitNeedsItsWholeTimeoutButShortOnesDoNotWaitForIt() {
-    var budget = new ExplorationBudget(0.05, 60, 0.05, Map.of("sales", 20), Duration.ofMinutes(5), 4);
+    var budget =
+        new ExplorationBudget(0.05, 60, 0.05, Map.of("sales", 20), Duration.ofMinutes(5), 4);
     var ledger = new PermitLedger(budget, false, 0);
     ledger.countStatements(1000, 0);
     assertThat(runExperiment(ledger, 11_000, 50, 0)).isTrue();

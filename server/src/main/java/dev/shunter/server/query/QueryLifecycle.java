@@ -122,7 +122,11 @@ final class QueryLifecycle {
             request.context(),
             request.policy(),
             new Attempt.Limits(
-                request.deadlineNanos(), request.cancellation(), 0, Attempt.Kind.QUERY));
+                request.deadlineNanos(),
+                request.cancellation(),
+                0,
+                Attempt.Kind.QUERY,
+                request.user()));
     BatchSource rows = attempt.run();
     long version = awaitQuorum(rows, ticket::finish).version();
     return new Answer(new QueryResult(rows, version, null), decision, attempt.getTrace());

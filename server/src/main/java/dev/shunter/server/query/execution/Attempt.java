@@ -55,11 +55,13 @@ public final class Attempt {
    * The limits of an attempt.
    *
    * @param rowCap the most rows that one statement of an experiment or a probe may move
+   * @param user whose share of the queues it takes; challengers and probes share the empty name
    */
-  public record Limits(long deadlineNanos, CancellationToken cancellation, long rowCap, Kind kind) {
+  public record Limits(
+      long deadlineNanos, CancellationToken cancellation, long rowCap, Kind kind, String user) {
     /** Creates the limits of a probe. */
     public Limits(long deadlineNanos, CancellationToken cancellation, long rowCap) {
-      this(deadlineNanos, cancellation, rowCap, Kind.PROBE);
+      this(deadlineNanos, cancellation, rowCap, Kind.PROBE, "");
     }
   }
 
@@ -156,12 +158,7 @@ public final class Attempt {
     EvaluationContext extended =
         bound == null ? context : addParameter(bound.parameterIndex(), fetchCount);
     try (Execution execution =
-        runner.createExecution(
-            extended,
-            limits.deadlineNanos(),
-            limits.cancellation(),
-            limits.kind() == Kind.PROBE,
-            Map.copyOf(retainedSnapshots))) {
+        runner.createExecution(extended, limits, Map.copyOf(retainedSnapshots))) {
       while (true) {
         BatchSource rows = runPlan(execution);
         if (rows == null) {

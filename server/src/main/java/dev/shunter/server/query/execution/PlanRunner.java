@@ -2,7 +2,6 @@ package dev.shunter.server.query.execution;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import dev.shunter.core.concurrent.CancellationToken;
 import dev.shunter.core.connector.BackendUnavailableException;
 import dev.shunter.core.connector.RetainedSnapshot;
 import dev.shunter.core.function.EvaluationContext;
@@ -53,19 +52,18 @@ public final class PlanRunner {
 
   Execution createExecution(
       EvaluationContext context,
-      long deadlineNanos,
-      CancellationToken cancellation,
-      boolean isBackground,
+      Attempt.Limits limits,
       Map<String, RetainedSnapshot> retainedSnapshots) {
     return executor.createExecution(
         new ExecutionRequest(
             context,
             backends::getBackend,
-            deadlineNanos,
-            cancellation,
+            limits.deadlineNanos(),
+            limits.cancellation(),
             resultByteLimit,
-            isBackground,
-            retainedSnapshots));
+            limits.kind() == Attempt.Kind.PROBE,
+            retainedSnapshots,
+            limits.user()));
   }
 
   /** Tests whether a backend of a plan is unavailable, or has statements that wait for a slot. */

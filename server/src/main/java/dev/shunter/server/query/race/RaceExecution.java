@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.shunter.cluster.ClusterNode;
 import dev.shunter.cluster.Permit;
 import dev.shunter.core.concurrent.CancellationToken;
+import dev.shunter.core.concurrent.PlanningBudget;
 import dev.shunter.core.connector.SnapshotChangedException;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
@@ -96,7 +97,7 @@ final class RaceExecution implements RaceDriver {
           try {
             task.run();
           } catch (SqlException _) {
-            // A backend was removed during the search, which the incumbent reports.
+            // The search exceeded its budget or lost a backend, so the incumbent runs alone.
           }
         });
   }
@@ -179,8 +180,14 @@ final class RaceExecution implements RaceDriver {
                     + Math.min(0, requireNonNull(permit).getDeadlineNanos() - deadlineNanos),
                 cancellation,
                 services.limits().experimentRowCap(),
-                Attempt.Kind.EXPERIMENT)
-            : new Attempt.Limits(deadlineNanos, cancellation, 0, Attempt.Kind.QUERY);
+                Attempt.Kind.EXPERIMENT,
+                "")
+            : new Attempt.Limits(
+                deadlineNanos,
+                cancellation,
+                0,
+                Attempt.Kind.QUERY,
+                run.getRole() == Role.INCUMBENT ? request.user() : "");
     Attempt attempt =
         new Attempt(
             services.runner(),
@@ -198,7 +205,11 @@ final class RaceExecution implements RaceDriver {
 
   private void executeRun(Run run, RunState state) {
     try {
-      state.rows = state.attempt.run();
+      state.rows =
+          PlanningBudget.runStatement(
+              state.cancellation,
+              Duration.ofNanos(Math.max(1, request.deadlineNanos() - System.nanoTime())),
+              state.attempt::run);
     } catch (RuntimeException | Error failure) {
       state.failure = failure;
     }

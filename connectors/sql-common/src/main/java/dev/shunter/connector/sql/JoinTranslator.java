@@ -32,15 +32,16 @@ record JoinTranslator(SqlDialect dialect, Supplier<String> aliasSupplier) {
     JoinKind kind = join.kind();
     boolean isOuter = kind == JoinKind.LEFT || kind == JoinKind.FULL;
     boolean isSubquery = !isOuter && kind != JoinKind.INNER && dialect.isCorrelationSupported();
+    if (isOuter) {
+      prepareNullPadding(rightInput);
+    }
+    if (kind == JoinKind.FULL) {
+      prepareNullPadding(leftInput);
+    }
     SelectBlock left = prepareInput(join, leftInput, kind == JoinKind.FULL, false);
     SelectBlock right =
         prepareInput(join, rightInput, kind != JoinKind.INNER && !isSubquery, !isSubquery);
-    if (isOuter) {
-      right.columns.values().forEach(dialect::checkNullPadding);
-    }
-    if (kind == JoinKind.FULL) {
-      left.columns.values().forEach(dialect::checkNullPadding);
-    }
+
     Map<Column, SqlExpression> columns = new LinkedHashMap<>(left.columns);
     columns.putAll(right.columns);
     ExpressionTranslator translator = new ExpressionTranslator(dialect, columns);
@@ -117,6 +118,13 @@ record JoinTranslator(SqlDialect dialect, Supplier<String> aliasSupplier) {
     return isNested ? input.nestAs(aliasSupplier.get()) : input;
   }
 
+  private void prepareNullPadding(SelectBlock block) {
+    Map<Column, SqlExpression> columns = new LinkedHashMap<>(block.columns);
+    columns.replaceAll((_, value) -> dialect.prepareNullPadding(value));
+    block.hasComputedColumns |= !columns.equals(block.columns);
+    block.columns = columns;
+  }
+
   private static void appendJoin(
       SelectBlock left, String keywords, SelectBlock right, List<String> conditions) {
     if (conditions.isEmpty() && keywords.equals(JoinKind.INNER.name())) {
@@ -146,11 +154,12 @@ record JoinTranslator(SqlDialect dialect, Supplier<String> aliasSupplier) {
     return createPredicate(formatIn(key, right, translator));
   }
 
-  private static String formatIn(JoinKey key, SelectBlock right, ExpressionTranslator translator) {
+  private String formatIn(JoinKey key, SelectBlock right, ExpressionTranslator translator) {
     String rightKey = translator.translateExpression(key.right()).text();
-    return "(%s IN (%s))"
+    return "(%s %s (%s))"
         .formatted(
             translator.translateExpression(key.left()).text(),
+            dialect.formatMembershipOperator(key.left().type()),
             right.formatSubquery(List.of(rightKey)));
   }
 

@@ -1,6 +1,9 @@
 package dev.shunter.connector.sql;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.shunter.connector.sql.SqlExpression.Constant;
+import dev.shunter.core.catalog.Table;
 import dev.shunter.core.connector.FragmentArguments;
 import dev.shunter.core.expression.ComparisonOperator;
 import dev.shunter.core.plan.PlanNode.Scan;
@@ -78,6 +81,20 @@ public abstract class SqlDialect {
     return SqlText.quoteIdentifier(name);
   }
 
+  protected SqlTable getSqlTable(Table table) {
+    return (SqlTable) requireNonNull(table.handle());
+  }
+
+  /** Returns the operator that tests whether a subquery contains a value of {@code type}. */
+  protected String formatMembershipOperator(Type type) {
+    return "IN";
+  }
+
+  /** Returns the FROM item of a scan, with {@code alias}. */
+  protected String formatScan(Scan scan, SqlTable table, String alias) {
+    return table.sqlName() + " AS " + alias;
+  }
+
   /** Returns the conditions that the connector adds to a scan. */
   protected List<String> getScanConditions(Scan scan, String alias) {
     return List.of();
@@ -97,8 +114,10 @@ public abstract class SqlDialect {
   /** Throws unless the engine can plan a conjunction of this length. */
   protected void checkConjunctCount(int conjunctCount) {}
 
-  /** Throws unless an outer join can replace {@code value} with NULL. */
-  protected void checkNullPadding(SqlExpression value) {}
+  /** Returns {@code value} in a form that an outer join replaces with NULL. */
+  protected SqlExpression prepareNullPadding(SqlExpression value) {
+    return value;
+  }
 
   protected String formatSortKey(SqlExpression key, boolean isDescending, boolean isNullsFirst) {
     return formatOrdering(key.text(), isDescending, isNullsFirst);

@@ -1,7 +1,6 @@
 package dev.shunter.connector.sql;
 
 import static dev.shunter.connector.sql.UnsupportedPushdownException.requireSupport;
-import static java.util.Objects.requireNonNull;
 
 import dev.shunter.connector.sql.SelectBlock.Stage;
 import dev.shunter.connector.sql.SqlDialect.Relation;
@@ -120,9 +119,9 @@ public final class StatementGenerator {
   }
 
   private SelectBlock translateScan(Scan scan) {
-    SqlTable table = (SqlTable) requireNonNull(scan.table().handle());
+    SqlTable table = dialect.getSqlTable(scan.table());
     String alias = createAlias();
-    SelectBlock block = new SelectBlock(dialect, table.sqlName() + " AS " + alias);
+    SelectBlock block = new SelectBlock(dialect, dialect.formatScan(scan, table, alias));
     block.isTable = true;
     for (int index = 0; index < scan.columns().size(); index++) {
       int columnIndex = scan.columnIndexes().get(index);

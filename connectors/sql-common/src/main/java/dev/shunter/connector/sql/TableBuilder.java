@@ -5,6 +5,7 @@ import dev.shunter.core.catalog.TableColumn;
 import dev.shunter.core.type.Type;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 
 /** Assembles a table with a {@link SqlTable} handle from the rows of catalog queries. */
 public final class TableBuilder {
@@ -51,6 +52,11 @@ public final class TableBuilder {
   }
 
   public Table buildTable() {
+    return buildTable(table -> table);
+  }
+
+  /** Builds a table whose handle is the result of {@code handleFactory}. */
+  public Table buildTable(Function<SqlTable, Object> handleFactory) {
     return new Table(
         backend,
         schema,
@@ -58,7 +64,7 @@ public final class TableBuilder {
         List.copyOf(columns),
         primaryKey,
         List.copyOf(accessPaths),
-        new SqlTable(sqlName, List.copyOf(storageTypes), kind));
+        handleFactory.apply(new SqlTable(sqlName, List.copyOf(storageTypes), kind)));
   }
 
   private List<Integer> findColumnPrefix(List<String> columnNames) {

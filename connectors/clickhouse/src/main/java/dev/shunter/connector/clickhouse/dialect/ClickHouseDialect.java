@@ -203,10 +203,11 @@ public final class ClickHouseDialect extends CompensatingDialect {
 
   /** ClickHouse's structured types cannot be NULL; it pads with an empty value. */
   @Override
-  protected void checkNullPadding(SqlExpression value) {
+  protected SqlExpression prepareNullPadding(SqlExpression value) {
     requireSupport(
         value.getKind() != TypeKind.ARRAY && value.getKind() != TypeKind.JSON,
         "an outer join of a structured value");
+    return value;
   }
 
   @Override

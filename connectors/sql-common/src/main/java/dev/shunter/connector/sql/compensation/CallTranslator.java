@@ -7,10 +7,12 @@ import dev.shunter.connector.sql.SqlExpression;
 import dev.shunter.connector.sql.SqlExpression.Constant;
 import dev.shunter.connector.sql.SqlText;
 import dev.shunter.connector.sql.UnsupportedPushdownException;
+import dev.shunter.core.text.CaseMapping;
 import dev.shunter.core.type.Type;
 import dev.shunter.core.type.TypeKind;
 import dev.shunter.core.type.Types;
 import java.util.List;
+import java.util.Set;
 
 /** The functions and operators that a compensating dialect evaluates exactly. */
 record CallTranslator(CompensatingDialect dialect) {
@@ -88,7 +90,9 @@ record CallTranslator(CompensatingDialect dialect) {
         constant.value() instanceof String text
             ? dialect.formatConstant(
                 new Constant(
-                    normalizePattern(text, isCaseIgnored), true, constant.parameterIndex()),
+                    normalizePattern(isCaseIgnored ? CaseMapping.SIMPLE.toLowerCase(text) : text),
+                    true,
+                    constant.parameterIndex()),
                 Type.TEXT)
             : pattern.text();
     SqlExpression subject =
@@ -97,7 +101,7 @@ record CallTranslator(CompensatingDialect dialect) {
   }
 
   /** Removes each backslash that escapes an ordinary character; engines disagree on those. */
-  private static String normalizePattern(String pattern, boolean isCaseIgnored) {
+  private static String normalizePattern(String pattern) {
     StringBuilder normalized = new StringBuilder();
     for (int index = 0; index < pattern.length(); index++) {
       char character = pattern.charAt(index);
@@ -108,8 +112,7 @@ record CallTranslator(CompensatingDialect dialect) {
           normalized.append('\\');
         }
       }
-      boolean isFolded = isCaseIgnored && character >= 'A' && character <= 'Z';
-      normalized.append(isFolded ? Character.toLowerCase(character) : character);
+      normalized.append(character);
     }
     return normalized.toString();
   }
@@ -124,7 +127,10 @@ record CallTranslator(CompensatingDialect dialect) {
 
   /** Both engines ignore NULL arguments, as PostgreSQL does. */
   private SqlExpression translateExtremum(String name, List<SqlExpression> arguments, Type type) {
-    requireSupport(!Types.isFloat(type) && type.kind() != TypeKind.UUID, name);
+    requireSupport(
+        !Types.isFloat(type)
+            && !Set.of(TypeKind.UUID, TypeKind.ENUM, TypeKind.INET).contains(type.kind()),
+        name);
     List<SqlExpression> values = dialect.unifyValues(arguments, type);
     String text = name + "(" + SqlText.joinTexts(", ", values) + ")";
     SqlExpression result = new SqlExpression(text, values.getFirst().type());

@@ -30,6 +30,11 @@ record HeldOutOracle(Sandbox sandbox, PolicyRunner runner, HeldOutBenchmark.Opti
 
   private static final double CUTOFF_MILLIS = 200;
 
+  private static final int FINALIST_COUNT = 3;
+  private static final Comparator<Map.Entry<String, Timing>> FASTEST_FIRST =
+      Map.Entry.comparingByValue(
+          Comparator.comparing(Timing::isLowerBound).thenComparingDouble(Timing::millis));
+
   /** A plan that takes longer runs only once. */
   private static final double SINGLE_RUN_MILLIS = 2000;
 
@@ -68,28 +73,32 @@ record HeldOutOracle(Sandbox sandbox, PolicyRunner runner, HeldOutBenchmark.Opti
       runner.setClock(new StandinClock(sandbox, options.sizeFactor()));
     }
     Map<String, Timing> firstRuns = runCandidates(query);
+    Map<String, Timing> medians = new HashMap<>();
+    for (var finalist :
+        firstRuns.entrySet().stream().sorted(FASTEST_FIRST).limit(FINALIST_COUNT).toList()) {
+      medians.put(
+          finalist.getKey(),
+          repeatPolicy(query, finalist.getKey(), finalist.getValue(), options.timeoutMillis()));
+    }
     Map<String, Timing> fixedPolicies = new HashMap<>();
     for (String policy : options.fixedPolicies()) {
       Timing firstRun = runner.timeQuery(query, policy, options.timeoutMillis());
       firstRuns.put(policy, firstRun);
       fixedPolicies.put(policy, repeatPolicy(query, policy, firstRun, options.timeoutMillis()));
     }
-    Map.Entry<String, Timing> fastest =
-        Collections.min(
-            firstRuns.entrySet(),
-            Map.Entry.comparingByValue(
-                Comparator.comparing(Timing::isLowerBound).thenComparingDouble(Timing::millis)));
-    Timing cold = fastest.getValue();
+    medians.putAll(fixedPolicies);
+    Map.Entry<String, Timing> fastest = Collections.min(medians.entrySet(), FASTEST_FIRST);
+    Timing cold = requireNonNull(firstRuns.get(fastest.getKey()));
     if (isScaled) {
       runner.setClock(null);
       setSizeFactor(sandbox, options.sizeFactor());
       cold = runner.timeQuery(query, fastest.getKey(), options.getScaledTimeoutMillis());
     }
+    // The minimum of noisy times is too low, so the plan runs again, and no first run counts as
+    // faster.
+    Timing warm = repeatPolicy(query, fastest.getKey(), cold, options.getScaledTimeoutMillis());
     return new Result(
-        cold,
-        repeatPolicy(query, fastest.getKey(), cold, options.getScaledTimeoutMillis()),
-        fastest.getValue(),
-        fixedPolicies);
+        cold.millis() < warm.millis() ? warm : cold, warm, fastest.getValue(), fixedPolicies);
   }
 
   private Map<String, Timing> runCandidates(Query query) throws SQLException {

@@ -1,5 +1,7 @@
 # Admission: shedding, fair shares and the bulk throttle
 
+Superseded by [site-queue.md](site-queue.md), apart from the pause measurements.
+
 All single-node figures are from one 8-core virtual machine that holds the real engines at scale 1, one
 planner and the driver, at 400 queries/s (`bench overload --engines real --planners 1 --rate 400`).
 
@@ -116,3 +118,73 @@ With 5,000 new connections, most queries are among their session's first. A larg
 and under rising load it waits up to 4 s. That is the probable reason why steps of 850 and 900 queries/s
 failed with a p99 of 5 s and a median of 130 to 140 ms. The next thing to try: take parallel ranges from such a query,
 but make it wait only once its session has completed a bulk query.
+
+## Figures of the last version with this design
+
+All machines are virtual, with 8 cores and 32 GB. Their hosts withheld up to 23% of the CPU at times,
+and traffic between machines goes through tunnels that use their cores, so single ratios vary widely.
+Load is open-loop, as in [benchmarks.md](../docs/benchmarks.md#method).
+
+### Overload
+
+`bin/shunter bench overload --engines real` steps from 1% to the full rate, and runs the peak mix's
+look-ups and tiles alone and beside four clients that repeat the ad hoc suite. It then searches for the
+highest rate with p99 under 1 s, and offers twice that over 5,000 connections (`--overload-connections`).
+Goodput counts answers within 1 s. The data is at scale 1.
+
+| Check | Target | 1 planner at 400 queries/s, all on one machine, two runs | 9 planners at 1,200 queries/s on five machines, three runs |
+|---|---|---|---|
+| Errors after the step | 0 | 0, 0 | 0, 0, **3** of 18,092 |
+| Dashboards' p99 beside analysts, over alone | 2 | **2.5**, 1.6 | 1.2, 1.0, 2.0 |
+| Sustainable rate | | 850, 800 | 1,725, 1,425, 1,125 |
+| Goodput at twice that rate, as a share of it | 0.9 | 0.95, 1.20 | 1.17, 1.34, 1.80 |
+| Median time to a refusal, ms | 100 | 14, 13 | 5, 7, 31 |
+| p99 from 5 s afterwards, over before | 2 | 0.8, 0.7 | **3.6**, 1.0, **3.2** |
+
+- On the single machine the analysts lose about 70% of their throughput, and the dashboards' p99 beside
+  them is 64 ms, against 180 ms without the throttle.
+- The runs on 9 planners are of three slightly earlier versions, which [the journal](admission.md)
+  describes. They had little headroom: the dashboards' p99 was 156 to 276 ms even alone, which flatters that ratio.
+- Where recovery failed, heavy reports were still waiting or running. Under overload the slowest answered
+  query took 11 to 36 s: the 8 s bound covers only the wait for a slot.
+- **The throttle can lower the sustainable rate over thousands of new connections.** A connection whose first query
+  is large counts as a bulk session, and may wait 4 s. Two steps of the second run, at 850 and 900 queries/s,
+  failed with a p99 of 5 s, which fits that wait.
+- Behind a pool of 640 connections, an earlier version's goodput in 12 s was 1.18, 1.19 and **0.72** on the single machine. The
+  3 s before shedding starts weigh heavily in so short a phase.
+
+### Drift
+
+`bin/shunter bench drift --scale 0.5` runs on stand-ins. 5% of its traffic are *sensitive* templates
+(`workload/drift.sql`), whose best plan depends on one of the changes; the rest is the peak mix. After a
+change the cluster gets 30 s of traffic without the *idle* templates, and is then measured for 15 s.
+With `--dir`, the benchmark changes that sandbox's data and erases its model.
+
+| Figure | Meaning | Target |
+|---|---|---|
+| Stale | The sensitive templates' mean under the old model's plans (policy `frozen`), over the adapted ones in the same seconds | At least 1.25, or the case proves little |
+| Adapted | Mean latency over that of a model trained from scratch for 60 to 70 s on the same planners: all queries, and the sensitive ones | 1.25 |
+| First runs | The idle templates' first runs over that model's runs, as a geometric mean: all, and the sensitive ones | 1.5 |
+
+| Change | Planners, queries/s | Stale | Adapted | First runs |
+|---|---|---|---|---|
+| `events` triples under load | 48, 1,200 | 1.40 | 1.10, 1.07 | 1.11, 1.07 |
+| | 1, 250 | 1.84 | 1.01, 1.03 | 1.15, 1.17 |
+| `events` triples while no query runs | 9, 1,200 | 1.65 | **1.44**, 1.14 | 1.17, 1.16 |
+| `sales` triples while no query runs | 1, 250 | 1.50 | 0.93, 1.02 | 1.05, 1.03 |
+| Aggregates in `routes` take 10 times as long | 9, 1,200 | 2.53 | **1.72**, 1.07 | 1.11, 1.08 |
+| The same, on five machines that were short of CPU | 9, 1,200 | 2.06 | **1.98**, **1.85** | 1.09, **2.54** |
+| That slowdown ends | 9, 1,200 | 1.54 | 1.04, 1.02 | 1.13, 1.11 |
+| The same, on those five machines | 9, 1,200 | **1.19** | 0.77, 1.04 | 1.12, 0.96 |
+| 3 s at four times the rate | 9, 1,200 | | 0.77 of the mean before | |
+
+Each row is one run. No measured query failed or had a wrong answer. The 48 planners ran with their
+backends on eleven machines, and the single planner on one. The other rows with 9 planners had eight
+machines for the slowdown, and five for growth and the spike.
+
+With eight machines, the sensitive templates had their new plans 5 s after the slowdown, but the mean of all
+queries missed the target: 33 ms against 19 ms, after 24 ms in the 30 s before. The cause was not isolated.
+
+The benchmark also samples the cluster ten times a second. A result reached the model in 0.9 s at p99
+on 9 planners and in 1.7 s on 48 (at most 1.9 s; the target is 3 s). Nodes differed by at most one
+version, and no version had two checksums. These runs had no faults.

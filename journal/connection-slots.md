@@ -1,5 +1,7 @@
 # Connection slots: deadlock, isolation and overload
 
+Superseded by [site-queue.md](site-queue.md), apart from the argument against deadlock.
+
 ## Problem
 
 With 48 planners and 96 connections, a planner has two per backend. A query with several statements

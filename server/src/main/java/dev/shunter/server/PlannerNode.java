@@ -8,6 +8,7 @@ import dev.shunter.model.Model;
 import dev.shunter.pgwire.PgServer;
 import dev.shunter.pgwire.PgServerOptions;
 import dev.shunter.server.backend.BackendRegistry;
+import dev.shunter.server.backend.LeaseExchange;
 import dev.shunter.server.configuration.ConfigurationException;
 import dev.shunter.server.configuration.ConfigurationLoader;
 import dev.shunter.server.configuration.ServerConfiguration;
@@ -141,7 +142,7 @@ public final class PlannerNode implements AutoCloseable {
     ClusterNode<Model> cluster =
         own(ClusterNode.start(ConfigurationLoader.createClusterOptions(root), new ModelAdapter()));
     BackendRegistry backends = own(new BackendRegistry(new SystemConnector()));
-    cluster.addMemberCountListener(backends::setMemberCount);
+    own(new LeaseExchange(root.node().name(), cluster, backends));
     live.addConfigurationListener(
         configuration -> {
           backends.applyConfiguration(configuration.backends(), configuration.createViews());

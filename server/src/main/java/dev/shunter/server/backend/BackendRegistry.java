@@ -27,6 +27,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -47,7 +48,6 @@ public final class BackendRegistry implements BackendDirectory, AutoCloseable {
   private volatile Map<String, ManagedBackend> backends = Map.of();
   private volatile CatalogSnapshot catalog;
   private List<View> views = List.of();
-  private int memberCount = 1;
 
   public BackendRegistry(Connector systemConnector) {
     systemBackend = new Backend(SYSTEM_BACKEND, systemConnector);
@@ -89,7 +89,6 @@ public final class BackendRegistry implements BackendDirectory, AutoCloseable {
           (name, keys) -> Objects.requireNonNull(next.get(name)).adoptConfiguration(keys));
       backends = next;
       views = newViews;
-      setMemberCount(memberCount);
       if (isChanged) {
         catalog = createCatalog(next, newViews);
       }
@@ -99,10 +98,10 @@ public final class BackendRegistry implements BackendDirectory, AutoCloseable {
         .forEach(ManagedBackend::retire);
   }
 
-  /** Gives this node an equal share of each backend's {@code max_connections}. */
-  public synchronized void setMemberCount(int newMemberCount) {
-    memberCount = Math.max(1, newMemberCount);
-    backends.values().forEach(managed -> managed.divideConnections(memberCount));
+  /** Returns the cluster-wide {@code max_connections} of each backend. */
+  Map<Backend, Integer> getConnectionLimits() {
+    return backends.values().stream()
+        .collect(Collectors.toMap(managed -> managed.backend, ManagedBackend::getMaxConnections));
   }
 
   public CatalogSnapshot getCatalog() {

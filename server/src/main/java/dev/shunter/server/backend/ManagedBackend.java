@@ -25,6 +25,8 @@ final class ManagedBackend implements AutoCloseable {
     this.configuration = configuration;
     backend = new Backend(name, configuration.createConnector(name));
     backend.enableMerging();
+    // Every member may use one connection before it has a lease.
+    backend.setConnectionLimit(1);
     discovery =
         new TableDiscovery(
             backend,
@@ -68,10 +70,8 @@ final class ManagedBackend implements AutoCloseable {
     configuration = newConfiguration;
   }
 
-  /** One connection of each member's share is left for its health checks. */
-  void divideConnections(int memberCount) {
-    backend.setConnectionLimit(
-        Math.max(1, configuration.commonKeys().maxConnections() / memberCount - 1));
+  int getMaxConnections() {
+    return configuration.commonKeys().maxConnections();
   }
 
   Discovery getRelations() {

@@ -100,8 +100,10 @@ class BackendChangeTest {
           BASE_CONFIGURATION + "  archive: {type: memory, max_connections: 7}\n");
       String join = "SELECT count(*) FROM sales.orders JOIN archive.orders USING (id)";
       waitUntil(() -> assertThat(runSql(connection, join)).containsExactly("10"));
-      assertThat(runSql(connection, "SELECT name, connection_limit FROM shunter.backends"))
-          .containsExactlyInAnyOrder("sales|63", "archive|6");
+      waitUntil(
+          () ->
+              assertThat(runSql(connection, "SELECT name, connection_limit FROM shunter.backends"))
+                  .containsExactlyInAnyOrder("sales|64", "archive|7"));
 
       node.writeConfiguration("backends: {sales: {type: unknown}}");
       assertThat(catchState(connection, "SELECT pg_reload_conf()")).isEqualTo("F0000");

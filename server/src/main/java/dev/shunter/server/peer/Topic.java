@@ -1,0 +1,38 @@
+package dev.shunter.server.peer;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.shunter.cluster.ClusterNode;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Collection;
+import java.util.function.Consumer;
+
+/**
+ * One type of message between planners, delivered at most once as JSON.
+ *
+ * @param name ends with the version of the format
+ */
+public record Topic<T>(ClusterNode<?> cluster, String name, Class<T> type) {
+  private static final ObjectMapper JSON = new ObjectMapper();
+
+  public void registerHandler(Consumer<T> handler) {
+    cluster.registerHandler(
+        name,
+        bytes -> {
+          try {
+            handler.accept(JSON.readValue(bytes, type));
+          } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+          }
+        });
+  }
+
+  public void sendMessage(Collection<String> members, T message) {
+    try {
+      byte[] bytes = JSON.writeValueAsBytes(message);
+      members.forEach(member -> cluster.sendToMember(member, name, bytes));
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+  }
+}

@@ -76,7 +76,7 @@ final class StepEnumerator {
           PushdownLevel level = getPushdownLevel(backend);
           for (long groupSet :
               isGreedy
-                  ? listGreedyGroups(seedSet, relationSet, unreadSet)
+                  ? listGreedyGroups(state, seedSet, relationSet & unreadSet)
                   : listGroups(relationSet & unreadSet)) {
             if (level.allowsOperators()) {
               if ((groupSet & seedSet) != 0) {
@@ -117,22 +117,14 @@ final class StepEnumerator {
         .reduce(Long.lowestOneBit(candidateSet), (first, second) -> first | second);
   }
 
-  /**
-   * Lists each seed alone and, while little of {@code backendSet} is read, with all that it
-   * connects to there.
-   */
-  private Set<Long> listGreedyGroups(long seedSet, long backendSet, long unreadSet) {
-    Set<Long> groups = new LinkedHashSet<>();
-    for (int index : RelationSets.listMembers(seedSet & backendSet)) {
-      groups.add(1L << index);
-      long component = graph.findComponent(1L << index, backendSet & unreadSet);
-      if (Long.bitCount(backendSet & ~unreadSet) <= 1
-          || Long.bitCount(component) <= EXHAUSTIVE_GROUP_SIZE) {
-        groups.add(component);
-      }
-    }
-    return groups;
-  }
+  /** Lists each seed alone, and with its component of {@code relationSet}: a large one only in the first steps. */
+private Set<Long> listGreedyGroups(SearchState state, long seedSet, long relationSet) {
+boolean isEarly = state.listPath().size() <= relationSetsByBackend.size();
+Set<Long> groups = new LinkedHashSet<>();
+for (int index : RelationSets.listMembers(seedSet & relationSet)) { groups.add(1L << index);
+long component = graph.findComponent(1L << index, relationSet);
+if (isEarly || Long.bitCount(component) <= 2 * EXHAUSTIVE_GROUP_SIZE) { groups.add(component); } }
+return groups; }
 
   private Set<Long> listGroups(long relationSet) {
     Set<Long> groups = new LinkedHashSet<>();

@@ -11,6 +11,7 @@ import dev.shunter.core.text.Texts;
 import dev.shunter.core.type.Casts;
 import dev.shunter.core.type.Type;
 import dev.shunter.core.type.TypeKind;
+import dev.shunter.core.type.Types;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,6 +27,7 @@ public final class JsonWriter {
     }
     return switch (type.kind()) {
       case BOOLEAN, JSON, JSONB, SMALLINT, INTEGER, BIGINT -> value.toString();
+      case OPAQUE -> throw Types.createOpaqueError(type, "conversion to JSON");
       case NUMERIC -> {
         String text = Numerics.format((BigDecimal) value);
         yield NonFiniteNumerics.isFinite((BigDecimal) value) ? text : Jsonb.quote(text);

@@ -157,7 +157,7 @@ public final class PartialAggregation {
   public static boolean isExactKey(Column key) {
     return switch (key.type().kind()) {
       case NUMERIC -> key.type().scale() != Type.UNCONSTRAINED;
-      case REAL, DOUBLE, INTERVAL, BPCHAR, JSON, JSONB, ARRAY, RECORD -> false;
+      case REAL, DOUBLE, INTERVAL, BPCHAR, CITEXT, OPAQUE, JSON, JSONB, ARRAY, RECORD -> false;
       default -> true;
     };
   }

@@ -28,6 +28,7 @@ import dev.shunter.planner.graph.Operators;
 import dev.shunter.planner.graph.PartialAggregation;
 import dev.shunter.planner.search.SearchState.SharedPart;
 import dev.shunter.planner.search.Step.KeyMode;
+import dev.shunter.sql.algebra.Nodes;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -37,7 +38,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.UnaryOperator;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -301,12 +301,10 @@ final class KeyBinder {
 
   private static Reference createReference(SharedPart shared, List<Column> columns) {
     List<Column> available = shared.part().node().columns();
-    return new Reference(
-        shared.relationId(),
-        columns,
-        IntStream.range(0, columns.size())
-            .mapToObj(i -> available.indexOf(columns.get(i)))
-            .toList());
+    return columns.equals(available)
+        ? Nodes.createReference(shared.relationId(), columns)
+        : new Reference(
+            shared.relationId(), columns, columns.stream().map(available::indexOf).toList());
   }
 
   private double countValues(KeyLink link) {

@@ -117,14 +117,22 @@ final class StepEnumerator {
         .reduce(Long.lowestOneBit(candidateSet), (first, second) -> first | second);
   }
 
-  /** Lists each seed alone, and with its component of {@code relationSet}: a large one only in the first steps. */
-private Set<Long> listGreedyGroups(SearchState state, long seedSet, long relationSet) {
-boolean isEarly = state.listPath().size() <= relationSetsByBackend.size();
-Set<Long> groups = new LinkedHashSet<>();
-for (int index : RelationSets.listMembers(seedSet & relationSet)) { groups.add(1L << index);
-long component = graph.findComponent(1L << index, relationSet);
-if (isEarly || Long.bitCount(component) <= 2 * EXHAUSTIVE_GROUP_SIZE) { groups.add(component); } }
-return groups; }
+  /**
+   * Lists each seed alone, and with its component of {@code relationSet}: a large one only in the
+   * first steps.
+   */
+  private Set<Long> listGreedyGroups(SearchState state, long seedSet, long relationSet) {
+    boolean isEarly = state.listPath().size() <= relationSetsByBackend.size();
+    Set<Long> groups = new LinkedHashSet<>();
+    for (int index : RelationSets.listMembers(seedSet & relationSet)) {
+      groups.add(1L << index);
+      long component = graph.findComponent(1L << index, relationSet);
+      if (isEarly || Long.bitCount(component) <= 2 * EXHAUSTIVE_GROUP_SIZE) {
+        groups.add(component);
+      }
+    }
+    return groups;
+  }
 
   private Set<Long> listGroups(long relationSet) {
     Set<Long> groups = new LinkedHashSet<>();

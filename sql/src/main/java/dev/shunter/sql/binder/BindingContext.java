@@ -35,6 +35,7 @@ public final class BindingContext {
   private final Set<View> views = new LinkedHashSet<>();
   private final Map<Expression, List<NameResolver.NamedValue>> rowFields = new IdentityHashMap<>();
   private int queryBlockCount;
+  private int asciiCollationCount;
 
   public BindingContext(AnalysisContext analysis, PlanFactory factory, boolean hasViewBarriers) {
     this.hasViewBarriers = hasViewBarriers;
@@ -128,6 +129,14 @@ public final class BindingContext {
 
   @Nullable List<NameResolver.NamedValue> findRowFields(Expression row) {
     return rowFields.get(row);
+  }
+
+  void countAsciiCollation() {
+    asciiCollationCount++;
+  }
+
+  int getAsciiCollationCount() {
+    return asciiCollationCount;
   }
 
   void countQueryBlock() {

@@ -154,7 +154,8 @@ final class CallBinder {
       return createNullIf(terms.shareValue(arguments.getFirst()), arguments.getLast());
     }
     if (name.equals("pg_typeof") && arguments.size() == 1) {
-      return new Literal((long) arguments.getFirst().type().getOid(), Type.of(TypeKind.REGTYPE));
+      return new Literal(
+          (long) arguments.getFirst().type().getCatalogOid(), Type.of(TypeKind.REGTYPE));
     }
     Type castType =
         functions.isScalar(name) || arguments.size() != 1 ? null : Types.findByName(name);

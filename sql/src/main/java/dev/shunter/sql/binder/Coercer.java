@@ -22,6 +22,7 @@ import dev.shunter.sql.parameter.Constants;
 import dev.shunter.sql.syntax.TypeName;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Converts expressions to types, and gives types to untyped literals and parameters. */
 public final class Coercer {
@@ -32,8 +33,22 @@ public final class Coercer {
     this.context = context;
   }
 
+  /** Resolves the name of a built-in type. */
   public static Type resolveType(TypeName name) {
+    return applyModifiers(Types.findByName(name.name()), name);
+  }
+
+  /** Resolves the name of a built-in type, or of an enum of a backend. */
+  Type resolveCatalogType(TypeName name) {
     Type type = Types.findByName(name.name());
+    return applyModifiers(
+        type != null
+            ? type
+            : context.getAnalysis().catalog().findType(name.name(), context.getTables()),
+        name);
+  }
+
+  private static Type applyModifiers(@Nullable Type type, TypeName name) {
     if (type == null) {
       throw UnsupportedBuiltIns.hasType(name.name())
           ? SqlErrors.createUnsupported(name.offset(), "type " + name.name())
@@ -98,9 +113,11 @@ public final class Coercer {
 
   static void requireOrderable(Type type, String operator) {
     if (!ValueOrdering.isOrderable(type)) {
-      throw new SqlException(
-          SqlState.UNDEFINED_FUNCTION,
-          "could not identify an " + operator + " operator for type " + type);
+      throw Types.addCastHint(
+          new SqlException(
+              SqlState.UNDEFINED_FUNCTION,
+              "could not identify an " + operator + " operator for type " + type),
+          List.of(type));
     }
   }
 

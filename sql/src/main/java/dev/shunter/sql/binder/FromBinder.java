@@ -161,7 +161,8 @@ final class FromBinder {
         return bindView(view, relation.offset());
       }
       if (table != null) {
-        return bindTable(table);
+        context.recordTable(table);
+        return bindTable(relation.isOnly() ? table.withoutChildren() : table);
       }
     }
     SqlException error =
@@ -176,7 +177,6 @@ final class FromBinder {
   }
 
   private Source bindTable(Table table) {
-    context.recordTable(table);
     List<Column> columns =
         table.columns().stream()
             .map(column -> context.getFactory().createColumn(column.name(), column.type()))

@@ -5,6 +5,7 @@ import static dev.shunter.sql.lexer.SqlErrors.createUnsupported;
 import static dev.shunter.sql.lexer.SqlErrors.locateErrors;
 import static dev.shunter.sql.lexer.SqlErrors.quote;
 
+import dev.shunter.core.concurrent.PlanningBudget;
 import dev.shunter.core.datetime.DateTimeUnit;
 import dev.shunter.core.datetime.IntervalParser;
 import dev.shunter.core.error.SqlException;
@@ -13,6 +14,7 @@ import dev.shunter.core.expression.Column;
 import dev.shunter.core.expression.ComparisonOperator;
 import dev.shunter.core.expression.Expression;
 import dev.shunter.core.expression.Expression.And;
+import dev.shunter.core.expression.Expression.Call;
 import dev.shunter.core.expression.Expression.Case;
 import dev.shunter.core.expression.Expression.ColumnReference;
 import dev.shunter.core.expression.Expression.Comparison;
@@ -38,8 +40,13 @@ import java.util.regex.Pattern;
 
 /** Binds the expressions of one scope. The result has the type unknown for an untyped literal. */
 final class TermBinder {
-  private static final Set<String> BYTEWISE_COLLATIONS =
-      Set.of("default", "C", "POSIX", "ucs_basic");
+  private static final Set<String> UNICODE_COLLATIONS = Set.of("default", "pg_c_utf8");
+
+  /** These order bytewise too, but only ASCII letters have a case and a character class. */
+  private static final Set<String> ASCII_COLLATIONS = Set.of("C", "POSIX", "ucs_basic");
+
+  private static final Pattern LOCALE_DEPENDENT_FUNCTION =
+      Pattern.compile("lower|upper|initcap|casefold|regexp_.*|~~\\*|!?~\\*?");
   private static final Pattern TWO_CLOCK_FIELDS =
       Pattern.compile("(?<![\\d:])\\d+:\\d+(?![\\d:.])");
   private static final Literal UNTYPED_NULL = new Literal(null, Type.UNKNOWN);
@@ -57,7 +64,17 @@ final class TermBinder {
   }
 
   Expression bindTerm(Term term) {
-    return locateErrors(term.offset(), () -> bindByKind(term));
+    PlanningBudget.chargeStep();
+    int collationCount = context.getAsciiCollationCount();
+    Expression value = locateErrors(term.offset(), () -> bindByKind(term));
+    if (context.getAsciiCollationCount() > collationCount
+        && !(term instanceof Term.Collation)
+        && (value instanceof Not(var operand) ? operand : value) instanceof Call call
+        && LOCALE_DEPENDENT_FUNCTION.matcher(call.function().getName()).matches()) {
+      throw createUnsupported(
+          term.offset(), call.function().getName() + " under an ASCII-only collation");
+    }
+    return value;
   }
 
   List<Expression> bindTerms(List<Term> terms) {
@@ -193,7 +210,7 @@ final class TermBinder {
   }
 
   private Expression bindCast(Term.TypeCast cast) {
-    Type type = Coercer.resolveType(cast.type());
+    Type type = coercer.resolveCatalogType(cast.type());
     if (cast.operand() instanceof Term.ArrayConstructor array && type.kind() == TypeKind.ARRAY) {
       return new CompositeBinder(this).bindArray(array, type);
     }
@@ -236,7 +253,9 @@ final class TermBinder {
           collation.offset(),
           "collations are not supported by type " + type);
     }
-    if (!BYTEWISE_COLLATIONS.contains(collation.name())) {
+    if (ASCII_COLLATIONS.contains(collation.name())) {
+      context.countAsciiCollation();
+    } else if (!UNICODE_COLLATIONS.contains(collation.name())) {
       throw createUnsupported(collation.offset(), "collation " + quote(collation.name()));
     }
     return operand;

@@ -40,7 +40,13 @@ final class FromParser {
   }
 
   FromItem parseNamedRelation() {
-    cursor.accept("only");
+    boolean isOnly = cursor.accept("only");
+    return isOnly && cursor.isAt("(")
+        ? cursor.parseParenthesized(() -> parseRelationName(true))
+        : parseRelationName(isOnly);
+  }
+
+  private FromItem parseRelationName(boolean isOnly) {
     int offset = cursor.getOffset();
     if (!cursor.isAtName()) {
       throw cursor.createUnexpected();
@@ -51,7 +57,7 @@ final class FromParser {
           offset, "improper qualified name (too many dotted names): " + String.join(".", parts));
     }
     String schema = parts.size() > 1 ? parts.get(parts.size() - 2) : null;
-    return new FromItem.NamedRelation(schema, parts.getLast(), offset);
+    return new FromItem.NamedRelation(schema, parts.getLast(), isOnly, offset);
   }
 
   private FromItem parseJoin(FromItem left) {
@@ -146,7 +152,7 @@ final class FromParser {
     List<Term> calls;
     if (cursor.accept("rows", "from")) {
       calls = cursor.parseParenthesizedList(queries::parseOperand);
-    } else if (isAtFunction()) {
+    } else if (!cursor.isAt("only") && isAtFunction()) {
       calls = List.of(queries.parseOperand());
     } else {
       FromItem relation = parseNamedRelation();

@@ -3,6 +3,7 @@ package dev.shunter.sql.parser;
 import static dev.shunter.sql.lexer.SqlErrors.createSyntaxError;
 import static dev.shunter.sql.lexer.SqlErrors.quote;
 
+import dev.shunter.core.concurrent.PlanningBudget;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.sql.lexer.SqlErrors;
 import dev.shunter.sql.lexer.SqlLimit;
@@ -59,6 +60,7 @@ final class TokenCursor {
   }
 
   Token advance() {
+    PlanningBudget.chargeStep();
     Token token = peek();
     index = Math.min(index + 1, tokens.size() - 1);
     return token;

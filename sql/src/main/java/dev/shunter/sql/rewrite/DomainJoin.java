@@ -90,7 +90,7 @@ final class DomainJoin {
   private static boolean hasSeveralSpellings(Type type) {
     return switch (type.kind()) {
       case NUMERIC, BPCHAR -> type.precision() == Type.UNCONSTRAINED;
-      case REAL, DOUBLE, INTERVAL, JSONB -> true;
+      case REAL, DOUBLE, INTERVAL, CITEXT, JSONB -> true;
       default -> type.components().stream().anyMatch(DomainJoin::hasSeveralSpellings);
     };
   }

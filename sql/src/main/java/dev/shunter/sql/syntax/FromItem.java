@@ -5,8 +5,9 @@ import org.jspecify.annotations.Nullable;
 
 /** An item of a FROM clause as written. */
 public sealed interface FromItem {
-  /** A table, a view or a common table. */
-  record NamedRelation(@Nullable String schema, String name, int offset) implements FromItem {}
+  /** A table, a view or a common table; {@code isOnly} omits the children of a table. */
+  record NamedRelation(@Nullable String schema, String name, boolean isOnly, int offset)
+      implements FromItem {}
 
   record DerivedTable(Query query, boolean isLateral) implements FromItem {}
 

@@ -136,13 +136,16 @@ public final class SeaweedFsServer extends BackendServer {
   private void sendObject(String key, Path file) throws IOException, InterruptedException {
     // Without a content type, SeaweedFS compresses some chunks and inflates 4 MB per range read.
     Http.putBody(
-        formatHttpUrl(getPort("filer"))
-            + "/buckets/"
-            + LakeLayout.BUCKET
-            + "/"
-            + key.replace("%", "%25"),
-        "application/vnd.apache.parquet",
-        BodyPublishers.ofFile(file));
+        formatObjectUrl(key), "application/vnd.apache.parquet", BodyPublishers.ofFile(file));
+  }
+
+  public void deleteObject(String key) throws IOException, InterruptedException {
+    Http.deleteResource(formatObjectUrl(key));
+  }
+
+  private String formatObjectUrl(String key) {
+    return "%s/buckets/%s/%s"
+        .formatted(formatHttpUrl(getPort("filer")), LakeLayout.BUCKET, key.replace("%", "%25"));
   }
 
   private int getPort(String component) {

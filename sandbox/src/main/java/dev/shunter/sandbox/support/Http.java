@@ -49,6 +49,10 @@ public final class Http {
         HttpRequest.newBuilder(URI.create(url)).header("Content-Type", contentType).PUT(body));
   }
 
+  public static void deleteResource(String url) throws IOException, InterruptedException {
+    sendRequest(HttpRequest.newBuilder(URI.create(url)).DELETE());
+  }
+
   private static String sendRequest(HttpRequest.Builder request)
       throws IOException, InterruptedException {
     HttpResponse<String> response = CLIENT.send(request.build(), BodyHandlers.ofString());

@@ -38,4 +38,16 @@
       </exclusions>
     </dependency>
   </dependencies>
+
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <configuration>
+          <!-- One JVM, with its own servers, per eight cores; at least one. -->
+          <forkCount>0.125C</forkCount>
+        </configuration>
+      </plugin>
+    </plugins>
+  </build>
 </project>

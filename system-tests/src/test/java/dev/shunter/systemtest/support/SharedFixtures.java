@@ -76,11 +76,15 @@ public final class SharedFixtures {
     Path parent =
         LocalFiles.createDirectories(
             LocalFiles.getHomeDirectory().resolve("system-tests/target/runs"));
-    for (File run : parent.toFile().listFiles()) {
-      if (ProcessHandle.of(Long.parseLong(run.getName())).isEmpty()) {
-        LocalFiles.deleteRecursively(run.toPath());
-      }
-    }
+    LocalFiles.runWithLock(
+        parent.resolveSibling("runs.lock"),
+        () -> {
+          for (File run : parent.toFile().listFiles()) {
+            if (ProcessHandle.of(Long.parseLong(run.getName())).isEmpty()) {
+              LocalFiles.deleteRecursively(run.toPath());
+            }
+          }
+        });
     return LocalFiles.createDirectories(
         parent.resolve(Long.toString(ProcessHandle.current().pid())));
   }

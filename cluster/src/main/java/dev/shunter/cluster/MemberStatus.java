@@ -1,13 +1,21 @@
 package dev.shunter.cluster;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * What this node knows about one member.
  *
  * @param modelVersion the latest version that the member reported, or -1
  * @param modelChecksum the checksum of the member's model at {@code modelVersion}
+ * @param refusal why the member refuses statements, if it is reachable and does
  */
 public record MemberStatus(
-    Member member, State state, boolean isLeader, long modelVersion, long modelChecksum) {
+    Member member,
+    State state,
+    boolean isLeader,
+    long modelVersion,
+    long modelChecksum,
+    @Nullable String refusal) {
 
   /** Only READY and DRAINING members accept statements. */
   public enum State {

@@ -18,6 +18,7 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -68,7 +69,11 @@ final class ReplicatedNode<M> implements ClusterNode<M> {
   private void handleTick(Replica<M> replica) {
     replica.getPermitGrantor().setBudget(budget);
     ReplicaStatus status = replica.getStatus();
-    if (!isClosed.get() && (lastStatus == null || lastStatus.state() != status.state())) {
+    if (!isClosed.get()
+        && (lastStatus == null
+            || lastStatus.state() != status.state()
+            || (status.state() != State.LAGGING
+                && !Objects.equals(lastStatus.refusal(), status.refusal())))) {
       String detail = status.refusal() == null ? "" : ": " + status.refusal();
       LOGGER.info("Node {} is {}{}", nodeName, status.state(), detail);
     }
@@ -149,7 +154,7 @@ final class ReplicatedNode<M> implements ClusterNode<M> {
   @Override
   public OptionalLong findRecordVersion(String recordId) {
     ControlState state = getReplica().getActiveState().control();
-    return state.trained().contains(BatchId.parseRecordId(recordId))
+    return state.includesRecord(BatchId.parseRecordId(recordId))
         ? OptionalLong.of(state.version())
         : OptionalLong.empty();
   }

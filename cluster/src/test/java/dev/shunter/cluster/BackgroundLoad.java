@@ -6,6 +6,8 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
 
 /** Commits records on some nodes until it is closed, and then throws the first failure. */
 final class BackgroundLoad implements AutoCloseable {
@@ -14,17 +16,26 @@ final class BackgroundLoad implements AutoCloseable {
   private volatile boolean isClosed;
 
   BackgroundLoad(LocalCluster cluster, int... nodeIndexes) {
+    this(index -> cluster.commitRecords(index, 1), nodeIndexes);
+  }
+
+  private BackgroundLoad(IntConsumer commitRecord, int[] nodeIndexes) {
     for (int index : nodeIndexes) {
       clients.add(
           executor.submit(
               () -> {
                 do {
-                  cluster.commitRecords(index, 1);
+                  commitRecord.accept(index);
                   Thread.sleep(2);
                 } while (!isClosed);
                 return null;
               }));
     }
+  }
+
+  static BackgroundLoad startToleratingRefusals(LocalCluster cluster) {
+    return new BackgroundLoad(
+        cluster::tryCommitRecord, IntStream.range(0, cluster.getMembers().size()).toArray());
   }
 
   @Override

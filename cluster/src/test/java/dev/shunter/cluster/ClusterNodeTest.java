@@ -4,6 +4,7 @@ import static dev.shunter.cluster.LocalCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
@@ -27,7 +28,7 @@ class ClusterNodeTest {
   }
 
   @AfterEach
-  void stopCluster() {
+  void stopCluster() throws IOException {
     cluster.close();
   }
 
@@ -48,7 +49,7 @@ class ClusterNodeTest {
   }
 
   @Test
-  void refusesWithoutMajorityAndResumesWithOne() throws Exception {
+  void refusesWithoutMajorityUntilAllWitnessesAreBack() throws Exception {
     cluster.commitRecords(1, 20);
     cluster.stopNode(1);
     cluster.stopNode(2);
@@ -56,7 +57,9 @@ class ClusterNodeTest {
         .isInstanceOf(NoQuorumException.class)
         .hasMessageContaining("reaches 1 of 3 members");
     assertThat(cluster.getNode(0).isReady()).isFalse();
-    cluster.startAndWait(2);
+    cluster.startNode(2);
+    cluster.waitForRefusal(2, "waits for node1;");
+    cluster.startAndWait(1);
     cluster.commitRecords(0, 20);
     cluster.assertRecordsTrainedOnce();
   }

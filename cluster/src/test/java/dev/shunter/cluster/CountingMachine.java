@@ -8,7 +8,7 @@ import java.util.TreeMap;
 /**
  * A model that counts how often each record, a long, was trained. Negative records are rejected.
  */
-public final class CountingMachine implements ModelMachine<SortedMap<Long, Integer>> {
+public class CountingMachine implements ModelMachine<SortedMap<Long, Integer>> {
   public static byte[] encodeRecord(long value) {
     return ByteBuffer.allocate(Long.BYTES).putLong(value).array();
   }

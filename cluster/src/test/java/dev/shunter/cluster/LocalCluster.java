@@ -2,21 +2,26 @@ package dev.shunter.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.shunter.cluster.admin.ClusterAdmin;
 import java.io.IOException;
 import java.net.BindException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
+import org.apache.ratis.util.FileUtils;
 
 /** Nodes in this process, with real sockets and files. Remembers every acknowledged record. */
 final class LocalCluster implements AutoCloseable {
@@ -27,8 +32,12 @@ final class LocalCluster implements AutoCloseable {
   private final Map<Integer, ClusterNode<SortedMap<Long, Integer>>> nodes =
       new ConcurrentHashMap<>();
   private final Map<Long, String> acknowledgedRecords = new ConcurrentHashMap<>();
+  private final Map<Link, LinkProxy> proxies = new HashMap<>();
+  private final Map<Long, Integer> modelSizes = new ConcurrentHashMap<>();
   private final AtomicLong nextRecord = new AtomicLong();
   private final AtomicLong highestVersion = new AtomicLong();
+
+  private record Link(int source, int target) {}
 
   LocalCluster(Path directory, int memberCount) throws IOException {
     this.directory = directory;
@@ -74,9 +83,83 @@ final class LocalCluster implements AutoCloseable {
     return nodes.get(index);
   }
 
+  /** Makes {@link #partitionNodes} possible. Must precede the start of the nodes. */
+  void createProxies() throws IOException {
+    for (int source = 0; source < members.size(); source++) {
+      for (int target = 0; target < members.size(); target++) {
+        if (source != target) {
+          proxies.put(new Link(source, target), new LinkProxy(members.get(target).port()));
+        }
+      }
+    }
+  }
+
+  /** Cuts these nodes off from the others, and ends any other partition. */
+  void partitionNodes(Set<Integer> side) throws IOException {
+    for (var proxy : proxies.entrySet()) {
+      proxy
+          .getValue()
+          .setCut(side.contains(proxy.getKey().source()) != side.contains(proxy.getKey().target()));
+    }
+  }
+
   void startNode(int index) throws IOException {
-    var options = new ClusterOptions("node" + index, getDataDirectory(index), members, null);
-    nodes.put(index, ClusterNode.start(options, new CountingMachine()));
+    startNode(index, new CountingMachine());
+  }
+
+  void startNode(int index, CountingMachine machine) throws IOException {
+    List<Member> configured = new ArrayList<>(members);
+    proxies.forEach(
+        (link, proxy) -> {
+          if (link.source() == index) {
+            configured.set(
+                link.target(), new Member("node" + link.target(), "127.0.0.1", proxy.getPort()));
+          }
+        });
+    nodes.put(
+        index,
+        ClusterNode.start(
+            new ClusterOptions("node" + index, getDataDirectory(index), configured, null),
+            machine));
+  }
+
+  ClusterAdmin connectAdmin() throws IOException {
+    return new ClusterAdmin(members, null, TIMEOUT);
+  }
+
+  void wipeDisk(int index) throws IOException {
+    FileUtils.deleteFully(getDataDirectory(index));
+  }
+
+  void backUpDisk(int index) throws IOException {
+    replaceDirectory(getDataDirectory(index), directory.resolve("backup" + index));
+  }
+
+  void restoreDisk(int index) throws IOException {
+    replaceDirectory(directory.resolve("backup" + index), getDataDirectory(index));
+  }
+
+  private static void replaceDirectory(Path source, Path target) throws IOException {
+    FileUtils.deleteFully(target);
+    try (var paths = Files.walk(source)) {
+      for (Path path : paths.toList()) {
+        Files.copy(path, target.resolve(source.relativize(path)));
+      }
+    }
+  }
+
+  /** Waits until the node refuses statements with a message that contains {@code expectedText}. */
+  void waitForRefusal(int index, String expectedText) throws InterruptedException {
+    waitUntil(
+        "node%d reports: %s".formatted(index, expectedText),
+        () -> {
+          try {
+            getNode(index).beginStatement();
+            return false;
+          } catch (NoQuorumException e) {
+            return e.getMessage().contains(expectedText);
+          }
+        });
   }
 
   void startAndWait(int... indexes) throws IOException, InterruptedException {
@@ -110,13 +193,41 @@ final class LocalCluster implements AutoCloseable {
   /** Commits records one at a time, and checks that no version is below an earlier result's. */
   void commitRecords(int index, int recordCount) {
     for (int count = 0; count < recordCount; count++) {
-      long record = nextRecord.getAndIncrement();
-      long minimumVersion = highestVersion.get();
-      var result = getNode(index).beginStatement().commit(CountingMachine.encodeRecord(record));
-      assertThat(result.model().version()).isGreaterThanOrEqualTo(minimumVersion);
-      highestVersion.accumulateAndGet(result.model().version(), Math::max);
-      acknowledgedRecords.put(record, result.recordId());
+      commitRecord(getNode(index));
     }
+  }
+
+  /** Returns false if the node is down or refuses. */
+  boolean tryCommitRecord(int index) {
+    var node = getNode(index);
+    if (node == null) {
+      return false;
+    }
+    try {
+      commitRecord(node);
+      return true;
+    } catch (NoQuorumException _) {
+      return false;
+    }
+  }
+
+  private void commitRecord(ClusterNode<SortedMap<Long, Integer>> node) {
+    long record = nextRecord.getAndIncrement();
+    long minimumVersion = highestVersion.get();
+    var result = node.beginStatement().commit(CountingMachine.encodeRecord(record));
+    assertThat(result.model().version()).isGreaterThanOrEqualTo(minimumVersion);
+    highestVersion.accumulateAndGet(result.model().version(), Math::max);
+    acknowledgedRecords.put(record, result.recordId());
+    int modelSize = result.model().model().size();
+    assertThat(modelSizes.computeIfAbsent(result.model().version(), _ -> modelSize))
+        .as("records in version " + result.model().version())
+        .isEqualTo(modelSize);
+  }
+
+  long countConfirmedRecords(int index) {
+    return acknowledgedRecords.values().stream()
+        .filter(recordId -> getNode(index).findRecordVersion(recordId).isPresent())
+        .count();
   }
 
   /** Waits until every running node's model includes each acknowledged record exactly once. */
@@ -134,9 +245,12 @@ final class LocalCluster implements AutoCloseable {
   }
 
   @Override
-  public void close() {
+  public void close() throws IOException {
     try (var executor = Executors.newVirtualThreadPerTaskExecutor()) {
       nodes.keySet().forEach(index -> executor.execute(() -> stopNode(index)));
+    }
+    for (LinkProxy proxy : proxies.values()) {
+      proxy.close();
     }
   }
 }

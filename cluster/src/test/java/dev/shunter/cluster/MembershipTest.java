@@ -1,11 +1,9 @@
 package dev.shunter.cluster;
 
-import static dev.shunter.cluster.LocalCluster.TIMEOUT;
 import static dev.shunter.cluster.LocalCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.shunter.cluster.admin.ClusterAdmin;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -19,14 +17,10 @@ import org.junit.jupiter.api.io.TempDir;
 class MembershipTest {
   @TempDir Path directory;
 
-  private static ClusterAdmin connectAdmin(LocalCluster cluster) throws Exception {
-    return new ClusterAdmin(cluster.getMembers(), null, TIMEOUT);
-  }
-
   @Test
   void addsAndRemovesMembersUnderLoad() throws Exception {
     try (var cluster = new LocalCluster(directory, 3);
-        var admin = connectAdmin(cluster)) {
+        var admin = cluster.connectAdmin()) {
       cluster.startAndWait(0, 1, 2);
       int leader = cluster.findLeader();
       int follower = (leader + 1) % 3;
@@ -44,7 +38,7 @@ class MembershipTest {
 
       assertThat(wasDrained).isTrue();
       waitUntil("the listener is called", () -> memberCounts.equals(List.of(3, 4, 3)));
-      waitUntil("the removed node knows", () -> isRefusing(cluster.getNode(leader)));
+      cluster.waitForRefusal(leader, "not a member");
       cluster.stopNode(leader);
       cluster.stopNode(follower);
       cluster.commitRecords(3, 10);
@@ -55,19 +49,10 @@ class MembershipTest {
     }
   }
 
-  private static boolean isRefusing(ClusterNode<?> node) {
-    try {
-      node.beginStatement();
-      return false;
-    } catch (NoQuorumException e) {
-      return e.getMessage().contains("not a member");
-    }
-  }
-
   @Test
   void replacesFailedMemberUnderLoad() throws Exception {
     try (var cluster = new LocalCluster(directory, 3);
-        var admin = connectAdmin(cluster)) {
+        var admin = cluster.connectAdmin()) {
       cluster.startAndWait(0, 1, 2);
       try (var _ = new BackgroundLoad(cluster, 1, 2)) {
         cluster.stopNode(0);
@@ -85,7 +70,7 @@ class MembershipTest {
   @Test
   void growsFromOneMemberRepublishesAndPauses() throws Exception {
     try (var cluster = new LocalCluster(directory, 1);
-        var admin = connectAdmin(cluster)) {
+        var admin = cluster.connectAdmin()) {
       cluster.startAndWait(0);
       cluster.commitRecords(0, 5);
       cluster.assertRecordsTrainedOnce();
@@ -97,15 +82,24 @@ class MembershipTest {
       cluster.commitRecords(1, 5);
       cluster.assertRecordsTrainedOnce();
 
+      String recordId =
+          cluster.getNode(1).beginStatement().commit(CountingMachine.encodeRecord(100)).recordId();
+      waitUntil(
+          "the record is trained",
+          () -> cluster.getNode(1).findRecordVersion(recordId).isPresent());
       long version = cluster.getNode(1).getCurrentModel().version();
       assertThatThrownBy(() -> admin.republishModel(version + 1)).hasMessageContaining("no saved");
       admin.republishModel(admin.listSavedModels().getFirst().version());
       waitUntil(
           "the model is restored", () -> cluster.getNode(1).getCurrentModel().model().size() == 5);
       assertThat(cluster.getNode(1).getCurrentModel().version()).isEqualTo(version + 1);
+      assertThat(cluster.getNode(1).findRecordVersion(recordId)).isEmpty();
+      assertThat(cluster.countConfirmedRecords(1)).isEqualTo(5);
       admin.republishModel(0);
       waitUntil(
           "the model is empty", () -> cluster.getNode(1).getCurrentModel().model().size() == 0);
+
+      assertThat(cluster.countConfirmedRecords(1)).isZero();
 
       var node = cluster.getNode(0);
       node.setBudget(new ExplorationBudget(1, 1000, 1, Map.of(), Duration.ofSeconds(1), 1000));

@@ -1,17 +1,15 @@
 package dev.shunter.cluster;
 
-import static dev.shunter.cluster.LocalCluster.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.shunter.cluster.admin.ClusterAdmin;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
-import org.apache.ratis.util.FileUtils;
+import java.util.Set;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -38,12 +36,12 @@ class RecoveryTest {
     cluster.commitRecords(0, 20);
     cluster.assertRecordsTrainedOnce();
     cluster.stopNode(2);
-    copyDirectory(cluster.getDataDirectory(2), directory.resolve("backup"));
+    cluster.backUpDisk(2);
     cluster.startAndWait(2);
   }
 
   @AfterEach
-  void stopCluster() {
+  void stopCluster() throws IOException {
     cluster.close();
   }
 
@@ -61,10 +59,10 @@ class RecoveryTest {
     cluster.assertRecordsTrainedOnce();
   }
 
-  /** Node 1 is the only witness of the latest entries, and it is down when the majority resumes. */
+  /** Node 1 is the only witness of the latest entries, and it is down when the others return. */
   @ParameterizedTest
   @EnumSource(names = {"OLD", "EMPTY"})
-  void resumesAboveEveryVersionAndMergesTheWitnessLater(Damage damage) throws Exception {
+  void waitsForTheOnlyWitness(Damage damage) throws Exception {
     cluster.stopNode(0);
     for (int round = 0; round < 3; round++) {
       cluster.commitRecords(1, 10);
@@ -75,8 +73,10 @@ class RecoveryTest {
     cluster.stopNode(1);
     damageDisk(damage);
 
-    cluster.startAndWait(0, 2);
-    cluster.commitRecords(0, 10);
+    cluster.startNode(0);
+    cluster.startNode(2);
+    cluster.waitForRefusal(0, "waits for node1;");
+    assertThat(cluster.getNode(0).waitUntilReady(Duration.ofSeconds(8))).isFalse();
     cluster.startAndWait(1);
     cluster.commitRecords(1, 10);
     cluster.assertRecordsTrainedOnce();
@@ -101,16 +101,21 @@ class RecoveryTest {
   @Test
   void createsNoSecondClusterFromEmptyDisks() throws Exception {
     cluster.close();
-    FileUtils.deleteFully(cluster.getDataDirectory(1));
-    FileUtils.deleteFully(cluster.getDataDirectory(2));
+    cluster.wipeDisk(1);
+    cluster.wipeDisk(2);
     cluster.startNode(1);
     cluster.startNode(2);
     assertThat(cluster.getNode(1).waitUntilReady(Duration.ofSeconds(8))).isFalse();
     assertThatThrownBy(() -> cluster.commitRecords(1, 1))
         .isInstanceOf(NoQuorumException.class)
-        .hasMessageContaining("recovering, and reaches 2 of 3");
+        .hasMessageContaining("waits for node0");
 
-    cluster.startAndWait(0);
+    cluster.startNode(0);
+    cluster.waitForRefusal(0, "node1, node2 have lost their data");
+    try (var admin = cluster.connectAdmin()) {
+      admin.forceRecovery(Set.of());
+    }
+    cluster.commitRecords(1, 1);
     cluster.assertRecordsTrainedOnce();
   }
 
@@ -126,14 +131,14 @@ class RecoveryTest {
 
     int follower = (leader + 1) % 3;
     cluster.stopNode(follower);
-    FileUtils.deleteFully(cluster.getDataDirectory(follower));
+    cluster.wipeDisk(follower);
     cluster.startAndWait(follower);
     cluster.commitRecords(follower, 10);
     cluster.assertRecordsTrainedOnce();
   }
 
   private void appendRaftEntries() throws IOException {
-    try (var admin = new ClusterAdmin(cluster.getMembers(), null, TIMEOUT)) {
+    try (var admin = cluster.connectAdmin()) {
       for (int count = 0; count < 200; count++) {
         admin.setExplorationPaused(false);
       }
@@ -142,11 +147,8 @@ class RecoveryTest {
 
   private void damageDisk(Damage damage) throws IOException {
     switch (damage) {
-      case EMPTY -> FileUtils.deleteFully(cluster.getDataDirectory(2));
-      case OLD -> {
-        FileUtils.deleteFully(cluster.getDataDirectory(2));
-        copyDirectory(directory.resolve("backup"), cluster.getDataDirectory(2));
-      }
+      case EMPTY -> cluster.wipeDisk(2);
+      case OLD -> cluster.restoreDisk(2);
       case CORRUPT, TORN -> {
         for (Path file : listFiles(2)) {
           String name = file.getFileName().toString();
@@ -173,14 +175,6 @@ class RecoveryTest {
   private List<Path> listFiles(int nodeIndex) throws IOException {
     try (var paths = Files.walk(cluster.getDataDirectory(nodeIndex))) {
       return paths.filter(Files::isRegularFile).toList();
-    }
-  }
-
-  private static void copyDirectory(Path source, Path target) throws IOException {
-    try (var paths = Files.walk(source)) {
-      for (Path path : paths.toList()) {
-        Files.copy(path, target.resolve(source.relativize(path)));
-      }
     }
   }
 }

@@ -73,6 +73,18 @@ class SingleNodeTest {
   }
 
   @Test
+  void confirmsOnlyRecordsThatTheModelIncludes() throws Exception {
+    try (var node = startNode()) {
+      String rejectedId = node.beginStatement().commit(CountingMachine.encodeRecord(-1)).recordId();
+      String trainedId = node.beginStatement().commit(CountingMachine.encodeRecord(1)).recordId();
+      waitUntil("the record is trained", () -> node.findRecordVersion(trainedId).isPresent());
+      for (String id : List.of(rejectedId, trainedId + "9", trainedId + "-999999999")) {
+        assertThat(node.findRecordVersion(id)).as(id).isEmpty();
+      }
+    }
+  }
+
+  @Test
   void refusesInvalidUse() throws Exception {
     var node = startNode();
     try (node) {

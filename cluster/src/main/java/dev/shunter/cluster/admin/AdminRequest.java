@@ -3,6 +3,8 @@ package dev.shunter.cluster.admin;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.shunter.cluster.Member;
 import dev.shunter.cluster.state.Codec;
+import dev.shunter.cluster.state.Generation;
+import java.util.Set;
 
 /** An operator's request to a member. Those that change replicated state go to the leader. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, include = JsonTypeInfo.As.WRAPPER_ARRAY)
@@ -22,4 +24,7 @@ sealed interface AdminRequest {
   record PauseExploration(boolean isPaused) implements AdminRequest {}
 
   record RepublishModel(long version) implements AdminRequest {}
+
+  /** Goes to any member, which passes it on to the coordinator. */
+  record ForceRecovery(Set<String> lostNames, Generation generation) implements AdminRequest {}
 }

@@ -6,22 +6,28 @@ import dev.shunter.cluster.ModelMachine;
 import dev.shunter.cluster.admin.AdminRequest.AddMember;
 import dev.shunter.cluster.admin.AdminRequest.Describe;
 import dev.shunter.cluster.admin.AdminRequest.Drain;
+import dev.shunter.cluster.admin.AdminRequest.ForceRecovery;
 import dev.shunter.cluster.admin.AdminRequest.PauseExploration;
 import dev.shunter.cluster.admin.AdminRequest.RemoveMember;
 import dev.shunter.cluster.admin.AdminRequest.RepublishModel;
+import dev.shunter.cluster.protocol.ForcedRecovery;
+import dev.shunter.cluster.protocol.Message.Status;
 import dev.shunter.cluster.protocol.ReplicaStatus;
 import dev.shunter.cluster.raft.RaftLog;
 import dev.shunter.cluster.runtime.Incarnation;
 import dev.shunter.cluster.runtime.MemberInspector;
 import dev.shunter.cluster.runtime.Polling;
 import dev.shunter.cluster.runtime.Supervisor;
+import dev.shunter.cluster.state.AppliedState;
 import dev.shunter.cluster.state.Command;
 import dev.shunter.cluster.state.Command.RestoreModel;
 import dev.shunter.cluster.state.Command.SetExplorationPaused;
 import dev.shunter.cluster.state.Command.SetMembers;
 import dev.shunter.cluster.state.Command.StageModel;
+import dev.shunter.cluster.state.ControlState;
 import dev.shunter.cluster.state.Formats;
 import dev.shunter.cluster.state.View;
+import dev.shunter.cluster.storage.Checkpoint;
 import dev.shunter.cluster.storage.Frames;
 import dev.shunter.cluster.storage.ModelHistory.SavedModel;
 import dev.shunter.cluster.transport.Calls;
@@ -31,13 +37,14 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/**
- * Carries out operators' requests on a member. Each is idempotent, so the client retries freely.
- */
+/** Carries out operators' requests on a member. Repeating one does no harm. */
 public final class AdminService<M> {
   private static final Logger LOGGER = LoggerFactory.getLogger(AdminService.class);
   private static final Duration TRANSFER_TIMEOUT = Duration.ofSeconds(2);
@@ -87,6 +94,7 @@ public final class AdminService<M> {
         case RemoveMember request -> removeMember(request.name(), request.isDryRun());
         case PauseExploration request ->
             commitCommand(new SetExplorationPaused(request.isPaused()));
+        case ForceRecovery request -> forceRecovery(request);
         case RepublishModel request -> republishModel(request.version());
       }
     } catch (RefusedException e) {
@@ -126,20 +134,55 @@ public final class AdminService<M> {
     }
   }
 
-  /** The member is a Raft voter first, so that it has caught up before statements depend on it. */
   private synchronized void addMember(Member member) throws IOException {
     View view = getStatus().view();
     List<Member> members = new ArrayList<>(view.members());
     if (!view.hasMember(member.name())) {
-      if (!getStatus().heartbeatSenders().contains(member.name())) {
+      Status heartbeat = getStatus().heartbeats().get(member.name());
+      if (heartbeat == null) {
         throw new IOException(
             "node %s is not running with this cluster in its cluster.members"
                 .formatted(member.name()));
       }
+      Formats written =
+          supervisor.getIncarnation().getReplica().getActiveState().control().formats();
+      if (!heartbeat.readableFormats().includes(written)) {
+        throw new RefusedException(
+            "node %s cannot read what the cluster writes; upgrade it first"
+                .formatted(member.name()));
+      }
       members.add(member);
     }
-    getRaftLog().setVoters(members.stream().map(Member::name).toList());
     changeView(view, members);
+  }
+
+  private void forceRecovery(ForceRecovery request) throws IOException {
+    ForcedRecovery plan;
+    try {
+      plan =
+          ForcedRecovery.createPlan(
+              localName, getStatus(), request.lostNames(), request.generation());
+    } catch (IllegalArgumentException e) {
+      throw new RefusedException(String.valueOf(e.getMessage()));
+    }
+    if (plan.coordinator().equals(localName)) {
+      LOGGER.warn("An operator forces a recovery without {}", request.lostNames());
+      AppliedState<M> state = getRaftLog().computeFinalState().beginGeneration(plan.view());
+      supervisor.replaceRaftState(new Checkpoint(state.control(), state.encodeModel(machine)));
+      return;
+    }
+    byte[] response =
+        supervisor
+            .getCalls()
+            .callService(
+                plan.coordinator(),
+                AdminRequest.SERVICE,
+                AdminRequest.CODEC.encode(request),
+                VIEW_CHANGE_TIMEOUT);
+    String refusal = AdminResponse.CODEC.decode(response).refusal();
+    if (refusal != null) {
+      throw new RefusedException(refusal);
+    }
   }
 
   private synchronized void removeMember(String name, boolean isDryRun) throws IOException {
@@ -161,28 +204,38 @@ public final class AdminService<M> {
       throw new IOException("node %s was the leader".formatted(name));
     }
     changeView(status.view(), members);
-    getRaftLog().setVoters(members.stream().map(Member::name).toList());
   }
 
   private boolean isAvailable(String name, ReplicaStatus status) {
     var peer = status.reachableMembers().get(name);
-    return name.equals(localName) || (peer != null && peer.state() != State.RECOVERING);
+    return name.equals(localName) || (peer != null && peer.isRecovered());
   }
 
+  /** Returns once {@code members} are both the view's members and Raft's voters. */
   private void changeView(View view, List<Member> members) throws IOException {
-    if (members.equals(view.members())) {
-      return;
+    if (!members.equals(view.members())) {
+      Incarnation<M> incarnation = supervisor.getIncarnation();
+      var change = new SetMembers(view.epoch(), members);
+      incarnation.executeTask(() -> incarnation.getReplica().changeMembers(change));
+      waitAsLeader(status -> status.view().epoch() != view.epoch());
+      if (getStatus().view().members().size() != members.size()) {
+        throw new IOException("the change was interrupted by a member's restart");
+      }
     }
-    Incarnation<M> incarnation = supervisor.getIncarnation();
-    var change = new SetMembers(view.epoch(), members);
-    incarnation.executeTask(() -> incarnation.getReplica().changeMembers(change));
+    Set<String> names = members.stream().map(Member::name).collect(Collectors.toSet());
+    waitAsLeader(status -> status.raft().voterGroups().equals(List.of(names)));
+  }
+
+  private void waitAsLeader(Predicate<ReplicaStatus> condition) throws IOException {
     try {
-      Polling.waitUntil(() -> getStatus().view().epoch() != view.epoch(), VIEW_CHANGE_TIMEOUT);
+      Polling.waitUntil(
+          () -> condition.test(getStatus()) || !localName.equals(getStatus().leader()),
+          VIEW_CHANGE_TIMEOUT);
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
     }
-    if (getStatus().view().members().size() != members.size()) {
-      throw new IOException("the change was interrupted by a restart, or no majority responds");
+    if (!condition.test(getStatus())) {
+      throw new IOException("the leader has changed, or no majority responds");
     }
   }
 
@@ -193,16 +246,28 @@ public final class AdminService<M> {
       throw new RefusedException(
           "the leader has no saved model of version %d; it has %s".formatted(version, versions));
     }
-    byte[] model =
+    Checkpoint saved =
         version == 0
-            ? machine.encodeModel(machine.createInitialModel(), Formats.OLDEST.application())
-            : supervisor.getHistory().readModel(version);
+            ? new Checkpoint(
+                ControlState.INITIAL,
+                machine.encodeModel(machine.createInitialModel(), Formats.OLDEST.application()))
+            : supervisor.getHistory().readCheckpoint(version);
+    byte[] model = saved.model();
+    try {
+      var _ = machine.decodeModel(model);
+    } catch (RuntimeException e) {
+      throw new RefusedException(
+          "the saved model of version %d is unreadable: %s".formatted(version, e));
+    }
     for (int index = 0; index <= model.length / MODEL_CHUNK_SIZE; index++) {
       int start = index * MODEL_CHUNK_SIZE;
       int end = Math.min(model.length, start + MODEL_CHUNK_SIZE);
       commitCommand(new StageModel(index, Arrays.copyOfRange(model, start, end)));
     }
-    commitCommand(new RestoreModel(Frames.computeChecksum(model)));
+    commitCommand(
+        new RestoreModel(
+            Frames.computeChecksum(model),
+            saved.control().trained().subtract(saved.control().excluded())));
   }
 
   private void commitCommand(Command command) throws IOException {

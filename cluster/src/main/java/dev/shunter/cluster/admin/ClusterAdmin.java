@@ -7,25 +7,32 @@ import dev.shunter.cluster.TlsFiles;
 import dev.shunter.cluster.admin.AdminRequest.AddMember;
 import dev.shunter.cluster.admin.AdminRequest.Describe;
 import dev.shunter.cluster.admin.AdminRequest.Drain;
+import dev.shunter.cluster.admin.AdminRequest.ForceRecovery;
 import dev.shunter.cluster.admin.AdminRequest.PauseExploration;
 import dev.shunter.cluster.admin.AdminRequest.RemoveMember;
 import dev.shunter.cluster.admin.AdminRequest.RepublishModel;
+import dev.shunter.cluster.state.Generation;
 import dev.shunter.cluster.storage.ModelHistory.SavedModel;
 import dev.shunter.cluster.transport.Calls;
 import dev.shunter.cluster.transport.Client;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
 /** An operator's connection to a cluster. Each operation retries until it succeeds or times out. */
 public final class ClusterAdmin implements AutoCloseable {
   private static final Duration DESCRIBE_TIMEOUT = Duration.ofSeconds(4);
   private static final Duration RETRY_DELAY = Duration.ofMillis(250);
+
+  private static final Instant FIRST_GENERATION_TIME = Instant.parse("2026-01-01T00:00:00Z");
 
   private final List<Member> contacts;
   private final Duration timeout;
@@ -119,6 +126,34 @@ public final class ClusterAdmin implements AutoCloseable {
         });
   }
 
+  /**
+   * Continues without {@code lostNames}, which must be all unreachable members, and returns once
+   * the others are ready. What only the lost members held is missing until they return.
+   */
+  public void forceRecovery(Set<String> lostNames) throws IOException {
+    Member contact =
+        listMembers().stream()
+            .filter(status -> status.state() != State.UNREACHABLE)
+            .findFirst()
+            .orElseThrow(() -> new IOException("no member is reachable"))
+            .member();
+    // The time only orders this recovery after any other of which no reachable member knows.
+    long minutes = Duration.between(FIRST_GENERATION_TIME, Instant.now()).toMinutes();
+    var request =
+        new ForceRecovery(
+            lostNames, new Generation(minutes, ThreadLocalRandom.current().nextLong()));
+    checkRefusal(waitForResponse(startCall(resolveContact(contact), request, timeout)));
+    retryAttempt(
+        () -> {
+          List<MemberStatus> members = describeCluster();
+          if (members.stream().noneMatch(MemberStatus::isLeader)
+              || members.stream().anyMatch(status -> status.state() != State.READY)) {
+            throw new IOException("the recovery has begun, but not all members are ready");
+          }
+          return members;
+        });
+  }
+
   public void setExplorationPaused(boolean isPaused) throws IOException {
     callLeader(new PauseExploration(isPaused));
   }
@@ -164,10 +199,14 @@ public final class ClusterAdmin implements AutoCloseable {
                       .orElseThrow(() -> new IOException("the cluster has no leader"));
               return waitForResponse(startCall(resolveContact(leader.member()), request, timeout));
             });
+    checkRefusal(response);
+    return response;
+  }
+
+  private static void checkRefusal(AdminResponse response) throws IOException {
     if (response.refusal() != null) {
       throw new IOException(response.refusal());
     }
-    return response;
   }
 
   /** Returns the first description that names a leader, or else any. */

@@ -2,7 +2,6 @@ package dev.shunter.cluster.protocol;
 
 import dev.shunter.cluster.protocol.Message.FenceRequest;
 import dev.shunter.cluster.protocol.Message.FenceResponse;
-import dev.shunter.cluster.protocol.Message.Status;
 import dev.shunter.cluster.state.BatchSet;
 import java.util.HashMap;
 import java.util.Map;
@@ -21,14 +20,23 @@ final class Barrier {
 
   private final Peers peers;
   private final Environment environment;
-  private final long barrierId;
+
   private final Map<String, FenceResponse> responses = new HashMap<>();
+  private long barrierId;
+  private long token;
   private int tickCount;
 
   Barrier(Peers peers, Environment environment) {
     this.peers = peers;
     this.environment = environment;
+    restartRequests();
+  }
+
+  private void restartRequests() {
     barrierId = environment.nextRandomLong();
+    token = peers.getToken();
+    responses.clear();
+    tickCount = 0;
   }
 
   void handleResponse(String sender, FenceResponse response) {
@@ -38,18 +46,14 @@ final class Barrier {
   }
 
   void handleTick() {
+    // A restarted member may have lost the only copy of a batch that it named.
+    if (token != peers.getToken()) {
+      restartRequests();
+    }
     if (tickCount++ % RETRY_TICKS != 0) {
       return;
     }
-    Set<String> recipients = new TreeSet<>(Set.of(peers.getLocalName()));
-    for (Map.Entry<String, Status> member : peers.getReachableMembers().entrySet()) {
-      recipients.add(member.getKey());
-      FenceResponse response = responses.get(member.getKey());
-      // A restarted member may have lost the only copy of a batch that it named.
-      if (response != null && response.incarnation() != member.getValue().incarnation()) {
-        responses.remove(member.getKey());
-      }
-    }
+    Set<String> recipients = new TreeSet<>(peers.getView().getMemberNames());
     recipients.removeAll(responses.keySet());
     environment.sendMessage(recipients, new FenceRequest(barrierId, peers.getView()));
   }
@@ -63,18 +67,6 @@ final class Barrier {
             .count();
     return recoveredCount >= peers.getView().getMajority()
         || passed.size() == peers.getView().members().size();
-  }
-
-  /**
-   * Returns whether the barrier is as complete as it can be after a majority was down. The leader
-   * collects the batches of the absent members when they return.
-   */
-  boolean isCompleteAmongReachable(BatchSet trained) {
-    Set<String> passed = findPassedMembers(trained);
-    return tickCount > RaftRecovery.GRACE_TICKS
-        && passed.size() >= peers.getView().getMajority()
-        && passed.contains(peers.getLocalName())
-        && passed.containsAll(peers.getReachableMembers().keySet());
   }
 
   private Set<String> findPassedMembers(BatchSet trained) {

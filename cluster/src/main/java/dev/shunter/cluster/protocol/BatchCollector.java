@@ -5,10 +5,10 @@ import dev.shunter.cluster.protocol.Message.FetchResponse;
 import dev.shunter.cluster.protocol.Message.Inventory;
 import dev.shunter.cluster.state.BatchSet;
 import dev.shunter.cluster.state.RecordBatch;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Brings the leader the batches that it missed. Every node reports what it holds, so a batch is
@@ -18,31 +18,50 @@ final class BatchCollector {
   private static final int REPORT_TICKS = Ticks.convertMillis(1000);
   private static final long MAXIMUM_RESPONSE_BYTES = 2 << 20;
 
+  /** The leader fetches a long history no faster than it trains. */
+  private static final long MAXIMUM_BACKLOG_BYTES = 16 << 20;
+
   private final Peers peers;
   private final BatchStore store;
   private final SequencedMap<String, BatchSet> inventories = new LinkedHashMap<>();
+  private @Nullable String lastLeader;
+  private boolean isMerged;
 
   BatchCollector(Peers peers, BatchStore store) {
     this.peers = peers;
     this.store = store;
   }
 
+  /** Returns whether the leader has told this node, which is no member, that it needs no batch. */
+  boolean isMerged() {
+    return isMerged;
+  }
+
   void handleInventory(String sender, Inventory inventory) {
-    inventories.put(sender, inventory.batches());
+    if (!store.isTrained(inventory.batches())) {
+      inventories.put(sender, inventory.batches());
+    } else if (!peers.getView().hasMember(sender)) {
+      peers.sendTo(sender, new FetchRequest(BatchSet.EMPTY));
+    }
   }
 
   void handleFetchRequest(String sender, FetchRequest request) {
-    List<RecordBatch> batches = new ArrayList<>();
-    long byteCount = 0;
-    for (RecordBatch batch : store.getBatches()) {
-      if (byteCount < MAXIMUM_RESPONSE_BYTES && request.batches().contains(batch.id())) {
-        batches.add(batch);
-        byteCount += batch.getByteCount();
-      }
+    isMerged = request.batches().isEmpty();
+    if (!isMerged) {
+      store.readBatches(request.batches(), batches -> sendBatches(sender, batches));
     }
-    peers.sendTo(sender, new FetchResponse(batches));
-    if (byteCount >= MAXIMUM_RESPONSE_BYTES) {
-      reportInventory(sender);
+  }
+
+  private void sendBatches(String leader, List<RecordBatch> batches) {
+    int batchCount = 0;
+    for (long byteCount = 0;
+        batchCount < batches.size() && byteCount < MAXIMUM_RESPONSE_BYTES;
+        batchCount++) {
+      byteCount += batches.get(batchCount).getByteCount();
+    }
+    if (batchCount > 0) {
+      peers.sendTo(leader, new FetchResponse(List.copyOf(batches.subList(0, batchCount))));
+      reportInventory(leader);
     }
   }
 
@@ -53,13 +72,12 @@ final class BatchCollector {
   void handleTick() {
     String leader = peers.findLeader();
     if (leader != null
-        && !peers.isLeader()
-        && peers.getTickCount() % REPORT_TICKS == 0
-        && !store.getBatches().isEmpty()) {
+        && (!leader.equals(lastLeader) || peers.getTickCount() % REPORT_TICKS == 0)) {
       reportInventory(leader);
     }
+    lastLeader = leader;
     // One request per tick, because the members' inventories mostly name the same batches.
-    while (!inventories.isEmpty()) {
+    while (!inventories.isEmpty() && store.getByteCount() < MAXIMUM_BACKLOG_BYTES) {
       var inventory = inventories.pollFirstEntry();
       BatchSet missing = store.findMissing(inventory.getValue());
       if (peers.isLeader() && !missing.isEmpty()) {

@@ -8,8 +8,9 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 
-/** The untrained batches that this node holds, of every origin, in order of arrival. */
+/** The untrained batches that this node holds, of every origin. */
 final class BatchStore {
   /** A disk that is this far behind gets no more batches, and so acknowledges none. */
   private static final long MAXIMUM_UNSYNCED_BYTES = 32 << 20;
@@ -18,18 +19,19 @@ final class BatchStore {
   private final Map<BatchId, RecordBatch> batches = new LinkedHashMap<>();
   private final Map<BatchId, List<Runnable>> syncCallbacks = new LinkedHashMap<>();
   private BatchSet trained = BatchSet.EMPTY;
+
+  /** The batches that earlier incarnations wrote, which stay on the disk until the leader asks. */
+  private BatchSet inherited;
+
   private long byteCount;
   private long unsyncedByteCount;
 
-  BatchStore(Environment environment, List<RecordBatch> durableBatches) {
+  BatchStore(Environment environment, BatchSet inherited) {
     this.environment = environment;
-    for (RecordBatch batch : durableBatches) {
-      if (batches.put(batch.id(), batch) == null) {
-        byteCount += batch.getByteCount();
-      }
-    }
+    this.inherited = inherited;
   }
 
+  /** Returns the batches in memory, in order of arrival. */
   Collection<RecordBatch> getBatches() {
     return batches.values();
   }
@@ -39,15 +41,27 @@ final class BatchStore {
   }
 
   BatchSet getInventory() {
-    return BatchSet.copyOf(batches.keySet());
+    return BatchSet.collectRecords(batches.values()).add(inherited);
   }
 
-  /** Returns the part of {@code inventory} that is neither held here nor trained. */
+  boolean isTrained(BatchSet inventory) {
+    return trained.containsAll(inventory);
+  }
+
+  /** Passes some of the batches in {@code requested} to {@code callback}, if it holds any. */
+  void readBatches(BatchSet requested, Consumer<List<RecordBatch>> callback) {
+    List<RecordBatch> found =
+        batches.values().stream().filter(batch -> requested.contains(batch.id())).toList();
+    if (found.isEmpty() && !inherited.isEmpty()) {
+      environment.readBatches(requested, callback);
+    } else {
+      callback.accept(found);
+    }
+  }
+
+  /** Returns the part of {@code inventory} that is neither in memory nor trained. */
   BatchSet findMissing(BatchSet inventory) {
-    return BatchSet.copyOf(
-        inventory.subtract(trained).listIds().stream()
-            .filter(id -> !batches.containsKey(id))
-            .toList());
+    return inventory.subtract(trained).subtract(BatchSet.collectRecords(batches.values()));
   }
 
   /**
@@ -100,6 +114,6 @@ final class BatchStore {
         iterator.remove();
       }
     }
-    environment.truncateBatches(trained);
+    inherited = inherited.subtract(trained);
   }
 }

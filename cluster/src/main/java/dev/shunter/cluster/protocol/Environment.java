@@ -4,6 +4,8 @@ import dev.shunter.cluster.state.BatchSet;
 import dev.shunter.cluster.state.Command;
 import dev.shunter.cluster.state.RecordBatch;
 import java.util.Collection;
+import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -13,8 +15,6 @@ import java.util.function.Supplier;
  */
 public interface Environment {
   long getNanoTime();
-
-  long getWallMillis();
 
   long nextRandomLong();
 
@@ -29,11 +29,23 @@ public interface Environment {
   /** Appends to the Raft log if this node is the leader. A failure is silent. */
   void appendCommand(Command command);
 
+  /**
+   * Changes Raft's voters if this node is the leader, once new ones have caught up. A failure is
+   * silent.
+   */
+  void setVoters(Set<String> names);
+
   void setRaftAdmission(RaftAdmission admission);
+
+  /** Ends this incarnation. The next one has the same batches, and no Raft state. */
+  void discardRaftState();
 
   /** Calls {@code onDurable} after the batch is fsynced. */
   void writeBatch(RecordBatch batch, Runnable onDurable);
 
-  /** Allows the deletion of {@code trained} from the disk. */
-  void truncateBatches(BatchSet trained);
+  /** Reads some of {@code batches} from the disk, and at least one if any is there. */
+  void readBatches(BatchSet batches, Consumer<List<RecordBatch>> callback);
+
+  /** Deletes {@code trainedByAll} from the disk, and {@code trained} if space is short. */
+  void truncateBatches(BatchSet trainedByAll, BatchSet trained);
 }

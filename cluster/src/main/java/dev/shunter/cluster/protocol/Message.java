@@ -6,6 +6,7 @@ import dev.shunter.cluster.MemberStatus.State;
 import dev.shunter.cluster.state.BatchSet;
 import dev.shunter.cluster.state.Command;
 import dev.shunter.cluster.state.Formats;
+import dev.shunter.cluster.state.Generation;
 import dev.shunter.cluster.state.RecordBatch;
 import dev.shunter.cluster.state.View;
 import java.time.Duration;
@@ -29,10 +30,21 @@ public sealed interface Message {
       State state,
       long appliedVersion,
       RaftStatus raft,
-      Formats readableFormats)
+      Formats readableFormats,
+      Generation generation)
       implements Message {
     public Status {
+      generation = Objects.requireNonNullElse(generation, Generation.FIRST);
       readableFormats = Objects.requireNonNullElse(readableFormats, Formats.OLDEST);
+    }
+
+    boolean hasJoined() {
+      return raft.admission() == null ? isRecovered() : raft.admission().hasJoined();
+    }
+
+    /** Returns whether the sender acknowledges batches. */
+    public boolean isRecovered() {
+      return state != State.RECOVERING;
     }
   }
 
@@ -65,6 +77,9 @@ public sealed interface Message {
   /** Tells the leader which untrained batches the sender holds. */
   record Inventory(BatchSet batches) implements Message {}
 
+  /**
+   * With no {@code batches}, tells a node that is no member that all of its batches are trained.
+   */
   record FetchRequest(BatchSet batches) implements Message {}
 
   record FetchResponse(List<RecordBatch> batches) implements Message {}

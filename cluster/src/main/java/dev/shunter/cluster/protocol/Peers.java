@@ -1,15 +1,17 @@
 package dev.shunter.cluster.protocol;
 
-import dev.shunter.cluster.MemberStatus.State;
 import dev.shunter.cluster.protocol.Message.Proposal;
 import dev.shunter.cluster.protocol.Message.Status;
 import dev.shunter.cluster.state.Command;
 import dev.shunter.cluster.state.Formats;
 import dev.shunter.cluster.state.View;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** One incarnation's knowledge of the cluster: the latest view, the leader and who is reachable. */
@@ -20,24 +22,29 @@ public final class Peers {
   private final long incarnation;
   private final Formats readableFormats;
   private final Environment environment;
-  private final Map<String, Heartbeat> heartbeats = new TreeMap<>();
+  private final List<String> configuredNames;
+  private final Map<String, Status> heartbeats = new TreeMap<>();
+  private final Map<String, Contact> lastContacts = new HashMap<>();
+  private long token;
   private View view;
   private RaftStatus raftStatus = RaftStatus.EMPTY;
   private long tickCount;
 
-  private record Heartbeat(Status status, long tick) {}
+  private record Contact(long incarnation, long tick) {}
 
   Peers(String localName, Formats readableFormats, View view, Environment environment) {
     this.localName = localName;
     this.incarnation = environment.nextRandomLong();
     this.view = view;
+    configuredNames = view.getMemberNames();
+    token = environment.nextRandomLong();
     this.readableFormats = readableFormats;
     this.environment = environment;
   }
 
-  /** Returns whether a member in {@code state} has recovered, and so acknowledges batches. */
-  static boolean isRecovered(State state) {
-    return state != State.RECOVERING;
+  /** See {@link RaftAdmission#token}. */
+  long getToken() {
+    return token;
   }
 
   public String getLocalName() {
@@ -61,30 +68,72 @@ public final class Peers {
   }
 
   public boolean isLeader() {
-    return localName.equals(raftStatus.leader());
+    return localName.equals(findLeader());
   }
 
-  /** Returns the leader, if it is reachable. */
+  /** Returns the reachable node that claims to lead in the highest term. */
   public @Nullable String findLeader() {
-    String leader = raftStatus.leader();
-    return leader != null && (isLeader() || heartbeats.containsKey(leader)) ? leader : null;
+    String leader = localName.equals(raftStatus.leader()) ? localName : null;
+    long term = leader == null ? -1 : raftStatus.term();
+    for (Map.Entry<String, Status> peer : heartbeats.entrySet()) {
+      RaftStatus raft = peer.getValue().raft();
+      if (raft.term() > term && peer.getKey().equals(raft.leader())) {
+        leader = peer.getKey();
+        term = raft.term();
+      }
+    }
+    return leader;
   }
 
   /** Returns the latest status of each reachable member other than this node. */
   Map<String, Status> getReachableMembers() {
     Map<String, Status> statuses = new TreeMap<>();
     for (String name : view.getMemberNames()) {
-      Heartbeat heartbeat = heartbeats.get(name);
+      Status heartbeat = heartbeats.get(name);
       if (heartbeat != null) {
-        statuses.put(name, heartbeat.status());
+        statuses.put(name, heartbeat);
       }
     }
     return statuses;
   }
 
   /** Returns the nodes that send heartbeats, including those that wait to become members. */
-  Set<String> getHeartbeatSenders() {
-    return heartbeats.keySet();
+  Map<String, Status> getHeartbeats() {
+    return heartbeats;
+  }
+
+  /** Returns the members, and the configured nodes that are not known to have been removed. */
+  Set<String> listPossibleMembers() {
+    Set<String> names = new TreeSet<>(configuredNames);
+    names.removeAll(view.formerMembers());
+    names.addAll(view.getMemberNames());
+    return names;
+  }
+
+  Set<String> listHeartbeatRecipients() {
+    Set<String> names = listPossibleMembers();
+    names.addAll(lastContacts.keySet());
+    names.remove(localName);
+    return names;
+  }
+
+  /** Returns whether no reachable node knows of a cluster. */
+  boolean isUnfounded() {
+    return view.clusterId() == 0
+        && heartbeats.values().stream().allMatch(status -> status.clusterId() == 0);
+  }
+
+  /** Returns the other members that are unreachable or recovering. */
+  List<String> listUnavailableMembers() {
+    List<String> names = new ArrayList<>(view.getMemberNames());
+    names.remove(localName);
+    heartbeats.forEach(
+        (name, status) -> {
+          if (status.isRecovered()) {
+            names.remove(name);
+          }
+        });
+    return names;
   }
 
   Formats getReadableFormats() {
@@ -102,9 +151,7 @@ public final class Peers {
   }
 
   long countRecoveredPeers() {
-    return getReachableMembers().values().stream()
-        .filter(status -> isRecovered(status.state()))
-        .count();
+    return getReachableMembers().values().stream().filter(Status::isRecovered).count();
   }
 
   public void sendTo(String recipient, Message message) {
@@ -125,16 +172,28 @@ public final class Peers {
 
   void setView(View newView) {
     view = newView;
+    heartbeats.values().removeIf(this::isForeignNode);
   }
 
   void setRaftStatus(RaftStatus status) {
     raftStatus = status;
   }
 
+  /** A node of another cluster or generation counts as unreachable. */
   void recordStatus(String sender, Status status) {
-    if (!isForeignCluster(status.clusterId())) {
-      heartbeats.put(sender, new Heartbeat(status, tickCount));
+    Contact previous = lastContacts.put(sender, new Contact(status.incarnation(), tickCount));
+    if (previous == null || previous.incarnation() != status.incarnation()) {
+      token = environment.nextRandomLong();
     }
+    if (isForeignNode(status)) {
+      markUnreachable(sender);
+    } else {
+      heartbeats.put(sender, status);
+    }
+  }
+
+  private boolean isForeignNode(Status status) {
+    return isForeignCluster(status.clusterId()) || !status.generation().equals(view.generation());
   }
 
   void markUnreachable(String name) {
@@ -143,6 +202,11 @@ public final class Peers {
 
   void advanceTick() {
     tickCount++;
-    heartbeats.values().removeIf(heartbeat -> tickCount - heartbeat.tick() > FAILURE_TIMEOUT_TICKS);
+    lastContacts.forEach(
+        (name, contact) -> {
+          if (tickCount - contact.tick() > FAILURE_TIMEOUT_TICKS) {
+            markUnreachable(name);
+          }
+        });
   }
 }

@@ -1,13 +1,30 @@
 package dev.shunter.cluster.protocol;
 
+import java.util.Map;
+
 /**
- * The part that a restarted node may take in Raft, whose safety assumes that no node forgets.
+ * The part that a node may take in Raft, whose safety assumes that no node forgets.
  *
- * @param minimumTerm leaders and candidates of lower terms are ignored
+ * @param hasJoined whether the log holds everything that earlier incarnations acknowledged
+ * @param minimumTerm leaders of lower terms are ignored, and the stored term is raised to this one
+ * @param minimumVoteTerm an earlier incarnation may have voted in any lower term
  * @param minimumLastEntry candidates with shorter logs, this node included, get no vote
+ * @param token random, and replaced whenever this node learns that a peer has restarted
+ * @param peerTokens the latest token of each reachable peer; no other peer takes part in Raft
  */
-public record RaftAdmission(Mode mode, long minimumTerm, LogPosition minimumLastEntry) {
-  public static final RaftAdmission CLOSED = new RaftAdmission(Mode.CLOSED, 0, LogPosition.NONE);
+public record RaftAdmission(
+    Mode mode,
+    boolean hasJoined,
+    long minimumTerm,
+    long minimumVoteTerm,
+    LogPosition minimumLastEntry,
+    long token,
+    Map<String, Long> peerTokens) {
+  public static final RaftAdmission CLOSED =
+      new RaftAdmission(Mode.CLOSED, false, 0, 0, LogPosition.NONE, -1, Map.of());
+
+  /** Stands for the token of a peer of release 0.1.0. */
+  static final long NO_TOKEN = 0;
 
   /** In increasing order of participation. */
   public enum Mode {
@@ -17,13 +34,37 @@ public record RaftAdmission(Mode mode, long minimumTerm, LogPosition minimumLast
     CAMPAIGNING
   }
 
-  public boolean acceptsLeader(long term) {
-    return mode != Mode.CLOSED && term >= minimumTerm;
+  public boolean acceptsLeader(String leader, long term) {
+    return mode != Mode.CLOSED && term >= minimumTerm && peerTokens.containsKey(leader);
   }
 
   public boolean acceptsCandidate(long term, LogPosition lastEntry) {
-    return mode.compareTo(Mode.VOTING) >= 0
-        && term >= minimumTerm
+    return canVote()
+        && term >= Math.max(minimumTerm, minimumVoteTerm)
         && lastEntry.compareTo(minimumLastEntry) >= 0;
+  }
+
+  /**
+   * Returns whether this node has learned of no restart since an election began. Otherwise the
+   * candidate may hold a vote that the restarted voter has forgotten.
+   *
+   * @param electionToken this node's token as {@code candidate} knew it before its first request
+   */
+  public boolean acceptsElection(String candidate, long electionToken) {
+    Long candidateToken = peerTokens.get(candidate);
+    return candidateToken != null && (electionToken == token || candidateToken == NO_TOKEN);
+  }
+
+  /** Returns whether this node may send Raft's requests to {@code peer}. */
+  public boolean canLead(String peer) {
+    return canCampaign() && peerTokens.containsKey(peer);
+  }
+
+  public boolean canCampaign() {
+    return mode == Mode.CAMPAIGNING;
+  }
+
+  boolean canVote() {
+    return mode.compareTo(Mode.VOTING) >= 0;
   }
 }

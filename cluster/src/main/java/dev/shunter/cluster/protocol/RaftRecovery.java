@@ -6,135 +6,183 @@ import dev.shunter.cluster.protocol.RaftAdmission.Mode;
 import dev.shunter.cluster.state.Command.Join;
 import dev.shunter.cluster.state.ControlState;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
-import java.util.Collection;
-import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.function.Predicate;
 
 /**
  * Readmits a restarted node to Raft without trusting its disk, which may be old or empty.
  *
- * <p>If a majority of the members has recovered without this node, it follows their leader and
- * votes only once its own {@link Join} is applied, and with it everything that it may have
- * forgotten. Otherwise a majority was down. The node then votes, unverified, for the longest
- * reachable log. If a member is absent, it does so in a term that the clock puts above every
- * earlier one.
+ * <p>The node learns the highest term from sufficient {@link Witnesses}, and follows leaders from
+ * that term on. It votes once its own {@link Join} is applied, and with it everything that it may
+ * have forgotten. If there is no leader, it makes the witnesses leave that term, after which their
+ * longest log holds every entry that the term can commit, and votes for no shorter log.
+ *
+ * <p>Requests and answers are the admissions in the nodes' heartbeats.
  */
 final class RaftRecovery {
-  /** How long a majority waits for the other members, one of which may have the longest log. */
-  static final int GRACE_TICKS = Ticks.convertMillis(3000);
+  /** Exceeds the interval at which the members of an existing cluster dial an absent one. */
+  private static final int FOUNDING_DELAY_TICKS = Ticks.convertMillis(1200);
+
+  /** How long the first candidate runs alone, because simultaneous ones split the vote. */
+  private static final int FIRST_CANDIDATE_TICKS = Ticks.convertMillis(3000);
 
   private static final int JOIN_RETRY_TICKS = Ticks.convertMillis(1000);
-
-  /** An election takes longer, so terms stay below the clock divided by this. */
-  private static final long MILLIS_PER_TERM = 10;
-
   private static final int HASH_KEY_SIZE = 32;
 
   private final Peers peers;
   private final Environment environment;
   private final List<Member> configuredMembers;
-  private final long clockTerm;
-  private RaftAdmission admission = RaftAdmission.CLOSED;
-  private boolean isVerified = true;
+  private Mode mode = Mode.CLOSED;
   private boolean hasJoined;
-  private int bareMajorityTicks;
-  private int unverifiedTicks;
+  private long minimumTerm;
+  private long minimumVoteTerm;
+  private LogPosition minimumLastEntry = LogPosition.NONE;
+  private int votingTicks;
   private long nextJoinTick;
 
   RaftRecovery(Peers peers, Environment environment, List<Member> configuredMembers) {
     this.configuredMembers = configuredMembers;
     this.peers = peers;
     this.environment = environment;
-    this.clockTerm = environment.getWallMillis() / MILLIS_PER_TERM;
   }
 
   boolean hasJoined() {
     return hasJoined;
   }
 
-  void handleAppliedState(ControlState state) {
-    if (!hasJoined
-        && Objects.equals(state.incarnations().get(peers.getLocalName()), peers.getIncarnation())) {
-      hasJoined = true;
-      setAdmission(Mode.CAMPAIGNING, 0, LogPosition.NONE);
-    }
+  /** Returns whether this node has no Raft entry, and accepts none. */
+  boolean isLogUnused() {
+    return mode == Mode.CLOSED && peers.getRaftStatus().isLogEmpty();
   }
 
-  void handleTick() {
+  void handleAppliedState(ControlState state) {
+    hasJoined |=
+        Objects.equals(state.incarnations().get(peers.getLocalName()), peers.getIncarnation());
+  }
+
+  /** A node that {@code isStalled} leaves leadership to the others, if they can elect a leader. */
+  void handleTick(boolean isStalled) {
     if (hasJoined) {
+      minimumLastEntry = LogPosition.NONE;
+      mode = isStalled && canPeersElect() ? Mode.VOTING : Mode.CAMPAIGNING;
+    } else {
+      if (mode == Mode.CLOSED) {
+        recoverTerm();
+      }
+      if (mode != Mode.CLOSED) {
+        recoverVote();
+        proposeJoin();
+      }
+    }
+    Map<String, Long> peerTokens = new HashMap<>();
+    peers
+        .getHeartbeats()
+        .forEach(
+            (name, status) -> {
+              RaftAdmission admission = status.raft().admission();
+              peerTokens.put(name, admission == null ? RaftAdmission.NO_TOKEN : admission.token());
+              minimumTerm = Math.max(minimumTerm, admission == null ? 0 : admission.minimumTerm());
+            });
+    environment.setRaftAdmission(
+        new RaftAdmission(
+            mode,
+            hasJoined,
+            minimumTerm,
+            minimumVoteTerm,
+            minimumLastEntry,
+            peers.getToken(),
+            peerTokens));
+  }
+
+  private boolean canPeersElect() {
+    return peers.countRecoveredPeers() >= peers.getView().getMajority()
+        && peers.getReachableMembers().values().stream()
+            .anyMatch(status -> status.raft().matchesAdmission(RaftAdmission::canCampaign));
+  }
+
+  private void recoverTerm() {
+    boolean hasPeerPort = configuredMembers.getFirst().port() != 0;
+    if (hasPeerPort && peers.isUnfounded() && peers.getTickCount() < FOUNDING_DELAY_TICKS) {
       return;
     }
-    updateAdmission(peers.getReachableMembers().values());
-    if (admission.mode() != Mode.CLOSED
-        && peers.findLeader() != null
-        && peers.getView().hasMember(peers.getLocalName())
-        && peers.getTickCount() >= nextJoinTick) {
+    var witnesses = new Witnesses(peers, _ -> true);
+    if (witnesses.isSufficient()) {
+      mode = Mode.FOLLOWING;
+      minimumTerm = Math.max(minimumTerm, witnesses.getHighestTerm());
+      minimumVoteTerm = witnesses.getHighestTerm() + 1;
+    }
+  }
+
+  private void recoverVote() {
+    if (isLeaderKnown() || !new Witnesses(peers, _ -> true).isVoter(peers.getLocalName())) {
+      return;
+    }
+    minimumTerm = Math.max(minimumTerm, minimumVoteTerm);
+    Predicate<RaftAdmission> isFenced = admission -> admission.minimumTerm() >= minimumVoteTerm;
+    var witnesses = new Witnesses(peers, isFenced);
+    if (peers.getRaftStatus().matchesAdmission(isFenced) && witnesses.isSufficient()) {
+      minimumLastEntry = witnesses.getLastVoterEntry();
+      mode =
+          mode == Mode.CAMPAIGNING || isFirstCandidate(witnesses) ? Mode.CAMPAIGNING : Mode.VOTING;
+    }
+    if (mode == Mode.VOTING && ++votingTicks > FIRST_CANDIDATE_TICKS) {
+      mode = Mode.CAMPAIGNING;
+    }
+  }
+
+  /** A peer that has not joined runs no election, and so keeps naming a leader that has failed. */
+  private boolean isLeaderKnown() {
+    return peers.findLeader() != null
+        || peers.getReachableMembers().values().stream()
+            .anyMatch(
+                status ->
+                    status.hasJoined()
+                        && status.raft().matchesAdmission(RaftAdmission::canCampaign)
+                        && status.raft().leader() != null
+                        && !status.raft().leader().equals(peers.getLocalName()));
+  }
+
+  private boolean isFirstCandidate(Witnesses witnesses) {
+    return witnesses.getLogs().entrySet().stream()
+        .filter(log -> witnesses.isVoter(log.getKey()))
+        .allMatch(
+            log ->
+                log.getValue().matchesAdmission(RaftAdmission::canVote)
+                    && (log.getKey().compareTo(peers.getLocalName()) >= 0
+                        || !log.getValue().lastEntry().equals(minimumLastEntry)));
+  }
+
+  /** A member joins only as a voter, so that Raft's majorities include those who serve. */
+  private void proposeJoin() {
+    String name = peers.getLocalName();
+    String leader = peers.findLeader();
+    if (leader == null || peers.getTickCount() < nextJoinTick || !peers.getView().hasMember(name)) {
+      return;
+    }
+    Status leaderStatus = peers.getHeartbeats().get(leader);
+    if (leaderStatus == null
+        || leaderStatus.raft().voterGroups().stream().allMatch(voters -> voters.contains(name))) {
       nextJoinTick = peers.getTickCount() + JOIN_RETRY_TICKS;
-      peers.proposeCommand(createJoin());
+      peers.proposeCommand(
+          new Join(
+              name,
+              peers.getIncarnation(),
+              true,
+              0,
+              configuredMembers,
+              createHashKey(),
+              peers.findCommonFormats()));
     }
   }
 
-  private void updateAdmission(Collection<Status> reachable) {
-    List<RaftStatus> logs = new ArrayList<>(reachable.stream().map(Status::raft).toList());
-    logs.add(peers.getRaftStatus());
-    long highestTerm = logs.stream().mapToLong(RaftStatus::term).max().orElseThrow();
-    LogPosition longestLog =
-        logs.stream().map(RaftStatus::lastEntry).max(Comparator.naturalOrder()).orElseThrow();
-    int memberCount = peers.getView().members().size();
-    int majority = peers.getView().getMajority();
-
-    if (!isVerified) {
-      // One candidate goes first, because simultaneous ones split the vote.
-      boolean mayCampaign = ++unverifiedTicks > GRACE_TICKS || !hasPrecedingCandidate(longestLog);
-      setAdmission(
-          mayCampaign ? Mode.CAMPAIGNING : Mode.VOTING, admission.minimumTerm(), longestLog);
-    } else if (memberCount == 1 && peers.getView().hasMember(peers.getLocalName())) {
-      setAdmission(Mode.CAMPAIGNING, 0, LogPosition.NONE);
-    } else if (peers.countRecoveredPeers() >= majority) {
-      bareMajorityTicks = 0;
-      if (admission.mode() == Mode.CLOSED) {
-        long term = reachable.stream().mapToLong(status -> status.raft().term()).max().orElse(0);
-        setAdmission(Mode.FOLLOWING, term, LogPosition.NONE);
-      }
-    } else if (peers.getView().hasMember(peers.getLocalName())) {
-      // Empty disks alone are no evidence of a new cluster: an absent member may hold its state.
-      boolean canResume = logs.size() >= majority && !longestLog.equals(LogPosition.NONE);
-      bareMajorityTicks = canResume ? bareMajorityTicks + 1 : 0;
-      if (logs.size() == memberCount || bareMajorityTicks > GRACE_TICKS) {
-        isVerified = false;
-        long term = logs.size() == memberCount ? highestTerm : Math.max(clockTerm, highestTerm);
-        setAdmission(Mode.VOTING, term, longestLog);
-      }
-    }
-  }
-
-  private boolean hasPrecedingCandidate(LogPosition longestLog) {
-    return peers.getReachableMembers().entrySet().stream()
-        .anyMatch(
-            member ->
-                member.getKey().compareTo(peers.getLocalName()) < 0
-                    && member.getValue().raft().lastEntry().equals(longestLog));
-  }
-
-  private void setAdmission(Mode mode, long minimumTerm, LogPosition minimumLastEntry) {
-    admission = new RaftAdmission(mode, minimumTerm, minimumLastEntry);
-    environment.setRaftAdmission(admission);
-  }
-
-  private Join createJoin() {
+  private byte[] createHashKey() {
     ByteBuffer hashKey = ByteBuffer.allocate(HASH_KEY_SIZE);
     while (hashKey.hasRemaining()) {
       hashKey.putLong(environment.nextRandomLong());
     }
-    return new Join(
-        peers.getLocalName(),
-        peers.getIncarnation(),
-        isVerified,
-        environment.getWallMillis(),
-        configuredMembers,
-        hashKey.array(),
-        peers.findCommonFormats());
+    return hashKey.array();
   }
 }

@@ -30,8 +30,8 @@ import dev.shunter.cluster.state.RecordBatch;
 import dev.shunter.cluster.state.View;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
-import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,12 +53,14 @@ public final class Replica<M> {
   private final RoundPacer pacer;
   private final StreamCommitter<M> committer;
   private final Trainer<M> trainer;
+  private final BatchRetention retention;
+  private final MembershipChanger membershipChanger;
   private final PermitGrantor permitGrantor;
   private final PermitClient permitClient;
   private AppliedState<M> applied;
   private volatile ReplicaStatus status;
   private @Nullable Barrier barrier;
-  private @Nullable SetMembers memberChange;
+  private RaftStatus announcedRaftStatus = RaftStatus.EMPTY;
   private boolean isRecovered;
   private boolean isDraining;
 
@@ -66,7 +68,7 @@ public final class Replica<M> {
   public Replica(
       String localName,
       List<Member> configuredMembers,
-      List<RecordBatch> durableBatches,
+      BatchSet durableBatches,
       ModelMachine<M> machine,
       CommitQueue<M> queue,
       Environment environment) {
@@ -85,6 +87,8 @@ public final class Replica<M> {
     pacer = new RoundPacer(environment.getNanoTime());
     committer = new StreamCommitter<>(peers, environment, queue, versions, pacer);
     trainer = new Trainer<>(peers, environment, machine);
+    retention = new BatchRetention(peers, environment);
+    membershipChanger = new MembershipChanger(peers, environment);
     permitGrantor = new PermitGrantor(peers, environment);
     permitClient = new PermitClient(peers, environment);
     status = computeStatus();
@@ -113,14 +117,10 @@ public final class Replica<M> {
     isDraining = true;
   }
 
-  /**
-   * Proposes a change of one member after a {@link Barrier}. Majorities of consecutive views
-   * intersect, and the barrier retires all views before them. Another view cancels the change.
-   */
+  /** Starts to add or remove one member, if this node is the leader. */
   public void changeMembers(SetMembers change) {
-    if (isRecovered && change.baseEpoch() == peers.getView().epoch()) {
-      memberChange = change;
-      barrier = new Barrier(peers, environment);
+    if (isRecovered) {
+      membershipChanger.startChange(change);
     }
   }
 
@@ -136,7 +136,16 @@ public final class Replica<M> {
 
   /** Fails every waiting request, at the end of this incarnation. */
   public void stop(String reason) {
-    status = new ReplicaStatus(State.RECOVERING, reason, peers.getView(), null, Map.of(), Set.of());
+    status =
+        new ReplicaStatus(
+            State.RECOVERING,
+            reason,
+            peers.getView(),
+            null,
+            RaftStatus.EMPTY,
+            Map.of(),
+            Map.of(),
+            Set.of());
     committer.failRequests(reason);
     permitClient.stop();
   }
@@ -151,6 +160,7 @@ public final class Replica<M> {
     }
     if (state.getVersion() != applied.getVersion()) {
       store.setTrained(state.control().trained());
+      retention.handleNewVersion(state.control());
     }
     applied = state;
     versions.stageState(state);
@@ -165,12 +175,18 @@ public final class Replica<M> {
   }
 
   public void handleMessage(String sender, Message message) {
+    // Only a heartbeat shows that the sender belongs to this cluster and generation.
+    if (!(message instanceof Status || message instanceof ViewUpdate)
+        && !sender.equals(peers.getLocalName())
+        && !peers.getHeartbeats().containsKey(sender)) {
+      return;
+    }
     switch (message) {
       case Append append -> handleAppend(sender, append);
       case Acknowledgement acknowledgement ->
           committer.handleAcknowledgement(sender, acknowledgement);
       case Status peerStatus -> handleStatus(sender, peerStatus);
-      case ViewUpdate update -> adoptView(update.view());
+      case ViewUpdate update -> handleView(update.view());
       case Proposal proposal -> environment.appendCommand(proposal.command());
       case FenceRequest request -> handleFenceRequest(sender, request);
       case FenceResponse response -> handleFenceResponse(sender, response);
@@ -209,13 +225,14 @@ public final class Replica<M> {
 
   private void handleStatus(String sender, Status peerStatus) {
     peers.recordStatus(sender, peerStatus);
-    if (peerStatus.epoch() < peers.getView().epoch()) {
+    if (peerStatus.epoch() < peers.getView().epoch()
+        || peerStatus.generation().compareTo(peers.getView().generation()) < 0) {
       peers.sendTo(sender, new ViewUpdate(peers.getView()));
     }
   }
 
   private void handleFenceRequest(String sender, FenceRequest request) {
-    adoptView(request.view());
+    handleView(request.view());
     peers.sendTo(
         sender,
         new FenceResponse(
@@ -223,33 +240,48 @@ public final class Replica<M> {
   }
 
   private void handleFenceResponse(String sender, FenceResponse response) {
+    membershipChanger.handleFenceResponse(sender, response);
     if (barrier != null) {
       barrier.handleResponse(sender, response);
     }
   }
 
+  private void handleView(View view) {
+    if (peers.isForeignCluster(view.clusterId())) {
+      return;
+    }
+    if (view.generation().compareTo(peers.getView().generation()) > 0
+        && !raftRecovery.isLogUnused()) {
+      environment.discardRaftState();
+    } else {
+      adoptView(view);
+    }
+  }
+
   private void adoptView(View view) {
-    if (view.epoch() > peers.getView().epoch() && !peers.isForeignCluster(view.clusterId())) {
+    if (view.isNewerThan(peers.getView())) {
       peers.setView(view);
       // Covers every version that was reported in earlier views, including by a forgetful member.
       versions.raiseFloor(view.version());
       committer.handleViewChange();
-      if (memberChange != null) {
-        memberChange = null;
-        barrier = null;
-      }
     }
   }
 
   /** Must be called once per {@link Ticks#INTERVAL}. */
   public void handleTick() {
     peers.advanceTick();
-    raftRecovery.handleTick();
+    raftRecovery.handleTick(trainer.isStalled());
     advanceBarrier();
+    membershipChanger.handleTick(applied.control().trained());
     versions.handleTick();
     State previousState = status.state();
     status = computeStatus();
-    if (status.state() != previousState || peers.getTickCount() % HEARTBEAT_TICKS == 1) {
+    RaftStatus raft = peers.getRaftStatus();
+    if (status.state() != previousState
+        || !Objects.equals(raft.admission(), announcedRaftStatus.admission())
+        || !Objects.equals(raft.leader(), announcedRaftStatus.leader())
+        || peers.getTickCount() % HEARTBEAT_TICKS == 1) {
+      announcedRaftStatus = raft;
       sendHeartbeat();
       raiseFormats();
     }
@@ -271,14 +303,9 @@ public final class Replica<M> {
       return;
     }
     barrier.handleTick();
-    BatchSet trained = applied.control().trained();
-    if (barrier.isComplete(trained)
-        || (!isRecovered && barrier.isCompleteAmongReachable(trained))) {
+    if (barrier.isComplete(applied.control().trained())) {
       isRecovered = true;
       barrier = null;
-      if (memberChange != null) {
-        peers.proposeCommand(memberChange);
-      }
     }
   }
 
@@ -291,11 +318,8 @@ public final class Replica<M> {
 
   private void sendHeartbeat() {
     View view = peers.getView();
-    Set<String> recipients = new TreeSet<>(peers.getHeartbeatSenders());
-    recipients.addAll(view.getMemberNames());
-    recipients.remove(peers.getLocalName());
     environment.sendMessage(
-        recipients,
+        peers.listHeartbeatRecipients(),
         new Status(
             peers.getIncarnation(),
             view.clusterId(),
@@ -303,7 +327,8 @@ public final class Replica<M> {
             status.state(),
             applied.getVersion(),
             peers.getRaftStatus(),
-            peers.getReadableFormats()));
+            peers.getReadableFormats(),
+            view.generation()));
   }
 
   private ReplicaStatus computeStatus() {
@@ -312,20 +337,24 @@ public final class Replica<M> {
     Map<String, Status> reachable = peers.getReachableMembers();
     long recoveredCount = peers.countRecoveredPeers() + 1;
     State state = isDraining ? State.DRAINING : State.READY;
+    Set<String> missingNames = findMissingNames();
     String refusal = null;
     if (!view.hasMember(name)) {
       state = State.RECOVERING;
-      refusal = "node %s is not a member of the cluster".formatted(name);
+      refusal = RecoveryMessages.describeNonMember(peers, collector.isMerged());
     } else if (!isRecovered) {
       state = State.RECOVERING;
-      refusal =
-          "node %s is recovering, and reaches %d of %d members"
-              .formatted(name, reachable.size() + 1, view.members().size());
+      refusal = RecoveryMessages.describeWait(peers, missingNames);
     } else if (recoveredCount < view.getMajority()) {
       state = State.NO_QUORUM;
       refusal =
-          "node %s reaches %d of %d members, and a majority is %d"
-              .formatted(name, recoveredCount, view.members().size(), view.getMajority());
+          "node %s reaches %d of %d members, and a majority is %d; it waits for %s"
+              .formatted(
+                  name,
+                  recoveredCount,
+                  view.members().size(),
+                  view.getMajority(),
+                  String.join(", ", peers.listUnavailableMembers()));
     } else if (store.getByteCount() >> 20 >= MAXIMUM_UNTRAINED_MEGABYTES) {
       state = State.LAGGING;
       refusal = "%d MB of observations wait for training".formatted(MAXIMUM_UNTRAINED_MEGABYTES);
@@ -338,7 +367,15 @@ public final class Replica<M> {
         refusal,
         view,
         peers.findLeader(),
+        peers.getRaftStatus(),
         reachable,
-        Set.copyOf(peers.getHeartbeatSenders()));
+        Map.copyOf(peers.getHeartbeats()),
+        missingNames);
+  }
+
+  private Set<String> findMissingNames() {
+    Set<String> names = new Witnesses(peers, _ -> true).findMissingNames();
+    names.removeAll(peers.getHeartbeats().keySet());
+    return names;
   }
 }

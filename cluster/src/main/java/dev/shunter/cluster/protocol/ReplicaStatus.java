@@ -12,12 +12,15 @@ import org.jspecify.annotations.Nullable;
  *
  * @param refusal why statements are refused, or null if they are accepted
  * @param reachableMembers excludes this node
- * @param heartbeatSenders also includes the nodes that wait to become members
+ * @param heartbeats also includes the nodes that wait to become members
+ * @param missingNames the unreachable nodes that are or may be members
  */
 public record ReplicaStatus(
     State state,
     @Nullable String refusal,
     View view,
     @Nullable String leader,
+    RaftStatus raft,
     Map<String, Status> reachableMembers,
-    Set<String> heartbeatSenders) {}
+    Map<String, Status> heartbeats,
+    Set<String> missingNames) {}

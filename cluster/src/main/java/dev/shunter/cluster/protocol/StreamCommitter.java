@@ -109,13 +109,16 @@ final class StreamCommitter<M> {
         pacer.recordLatency(request.statementNanos());
       }
     }
+    if (versions.getActiveState().control().formats().hasRecordSequences()) {
+      nextSequence = Math.max(nextSequence, BatchId.FIRST_RECORD_SEQUENCE);
+    }
     var group =
         new RequestGroup<>(
             new BatchId(peers.getIncarnation(), nextSequence), requests, peers.getTickCount());
     var round = new Round<>(roundCount++, group, model, nowNanos);
     rounds.put(round.number, round);
     if (!round.batch.records().isEmpty()) {
-      nextSequence++;
+      nextSequence = group.id().getRecordNumber(round.batch.records().size() - 1).sequence() + 1;
     }
     sendAppend(round);
     if (!pacer.isPacing()) {

@@ -79,8 +79,7 @@ final class VersionTracker<M> {
       long stagedCount =
           1 + members.stream().filter(peer -> peer.appliedVersion() >= version).count();
       boolean isAnyMemberBehind =
-          members.stream()
-              .anyMatch(peer -> Peers.isRecovered(peer.state()) && peer.appliedVersion() < version);
+          members.stream().anyMatch(peer -> peer.isRecovered() && peer.appliedVersion() < version);
       // Without a leader the slow members cannot catch up, and activation would stall them.
       boolean isOverdue =
           peers.getTickCount() - entry.getValue().tick() > STAGING_TIMEOUT_TICKS

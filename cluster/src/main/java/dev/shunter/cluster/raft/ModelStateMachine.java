@@ -1,16 +1,16 @@
 package dev.shunter.cluster.raft;
 
 import dev.shunter.cluster.ModelMachine;
+import dev.shunter.cluster.UnreadableDataException;
 import dev.shunter.cluster.state.AppliedState;
 import dev.shunter.cluster.state.Codec;
-import dev.shunter.cluster.state.Codec.UnsupportedFormatException;
 import dev.shunter.cluster.state.Command;
 import dev.shunter.cluster.state.ControlState;
+import dev.shunter.cluster.state.Formats;
 import dev.shunter.cluster.storage.Checkpoint;
 import dev.shunter.cluster.storage.DurableFiles;
 import dev.shunter.cluster.storage.ModelHistory;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
@@ -41,6 +41,7 @@ final class ModelStateMachine<M> extends BaseStateMachine {
   private final Consumer<AppliedState<M>> listener;
   private volatile AppliedState<M> state;
   private volatile @Nullable Throwable logFailure;
+  private volatile @Nullable UnreadableDataException readFailure;
 
   ModelStateMachine(
       ModelMachine<M> machine, ModelHistory history, Consumer<AppliedState<M>> listener) {
@@ -87,7 +88,7 @@ final class ModelStateMachine<M> extends BaseStateMachine {
     getLifeCycle().startAndTransition(this::loadLatestSnapshot, IOException.class);
   }
 
-  private void loadLatestSnapshot() throws IOException {
+  private synchronized void loadLatestSnapshot() throws IOException {
     SingleFileSnapshotInfo snapshot = storage.loadLatestSnapshot();
     if (snapshot == null) {
       return;
@@ -96,14 +97,30 @@ final class ModelStateMachine<M> extends BaseStateMachine {
     // Ratis does not flush a snapshot that it has received.
     DurableFiles.syncPath(file);
     DurableFiles.syncPath(file.resolveSibling("."));
-    Checkpoint checkpoint = Checkpoint.readFile(file);
     try {
-      state = AppliedState.create(checkpoint.control(), machine.decodeModel(checkpoint.model()));
+      Checkpoint checkpoint = Checkpoint.readFile(file);
+      setState(AppliedState.create(checkpoint.control(), machine.decodeModel(checkpoint.model())));
     } catch (RuntimeException e) {
-      throw new UnsupportedFormatException("cannot decode the model in " + file + ": " + e);
+      throw recordReadFailure("cannot read the snapshot " + file, e);
     }
     setLastAppliedTermIndex(snapshot.getTermIndex());
     listener.accept(state);
+  }
+
+  private void setState(AppliedState<M> next) {
+    Formats readable = Formats.createNewest(machine.getNewestFormat());
+    if (!readable.includes(next.control().formats())) {
+      throw new UnreadableDataException(
+          "the cluster writes %s, but this release reads up to %s"
+              .formatted(next.control().formats(), readable));
+    }
+    state = next;
+  }
+
+  private UnreadableDataException recordReadFailure(String message, Exception cause) {
+    var failure = new UnreadableDataException(message, cause);
+    readFailure = failure;
+    return failure;
   }
 
   @Override
@@ -114,7 +131,10 @@ final class ModelStateMachine<M> extends BaseStateMachine {
   /**
    * After one failed write, such as on a full disk, Ratis fails all later ones until it restarts.
    */
-  void checkLogFailure() throws IOException {
+  void checkFailure() throws IOException {
+    if (readFailure != null) {
+      throw readFailure;
+    }
     if (logFailure != null) {
       throw new IOException("cannot write the Raft log: " + logFailure, logFailure);
     }
@@ -126,18 +146,38 @@ final class ModelStateMachine<M> extends BaseStateMachine {
   }
 
   @Override
-  public CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
+  public synchronized CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
     LogEntryProto entry = transaction.getLogEntry();
-    Command command;
+    // Ratis shuts down after an exception, and so applies no later entry.
     try {
-      command = COMMAND_CODEC.decode(entry.getStateMachineLogEntry().getLogData().toByteArray());
-    } catch (IOException e) {
-      throw new UncheckedIOException("cannot decode Raft entry " + entry.getIndex(), e);
+      setState(applyEntry(state, entry));
+    } catch (IOException | RuntimeException e) {
+      throw recordReadFailure("cannot apply Raft entry " + entry.getIndex(), e);
     }
-    state = state.applyCommand(command, machine);
     updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
     listener.accept(state);
     return CompletableFuture.completedFuture(Message.EMPTY);
+  }
+
+  private AppliedState<M> applyEntry(AppliedState<M> previous, LogEntryProto entry)
+      throws IOException {
+    return previous.applyCommand(
+        COMMAND_CODEC.decode(entry.getStateMachineLogEntry().getLogData().toByteArray()), machine);
+  }
+
+  /** Returns the state after all of {@code log}, whose last entries may or may not be committed. */
+  synchronized AppliedState<M> computeFinalState(org.apache.ratis.server.raftlog.RaftLog log)
+      throws IOException {
+    AppliedState<M> result = state;
+    for (long index = getLastAppliedTermIndex().getIndex() + 1;
+        index < log.getNextIndex();
+        index++) {
+      LogEntryProto entry = log.get(index);
+      if (entry.hasStateMachineLogEntry()) {
+        result = applyEntry(result, entry);
+      }
+    }
+    return result;
   }
 
   @Override

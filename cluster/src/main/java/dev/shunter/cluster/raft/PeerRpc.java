@@ -2,20 +2,20 @@ package dev.shunter.cluster.raft;
 
 import dev.shunter.cluster.protocol.LogPosition;
 import dev.shunter.cluster.protocol.RaftAdmission;
-import dev.shunter.cluster.protocol.Ticks;
 import dev.shunter.cluster.transport.Calls;
 import java.io.IOException;
-import java.io.InterruptedIOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.concurrent.locks.LockSupport;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcReplyProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
@@ -31,7 +31,8 @@ import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
 
 /**
  * Carries Ratis's RPCs over the members' connections, and withholds those that the node's {@link
- * RaftAdmission} does not allow.
+ * RaftAdmission} does not allow. The admission is checked again before a reply, because a {@link
+ * RaftStatus} that was read meanwhile need not reflect the request.
  */
 final class PeerRpc implements RaftServerRpc {
   private static final Duration TIMEOUT = Duration.ofSeconds(10);
@@ -45,6 +46,8 @@ final class PeerRpc implements RaftServerRpc {
   private final Calls calls;
   private final Executor executor;
   private final RaftLog<?> log;
+  private long electionTerm;
+  private Map<String, Long> electionTokens = Map.of();
 
   PeerRpc(RaftServer server, Calls calls, Executor executor, RaftLog<?> log) {
     this.server = server;
@@ -69,36 +72,60 @@ final class PeerRpc implements RaftServerRpc {
 
   private byte[] handleRequestVote(byte[] payload) throws IOException {
     var request = RequestVoteRequestProto.parseFrom(payload);
-    checkCandidate(request);
+    checkVote(request);
+    RequestVoteReplyProto reply = server.requestVote(request);
+    checkVote(request);
     // Ratis ignores a voter that reports an empty log, and the admission has made that decision.
-    return server.requestVote(request).toBuilder().clearLastEntry().build().toByteArray();
+    return reply.toBuilder().clearLastEntry().build().toByteArray();
   }
 
   private byte[] handleAppendEntries(byte[] payload) throws IOException {
     var request = AppendEntriesRequestProto.parseFrom(payload);
-    checkLeader(request.getLeaderTerm());
+    checkLeader(request.getServerRequest(), request.getLeaderTerm());
     log.checkHistory(request);
-    return server.appendEntries(request).toByteArray();
+    AppendEntriesReplyProto reply = server.appendEntries(request);
+    checkAcknowledgement(reply.getServerReply(), request.getLeaderTerm());
+    return reply.toByteArray();
   }
 
   private byte[] handleInstallSnapshot(byte[] payload) throws IOException {
     var request = InstallSnapshotRequestProto.parseFrom(payload);
-    checkLeader(request.getLeaderTerm());
+    checkLeader(request.getServerRequest(), request.getLeaderTerm());
     log.checkHistory(
         request.getLeaderTerm(), convertPosition(request.getSnapshotChunk().getTermIndex()));
-    return server.installSnapshot(request).toByteArray();
+    InstallSnapshotReplyProto reply = server.installSnapshot(request);
+    checkAcknowledgement(reply.getServerReply(), request.getLeaderTerm());
+    return reply.toByteArray();
   }
 
   private byte[] handleStartElection(byte[] payload) throws IOException {
-    checkAdmission(log.getAdmission().mode() == RaftAdmission.Mode.CAMPAIGNING);
+    checkAdmission(log.getAdmission().canCampaign());
     return server
         .startLeaderElection(StartLeaderElectionRequestProto.parseFrom(payload))
         .toByteArray();
   }
 
   /** Ratis itself rejects a leader below the current term, which makes that leader step down. */
-  private void checkLeader(long term) throws IOException {
-    checkAdmission(log.getAdmission().acceptsLeader(term) || term < log.getCurrentTerm());
+  private void checkLeader(RaftRpcRequestProto header, long term) throws IOException {
+    checkAdmission(
+        log.getAdmission()
+            .acceptsLeader(
+                header.getRequestorId().toStringUtf8(),
+                term < log.getCurrentTerm() ? Long.MAX_VALUE : term));
+  }
+
+  private void checkAcknowledgement(RaftRpcReplyProto reply, long term) throws IOException {
+    checkAdmission(
+        !reply.getSuccess()
+            || log.getAdmission().acceptsLeader(reply.getRequestorId().toStringUtf8(), term));
+  }
+
+  private void checkVote(RequestVoteRequestProto request) throws IOException {
+    checkCandidate(request);
+    RaftRpcRequestProto header = request.getServerRequest();
+    checkAdmission(
+        log.getAdmission()
+            .acceptsElection(header.getRequestorId().toStringUtf8(), header.getCallId()));
   }
 
   /** A pre-vote changes no state, and its reply tells a candidate of a higher term. */
@@ -117,10 +144,28 @@ final class PeerRpc implements RaftServerRpc {
 
   @Override
   public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
-    waitUntilCampaigning();
     checkCandidate(request);
+    RaftRpcRequestProto header = request.getServerRequest();
+    Map<String, Long> tokens =
+        request.getPreVote()
+            ? log.getAdmission().peerTokens()
+            : getElectionTokens(request.getCandidateTerm());
+    // Ratis only echoes the call id of a vote request, so that field can carry the voter's token.
+    long token = tokens.getOrDefault(header.getReplyId().toStringUtf8(), 0L);
     return RequestVoteReplyProto.parseFrom(
-        callPeer(request.getServerRequest(), REQUEST_VOTE, request));
+        callPeer(
+            header,
+            REQUEST_VOTE,
+            request.toBuilder().setServerRequest(header.toBuilder().setCallId(token)).build()));
+  }
+
+  /** Returns the peers' tokens from before the first vote request of {@code term}. */
+  private synchronized Map<String, Long> getElectionTokens(long term) {
+    if (term > electionTerm) {
+      electionTerm = term;
+      electionTokens = log.getAdmission().peerTokens();
+    }
+    return electionTokens;
   }
 
   @Override
@@ -150,23 +195,9 @@ final class PeerRpc implements RaftServerRpc {
         callPeer(request.getServerRequest(), START_ELECTION, request));
   }
 
-  /**
-   * Blocks until Ratis interrupts the round. Failing instead would end the short timeouts of the
-   * first election, and so delay every start of a cluster by seconds.
-   */
-  private void waitUntilCampaigning() throws IOException {
-    try {
-      while (log.getAdmission().mode() != RaftAdmission.Mode.CAMPAIGNING) {
-        Thread.sleep(Ticks.INTERVAL);
-      }
-    } catch (InterruptedException _) {
-      Thread.currentThread().interrupt();
-      throw new InterruptedIOException(server.getId() + " is recovering");
-    }
-  }
-
   private byte[] callPeer(RaftRpcRequestProto header, String service, MessageLite request)
       throws IOException {
+    checkAdmission(log.getAdmission().canLead(header.getReplyId().toStringUtf8()));
     return calls.callService(
         header.getReplyId().toStringUtf8(), service, request.toByteArray(), TIMEOUT);
   }

@@ -13,15 +13,20 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.protocol.ClientId;
+import org.apache.ratis.protocol.LeaderElectionManagementRequest;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftClientReply;
 import org.apache.ratis.protocol.RaftClientRequest;
@@ -33,6 +38,7 @@ import org.apache.ratis.protocol.SetConfigurationRequest;
 import org.apache.ratis.protocol.TransferLeadershipRequest;
 import org.apache.ratis.rpc.CallId;
 import org.apache.ratis.server.DivisionInfo;
+import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.storage.RaftStorage;
@@ -42,7 +48,7 @@ import org.apache.ratis.util.ProtoUtils;
 
 /** This node's Ratis server. Thread-safe; methods may block. */
 public final class RaftLog<M> implements Closeable {
-  private static final RaftGroupId GROUP_ID = RaftGroupId.valueOf(new UUID(0, 1));
+  static final RaftGroupId GROUP_ID = RaftGroupId.valueOf(new UUID(0, 1));
 
   static {
     // ExitUtils installs a handler that ends the process on any thread's uncaught exception.
@@ -56,6 +62,9 @@ public final class RaftLog<M> implements Closeable {
   private final RaftServer server;
   private volatile RaftAdmission admission = RaftAdmission.CLOSED;
   private volatile boolean hasDiverged;
+
+  /** Accessed by the thread that polls. */
+  private boolean areElectionsPaused;
 
   /** The stored Raft state is damaged. */
   public static final class UnreadableStateException extends IOException {
@@ -91,11 +100,60 @@ public final class RaftLog<M> implements Closeable {
                     owner -> new PeerRpc(owner, setup.calls(), setup.executor(), this)))
             .build();
     try {
-      server.start();
+      startWithoutElections();
       discardLogBehindSnapshot();
+      replayCommittedEntries();
     } catch (IOException | RuntimeException e) {
       server.close();
       throw new UnreadableStateException(directory, e);
+    }
+  }
+
+  /** A log that lists one voter would elect it without any RPC, although the log may be old. */
+  private void startWithoutElections() throws IOException {
+    // Ratis becomes a candidate only under this lock.
+    synchronized (server.getDivision(GROUP_ID)) {
+      server.start();
+      // A node that its log does not list stays STARTING, without a timer, until a leader calls.
+      if (server.getDivision(GROUP_ID).getInfo().getLifeCycleState().isRunning()) {
+        setElectionsPaused(true);
+      }
+    }
+  }
+
+  private void setElectionsPaused(boolean isPaused) throws IOException {
+    long callId = CallId.getAndIncrement();
+    throwIfFailed(
+        server.leaderElectionManagement(
+            isPaused
+                ? LeaderElectionManagementRequest.newPause(
+                    clientId, server.getId(), GROUP_ID, callId)
+                : LeaderElectionManagementRequest.newResume(
+                    clientId, server.getId(), GROUP_ID, callId)));
+    areElectionsPaused = isPaused;
+    // A candidate that was paused has no timer, until a higher term makes it a follower.
+    if (!isPaused && server.getDivision(GROUP_ID).getInfo().isCandidate()) {
+      raiseTerm(getCurrentTerm() + 1);
+    }
+  }
+
+  /** Recovery must know the cluster and the view on the disk before it hears of others. */
+  private void replayCommittedEntries() throws IOException {
+    RaftServer.Division division = server.getDivision(GROUP_ID);
+    while (division.getInfo().getLastAppliedIndex()
+        < division.getRaftLog().getLastCommittedIndex()) {
+      checkAlive();
+      LockSupport.parkNanos(Duration.ofMillis(1).toNanos());
+    }
+    if (!getLastEntry().equals(LogPosition.NONE) && division.getRaftConf().getLogEntryIndex() < 0) {
+      throw new IOException("the list of voters is missing");
+    }
+  }
+
+  private void checkAlive() throws IOException {
+    stateMachine.checkFailure();
+    if (!server.getDivision(GROUP_ID).getInfo().isAlive()) {
+      throw new IOException("the Raft server has shut down");
     }
   }
 
@@ -127,31 +185,53 @@ public final class RaftLog<M> implements Closeable {
   }
 
   /**
-   * Returns the current status, after raising the term to the admission's minimum.
+   * Returns the current status, after applying the admission to the term and to elections.
    *
    * @throws IOException if the server has shut down or cannot write its log
    */
   public RaftStatus pollStatus() throws IOException {
+    checkAlive();
     RaftServer.Division division = server.getDivision(GROUP_ID);
     DivisionInfo info = division.getInfo();
-    if (!info.isAlive()) {
-      throw new IOException("the Raft server has shut down");
-    }
-    stateMachine.checkLogFailure();
     RaftAdmission current = admission;
-    if (current.mode().compareTo(RaftAdmission.Mode.VOTING) >= 0
-        && info.getLifeCycleState().isRunning()
-        && info.getCurrentTerm() < current.minimumTerm()) {
-      raiseTerm(current.minimumTerm());
+    if (info.getLifeCycleState().isRunning()) {
+      if (info.getCurrentTerm() < current.minimumTerm()) {
+        raiseTerm(current.minimumTerm());
+      }
+      if (areElectionsPaused == current.canCampaign()) {
+        setElectionsPaused(!current.canCampaign());
+      }
     }
-    TermIndex lastEntry = division.getRaftLog().getLastEntryTermIndex();
     RaftPeerId leaderId = info.getLeaderId();
     boolean hasLeader =
         leaderId != null && (!leaderId.equals(server.getId()) || info.isLeaderReady());
     return new RaftStatus(
         info.getCurrentTerm(),
-        lastEntry == null ? getAppliedPosition() : PeerRpc.convertPosition(lastEntry.toProto()),
-        hasLeader ? leaderId.toString() : null);
+        getLastEntry(),
+        hasLeader ? leaderId.toString() : null,
+        listVoterGroups(division.getRaftConf()),
+        current);
+  }
+
+  private LogPosition getLastEntry() throws IOException {
+    TermIndex lastEntry = server.getDivision(GROUP_ID).getRaftLog().getLastEntryTermIndex();
+    return lastEntry == null ? getAppliedPosition() : PeerRpc.convertPosition(lastEntry.toProto());
+  }
+
+  private static List<Set<String>> listVoterGroups(RaftConfiguration configuration) {
+    return Stream.of(configuration.getCurrentPeers(), configuration.getPreviousPeers())
+        .filter(group -> !group.isEmpty())
+        .map(
+            group ->
+                group.stream().map(peer -> peer.getId().toString()).collect(Collectors.toSet()))
+        .toList();
+  }
+
+  /**
+   * Returns the state after the whole log, including entries that are not known to be committed.
+   */
+  public AppliedState<M> computeFinalState() throws IOException {
+    return stateMachine.computeFinalState(server.getDivision(GROUP_ID).getRaftLog());
   }
 
   /** Ratis has no setter for the term, but adopts that of a vote request. */

@@ -16,10 +16,11 @@ import dev.shunter.cluster.storage.BatchWriter;
 import dev.shunter.cluster.storage.DataDirectory;
 import dev.shunter.cluster.transport.Transport;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.security.SecureRandom;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -29,8 +30,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One life of a node: a {@link Replica} with its real clock, network and storage. After a failure
- * the node discards it and starts another, which recovers as a restarted process would.
+ * One run of a node's replication: a {@link Replica} with its real clock, network and storage.
+ * After a failure the node discards it and starts another, which recovers as a restarted process
+ * would.
  */
 public final class Incarnation<M> implements Environment {
   private static final Logger LOGGER = LoggerFactory.getLogger(Incarnation.class);
@@ -41,7 +43,9 @@ public final class Incarnation<M> implements Environment {
   private final Executor executor;
   private final Replica<M> replica;
   private final RaftLog<M> raftLog;
+  private final BatchLog batchLog;
   private final BatchWriter writer;
+  private volatile boolean isSuperseded;
   private volatile @Nullable Throwable failure;
 
   /** Accessed on the transport's thread. */
@@ -53,11 +57,11 @@ public final class Incarnation<M> implements Environment {
     this.transport = transport;
     this.executor = setup.executor();
     // The batch log opens first: a full or read-only disk must not look like damaged Raft state.
-    List<RecordBatch> durableBatches = new ArrayList<>();
-    var batchLog = new BatchLog(directory.getBatchDirectory(), executor, durableBatches::add);
+    batchLog = new BatchLog(directory.getBatchDirectory(), executor);
     writer = new BatchWriter(batchLog, this::executeTask, error -> failure = error);
     replica =
-        new Replica<>(setup.localName(), members, durableBatches, setup.machine(), queue, this);
+        new Replica<>(
+            setup.localName(), members, batchLog.listBatches(), setup.machine(), queue, this);
     try {
       raftLog =
           new RaftLog<>(
@@ -68,7 +72,18 @@ public final class Incarnation<M> implements Environment {
       writer.close();
       throw e;
     }
-    pollRaftStatus();
+    try {
+      pollRaftStatus();
+    } catch (IOException | RuntimeException e) {
+      failure = e;
+    }
+    // The replica must have the stored state before the first message.
+    CompletableFuture.runAsync(() -> {}, transport::executeTask).join();
+  }
+
+  /** Returns whether the next incarnation must start without this one's Raft state. */
+  boolean isRaftStateObsolete() {
+    return isSuperseded || raftLog.hasDiverged();
   }
 
   public Replica<M> getReplica() {
@@ -133,11 +148,6 @@ public final class Incarnation<M> implements Environment {
   }
 
   @Override
-  public long getWallMillis() {
-    return System.currentTimeMillis();
-  }
-
-  @Override
   public long nextRandomLong() {
     return random.nextLong();
   }
@@ -175,6 +185,24 @@ public final class Incarnation<M> implements Environment {
   }
 
   @Override
+  public void setVoters(Set<String> names) {
+    executor.execute(
+        () -> {
+          try {
+            raftLog.setVoters(List.copyOf(names));
+          } catch (IOException e) {
+            LOGGER.debug("The voters were not changed to {}", names, e);
+          }
+        });
+  }
+
+  @Override
+  public void discardRaftState() {
+    isSuperseded = true;
+    failure = new IOException("a forced recovery has superseded its Raft log");
+  }
+
+  @Override
   public void setRaftAdmission(RaftAdmission admission) {
     raftLog.setAdmission(admission);
   }
@@ -185,7 +213,20 @@ public final class Incarnation<M> implements Environment {
   }
 
   @Override
-  public void truncateBatches(BatchSet trained) {
-    writer.scheduleTruncation(trained);
+  public void readBatches(BatchSet batches, Consumer<List<RecordBatch>> callback) {
+    computeInBackground(
+        () -> {
+          try {
+            return batchLog.readBatches(batches);
+          } catch (IOException e) {
+            throw new UncheckedIOException(e);
+          }
+        },
+        callback);
+  }
+
+  @Override
+  public void truncateBatches(BatchSet trainedByAll, BatchSet trained) {
+    writer.scheduleTruncation(trainedByAll, trained);
   }
 }

@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Asks the members for their states and model checksums. A checksum encodes the whole model, so it
@@ -25,14 +26,14 @@ public final class MemberInspector<M> {
   private static final String SERVICE = "inspect";
   private static final Duration TIMEOUT = Duration.ofSeconds(2);
   private static final Codec<Report> CODEC = new Codec<>(Report.class);
-  private static final Report NO_REPORT = new Report(State.UNREACHABLE, -1, 0);
+  private static final Report NO_REPORT = new Report(State.UNREACHABLE, -1, 0, null);
 
   private final String localName;
   private final Supervisor<M> supervisor;
   private final ModelMachine<M> machine;
   private Report lastReport = NO_REPORT;
 
-  record Report(State state, long version, long checksum) {}
+  record Report(State state, long version, long checksum, @Nullable String refusal) {}
 
   public MemberInspector(String localName, Supervisor<M> supervisor, ModelMachine<M> machine) {
     this.localName = localName;
@@ -51,7 +52,8 @@ public final class MemberInspector<M> {
         model.version() == lastReport.version()
             ? lastReport.checksum()
             : Integer.toUnsignedLong(Frames.computeChecksum(state.encodeModel(machine)));
-    lastReport = new Report(replica.getStatus().state(), model.version(), checksum);
+    ReplicaStatus status = replica.getStatus();
+    lastReport = new Report(status.state(), model.version(), checksum, status.refusal());
     return lastReport;
   }
 
@@ -69,7 +71,12 @@ public final class MemberInspector<M> {
           report.thenApply(
               value ->
                   new MemberStatus(
-                      member, value.state(), isLeader, value.version(), value.checksum())));
+                      member,
+                      value.state(),
+                      isLeader,
+                      value.version(),
+                      value.checksum(),
+                      value.refusal())));
     }
     return statuses.stream().map(CompletableFuture::join).toList();
   }

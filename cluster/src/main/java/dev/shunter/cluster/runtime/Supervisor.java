@@ -3,12 +3,14 @@ package dev.shunter.cluster.runtime;
 import dev.shunter.cluster.ClusterOptions;
 import dev.shunter.cluster.Member;
 import dev.shunter.cluster.ModelMachine;
+import dev.shunter.cluster.UnreadableDataException;
 import dev.shunter.cluster.protocol.Message;
 import dev.shunter.cluster.protocol.Replica;
 import dev.shunter.cluster.protocol.Ticks;
+import dev.shunter.cluster.raft.RaftBootstrap;
 import dev.shunter.cluster.raft.RaftLog;
 import dev.shunter.cluster.raft.RaftLog.UnreadableStateException;
-import dev.shunter.cluster.state.Codec.UnsupportedFormatException;
+import dev.shunter.cluster.storage.Checkpoint;
 import dev.shunter.cluster.storage.DataDirectory;
 import dev.shunter.cluster.storage.ModelHistory;
 import dev.shunter.cluster.transport.Calls;
@@ -58,6 +60,9 @@ public final class Supervisor<M> implements Closeable, Transport.Listener {
   private volatile @Nullable Incarnation<M> incarnation;
 
   private volatile boolean isDraining;
+
+  /** The state with which the next incarnation begins a generation. */
+  private volatile @Nullable Checkpoint replacement;
 
   /** The listener runs on the protocol's thread after each tick. */
   public Supervisor(
@@ -116,6 +121,12 @@ public final class Supervisor<M> implements Closeable, Transport.Listener {
     isDraining = true;
   }
 
+  /** Restarts the replication from {@code checkpoint}, with this node as the only voter. */
+  public void replaceRaftState(Checkpoint checkpoint) {
+    replacement = checkpoint;
+    getIncarnation().discardRaftState();
+  }
+
   public ModelHistory getHistory() {
     return history;
   }
@@ -136,7 +147,7 @@ public final class Supervisor<M> implements Closeable, Transport.Listener {
     try {
       return new Incarnation<>(setup, configuredMembers, transport, directory);
     } catch (UnreadableStateException e) {
-      if (configuredMembers.size() == 1 || hasUnsupportedFormat(e)) {
+      if (configuredMembers.size() == 1 || findUnreadableData(e) != null) {
         throw e;
       }
       LOGGER.error(
@@ -147,9 +158,10 @@ public final class Supervisor<M> implements Closeable, Transport.Listener {
     }
   }
 
-  private static boolean hasUnsupportedFormat(@Nullable Throwable error) {
-    return error != null
-        && (error instanceof UnsupportedFormatException || hasUnsupportedFormat(error.getCause()));
+  private static @Nullable Throwable findUnreadableData(@Nullable Throwable error) {
+    return error == null || error instanceof UnreadableDataException
+        ? error
+        : findUnreadableData(error.getCause());
   }
 
   private void superviseNode() {
@@ -157,33 +169,52 @@ public final class Supervisor<M> implements Closeable, Transport.Listener {
       try {
         getIncarnation().pollRaftStatus();
       } catch (IOException | RuntimeException e) {
-        LOGGER.error("Node {} restarts its replication", options.nodeName(), e);
-        if (!replaceIncarnation(getIncarnation())) {
+        if (!replaceIncarnation(getIncarnation(), e)) {
           return;
         }
       }
     }
   }
 
-  /** Retries until it succeeds; returns false if the node is closed first. */
-  private boolean replaceIncarnation(Incarnation<M> failed) {
-    boolean mustQuarantine = failed.getRaftLog().hasDiverged();
+  /** Retries until it succeeds; returns false if the node is closed or cannot read its data. */
+  private boolean replaceIncarnation(Incarnation<M> failed, Exception firstError) {
+    boolean mustQuarantine = failed.isRaftStateObsolete();
+    Exception error = firstError;
     while (true) {
       try {
+        Throwable unreadable = findUnreadableData(error);
+        if (unreadable != null) {
+          LOGGER.error("Node {} stops serving", options.nodeName(), error);
+          failed.stop(
+              "node %s has stopped serving: %s"
+                  .formatted(options.nodeName(), unreadable.getMessage()));
+          return false;
+        }
+        LOGGER.error("Node {} restarts its replication", options.nodeName(), error);
         failed.stop("node %s is recovering".formatted(options.nodeName()));
         if (waitForClose(RESTART_DELAY)) {
           return false;
         }
         if (mustQuarantine) {
-          LOGGER.warn("Moved the diverged Raft state to {}", directory.quarantineRaftDirectory());
+          quarantineRaftState();
           mustQuarantine = false;
         }
         incarnation = startIncarnation();
         return true;
       } catch (IOException | RuntimeException e) {
-        LOGGER.error("Node {} failed to restart its replication", options.nodeName(), e);
+        error = e;
       }
     }
+  }
+
+  private void quarantineRaftState() throws IOException {
+    Checkpoint checkpoint = replacement;
+    if (checkpoint != null) {
+      RaftBootstrap.writeDirectory(
+          directory.createRaftReplacement(), options.nodeName(), checkpoint);
+    }
+    LOGGER.warn("Moved the obsolete Raft state to {}", directory.quarantineRaftDirectory());
+    replacement = null;
   }
 
   private boolean waitForClose(Duration timeout) {

@@ -18,18 +18,11 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import java.util.Set;
 
 /** The immutable result of applying a prefix of the Raft log. */
 public record AppliedState<M>(ControlState control, VersionedModel<M> model) {
-  /**
-   * No two versions are published closer together, so the age of the cluster bounds every version
-   * that was ever issued, including those that lost Raft entries held.
-   */
-  public static final long MINIMUM_PUBLICATION_INTERVAL_MILLIS = 100;
-
-  private static final Logger LOGGER = LoggerFactory.getLogger(AppliedState.class);
+  private static final long MILLIS_PER_UNVERIFIED_VERSION = 100;
 
   public static <M> AppliedState<M> create(ControlState control, M model) {
     return new AppliedState<>(control, new VersionedModel<>(control.version(), model));
@@ -45,6 +38,11 @@ public record AppliedState<M>(ControlState control, VersionedModel<M> model) {
 
   public byte[] encodeModel(ModelMachine<M> machine) {
     return machine.encodeModel(model.model(), getWriteFormat());
+  }
+
+  /** Returns the first state of the generation that {@code view} begins. */
+  public AppliedState<M> beginGeneration(View view) {
+    return create(control.withView(control.origin(), view, Map.of()), model.model());
   }
 
   public AppliedState<M> applyCommand(Command command, ModelMachine<M> machine) {
@@ -68,7 +66,7 @@ public record AppliedState<M>(ControlState control, VersionedModel<M> model) {
           .withFormats(join.formats())
           .withView(
               new Origin(join.wallMillis(), join.hashKey()),
-              new View(join.incarnation(), 1, 0, join.members()),
+              new View(join.incarnation(), 1, 0, join.members(), Set.of(), Generation.FIRST),
               Map.of(join.name(), join.incarnation()));
     }
     Map<String, Long> incarnations = new HashMap<>(control.incarnations());
@@ -81,7 +79,7 @@ public record AppliedState<M>(ControlState control, VersionedModel<M> model) {
     if (!join.isVerified()) {
       long ageMillis = join.wallMillis() - control.origin().creationMillis();
       epoch = Math.max(epoch, ageMillis);
-      version = Math.max(version, ageMillis / MINIMUM_PUBLICATION_INTERVAL_MILLIS);
+      version = Math.max(version, ageMillis / MILLIS_PER_UNVERIFIED_VERSION);
     }
     List<Member> members = new ArrayList<>(view.members());
     for (Member configured : join.members()) {
@@ -89,15 +87,17 @@ public record AppliedState<M>(ControlState control, VersionedModel<M> model) {
         members.set(view.getMemberNames().indexOf(join.name()), configured);
       }
     }
-    return control.withView(
-        control.origin(), new View(view.clusterId(), epoch, version, members), incarnations);
+    // A forced recovery from empty disks has no hash key.
+    Origin origin =
+        control.origin().hashKey().length == 0 ? new Origin(0, join.hashKey()) : control.origin();
+    return control.withView(origin, view.createSuccessor(epoch, version, members), incarnations);
   }
 
   private ControlState applySetFormats(SetFormats change) {
     return change.baseEpoch() != control.view().epoch()
             || control.formats().includes(change.formats())
         ? control
-        : control.withFormats(change.formats()).withNextVersion(BatchSet.EMPTY);
+        : control.withFormats(change.formats()).withNextVersion(BatchSet.EMPTY, control.excluded());
   }
 
   private ControlState applySetMembers(SetMembers change) {
@@ -105,7 +105,7 @@ public record AppliedState<M>(ControlState control, VersionedModel<M> model) {
     if (change.baseEpoch() != view.epoch()) {
       return control;
     }
-    var next = new View(view.clusterId(), view.epoch() + 1, control.version(), change.members());
+    View next = view.createSuccessor(view.epoch() + 1, control.version(), change.members());
     Map<String, Long> incarnations = new HashMap<>(control.incarnations());
     incarnations.keySet().retainAll(next.getMemberNames());
     return control.withView(control.origin(), next, incarnations);
@@ -124,7 +124,9 @@ public record AppliedState<M>(ControlState control, VersionedModel<M> model) {
     byte[] encoded = output.toByteArray();
     ControlState cleared = control.withStagedModel(List.of());
     return Frames.computeChecksum(encoded) == restore.checksum()
-        ? create(cleared.withNextVersion(BatchSet.EMPTY), machine.decodeModel(encoded))
+        ? create(
+            cleared.withNextVersion(BatchSet.EMPTY, control.trained().subtract(restore.included())),
+            machine.decodeModel(encoded))
         : new AppliedState<>(cleared, model);
   }
 
@@ -132,17 +134,11 @@ public record AppliedState<M>(ControlState control, VersionedModel<M> model) {
     if (publish.baseVersion() != control.version()) {
       return this;
     }
-    ControlState next = control.withNextVersion(publish.batches());
+    ControlState next =
+        control.withNextVersion(publish.batches(), control.excluded().add(publish.rejected()));
     byte[] delta = publish.delta();
-    if (delta == null) {
-      return create(next, model.model());
-    }
-    try {
-      return create(next, machine.applyDelta(model.model(), next.version(), delta));
-    } catch (RuntimeException e) {
-      // Every node fails alike. Propagating would stop all of them at this entry, at every restart.
-      LOGGER.error("Skipping the delta of version {}", next.version(), e);
-      return create(next, model.model());
-    }
+    return create(
+        next,
+        delta == null ? model.model() : machine.applyDelta(model.model(), next.version(), delta));
   }
 }

@@ -6,9 +6,10 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 
 /**
- * An immutable set of batch identifiers.
+ * An immutable set of records, by their numbers.
  *
  * @param ranges per stream, sorted ranges of sequence numbers that neither overlap nor touch
  */
@@ -19,11 +20,23 @@ public record BatchSet(Map<Long, List<Range>> ranges) {
   public record Range(long first, long last) {}
 
   public static BatchSet copyOf(Collection<BatchId> ids) {
+    return collectRanges(ids, id -> id, id -> id);
+  }
+
+  /** Returns the set of all records in {@code batches}. */
+  public static BatchSet collectRecords(Collection<RecordBatch> batches) {
+    return collectRanges(
+        batches, RecordBatch::id, batch -> batch.id().getRecordNumber(batch.records().size() - 1));
+  }
+
+  private static <T> BatchSet collectRanges(
+      Collection<T> elements, Function<T, BatchId> getFirst, Function<T, BatchId> getLast) {
     Map<Long, List<Range>> ranges = new HashMap<>();
-    for (BatchId id : ids) {
+    for (T element : elements) {
+      BatchId first = getFirst.apply(element);
       ranges
-          .computeIfAbsent(id.stream(), _ -> new ArrayList<>())
-          .add(new Range(id.sequence(), id.sequence()));
+          .computeIfAbsent(first.stream(), _ -> new ArrayList<>())
+          .add(new Range(first.sequence(), getLast.apply(element).sequence()));
     }
     ranges.replaceAll((_, streamRanges) -> coalesceRanges(streamRanges));
     return new BatchSet(ranges);
@@ -40,19 +53,6 @@ public record BatchSet(Map<Long, List<Range>> ranges) {
       }
     }
     return false;
-  }
-
-  public List<BatchId> listIds() {
-    List<BatchId> ids = new ArrayList<>();
-    ranges.forEach(
-        (stream, streamRanges) -> {
-          for (Range range : streamRanges) {
-            for (long sequence = range.first(); sequence <= range.last(); sequence++) {
-              ids.add(new BatchId(stream, sequence));
-            }
-          }
-        });
-    return ids;
   }
 
   public boolean containsAll(BatchSet other) {

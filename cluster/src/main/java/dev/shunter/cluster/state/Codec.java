@@ -9,6 +9,7 @@ import com.fasterxml.jackson.databind.ObjectWriter;
 import com.fasterxml.jackson.databind.SerializationFeature;
 import com.fasterxml.jackson.dataformat.cbor.databind.CBORMapper;
 import com.fasterxml.jackson.datatype.jsr310.JavaTimeModule;
+import dev.shunter.cluster.UnreadableDataException;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -22,15 +23,6 @@ public final class Codec<T> {
 
   private final ObjectReader reader;
   private final ObjectWriter writer;
-
-  /** The data is intact but comes from an incompatible release. */
-  public static final class UnsupportedFormatException extends IOException {
-    private static final long serialVersionUID = 1L;
-
-    public UnsupportedFormatException(String message) {
-      super(message);
-    }
-  }
 
   /** Creates a codec for a record, or for a sealed interface of records. */
   public Codec(Class<T> type) {
@@ -73,7 +65,7 @@ public final class Codec<T> {
   public T decode(byte[] encoded) throws IOException {
     int formatVersion = encoded.length == 0 ? 0 : encoded[0];
     if (formatVersion != FORMAT_VERSION) {
-      throw new UnsupportedFormatException(
+      throw new UnreadableDataException(
           "format version %d is not supported; this release reads version %d"
               .formatted(formatVersion, FORMAT_VERSION));
     }

@@ -12,7 +12,8 @@ public sealed interface Command {
   /**
    * Announces a member's new incarnation. The first one also creates the cluster.
    *
-   * @param isVerified false if the member may have voted with entries missing from its log
+   * @param isVerified false only in entries of release 0.1.0, whose members resumed without all
+   *     witnesses and derived a new version from {@code wallMillis}
    * @param members the node's configuration: its own address, and the members of a new cluster
    * @param hashKey the cluster's secret, if this command creates the cluster
    * @param formats the write formats, if this command creates the cluster
@@ -36,8 +37,15 @@ public sealed interface Command {
 
   /**
    * Commits a delta with the batches that it covers; ignored unless {@code baseVersion} is current.
+   *
+   * @param rejected the records of {@code batches} on which training failed
    */
-  record Publish(long baseVersion, BatchSet batches, byte @Nullable [] delta) implements Command {}
+  record Publish(long baseVersion, BatchSet batches, BatchSet rejected, byte @Nullable [] delta)
+      implements Command {
+    public Publish {
+      rejected = Objects.requireNonNullElse(rejected, BatchSet.EMPTY);
+    }
+  }
 
   /**
    * Transfers or renews the right to grant permits.
@@ -56,6 +64,14 @@ public sealed interface Command {
   /** One part of an encoded model, which is too large for one entry. Index 0 begins an upload. */
   record StageModel(int chunkIndex, byte[] chunk) implements Command {}
 
-  /** Publishes the staged model as the next version; ignored unless it has this checksum. */
-  record RestoreModel(int checksum) implements Command {}
+  /**
+   * Publishes the staged model as the next version; ignored unless it has this checksum.
+   *
+   * @param included the records that the model includes; release 0.1.0 names none
+   */
+  record RestoreModel(int checksum, BatchSet included) implements Command {
+    public RestoreModel {
+      included = Objects.requireNonNullElse(included, BatchSet.EMPTY);
+    }
+  }
 }

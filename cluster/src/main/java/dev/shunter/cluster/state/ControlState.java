@@ -8,7 +8,8 @@ import java.util.Objects;
 /**
  * The replicated state apart from the model.
  *
- * @param trained the batches that the model of {@code version} includes
+ * @param trained the records that training has consumed
+ * @param excluded those of them that training rejected, or that a republished model predates
  * @param incarnations per member, the incarnation that joined last
  * @param stagedModel the chunks so far of a model that an operator is republishing
  * @param formats the formats that members write
@@ -18,6 +19,7 @@ public record ControlState(
     View view,
     long version,
     BatchSet trained,
+    BatchSet excluded,
     Map<String, Long> incarnations,
     Exploration exploration,
     List<byte[]> stagedModel,
@@ -29,12 +31,14 @@ public record ControlState(
           View.createInitial(List.of()),
           0,
           BatchSet.EMPTY,
+          BatchSet.EMPTY,
           Map.of(),
           new Exploration(new PermitLease(0, 0, 0), false),
           List.of(),
           Formats.OLDEST);
 
   public ControlState {
+    excluded = Objects.requireNonNullElse(excluded, BatchSet.EMPTY);
     formats = Objects.requireNonNullElse(formats, Formats.OLDEST);
   }
 
@@ -44,24 +48,31 @@ public record ControlState(
   /** Who may grant permits, and whether an operator has paused them. */
   public record Exploration(PermitLease lease, boolean isPaused) {}
 
+  /** Returns whether the model of {@code version} includes the record. */
+  public boolean includesRecord(BatchId recordNumber) {
+    return trained.contains(recordNumber) && !excluded.contains(recordNumber);
+  }
+
   ControlState withView(Origin newOrigin, View newView, Map<String, Long> newIncarnations) {
     return new ControlState(
         newOrigin,
         newView,
         newView.version(),
         trained,
+        excluded,
         newIncarnations,
         exploration,
         stagedModel,
         formats);
   }
 
-  ControlState withNextVersion(BatchSet batches) {
+  ControlState withNextVersion(BatchSet batches, BatchSet nextExcluded) {
     return new ControlState(
         origin,
         view,
         version + 1,
         trained.add(batches),
+        nextExcluded,
         incarnations,
         exploration,
         stagedModel,
@@ -78,16 +89,16 @@ public record ControlState(
 
   private ControlState withExploration(Exploration next) {
     return new ControlState(
-        origin, view, version, trained, incarnations, next, stagedModel, formats);
+        origin, view, version, trained, excluded, incarnations, next, stagedModel, formats);
   }
 
   ControlState withStagedModel(List<byte[]> chunks) {
     return new ControlState(
-        origin, view, version, trained, incarnations, exploration, chunks, formats);
+        origin, view, version, trained, excluded, incarnations, exploration, chunks, formats);
   }
 
   ControlState withFormats(Formats next) {
     return new ControlState(
-        origin, view, version, trained, incarnations, exploration, stagedModel, next);
+        origin, view, version, trained, excluded, incarnations, exploration, stagedModel, next);
   }
 }

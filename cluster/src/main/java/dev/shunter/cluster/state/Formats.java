@@ -22,6 +22,11 @@ public record Formats(int protocol, int application) {
         Math.min(protocol, other.protocol), Math.min(application, other.application));
   }
 
+  /** Returns whether each record has a sequence number of its own; see {@link BatchId}. */
+  public boolean hasRecordSequences() {
+    return protocol >= 2;
+  }
+
   public boolean includes(Formats other) {
     return protocol >= other.protocol && application >= other.application;
   }

@@ -1,6 +1,5 @@
 package dev.shunter.cluster.storage;
 
-import dev.shunter.cluster.state.BatchId;
 import dev.shunter.cluster.state.BatchSet;
 import dev.shunter.cluster.state.Codec;
 import dev.shunter.cluster.state.RecordBatch;
@@ -10,20 +9,21 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The batches of all origins, in segment files of {@link Frames}. For one thread at a time.
+ * The batches of all origins, in segment files of {@link Frames}. One thread at a time may write.
  *
  * <p>Segments are filled with zeros ahead of use, so that a sync writes no file metadata. Each
  * opening starts a new segment, so nothing is ever written behind a torn tail.
@@ -32,8 +32,8 @@ public final class BatchLog implements Closeable {
   static final int SEGMENT_SIZE = 8 << 20;
 
   /**
-   * Trained segments that are kept. If a majority resumes without the latest Raft entries, the
-   * batches of those entries are trained again from here.
+   * Segments that are kept although every member has trained them, for a forced recovery from a
+   * disk that was restored since.
    */
   static final int RETAINED_SEGMENT_COUNT = 6;
 
@@ -45,14 +45,15 @@ public final class BatchLog implements Closeable {
 
   private static final Duration FILL_PAUSE = Duration.ofMillis(10);
 
+  private static final long MINIMUM_FREE_BYTES = 1L << 30;
   private static final Logger LOGGER = LoggerFactory.getLogger(BatchLog.class);
   private static final Codec<RecordBatch> CODEC = new Codec<>(RecordBatch.class);
   private static final String SUFFIX = ".segment";
 
   private final Path directory;
   private final Executor executor;
-  private final List<Segment> closedSegments = new ArrayList<>();
-  private final List<BatchId> openSegmentIds = new ArrayList<>();
+  private final List<Segment> closedSegments = new CopyOnWriteArrayList<>();
+  private final List<RecordBatch> openSegmentBatches = new ArrayList<>();
   private long segmentNumber;
   private FileChannel channel;
   private long position;
@@ -60,15 +61,13 @@ public final class BatchLog implements Closeable {
 
   private record Segment(Path file, BatchSet batches) {}
 
-  /** Opens the log, and passes each intact batch in it to {@code reader}. */
-  public BatchLog(Path directory, Executor executor, Consumer<RecordBatch> reader)
-      throws IOException {
+  public BatchLog(Path directory, Executor executor) throws IOException {
     this.directory = directory;
     this.executor = executor;
     try (var files = Files.list(directory)) {
       for (Path file : files.filter(path -> path.toString().endsWith(SUFFIX)).sorted().toList()) {
         segmentNumber = Long.parseLong(file.getFileName().toString().replace(SUFFIX, "")) + 1;
-        readSegment(file, reader);
+        indexSegment(file);
       }
     }
     createSegment(segmentNumber, Duration.ZERO);
@@ -76,24 +75,52 @@ public final class BatchLog implements Closeable {
     nextSegment = prepareNextSegment();
   }
 
-  private void readSegment(Path file, Consumer<RecordBatch> reader) throws IOException {
+  private void indexSegment(Path file) throws IOException {
     // After a crash of the process alone, the page cache can hold batches that the disk does not.
     DurableFiles.syncPath(file);
+    List<RecordBatch> batches = readSegment(file);
+    if (batches.isEmpty()) {
+      Files.delete(file);
+    } else {
+      closedSegments.add(new Segment(file, BatchSet.collectRecords(batches)));
+    }
+  }
+
+  private static List<RecordBatch> readSegment(Path file) throws IOException {
     ByteBuffer content = ByteBuffer.wrap(Files.readAllBytes(file));
-    List<BatchId> ids = new ArrayList<>();
+    List<RecordBatch> batches = new ArrayList<>();
     for (byte[] frame; (frame = Frames.readFrame(content)) != null; ) {
-      RecordBatch batch = CODEC.decode(frame);
-      ids.add(batch.id());
-      reader.accept(batch);
+      batches.add(CODEC.decode(frame));
     }
     if (content.mismatch(ByteBuffer.allocate(content.remaining())) >= 0) {
       LOGGER.warn("Ignoring a torn or corrupt tail of {} from offset {}", file, content.position());
     }
-    if (ids.isEmpty()) {
-      Files.delete(file);
-    } else {
-      closedSegments.add(new Segment(file, BatchSet.copyOf(ids)));
+    return batches;
+  }
+
+  /** Returns the batches in the closed segments, which after opening are all. */
+  public BatchSet listBatches() {
+    return closedSegments.stream().map(Segment::batches).reduce(BatchSet.EMPTY, BatchSet::add);
+  }
+
+  /** Returns those of {@code requested} in the first closed segment that has any. Thread-safe. */
+  public List<RecordBatch> readBatches(BatchSet requested) throws IOException {
+    for (Segment segment : closedSegments) {
+      if (!segment.batches().subtract(requested).equals(segment.batches())) {
+        try {
+          List<RecordBatch> batches = readSegment(segment.file());
+          if (!BatchSet.collectRecords(batches).equals(segment.batches())) {
+            throw new IOException(segment.file() + " was damaged after it was opened");
+          }
+          return batches.stream().filter(batch -> requested.contains(batch.id())).toList();
+        } catch (NoSuchFileException e) {
+          if (closedSegments.contains(segment)) {
+            throw e;
+          }
+        }
+      }
     }
+    return List.of();
   }
 
   /** Returns once every batch is on the disk. */
@@ -113,23 +140,35 @@ public final class BatchLog implements Closeable {
       position += channel.write(buffers);
     }
     channel.force(false);
-    batches.forEach(batch -> openSegmentIds.add(batch.id()));
+    openSegmentBatches.addAll(batches);
   }
 
-  /** Deletes the segments, apart from the newest, whose batches are all trained. */
-  public void truncate(BatchSet trained) throws IOException {
+  /**
+   * Deletes the segments, apart from the newest, whose batches are all in {@code trainedByAll}. So
+   * that an absent member cannot fill the disk, {@code trained} suffices when less than 1 GB is
+   * free.
+   */
+  public void truncate(BatchSet trainedByAll, BatchSet trained) throws IOException {
     for (int index = closedSegments.size() - RETAINED_SEGMENT_COUNT - 1; index >= 0; index--) {
-      if (trained.containsAll(closedSegments.get(index).batches())) {
+      if (trainedByAll.containsAll(closedSegments.get(index).batches())) {
         Files.delete(closedSegments.remove(index).file());
       }
+    }
+    while (closedSegments.size() > RETAINED_SEGMENT_COUNT
+        && trained.containsAll(closedSegments.getFirst().batches())
+        && directory.toFile().getUsableSpace() < MINIMUM_FREE_BYTES) {
+      Path file = closedSegments.removeFirst().file();
+      LOGGER.warn("The disk is nearly full; deleting {}, which an absent member lacks", file);
+      Files.delete(file);
     }
   }
 
   private void rollSegment() throws IOException {
     nextSegment.join();
     channel.close();
-    closedSegments.add(new Segment(getFile(segmentNumber), BatchSet.copyOf(openSegmentIds)));
-    openSegmentIds.clear();
+    closedSegments.add(
+        new Segment(getFile(segmentNumber), BatchSet.collectRecords(openSegmentBatches)));
+    openSegmentBatches.clear();
     segmentNumber++;
     position = 0;
     channel = openSegment();

@@ -20,12 +20,14 @@ public final class BatchWriter implements Closeable {
   private final Consumer<Throwable> failureHandler;
   private final Thread thread;
   private List<Write> writes = new ArrayList<>();
-  private @Nullable BatchSet truncation;
+  private @Nullable Truncation truncation;
   private boolean isClosed;
 
   private record Write(RecordBatch batch, Runnable onDurable) {}
 
-  private record Work(List<Write> writes, @Nullable BatchSet truncation) {}
+  private record Work(List<Write> writes, @Nullable Truncation truncation) {}
+
+  private record Truncation(BatchSet trainedByAll, BatchSet trained) {}
 
   /** Takes ownership of {@code log}. Nothing is written or acknowledged after a failure. */
   public BatchWriter(BatchLog log, Executor callbackExecutor, Consumer<Throwable> failureHandler) {
@@ -41,8 +43,8 @@ public final class BatchWriter implements Closeable {
   }
 
   /** Truncates after the next write. */
-  public synchronized void scheduleTruncation(BatchSet trained) {
-    truncation = trained;
+  public synchronized void scheduleTruncation(BatchSet trainedByAll, BatchSet trained) {
+    truncation = new Truncation(trainedByAll, trained);
   }
 
   private synchronized @Nullable Work takeWork() throws InterruptedException {
@@ -62,7 +64,7 @@ public final class BatchWriter implements Closeable {
         log.appendBatches(group.stream().map(Write::batch).toList());
         callbackExecutor.execute(() -> group.forEach(write -> write.onDurable().run()));
         if (work.truncation() != null) {
-          log.truncate(work.truncation());
+          log.truncate(work.truncation().trainedByAll(), work.truncation().trained());
         }
       }
     } catch (IOException | InterruptedException | RuntimeException | Error e) {

@@ -12,6 +12,8 @@ import org.apache.ratis.util.FileUtils;
 
 /** A node's directory, locked against other processes. Private, because it holds the hash key. */
 public final class DataDirectory implements Closeable {
+  private static final String REPLACEMENT_NAME = "raft.replacement";
+
   private final Path root;
   private final FileChannel lockChannel;
 
@@ -25,6 +27,9 @@ public final class DataDirectory implements Closeable {
       throw new IOException("data directory " + dataDirectory + " is in use by another node");
     }
     DurableFiles.syncPath(root.resolve(".."));
+    if (Files.exists(root.resolve("raft"))) {
+      FileUtils.deleteFully(root.resolve(REPLACEMENT_NAME));
+    }
   }
 
   private boolean tryLock() throws IOException {
@@ -36,7 +41,17 @@ public final class DataDirectory implements Closeable {
   }
 
   public Path getRaftDirectory() throws IOException {
+    // Completes a replacement, also after a crash.
+    if (Files.notExists(root.resolve("raft")) && Files.exists(root.resolve(REPLACEMENT_NAME))) {
+      Files.move(root.resolve(REPLACEMENT_NAME), root.resolve("raft"));
+    }
     return createSubdirectory("raft");
+  }
+
+  /** Returns an empty directory that becomes the Raft directory when that is quarantined. */
+  public Path createRaftReplacement() throws IOException {
+    FileUtils.deleteFully(root.resolve(REPLACEMENT_NAME));
+    return createSubdirectory(REPLACEMENT_NAME);
   }
 
   public Path getBatchDirectory() throws IOException {

@@ -19,7 +19,7 @@ public final class ModelHistory {
 
   private final Path directory;
 
-  /** A model that {@link #readModel} can return. */
+  /** A model that {@link #readCheckpoint} can return. */
   public record SavedModel(long version, Instant savedAt) {}
 
   public ModelHistory(Path directory) {
@@ -70,8 +70,8 @@ public final class ModelHistory {
     return models;
   }
 
-  public synchronized byte[] readModel(long version) throws IOException {
-    return Checkpoint.readFile(getFile(version)).model();
+  public synchronized Checkpoint readCheckpoint(long version) throws IOException {
+    return Checkpoint.readFile(getFile(version));
   }
 
   private Path getFile(long version) {

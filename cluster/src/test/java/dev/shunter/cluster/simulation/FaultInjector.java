@@ -3,31 +3,63 @@ package dev.shunter.cluster.simulation;
 import static dev.shunter.cluster.simulation.Scheduler.SECOND;
 
 import dev.shunter.cluster.Member;
+import dev.shunter.cluster.protocol.ForcedRecovery;
+import dev.shunter.cluster.protocol.ReplicaStatus;
 import dev.shunter.cluster.state.Command.SetMembers;
+import dev.shunter.cluster.state.Generation;
 import dev.shunter.cluster.state.View;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.stream.Stream;
 
 /**
- * Draws faults and membership changes. Any number of nodes may crash, pause or be cut off, but only
- * a minority lacks its disk at any time.
+ * Draws overlapping faults and membership changes. Any number of nodes may crash, pause, hang or be
+ * cut off. What happens to disks depends on the run's {@link Scenario}.
  */
 final class FaultInjector {
   private static final int MINIMUM_MEMBER_COUNT = 3;
 
   private final Simulation simulation;
   private final Scheduler scheduler;
-  private long pendingChangeEpoch = -1;
+  private final Scenario scenario;
+
+  /** Many runs use only a few kinds, which makes their combinations likelier. */
+  private final List<Fault> enabledFaults;
+
+  private SetMembers lastChange = new SetMembers(-1, List.of());
+  private long lastChangeNanos;
+  private long removalEpoch = -1;
+  private boolean isVoteLossPending;
+  private boolean isEntryLossPending;
+  private boolean isMajorityWiped;
+  private boolean isRecoveryForced;
+
+  private enum Scenario {
+    /** At any time, a minority at most has old or empty disks. */
+    LOST_DISKS,
+    /** An operator forces a recovery, although the missing members may be alive. */
+    FORCED_RECOVERY,
+    /** A majority loses its disks at once. */
+    WIPED_MAJORITY
+  }
 
   private enum Fault {
     CRASH,
     CRASH_LEADER,
     CRASH_MANY,
-    LOSE_DISK,
+    LOSE_DATA,
     LOSE_ONLY_ACKNOWLEDGER,
+    LOSE_COMMON_MEMBERS,
+    LOSE_VOTE,
+    LOSE_ENTRY,
     STALL_RAFT,
+    HANG,
     PAUSE,
     PARTITION,
+    DELAY_MESSAGES,
     LOSE_MESSAGES,
     CHANGE_MEMBERS
   }
@@ -35,30 +67,66 @@ final class FaultInjector {
   FaultInjector(Simulation simulation) {
     this.simulation = simulation;
     scheduler = simulation.scheduler;
+    scenario =
+        scheduler.drawEvent(0.6)
+            ? Scenario.LOST_DISKS
+            : simulation.drawElement(List.of(Scenario.values()));
+    enabledFaults =
+        Stream.generate(() -> simulation.drawElement(List.of(Fault.values())))
+            .limit(2L << scheduler.random.nextInt(5))
+            .toList();
+  }
+
+  /** Returns whether P2 has ceased to promise a majority of copies of earlier batches. */
+  boolean hasLostMajority() {
+    return isMajorityWiped || isRecoveryForced;
+  }
+
+  void interruptFounding() {
+    scheduler.runUntil(scheduler.random.nextLong(SECOND, 3 * SECOND));
+    simulation.nodes.values().stream()
+        .filter(_ -> scheduler.drawEvent(0.2))
+        .forEach(this::crashNode);
   }
 
   void injectFault() {
     List<SimulatedNode> members = simulation.listMemberNodes();
     SimulatedNode node = simulation.drawElement(members);
-    SimulatedNode leader = simulation.raft.getLeader();
-    switch (simulation.drawElement(List.of(Fault.values()))) {
-      case CRASH -> crashNode(node);
-      case CRASH_LEADER -> crashNode(leader == null ? node : leader);
+    SimulatedNode leader = simulation.findLeader();
+    switch (simulation.drawElement(enabledFaults)) {
+      case CRASH -> crashNode(simulation.drawElement(List.copyOf(simulation.nodes.values())));
+      case CRASH_LEADER -> crashNode(leader);
       case CRASH_MANY ->
           members.stream().filter(_ -> scheduler.drawEvent(0.7)).forEach(this::crashNode);
-      case LOSE_DISK -> loseDisk(node, members);
+      case LOSE_DATA -> loseData(node, members);
       case LOSE_ONLY_ACKNOWLEDGER -> loseOnlyAcknowledger(node, members);
+      case LOSE_COMMON_MEMBERS -> loseCommonMembers(members);
+      case LOSE_VOTE -> {
+        isVoteLossPending = true;
+        scheduler.scheduleTask(3 * SECOND, cutOffNodes(List.of(leader), true));
+      }
+      case LOSE_ENTRY -> isEntryLossPending = true;
       case STALL_RAFT -> stallRaft(node, members);
+      case HANG -> {
+        hangNode(leader);
+        scheduleRepair(() -> endHang(leader));
+      }
       case PAUSE -> {
         node.pause();
         scheduleRepair(node::resume);
       }
-      case PARTITION -> partitionNetwork(members);
+      case PARTITION -> scheduleRepair(cutOffNodes(drawNodes(), scheduler.drawEvent(0.6)));
+      case DELAY_MESSAGES ->
+          drawNodes()
+              .forEach(
+                  other ->
+                      simulation.network.delayLink(
+                          node.name, other.name, scheduler.random.nextLong(4 * SECOND)));
       case LOSE_MESSAGES -> {
         simulation.network.setLossProbability(scheduler.random.nextDouble(0.3));
         scheduleRepair(() -> simulation.network.setLossProbability(0));
       }
-      case CHANGE_MEMBERS -> changeMembers(node, leader, members);
+      case CHANGE_MEMBERS -> changeMembers(node, leader);
     }
   }
 
@@ -66,14 +134,97 @@ final class FaultInjector {
     simulation.network.healLinks();
     simulation.network.setLossProbability(0);
     for (SimulatedNode node : simulation.nodes.values()) {
+      endHang(node);
       node.resume();
       simulation.startNode(node);
     }
   }
 
-  private void scheduleRepair(Runnable repair) {
+  /** Fails the leader and up to a minority in all, for good, and returns the other members. */
+  List<SimulatedNode> failMinority() {
+    List<SimulatedNode> survivors = new ArrayList<>(simulation.listMemberNodes());
+    SimulatedNode node = simulation.findLeader();
+    for (int count = (survivors.size() - 1) / 2; count > 0; count--) {
+      if (scheduler.drawEvent(0.3)) {
+        node.crash();
+      } else {
+        hangNode(node);
+      }
+      survivors.remove(node);
+      node = simulation.drawElement(survivors);
+    }
+    return survivors;
+  }
+
+  boolean isMembershipStable() {
+    boolean isChangeOver =
+        getView().epoch() != lastChange.baseEpoch()
+            || scheduler.getNowNanos() - lastChangeNanos > 25 * SECOND;
+    return isChangeOver
+        && simulation.listMemberNodes().stream()
+            .allMatch(
+                node ->
+                    node.disk
+                        .lastEntry
+                        .voterGroups()
+                        .equals(List.of(Set.copyOf(getView().getMemberNames()))));
+  }
+
+  /**
+   * Called before {@code node} stores a vote or entries. It may then forget them and recover, while
+   * the requests of {@code requester} to the other nodes are still in flight.
+   */
+  void handlePromise(SimulatedNode node, SimulatedNode requester, boolean isVote) {
+    if (!simulation.isLoadRunning() || !(isVote ? isVoteLossPending : isEntryLossPending)) {
+      return;
+    }
+    isVoteLossPending &= !isVote;
+    isEntryLossPending &= isVote;
+    long delayNanos = scheduler.random.nextLong(SECOND, isVote ? 2 * SECOND : 5 * SECOND);
+    simulation
+        .nodes
+        .keySet()
+        .forEach(other -> simulation.network.delayLink(requester.name, other, delayNanos));
+    scheduleFault(0, () -> loseDisk(node));
+  }
+
+  /** Does what an operator would: waits until all members answer, and forces a recovery. */
+  void recoverWipedMajority() {
+    if (isMajorityWiped) {
+      simulation.history.excludeDestroyedRecords();
+      simulation.listMemberNodes().stream()
+          .filter(
+              node ->
+                  node.isUp()
+                      && String.valueOf(node.replica.getStatus().refusal())
+                          .contains("lost their data"))
+          .findFirst()
+          .ifPresent(this::forceRecovery);
+    }
+  }
+
+  private void scheduleFault(long delayNanos, Runnable step) {
     scheduler.scheduleTask(
-        scheduler.random.nextLong(scheduler.drawEvent(0.6) ? SECOND / 2 : 8 * SECOND), repair);
+        delayNanos,
+        () -> {
+          if (simulation.isLoadRunning()) {
+            step.run();
+          }
+        });
+  }
+
+  private void scheduleRepair(Runnable repair) {
+    long delayNanos =
+        scheduler.random.nextLong(scheduler.drawEvent(0.6) ? SECOND / 2 : 12 * SECOND);
+    if (simulation.isLoadRunning()) {
+      scheduleFault(delayNanos, repair);
+    } else {
+      scheduler.scheduleTask(delayNanos, repair);
+    }
+  }
+
+  private List<SimulatedNode> drawNodes() {
+    return simulation.nodes.values().stream().filter(_ -> scheduler.drawEvent(0.4)).toList();
   }
 
   private void crashNode(SimulatedNode node) {
@@ -87,85 +238,166 @@ final class FaultInjector {
     scheduleRepair(() -> simulation.startNode(node));
   }
 
-  private void loseDisk(SimulatedNode node, List<SimulatedNode> members) {
-    long amnesiacCount = members.stream().filter(SimulatedNode::isAmnesiac).count();
-    if (amnesiacCount < (members.size() - 1) / 2 && getView().epoch() != pendingChangeEpoch) {
-      node.loseDisk(scheduler.drawEvent(0.5) ? 0 : scheduler.random.nextDouble());
+  private void hangNode(SimulatedNode node) {
+    node.isDiskHung = node.isUp() && scheduler.drawEvent(0.5);
+    node.isTrainerHung = !node.isDiskHung;
+  }
+
+  private static void endHang(SimulatedNode node) {
+    node.isDiskHung = false;
+    node.isTrainerHung = false;
+  }
+
+  private void loseData(SimulatedNode node, List<SimulatedNode> members) {
+    switch (scenario) {
+      case LOST_DISKS -> loseDisk(node);
+      case FORCED_RECOVERY -> {
+        scheduler.scheduleTask(10 * SECOND, cutOffNodes(drawNodes(), true));
+        scheduleFault(5 * SECOND, () -> members.forEach(this::forceRecovery));
+      }
+      case WIPED_MAJORITY -> {
+        if (!isMajorityWiped
+            && members.stream().allMatch(SimulatedNode::isServing)
+            && isMembershipStable()) {
+          isMajorityWiped = true;
+          for (SimulatedNode wiped : members.subList(0, members.size() / 2 + 1)) {
+            wiped.replaceDisk(new SimulatedDisk());
+            crashNode(wiped);
+          }
+        }
+      }
+    }
+  }
+
+  private void forceRecovery(SimulatedNode contact) {
+    if (isRecoveryForced || !contact.isRunning()) {
+      return;
+    }
+    ReplicaStatus status = contact.replica.getStatus();
+    ForcedRecovery plan;
+    try {
+      plan =
+          ForcedRecovery.createPlan(contact.name, status, status.missingNames(), Generation.FIRST);
+    } catch (IllegalArgumentException _) {
+      return;
+    }
+    SimulatedNode coordinator = simulation.nodes.get(plan.coordinator());
+    var snapshot =
+        new LogEntry(
+            LogEntry.NONE,
+            plan.view().generation().getFirstCounter(),
+            0,
+            List.of(Set.of(coordinator.name)),
+            0,
+            coordinator.disk.lastEntry.state().beginGeneration(plan.view()));
+    isRecoveryForced = true;
+    simulation.consensus.checkCommit(snapshot, _ -> false);
+    coordinator.restartWithLog(snapshot);
+  }
+
+  private void loseDisk(SimulatedNode node) {
+    int memberCount = getView().members().size() - (getView().epoch() == removalEpoch ? 1 : 0);
+    if (scenario == Scenario.LOST_DISKS && countLostDisks() < (memberCount - 1) / 2) {
+      node.replaceDisk(node.drawOlderDisk());
       crashNode(node);
     }
+  }
+
+  private long countLostDisks() {
+    return simulation.nodes.values().stream().filter(SimulatedNode::hasLostDisk).count();
   }
 
   /** Keeps a round open with the acknowledgement of a node that then forgets it and recovers. */
   private void loseOnlyAcknowledger(SimulatedNode origin, List<SimulatedNode> members) {
     SimulatedNode acknowledger = simulation.drawElement(members);
     for (SimulatedNode other : members) {
-      if (!other.equals(acknowledger) && !other.equals(origin)) {
+      if (!other.equals(acknowledger)) {
         simulation.network.cutLink(origin.name, other.name);
       }
     }
     simulation.history.runStatement(origin);
-    scheduler.scheduleTask(
+    scheduleFault(
         SECOND / 10,
         () -> {
-          if (simulation.isLoadRunning()) {
-            simulation.network.cutLink(origin.name, acknowledger.name);
-            loseDisk(acknowledger, simulation.listMemberNodes());
-          }
+          simulation.network.cutLink(origin.name, acknowledger.name);
+          loseDisk(acknowledger);
         });
     scheduler.scheduleTask(
         scheduler.random.nextLong(SECOND, 4 * SECOND), simulation.network::healLinks);
+  }
+
+  /** Lets a bare majority advance, and then moves some of it to the stale side, without disks. */
+  private void loseCommonMembers(List<SimulatedNode> members) {
+    List<SimulatedNode> shuffled = new ArrayList<>(members);
+    Collections.shuffle(shuffled, scheduler.random);
+    int staleCount = (members.size() - 1) / 2;
+    int movedEndIndex = staleCount + 1 + scheduler.random.nextInt(Math.max(1, staleCount));
+    Runnable heal = cutOffNodes(shuffled.subList(0, staleCount), true);
+    scheduleFault(
+        scheduler.random.nextLong(6 * SECOND),
+        () -> {
+          heal.run();
+          scheduler.scheduleTask(
+              scheduler.random.nextLong(12 * SECOND),
+              cutOffNodes(shuffled.subList(0, movedEndIndex), true));
+          shuffled.subList(staleCount, movedEndIndex).forEach(this::loseDisk);
+        });
   }
 
   /** Leaves one node with old versions while another, which knew the new ones, restarts. */
   private void stallRaft(SimulatedNode node, List<SimulatedNode> members) {
     node.isRaftStalled = true;
     long durationNanos = scheduler.random.nextLong(8 * SECOND);
-    SimulatedNode restarted = simulation.drawElement(members);
-    scheduler.scheduleTask(
-        durationNanos / 2,
-        () -> {
-          if (simulation.isLoadRunning()) {
-            crashNode(restarted);
-          }
-        });
+    scheduleFault(durationNanos / 2, () -> crashNode(simulation.drawElement(members)));
     scheduler.scheduleTask(durationNanos, () -> node.isRaftStalled = false);
   }
 
-  private void partitionNetwork(List<SimulatedNode> members) {
-    List<SimulatedNode> side = members.stream().filter(_ -> scheduler.drawEvent(0.4)).toList();
-    boolean isSymmetric = scheduler.drawEvent(0.7);
+  /** Returns the task that heals this partition, and leaves others in place. */
+  private Runnable cutOffNodes(List<SimulatedNode> side, boolean isSymmetric) {
+    forEachOutwardLink(side, isSymmetric, simulation.network::cutLink);
+    return () -> forEachOutwardLink(side, isSymmetric, simulation.network::healLink);
+  }
+
+  private void forEachOutwardLink(
+      List<SimulatedNode> side, boolean isSymmetric, BiConsumer<String, String> action) {
     for (SimulatedNode inside : side) {
-      for (SimulatedNode outside : members) {
+      for (SimulatedNode outside : simulation.nodes.values()) {
         if (!side.contains(outside)) {
-          simulation.network.cutLink(inside.name, outside.name);
+          action.accept(inside.name, outside.name);
           if (isSymmetric) {
-            simulation.network.cutLink(outside.name, inside.name);
+            action.accept(outside.name, inside.name);
           }
         }
       }
     }
-    scheduleRepair(simulation.network::healLinks);
   }
 
-  private void changeMembers(
-      SimulatedNode node, SimulatedNode leader, List<SimulatedNode> current) {
-    if (leader == null
-        || !leader.isRunning()
-        || current.stream().anyMatch(SimulatedNode::isAmnesiac)) {
+  private void changeMembers(SimulatedNode node, SimulatedNode leader) {
+    if (!leader.isRunning()) {
       return;
     }
     List<Member> members = new ArrayList<>(getView().members());
-    if (members.size() > MINIMUM_MEMBER_COUNT && !node.equals(leader) && scheduler.drawEvent(0.5)) {
+    if (members.size() > MINIMUM_MEMBER_COUNT
+        && countLostDisks() <= (members.size() - 2) / 2
+        && !node.equals(leader)
+        && scheduler.drawEvent(0.6)) {
       members.removeIf(member -> member.name().equals(node.name));
+      removalEpoch = getView().epoch();
     } else {
-      members.add(simulation.createNode());
+      members.add(
+          getView().formerMembers().stream()
+              .filter(_ -> scheduler.drawEvent(0.5))
+              .findFirst()
+              .map(Simulation::createMember)
+              .orElseGet(simulation::createNode));
       simulation.nodes.get(members.getLast().name()).start(members);
     }
-    pendingChangeEpoch = getView().epoch();
-    leader.replica.changeMembers(new SetMembers(pendingChangeEpoch, members));
+    lastChange = new SetMembers(getView().epoch(), members);
+    lastChangeNanos = scheduler.getNowNanos();
+    leader.replica.changeMembers(lastChange);
   }
 
   private View getView() {
-    return simulation.raft.getCommittedState().control().view();
+    return simulation.getCommittedState().control().view();
   }
 }

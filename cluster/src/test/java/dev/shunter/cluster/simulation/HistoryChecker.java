@@ -7,13 +7,17 @@ import dev.shunter.cluster.protocol.CommitRequest;
 import dev.shunter.cluster.simulation.InvariantViolation.Invariant;
 import dev.shunter.cluster.state.BatchId;
 import dev.shunter.cluster.state.BatchSet;
+import dev.shunter.cluster.state.Generation;
+import dev.shunter.cluster.state.RecordBatch;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
 import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 
 /** The clients: they run statements on any node, and check what comes back against P2 and P4. */
@@ -22,8 +26,12 @@ final class HistoryChecker {
   private final List<Long> committedRecords = new ArrayList<>();
   private final Set<BatchId> untrainedBatches = new LinkedHashSet<>();
   private final Map<Long, SortedMap<Long, Integer>> modelsByVersion = new HashMap<>();
+  private final Map<Long, BatchId> batchIds = new HashMap<>();
+
+  /** A superseded generation may serve until it learns of its successor. */
+  private final NavigableMap<Generation, Long> highestVersions = new TreeMap<>();
+
   private long recordCount;
-  private long highestVersion;
 
   HistoryChecker(Simulation simulation) {
     this.simulation = simulation;
@@ -37,6 +45,20 @@ final class HistoryChecker {
     return committedRecords.size();
   }
 
+  void registerBatch(RecordBatch batch) {
+    batch
+        .records()
+        .forEach(record -> batchIds.put(CountingMachine.decodeRecord(record), batch.id()));
+  }
+
+  /** Expects only the records of which a copy is left, after a majority has lost its disks. */
+  void excludeDestroyedRecords() {
+    committedRecords.removeIf(
+        record ->
+            simulation.nodes.values().stream()
+                .noneMatch(node -> node.disk.batches.containsKey(batchIds.get(record))));
+  }
+
   /** Runs a statement; a client that gets a result often sends its next one to another node. */
   CompletableFuture<?> runStatement(SimulatedNode node) {
     var result = new CompletableFuture<CommitResult<SortedMap<Long, Integer>>>();
@@ -44,7 +66,9 @@ final class HistoryChecker {
       return result;
     }
     long record = simulation.scheduler.drawEvent(0.7) ? recordCount++ : -1;
-    long minimumVersion = highestVersion;
+    Generation generation = node.replica.getStatus().view().generation();
+    long minimumVersion =
+        highestVersions.headMap(generation, true).values().stream().reduce(0L, Math::max);
     // Slow statements make the node space its rounds.
     long statementNanos = recordCount % 200 < 100 ? 0 : 100_000_000;
     node.submitRequest(
@@ -57,9 +81,10 @@ final class HistoryChecker {
                 0,
                 () -> {
                   checkVersion(value.model(), minimumVersion);
+                  highestVersions.merge(generation, value.model().version(), Math::max);
                   if (record >= 0) {
                     committedRecords.add(record);
-                    untrainedBatches.add(BatchId.parseRecordId(value.recordId()));
+                    untrainedBatches.add(batchIds.get(record));
                     checkDurability();
                   }
                   if (simulation.isLoadRunning() && simulation.scheduler.drawEvent(0.5)) {
@@ -74,7 +99,7 @@ final class HistoryChecker {
       throw new InvariantViolation(
           Invariant.MONOTONIC_VERSIONS, "version %d after %d", model.version(), minimumVersion);
     }
-    highestVersion = Math.max(highestVersion, model.version());
+
     if (!modelsByVersion
         .computeIfAbsent(model.version(), _ -> model.model())
         .equals(model.model())) {
@@ -85,11 +110,14 @@ final class HistoryChecker {
 
   /** Every committed batch must survive the loss of any minority of the current members. */
   void checkDurability() {
-    BatchSet trained = simulation.raft.getCommittedState().control().trained();
+    if (simulation.faults.hasLostMajority()) {
+      return;
+    }
+    BatchSet trained = simulation.getCommittedState().control().trained();
     untrainedBatches.removeIf(trained::contains);
     List<SimulatedNode> members = simulation.listMemberNodes();
     for (BatchId id : untrainedBatches) {
-      long copyCount = members.stream().filter(node -> node.disk.isAccountableFor(id)).count();
+      long copyCount = members.stream().filter(node -> node.isAccountableFor(id)).count();
       if (copyCount <= (members.size() - 1) / 2) {
         throw new InvariantViolation(
             Invariant.DURABILITY, "%s is on %d of %d disks", id, copyCount, members.size());
@@ -97,15 +125,14 @@ final class HistoryChecker {
     }
   }
 
-  boolean isEveryRecordTrained() {
-    return simulation.listMemberNodes().stream()
+  boolean isEveryRecordTrained(List<SimulatedNode> nodes) {
+    return nodes.stream()
         .map(node -> node.replica.getActiveState().model().model().keySet())
         .allMatch(records -> records.containsAll(committedRecords));
   }
 
   void checkExactlyOnce() {
     simulation
-        .raft
         .getCommittedState()
         .model()
         .model()

@@ -11,6 +11,9 @@ final class InvariantViolation extends RuntimeException {
     EXACTLY_ONCE,
     MONOTONIC_VERSIONS,
     SAME_MODEL,
+    ONE_LOG,
+    NO_FORGOTTEN_VOTE,
+    NO_FORGOTTEN_ENTRY,
     BUDGET,
     LIVENESS
   }

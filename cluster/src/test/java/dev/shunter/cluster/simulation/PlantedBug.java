@@ -7,12 +7,16 @@ enum PlantedBug {
   /** The disk reports a write as durable before its fsync. */
   ACKNOWLEDGE_BEFORE_FSYNC,
 
-  /** An origin's own acknowledgement counts twice. */
+  /** Every acknowledgement also counts as that of the first node. */
   QUORUM_TOO_SMALL,
 
   /** An append does not carry the version that its statements report. */
   NO_VERSION_WRITE_BACK,
 
   /** A restarted node acknowledges without waiting for the batches that it may have forgotten. */
-  NO_RECOVERY_BARRIER
+  NO_RECOVERY_BARRIER,
+  /** A witness that has restarted counts as if it had recovered. */
+  TRUST_RESTARTED_WITNESS,
+  /** A witness of a restart still votes in an election that began before it. */
+  NO_ELECTION_TOKEN
 }

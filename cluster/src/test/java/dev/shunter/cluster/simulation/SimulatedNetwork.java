@@ -2,11 +2,16 @@ package dev.shunter.cluster.simulation;
 
 import static dev.shunter.cluster.simulation.Scheduler.MILLISECOND;
 
+import dev.shunter.cluster.protocol.LogPosition;
 import dev.shunter.cluster.protocol.Message;
 import dev.shunter.cluster.protocol.Message.Acknowledgement;
 import dev.shunter.cluster.protocol.Message.Append;
 import dev.shunter.cluster.protocol.Message.FenceResponse;
+import dev.shunter.cluster.protocol.Message.Status;
+import dev.shunter.cluster.protocol.RaftAdmission;
+import dev.shunter.cluster.protocol.RaftStatus;
 import dev.shunter.cluster.state.BatchSet;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
@@ -18,6 +23,7 @@ final class SimulatedNetwork {
   private final PlantedBug bug;
   private final long meanDelayNanos;
   private final Set<Link> cutLinks = new HashSet<>();
+  private final Map<Link, Long> releaseNanos = new HashMap<>();
   private double lossProbability;
 
   private record Link(String sender, String recipient) {}
@@ -41,8 +47,13 @@ final class SimulatedNetwork {
     cutLinks.clear();
   }
 
-  boolean areConnected(String first, String second) {
-    return !isCut(first, second) && !isCut(second, first);
+  void healLink(String sender, String recipient) {
+    cutLinks.remove(new Link(sender, recipient));
+  }
+
+  /** Holds back the link's messages for {@code durationNanos}, including those in flight. */
+  void delayLink(String sender, String recipient, long durationNanos) {
+    releaseNanos.put(new Link(sender, recipient), scheduler.getNowNanos() + durationNanos);
   }
 
   private boolean isCut(String sender, String recipient) {
@@ -52,16 +63,63 @@ final class SimulatedNetwork {
   void sendMessage(String sender, String recipient, Message original) {
     SimulatedNode node = nodes.get(recipient);
     Message message = applyBug(original);
+    sendTask(
+        sender,
+        recipient,
+        () -> {
+          node.replica.handleMessage(sender, message);
+          if (bug == PlantedBug.QUORUM_TOO_SMALL && message instanceof Acknowledgement) {
+            node.replica.handleMessage("node0", message);
+          }
+        });
+  }
+
+  /** Runs {@code task} on whichever incarnation of the recipient is up when it arrives. */
+  void sendTask(String sender, String recipient, Runnable task) {
+    var link = new Link(sender, recipient);
     if (sender.equals(recipient)) {
-      node.scheduleDelivery(0, sender, message);
-      if (bug == PlantedBug.QUORUM_TOO_SMALL && message instanceof Acknowledgement) {
-        node.scheduleDelivery(0, "phantom", message);
-      }
+      nodes.get(recipient).scheduleTask(0, task);
     } else if (!isCut(sender, recipient) && !scheduler.drawEvent(lossProbability)) {
       do {
-        node.scheduleDelivery(scheduler.drawDelay(meanDelayNanos), sender, message);
+        scheduleDelivery(link, 0, task);
       } while (scheduler.drawEvent(lossProbability / 2));
     }
+  }
+
+  private void scheduleDelivery(Link link, long delayNanos, Runnable task) {
+    scheduler.scheduleTask(
+        delayNanos + scheduler.drawDelay(meanDelayNanos),
+        () -> {
+          long heldNanos = releaseNanos.getOrDefault(link, 0L) - scheduler.getNowNanos();
+          if (heldNanos > 0) {
+            scheduleDelivery(link, heldNanos, task);
+          } else {
+            nodes.get(link.recipient()).runTask(task);
+          }
+        });
+  }
+
+  private static Status markJoined(Status status) {
+    RaftStatus raft = status.raft();
+    RaftAdmission actual = raft.admission();
+    var claimed =
+        new RaftAdmission(
+            actual.mode(),
+            true,
+            actual.minimumTerm(),
+            0,
+            LogPosition.NONE,
+            actual.token(),
+            actual.peerTokens());
+    return new Status(
+        status.incarnation(),
+        status.clusterId(),
+        status.epoch(),
+        status.state(),
+        status.appliedVersion(),
+        new RaftStatus(raft.term(), raft.lastEntry(), raft.leader(), raft.voterGroups(), claimed),
+        status.readableFormats(),
+        status.generation());
   }
 
   private Message applyBug(Message message) {
@@ -71,6 +129,7 @@ final class SimulatedNetwork {
       case FenceResponse response when bug == PlantedBug.NO_RECOVERY_BARRIER ->
           new FenceResponse(
               response.barrierId(), response.incarnation(), response.isRecovered(), BatchSet.EMPTY);
+      case Status status when bug == PlantedBug.TRUST_RESTARTED_WITNESS -> markJoined(status);
       default -> message;
     };
   }

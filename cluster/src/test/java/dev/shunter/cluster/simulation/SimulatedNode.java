@@ -13,28 +13,30 @@ import dev.shunter.cluster.protocol.Message;
 import dev.shunter.cluster.protocol.RaftAdmission;
 import dev.shunter.cluster.protocol.Replica;
 import dev.shunter.cluster.protocol.Ticks;
+import dev.shunter.cluster.state.BatchId;
 import dev.shunter.cluster.state.BatchSet;
 import dev.shunter.cluster.state.Command;
 import dev.shunter.cluster.state.RecordBatch;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.SortedMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 
 /** A process that runs the real {@link Replica} on a skewed clock, and can pause and crash. */
 final class SimulatedNode implements Environment {
-  /** A recovery that takes less cannot have used the fallback for a lost majority. */
-  private static final long VERIFIED_RECOVERY_NANOS = 2900 * MILLISECOND;
 
   final String name;
-  final SimulatedDisk disk = new SimulatedDisk();
+  SimulatedDisk disk = new SimulatedDisk();
   Replica<SortedMap<Long, Integer>> replica;
-  RaftAdmission admission = RaftAdmission.CLOSED;
-
-  /** The number of Raft entries that the node has applied, which is also what its disk holds. */
-  int appliedCount;
+  SimulatedRaft raft;
+  boolean isDiskHung;
+  boolean isTrainerHung;
 
   /** Whether the node receives no Raft entries, although its streams work. */
   boolean isRaftStalled;
@@ -43,12 +45,17 @@ final class SimulatedNode implements Environment {
   private final Scheduler scheduler;
   private final double clockRate;
   private final long clockOffsetNanos;
-  private final long wallOffsetMillis;
+
   private final long meanSyncNanos;
   private final List<Runnable> deferredTasks = new ArrayList<>();
+  private final List<SimulatedDisk> backups = new ArrayList<>();
+
+  /** The batches that lost disks held, until the node has recovered. */
+  private final Set<BatchId> forgottenBatches = new HashSet<>();
+
   private CommitQueue<SortedMap<Long, Integer>> queue;
-  private int generation;
-  private long startNanos;
+  private int incarnationCount;
+
   private boolean isPaused;
   private boolean isRecovered;
   private boolean hasLostDisk;
@@ -59,7 +66,7 @@ final class SimulatedNode implements Environment {
     scheduler = simulation.scheduler;
     clockRate = scheduler.random.nextDouble(0.98, 1.02);
     clockOffsetNanos = scheduler.random.nextLong();
-    wallOffsetMillis = 1_800_000_000_000L + scheduler.random.nextLong(60_000);
+
     meanSyncNanos = scheduler.random.nextLong(MILLISECOND / 5, 5 * MILLISECOND);
   }
 
@@ -76,8 +83,13 @@ final class SimulatedNode implements Environment {
   }
 
   /** Returns whether the node counts against the number of disks that the cluster may lose. */
-  boolean isAmnesiac() {
-    return hasLostDisk || disk.hasForgotten();
+  boolean hasLostDisk() {
+    return hasLostDisk;
+  }
+
+  /** Returns whether the batch is here, or was lost in a failure that is not yet repaired. */
+  boolean isAccountableFor(BatchId id) {
+    return disk.batches.containsKey(id) || forgottenBatches.contains(id);
   }
 
   void start(List<Member> members) {
@@ -85,28 +97,49 @@ final class SimulatedNode implements Environment {
       return;
     }
     queue = new CommitQueue<>();
-    startNanos = scheduler.getNowNanos();
-    replica = new Replica<>(name, members, disk.readBatches(), new CountingMachine(), queue, this);
+    raft =
+        new SimulatedRaft(
+            simulation, this, members.stream().map(Member::name).collect(Collectors.toSet()));
+    replica =
+        new Replica<>(
+            name,
+            members,
+            BatchSet.collectRecords(disk.batches.values()),
+            new CountingMachine(),
+            queue,
+            this);
     replica.getPermitGrantor().setBudget(BudgetChecker.BUDGET);
-    simulation.raft.replayLog(this);
+    replica.handleAppliedState(disk.committedEntry.state());
     runTick();
   }
 
   /** Ends the process. Writes that were not fsynced are lost. */
   void crash() {
     replica = null;
-    generation++;
+    incarnationCount++;
     isPaused = false;
     isRecovered = false;
     deferredTasks.clear();
-    admission = RaftAdmission.CLOSED;
+    raft = null;
+    isDiskHung = false;
   }
 
-  void loseDisk(double keptShare) {
+  void createBackup() {
+    backups.add(disk.createBackup());
+  }
+
+  /** Returns an empty disk, or a copy of any earlier one. */
+  SimulatedDisk drawOlderDisk() {
+    return backups.isEmpty() || scheduler.drawEvent(0.4)
+        ? new SimulatedDisk()
+        : simulation.drawElement(backups).createBackup();
+  }
+
+  void replaceDisk(SimulatedDisk replacement) {
     crash();
     hasLostDisk = true;
-    disk.rollBack(keptShare);
-    appliedCount = (int) (appliedCount * keptShare);
+    forgottenBatches.addAll(disk.batches.keySet());
+    disk = replacement;
   }
 
   void pause() {
@@ -117,18 +150,13 @@ final class SimulatedNode implements Environment {
     isPaused = false;
     List<Runnable> tasks = List.copyOf(deferredTasks);
     deferredTasks.clear();
-    tasks.forEach(Runnable::run);
+    tasks.forEach(this::runTask);
   }
 
   void submitRequest(CommitRequest<SortedMap<Long, Integer>> request) {
     if (queue.addRequest(request)) {
       scheduleTask(0, replica::startRound);
     }
-  }
-
-  /** A message reaches whichever incarnation runs when it arrives. */
-  void scheduleDelivery(long delayNanos, String sender, Message message) {
-    scheduler.scheduleTask(delayNanos, () -> runTask(() -> replica.handleMessage(sender, message)));
   }
 
   void runTask(Runnable task) {
@@ -140,19 +168,15 @@ final class SimulatedNode implements Environment {
   }
 
   private void runTick() {
-    replica.handleRaftStatus(simulation.raft.getStatus(this));
+    if (!isDiskHung) {
+      replica.handleRaftStatus(raft.pollStatus());
+    }
+    raft.handleTick();
     replica.handleTick();
     if (!isRecovered && replica.getStatus().state() != State.RECOVERING) {
       isRecovered = true;
       hasLostDisk = false;
-      // A member that used the fallback cannot vouch for the batches that it has forgotten itself.
-      boolean areWitnessesComplete =
-          simulation.listMemberNodes().stream()
-              .noneMatch(
-                  other -> !other.equals(this) && !other.hasLostDisk && other.disk.hasForgotten());
-      if (scheduler.getNowNanos() - startNanos < VERIFIED_RECOVERY_NANOS && areWitnessesComplete) {
-        disk.clearForgotten();
-      }
+      forgottenBatches.clear();
     }
     scheduleTask(Ticks.INTERVAL.toNanos(), this::runTick);
   }
@@ -168,22 +192,17 @@ final class SimulatedNode implements Environment {
   }
 
   @Override
-  public long getWallMillis() {
-    return wallOffsetMillis + scheduler.getNowNanos() / MILLISECOND;
-  }
-
-  @Override
   public long nextRandomLong() {
     return scheduler.random.nextLong();
   }
 
   @Override
   public void scheduleTask(long delayNanos, Runnable task) {
-    int scheduledGeneration = generation;
+    int scheduledCount = incarnationCount;
     scheduler.scheduleTask(
         convertToTrueNanos(delayNanos),
         () -> {
-          if (generation == scheduledGeneration) {
+          if (incarnationCount == scheduledCount) {
             runTask(task);
           }
         });
@@ -196,26 +215,61 @@ final class SimulatedNode implements Environment {
 
   @Override
   public <T> void computeInBackground(Supplier<T> computation, Consumer<T> callback) {
-    scheduleTask(scheduler.random.nextLong(SECOND / 4), () -> callback.accept(computation.get()));
+    scheduleUnlessHung(
+        scheduler.random.nextLong(SECOND / 4),
+        () -> isTrainerHung,
+        () -> callback.accept(computation.get()));
+  }
+
+  private void scheduleUnlessHung(long delayNanos, BooleanSupplier isHung, Runnable task) {
+    scheduleTask(
+        delayNanos,
+        () -> {
+          if (isHung.getAsBoolean()) {
+            scheduleUnlessHung(SECOND, isHung, task);
+          } else {
+            task.run();
+          }
+        });
+  }
+
+  private void scheduleDiskAccess(Runnable task) {
+    scheduleUnlessHung(scheduler.drawDelay(meanSyncNanos), () -> isDiskHung, task);
   }
 
   @Override
   public void appendCommand(Command command) {
-    simulation.raft.appendCommand(this, command);
+    scheduleDiskAccess(() -> raft.appendCommand(command));
+  }
+
+  @Override
+  public void setVoters(Set<String> names) {
+    raft.setVoters(names);
+  }
+
+  @Override
+  public void discardRaftState() {
+    restartWithLog(LogEntry.NONE);
+  }
+
+  void restartWithLog(LogEntry snapshot) {
+    crash();
+    disk.replaceRaftState(snapshot);
+    scheduler.scheduleTask(SECOND, () -> simulation.startNode(this));
   }
 
   @Override
   public void setRaftAdmission(RaftAdmission newAdmission) {
-    admission = newAdmission;
+    raft.admission = newAdmission;
   }
 
   @Override
   public void writeBatch(RecordBatch batch, Runnable onDurable) {
     boolean isEarly = simulation.bug == PlantedBug.ACKNOWLEDGE_BEFORE_FSYNC;
-    scheduleTask(
-        scheduler.drawDelay(meanSyncNanos),
+    simulation.history.registerBatch(batch);
+    scheduleDiskAccess(
         () -> {
-          disk.syncBatch(batch);
+          disk.batches.put(batch.id(), batch);
           if (!isEarly) {
             onDurable.run();
           }
@@ -226,7 +280,18 @@ final class SimulatedNode implements Environment {
   }
 
   @Override
-  public void truncateBatches(BatchSet trained) {
-    disk.truncateBatches(trained);
+  public void readBatches(BatchSet batches, Consumer<List<RecordBatch>> callback) {
+    scheduleDiskAccess(
+        () ->
+            callback.accept(
+                disk.batches.values().stream()
+                    .filter(batch -> batches.contains(batch.id()))
+                    .limit(50)
+                    .toList()));
+  }
+
+  @Override
+  public void truncateBatches(BatchSet trainedByAll, BatchSet trained) {
+    disk.batches.keySet().removeIf(trainedByAll::contains);
   }
 }

@@ -5,10 +5,15 @@ import static dev.shunter.cluster.simulation.Scheduler.SECOND;
 
 import dev.shunter.cluster.Member;
 import dev.shunter.cluster.simulation.InvariantViolation.Invariant;
+import dev.shunter.cluster.state.AppliedState;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 
@@ -21,7 +26,8 @@ final class Simulation {
   final PlantedBug bug;
   final Map<String, SimulatedNode> nodes = new LinkedHashMap<>();
   final SimulatedNetwork network;
-  final SimulatedRaft raft;
+  final ConsensusChecker consensus;
+  final FaultInjector faults;
   final HistoryChecker history;
   private final BudgetChecker budget;
   private final List<Member> initialMembers = new ArrayList<>();
@@ -41,7 +47,8 @@ final class Simulation {
     this.bug = bug;
     scheduler = new Scheduler(seed);
     network = new SimulatedNetwork(scheduler, nodes, bug);
-    raft = new SimulatedRaft(this);
+    consensus = new ConsensusChecker(this);
+    faults = new FaultInjector(this);
     history = new HistoryChecker(this);
     budget = new BudgetChecker(this);
     for (int count = drawElement(List.of(3, 3, 3, 4, 5, 5, 7)); count > 0; count--) {
@@ -51,10 +58,12 @@ final class Simulation {
 
   Summary run() {
     nodes.values().forEach(this::startNode);
+    faults.interruptFounding();
     runUntilTrue("the first start", this::isEveryMemberServing);
 
     loadEndNanos = scheduler.getNowNanos() + FAULT_PHASE_NANOS;
-    var faults = new FaultInjector(this);
+    scheduler.repeatTask(
+        SECOND / 2, loadEndNanos, () -> drawElement(listMemberNodes()).createBackup());
     scheduler.repeatTask(
         scheduler.random.nextLong(SECOND / 2, 4 * SECOND), loadEndNanos, faults::injectFault);
     scheduler.repeatTask(
@@ -67,14 +76,29 @@ final class Simulation {
     scheduler.runUntil(loadEndNanos);
 
     faults.repairAll();
-    runUntilTrue("recovery", () -> isEveryMemberServing() && history.isEveryRecordTrained());
+    runUntilTrue(
+        "recovery",
+        () -> {
+          faults.recoverWipedMajority();
+          return isEveryMemberServing() && history.isEveryRecordTrained(listMemberNodes());
+        });
     for (SimulatedNode node : listMemberNodes()) {
       runUntilTrue("a statement on " + node.name, () -> tryStatement(node));
     }
+    checkLastingMinorityFailure();
     history.checkExactlyOnce();
     budget.checkBusyTime();
     return new Summary(
         scheduler.getEventCount(), history.getCommittedCount(), budget.getExperimentCount());
+  }
+
+  /** The others must serve and train while the leader, and perhaps more, stay failed. */
+  private void checkLastingMinorityFailure() {
+    runUntilTrue(
+        "the last change of members", () -> isEveryMemberServing() && faults.isMembershipStable());
+    List<SimulatedNode> survivors = faults.failMinority();
+    runUntilTrue("a statement of the majority", () -> tryStatement(drawElement(survivors)));
+    runUntilTrue("training by the majority", () -> history.isEveryRecordTrained(survivors));
   }
 
   /** Also true for a node that a pending change has removed since. */
@@ -89,7 +113,13 @@ final class Simulation {
     while (!condition.getAsBoolean()) {
       if (scheduler.getNowNanos() > deadlineNanos) {
         List<String> refusals =
-            listMemberNodes().stream().map(node -> node.replica.getStatus().refusal()).toList();
+            listMemberNodes().stream()
+                .map(
+                    node ->
+                        node.isUp()
+                            ? node.replica.getStatus().refusal() + " " + node.raft.pollStatus()
+                            : "down")
+                .toList();
         throw new InvariantViolation(Invariant.LIVENESS, "%s timed out: %s", description, refusals);
       }
       scheduler.runUntil(scheduler.getNowNanos() + 250 * MILLISECOND);
@@ -105,18 +135,45 @@ final class Simulation {
   }
 
   Member createNode() {
-    var member = new Member("node" + nodes.size(), "localhost", 0);
+    var member = createMember("node" + nodes.size());
     nodes.put(member.name(), new SimulatedNode(member.name(), this));
     return member;
   }
 
-  /** Starts a node with a configuration that lists the current members. */
+  /**
+   * Starts a node whose configuration lists the current members, or all that there ever were, or
+   * only the first ones. Nothing would tell a node with both that list and an old disk of the
+   * others.
+   */
   void startNode(SimulatedNode node) {
-    node.start(getMembers());
+    Set<String> names = new TreeSet<>(Set.of(node.name));
+    if (scheduler.drawEvent(0.3)) {
+      names.addAll(nodes.keySet());
+    } else {
+      (node.hasLostDisk() || scheduler.drawEvent(0.5) ? getMembers() : initialMembers)
+          .forEach(member -> names.add(member.name()));
+    }
+    node.start(names.stream().map(Simulation::createMember).toList());
+  }
+
+  static Member createMember(String name) {
+    return new Member(name, "localhost", 1);
+  }
+
+  AppliedState<SortedMap<Long, Integer>> getCommittedState() {
+    return consensus.getCommittedEntry().state();
+  }
+
+  /** Returns the leader of the highest term, or any member if there is none. */
+  SimulatedNode findLeader() {
+    return listMemberNodes().stream()
+        .max(
+            Comparator.comparing(node -> node.isUp() && node.raft.isLeader() ? node.disk.term : -1))
+        .orElseThrow();
   }
 
   private List<Member> getMembers() {
-    List<Member> members = raft.getCommittedState().control().view().members();
+    List<Member> members = getCommittedState().control().view().members();
     return members.isEmpty() ? initialMembers : members;
   }
 

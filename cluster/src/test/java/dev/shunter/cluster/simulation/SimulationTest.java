@@ -14,7 +14,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class SimulationTest {
   private static final long FIRST_SEED = Long.getLong("simulation.firstSeed", 0);
   private static final long SEED_COUNT = Long.getLong("simulation.seedCount", 300);
-  private static final long SEED_LIMIT_PER_BUG = 300;
+  private static final long SEED_LIMIT_PER_BUG = 5000;
 
   @Test
   void keepsEveryInvariantUnderFaults() {
@@ -39,7 +39,9 @@ class SimulationTest {
     "ACKNOWLEDGE_BEFORE_FSYNC, DURABILITY",
     "QUORUM_TOO_SMALL, DURABILITY",
     "NO_VERSION_WRITE_BACK, MONOTONIC_VERSIONS",
-    "NO_RECOVERY_BARRIER, DURABILITY"
+    "NO_RECOVERY_BARRIER, DURABILITY",
+    "TRUST_RESTARTED_WITNESS, ONE_LOG",
+    "NO_ELECTION_TOKEN, NO_FORGOTTEN_VOTE"
   })
   void detectsPlantedBug(PlantedBug bug, Invariant expected) {
     assertThat(

@@ -36,8 +36,7 @@ class BatchSetTest {
       BatchId id = drawId();
 
       assertThat(leftSet.add(rightSet)).isEqualTo(BatchSet.copyOf(union));
-      assertThat(leftSet.subtract(rightSet).listIds())
-          .containsExactlyInAnyOrderElementsOf(difference);
+      assertThat(leftSet.subtract(rightSet)).isEqualTo(BatchSet.copyOf(difference));
       assertThat(leftSet.containsAll(rightSet)).isEqualTo(left.containsAll(right));
       assertThat(leftSet.contains(id)).isEqualTo(left.contains(id));
     }

@@ -3,9 +3,10 @@ package dev.shunter.cluster.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.shunter.cluster.UnreadableDataException;
 import dev.shunter.cluster.state.BatchId;
 import dev.shunter.cluster.state.BatchSet;
-import dev.shunter.cluster.state.Codec.UnsupportedFormatException;
+import dev.shunter.cluster.state.BatchSet.Range;
 import dev.shunter.cluster.state.RecordBatch;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -13,7 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.LongStream;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -23,12 +24,21 @@ class BatchLogTest {
 
   private BatchLog openLog() throws IOException {
     readSequences.clear();
-    return new BatchLog(
-        directory, Runnable::run, batch -> readSequences.add(batch.id().sequence()));
+    var log = new BatchLog(directory, Runnable::run);
+    for (BatchSet unread = log.listBatches(); !unread.isEmpty(); ) {
+      List<RecordBatch> batches = log.readBatches(unread);
+      batches.forEach(batch -> readSequences.add(batch.id().sequence()));
+      unread = unread.subtract(BatchSet.collectRecords(batches));
+    }
+    return log;
   }
 
   private static RecordBatch createBatch(long sequence, int size) {
     return new RecordBatch(new BatchId(7, sequence), 1, List.of(new byte[size]));
+  }
+
+  private static BatchSet createRange(long first, long last) {
+    return new BatchSet(Map.of(7L, List.of(new Range(first, last))));
   }
 
   private Path getFirstSegment() throws IOException {
@@ -53,17 +63,15 @@ class BatchLogTest {
   }
 
   @Test
-  void deletesOnlyOldSegmentsWhoseBatchesAreTrained() throws IOException {
+  void deletesOnlyOldSegmentsThatEveryMemberHasTrained() throws IOException {
     int segmentCount = BatchLog.RETAINED_SEGMENT_COUNT + 4;
     try (BatchLog log = openLog()) {
       for (int sequence = 0; sequence < segmentCount; sequence++) {
         log.appendBatches(List.of(createBatch(sequence, BatchLog.SEGMENT_SIZE / 2)));
       }
-      log.truncate(
-          BatchSet.copyOf(
-              LongStream.range(1, segmentCount)
-                  .mapToObj(sequence -> new BatchId(7, sequence))
-                  .toList()));
+      log.truncate(createRange(1, 1), createRange(1, segmentCount));
+      assertThat(log.listBatches().contains(new BatchId(7, 2))).isTrue();
+      log.truncate(createRange(1, segmentCount), createRange(1, segmentCount));
     }
     openLog().close();
     assertThat(readSequences).startsWith(0L, 3L, 4L).hasSize(segmentCount - 2);
@@ -75,7 +83,7 @@ class BatchLogTest {
     ByteBuffer frame = Frames.createFrame(new byte[] {99, 0});
     DurableFiles.writeFile(getFirstSegment(), frame);
     assertThatThrownBy(this::openLog)
-        .isInstanceOf(UnsupportedFormatException.class)
+        .isInstanceOf(UnreadableDataException.class)
         .hasMessageContaining("format version 99");
   }
 }

@@ -9,6 +9,9 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -20,6 +23,13 @@ import picocli.CommandLine.Spec;
 @SuppressWarnings("NullAway.Init")
 public final class ClusterCommand {
   private static final String MEMBER_LABEL = "NAME=HOST:PORT";
+
+  private static final String RECOVERY_RISKS =
+      """
+      A forced recovery removes the missing members, and continues at a much higher model version.
+      Confirmed observations that only they hold are missing until they run again with their data.
+      If they still serve behind a partition, their clients see lower versions until it heals.\
+      """;
 
   @Spec private CommandSpec specification;
 
@@ -65,6 +75,24 @@ public final class ClusterCommand {
       @Parameters(paramLabel = MEMBER_LABEL, converter = MemberConverter.class)
           Member replacement) {
     return changeMembers(options, admin -> admin.replaceMember(name, replacement));
+  }
+
+  @Command(
+      name = "force-recover",
+      description = {
+        "Continues without members that are lost for good, when the others wait for them.",
+        RECOVERY_RISKS
+      })
+  public int forceRecovery(
+      @Mixin ConnectionOptions options,
+      @Parameters(paramLabel = "NAME", arity = "0..*", description = "Every missing member.")
+          @Nullable Set<String> names) {
+    return changeMembers(
+        options,
+        admin -> {
+          getOutput().println(RECOVERY_RISKS);
+          admin.forceRecovery(names == null ? Set.of() : names);
+        });
   }
 
   @Command(
@@ -142,6 +170,10 @@ public final class ClusterCommand {
               hasModel ? status.modelVersion() : "-",
               hasModel ? "%08x".formatted(status.modelChecksum()) : "-");
     }
+    members.stream()
+        .map(MemberStatus::refusal)
+        .filter(Objects::nonNull)
+        .forEach(getOutput()::println);
   }
 
   private PrintWriter getOutput() {

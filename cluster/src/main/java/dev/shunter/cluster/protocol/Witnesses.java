@@ -1,0 +1,130 @@
+package dev.shunter.cluster.protocol;
+
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+
+/**
+ * The nodes that have answered a recovering node, which counts as one of them. Decides whether they
+ * must know of every election and committed entry; journal/cluster-restart-rule.md has the proof.
+ */
+final class Witnesses {
+  private final Peers peers;
+  private final Map<String, RaftStatus> logs = new TreeMap<>();
+  private final Set<String> joinedNames = new HashSet<>();
+
+  /** Collects the peers that have answered this node's current token and meet {@code condition}. */
+  Witnesses(Peers peers, Predicate<RaftAdmission> condition) {
+    this.peers = peers;
+    logs.put(peers.getLocalName(), peers.getRaftStatus());
+    Predicate<RaftAdmission> hasAnswered =
+        admission ->
+            Objects.equals(admission.peerTokens().get(peers.getLocalName()), peers.getToken());
+    peers
+        .getHeartbeats()
+        .forEach(
+            (name, status) -> {
+              if (status.raft().matchesAdmission(hasAnswered.and(condition))) {
+                logs.put(name, status.raft());
+                if (status.hasJoined()) {
+                  joinedNames.add(name);
+                }
+              }
+            });
+  }
+
+  Map<String, RaftStatus> getLogs() {
+    return logs;
+  }
+
+  long getHighestTerm() {
+    return logs.values().stream().mapToLong(RaftStatus::term).max().orElseThrow();
+  }
+
+  /** Ignores a node that is catching up to become a voter, whose log can be longer than all. */
+  LogPosition getLastVoterEntry() {
+    return findVoters(_ -> true).stream()
+        .map(logs::get)
+        .map(RaftStatus::lastEntry)
+        .max(Comparator.naturalOrder())
+        .orElseThrow();
+  }
+
+  /** Returns whether these witnesses suffice to resume the cluster, or to found it. */
+  boolean isSufficient() {
+    if (peers.isUnfounded()) {
+      return findMissingNames().isEmpty() && findDisagreeingNames().isEmpty();
+    }
+    List<Set<String>> groups = getVoterGroups();
+    return groups.stream()
+            .allMatch(voters -> countAmong(voters, joinedNames) > getMinoritySize(voters))
+        // Logs that may be old need not list every member.
+        || (groups.stream().allMatch(this::hasIntactQuorum)
+            && findMissingNames().stream().allMatch(this::isVoter));
+  }
+
+  /** Returns whether every majority of {@code voters} has a witness that has forgotten nothing. */
+  private boolean hasIntactQuorum(Set<String> voters) {
+    long presentCount = countAmong(voters, logs.keySet());
+    long restartedCount = presentCount - countAmong(voters, joinedNames);
+    int oldDiskLimit = voters.size() == 1 ? 0 : Math.max(1, getMinoritySize(voters));
+    long suspectCount =
+        Math.max(Math.min(restartedCount, oldDiskLimit), countAmong(voters, findEmptyNames()));
+    return presentCount - suspectCount > getMinoritySize(voters);
+  }
+
+  boolean isVoter(String name) {
+    return getVoterGroups().stream().anyMatch(voters -> voters.contains(name));
+  }
+
+  /** Returns the nodes that may be members and have not answered. */
+  Set<String> findMissingNames() {
+    Set<String> names = peers.listPossibleMembers();
+    getVoterGroups().forEach(names::addAll);
+    names.removeAll(logs.keySet());
+    return names;
+  }
+
+  List<String> findEmptyNames() {
+    return findVoters(RaftStatus::isLogEmpty);
+  }
+
+  /** Returns the founding members whose configurations list other members than this node's. */
+  List<String> findDisagreeingNames() {
+    return findVoters(
+        log ->
+            !log.voterGroups().isEmpty()
+                && !log.voterGroups().equals(peers.getRaftStatus().voterGroups()));
+  }
+
+  private List<String> findVoters(Predicate<RaftStatus> condition) {
+    return logs.entrySet().stream()
+        .filter(log -> condition.test(log.getValue()))
+        .map(Map.Entry::getKey)
+        .filter(this::isVoter)
+        .toList();
+  }
+
+  private List<Set<String>> getVoterGroups() {
+    RaftStatus longest =
+        Collections.max(logs.values(), Comparator.comparing(RaftStatus::lastEntry));
+    return longest.isLogEmpty() || longest.voterGroups().isEmpty()
+        ? List.of(Set.copyOf(peers.getView().getMemberNames()))
+        : longest.voterGroups();
+  }
+
+  private static int getMinoritySize(Set<String> voters) {
+    return (voters.size() - 1) / 2;
+  }
+
+  private static long countAmong(Set<String> voters, Collection<String> names) {
+    return names.stream().filter(voters::contains).count();
+  }
+}

@@ -1,0 +1,77 @@
+package dev.shunter.cluster;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** Forwards one node's connections to another, so that a test can cut them. */
+final class LinkProxy implements Closeable {
+  private final ServerSocket listener = new ServerSocket(0, 16, InetAddress.getLoopbackAddress());
+  private final Set<Socket> sockets = ConcurrentHashMap.newKeySet();
+  private final int targetPort;
+  private boolean isCut;
+
+  LinkProxy(int targetPort) throws IOException {
+    this.targetPort = targetPort;
+    Thread.startVirtualThread(this::acceptConnections);
+  }
+
+  int getPort() {
+    return listener.getLocalPort();
+  }
+
+  synchronized void setCut(boolean shouldCut) throws IOException {
+    isCut = shouldCut;
+    if (isCut) {
+      for (Socket socket : sockets) {
+        socket.close();
+      }
+    }
+  }
+
+  private void acceptConnections() {
+    try {
+      while (true) {
+        Socket source = listener.accept();
+        Thread.startVirtualThread(() -> forwardConnection(source));
+      }
+    } catch (IOException _) {
+      // The proxy is closed.
+    }
+  }
+
+  private void forwardConnection(Socket source) {
+    try (source;
+        var target = new Socket(InetAddress.getLoopbackAddress(), targetPort)) {
+      synchronized (this) {
+        if (isCut) {
+          return;
+        }
+        sockets.add(source);
+      }
+      Thread.startVirtualThread(() -> copyBytes(target, source));
+      copyBytes(source, target);
+    } catch (IOException _) {
+      // The target is down.
+    }
+    sockets.remove(source);
+  }
+
+  private static void copyBytes(Socket from, Socket to) {
+    try (to) {
+      to.setTcpNoDelay(true);
+      from.getInputStream().transferTo(to.getOutputStream());
+    } catch (IOException _) {
+      // One end has closed the connection.
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    listener.close();
+  }
+}

@@ -1,0 +1,112 @@
+package dev.shunter.cluster;
+
+import static dev.shunter.cluster.LocalCluster.TIMEOUT;
+import static dev.shunter.cluster.LocalCluster.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.shunter.cluster.admin.ClusterAdmin;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Real Ratis servers in situations where a second history could begin. */
+class SplitBrainTest {
+  private static final Duration REFUSAL_DURATION = Duration.ofSeconds(8);
+
+  @TempDir Path directory;
+
+  @Test
+  void keepsRemovedMembersFromFormingAMajorityWithAWipedOne() throws Exception {
+    try (var cluster = new LocalCluster(directory, 5);
+        var admin = cluster.connectAdmin()) {
+      cluster.createProxies();
+      cluster.startAndWait(0, 1, 2, 3, 4);
+      cluster.stopNode(3);
+      cluster.stopNode(4);
+      admin.removeMember("node3");
+      admin.removeMember("node4");
+      cluster.commitRecords(2, 20);
+
+      cluster.partitionNodes(Set.of(0, 1));
+      cluster.stopNode(2);
+      cluster.wipeDisk(2);
+      for (int index = 2; index < 5; index++) {
+        cluster.startNode(index);
+      }
+      cluster.commitRecords(0, 20);
+      assertThat(cluster.getNode(3).waitUntilReady(REFUSAL_DURATION)).isFalse();
+      cluster.waitForRefusal(2, "waits for node0, node1;");
+
+      cluster.partitionNodes(Set.of());
+      cluster.waitForRefusal(3, "it was removed");
+      assertThat(cluster.getNode(2).waitUntilReady(TIMEOUT)).isTrue();
+      assertThat(admin.listMembers()).hasSize(3);
+      cluster.stopNode(3);
+      cluster.stopNode(4);
+      cluster.assertRecordsTrainedOnce();
+    }
+  }
+
+  @Test
+  void fencesAMajorityThatAnOperatorAbandonedAndMergesItsRecords() throws Exception {
+    try (var cluster = new LocalCluster(directory, 3);
+        var admin = new ClusterAdmin(List.of(cluster.getMembers().getFirst()), null, TIMEOUT)) {
+      cluster.createProxies();
+      cluster.startAndWait(0, 1, 2);
+      cluster.commitRecords(0, 20);
+      assertThatThrownBy(() -> admin.forceRecovery(Set.of()))
+          .hasMessageContaining("needs no recovery");
+      cluster.partitionNodes(Set.of(0));
+      cluster.commitRecords(1, 20);
+      waitUntil("the majority has trained", () -> cluster.countConfirmedRecords(1) == 40);
+      cluster.commitRecords(1, 1);
+
+      cluster.waitForRefusal(0, "waits for node1, node2");
+      assertThatThrownBy(() -> admin.forceRecovery(Set.of("node1")))
+          .hasMessageContaining("exactly the missing members [node1, node2]");
+      admin.forceRecovery(Set.of("node1", "node2"));
+      cluster.commitRecords(0, 20);
+
+      cluster.partitionNodes(Set.of());
+      cluster.waitForRefusal(1, "the cluster has all its observations");
+      cluster.waitForRefusal(2, "the cluster has all its observations");
+      admin.addMember(cluster.getMembers().get(1));
+      admin.addMember(cluster.getMembers().get(2));
+      cluster.commitRecords(2, 20);
+      cluster.assertRecordsTrainedOnce();
+    }
+  }
+
+  @Test
+  void electsNoLeaderFromADiskThatListsOneMember() throws Exception {
+    try (var cluster = new LocalCluster(directory, 1)) {
+      cluster.startAndWait(0);
+      cluster.stopNode(0);
+      cluster.backUpDisk(0);
+      List<Member> added = List.of(cluster.configureMember(), cluster.configureMember());
+      for (int index = 0; index < 3; index++) {
+        cluster.startNode(index);
+      }
+      try (var admin = cluster.connectAdmin()) {
+        admin.addMember(added.getFirst());
+        admin.addMember(added.getLast());
+      }
+      cluster.commitRecords(1, 20);
+      cluster.assertRecordsTrainedOnce();
+      cluster.commitRecords(1, 1);
+      cluster.close();
+
+      cluster.restoreDisk(0);
+      cluster.startNode(0);
+      assertThat(cluster.getNode(0).waitUntilReady(REFUSAL_DURATION)).isFalse();
+      assertThat(cluster.getNode(0).isLeader()).isFalse();
+      cluster.startAndWait(1, 2);
+      cluster.commitRecords(0, 1);
+      cluster.assertRecordsTrainedOnce();
+    }
+  }
+}

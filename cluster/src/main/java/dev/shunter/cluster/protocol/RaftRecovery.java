@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Predicate;
 
 /**
@@ -123,8 +124,9 @@ final class RaftRecovery {
     minimumTerm = Math.max(minimumTerm, minimumVoteTerm);
     Predicate<RaftAdmission> isFenced = admission -> admission.minimumTerm() >= minimumVoteTerm;
     var witnesses = new Witnesses(peers, isFenced);
-    if (peers.getRaftStatus().matchesAdmission(isFenced) && witnesses.isSufficient()) {
-      minimumLastEntry = witnesses.getLastVoterEntry();
+    Optional<LogPosition> electableLog = witnesses.findElectableLog();
+    if (peers.getRaftStatus().matchesAdmission(isFenced) && electableLog.isPresent()) {
+      minimumLastEntry = electableLog.get();
       mode =
           mode == Mode.CAMPAIGNING || isFirstCandidate(witnesses) ? Mode.CAMPAIGNING : Mode.VOTING;
     }

@@ -23,9 +23,13 @@ final class RecoveryMessages {
     }
     if (!peers.isUnfounded()
         && witnesses.findMissingNames().isEmpty()
-        && !witnesses.isSufficient()) {
-      return "node %s cannot recover, because %s have lost their data; restore it, or see \"shunter cluster force-recover\""
-          .formatted(name, String.join(", ", witnesses.findEmptyNames()));
+        && witnesses.findElectableLog().isEmpty()) {
+      String cause =
+          witnesses.isSufficient()
+              ? "only a removed member has the latest log"
+              : String.join(", ", witnesses.findEmptyNames()) + " have lost their data";
+      return "node %s cannot recover, because %s; see \"shunter cluster force-recover\""
+          .formatted(name, cause);
     }
     return "node %s is recovering, and catches up with the other members".formatted(name);
   }

@@ -7,9 +7,11 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /**
  * The nodes that have answered a recovering node, which counts as one of them. Decides whether they
@@ -48,13 +50,25 @@ final class Witnesses {
     return logs.values().stream().mapToLong(RaftStatus::term).max().orElseThrow();
   }
 
-  /** Ignores a node that is catching up to become a voter, whose log can be longer than all. */
-  LogPosition getLastVoterEntry() {
-    return findVoters(_ -> true).stream()
-        .map(logs::get)
-        .map(RaftStatus::lastEntry)
-        .max(Comparator.naturalOrder())
-        .orElseThrow();
+  /**
+   * Returns the end of a log that holds every committed entry and that Ratis can elect. It elects
+   * only the latest voters, although a node that is being added or removed can have a longer log.
+   */
+  Optional<LogPosition> findElectableLog() {
+    List<Set<String>> groups = getVoterGroups();
+    LogPosition lastEntry =
+        groups.getFirst().stream()
+            .filter(logs::containsKey)
+            .map(logs::get)
+            .map(RaftStatus::lastEntry)
+            .max(Comparator.naturalOrder())
+            .orElse(LogPosition.NONE);
+    List<String> coveredNames = findVoters(log -> log.lastEntry().compareTo(lastEntry) <= 0);
+    boolean isComplete =
+        isSufficient()
+            && (peers.isUnfounded()
+                || groups.stream().allMatch(voters -> hasIntactQuorum(voters, coveredNames)));
+    return isComplete ? Optional.of(lastEntry) : Optional.empty();
   }
 
   /** Returns whether these witnesses suffice to resume the cluster, or to found it. */
@@ -66,18 +80,19 @@ final class Witnesses {
     return groups.stream()
             .allMatch(voters -> countAmong(voters, joinedNames) > getMinoritySize(voters))
         // Logs that may be old need not list every member.
-        || (groups.stream().allMatch(this::hasIntactQuorum)
+        || (groups.stream().allMatch(voters -> hasIntactQuorum(voters, logs.keySet()))
             && findMissingNames().stream().allMatch(this::isVoter));
   }
 
-  /** Returns whether every majority of {@code voters} has a witness that has forgotten nothing. */
-  private boolean hasIntactQuorum(Set<String> voters) {
-    long presentCount = countAmong(voters, logs.keySet());
-    long restartedCount = presentCount - countAmong(voters, joinedNames);
+  /** Returns whether every majority of {@code voters} has a present member that forgot nothing. */
+  private boolean hasIntactQuorum(Set<String> voters, Collection<String> presentNames) {
+    Set<String> present =
+        presentNames.stream().filter(voters::contains).collect(Collectors.toSet());
+    long restartedCount = present.size() - countAmong(present, joinedNames);
     int oldDiskLimit = voters.size() == 1 ? 0 : Math.max(1, getMinoritySize(voters));
     long suspectCount =
-        Math.max(Math.min(restartedCount, oldDiskLimit), countAmong(voters, findEmptyNames()));
-    return presentCount - suspectCount > getMinoritySize(voters);
+        Math.max(Math.min(restartedCount, oldDiskLimit), countAmong(present, findEmptyNames()));
+    return present.size() - suspectCount > getMinoritySize(voters);
   }
 
   boolean isVoter(String name) {

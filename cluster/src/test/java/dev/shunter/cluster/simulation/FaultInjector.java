@@ -74,6 +74,7 @@ final class FaultInjector {
     enabledFaults =
         Stream.generate(() -> simulation.drawElement(List.of(Fault.values())))
             .limit(2L << scheduler.random.nextInt(5))
+            .map(fault -> simulation.bug == PlantedBug.NO_ELECTION_TOKEN ? Fault.LOSE_VOTE : fault)
             .toList();
   }
 
@@ -103,7 +104,7 @@ final class FaultInjector {
       case LOSE_COMMON_MEMBERS -> loseCommonMembers(members);
       case LOSE_VOTE -> {
         isVoteLossPending = true;
-        scheduler.scheduleTask(3 * SECOND, cutOffNodes(List.of(leader), true));
+        crashNode(leader);
       }
       case LOSE_ENTRY -> isEntryLossPending = true;
       case STALL_RAFT -> stallRaft(node, members);
@@ -180,27 +181,32 @@ final class FaultInjector {
     }
     isVoteLossPending &= !isVote;
     isEntryLossPending &= isVote;
-    long delayNanos = scheduler.random.nextLong(SECOND, isVote ? 2 * SECOND : 5 * SECOND);
+    simulation.network.healLinks();
+    long delayNanos = scheduler.random.nextLong(SECOND / 2, isVote ? 2 * SECOND : 5 * SECOND);
     simulation
         .nodes
         .keySet()
         .forEach(other -> simulation.network.delayLink(requester.name, other, delayNanos));
-    scheduleFault(0, () -> loseDisk(node));
+    scheduleFault(
+        0,
+        () -> {
+          loseDisk(node);
+          simulation.startNode(node);
+        });
   }
 
-  /** Does what an operator would: waits until all members answer, and forces a recovery. */
-  void recoverWipedMajority() {
+  /** Does what an operator would: forces a recovery if a member reports that nothing else helps. */
+  void forceRecoveryIfRequired() {
     if (isMajorityWiped) {
       simulation.history.excludeDestroyedRecords();
-      simulation.listMemberNodes().stream()
-          .filter(
-              node ->
-                  node.isUp()
-                      && String.valueOf(node.replica.getStatus().refusal())
-                          .contains("lost their data"))
-          .findFirst()
-          .ifPresent(this::forceRecovery);
     }
+    String cause = isMajorityWiped ? "have lost their data" : "only a removed member";
+    simulation.listMemberNodes().stream()
+        .filter(
+            node ->
+                node.isUp() && String.valueOf(node.replica.getStatus().refusal()).contains(cause))
+        .findFirst()
+        .ifPresent(this::forceRecovery);
   }
 
   private void scheduleFault(long delayNanos, Runnable step) {

@@ -79,7 +79,7 @@ final class Simulation {
     runUntilTrue(
         "recovery",
         () -> {
-          faults.recoverWipedMajority();
+          faults.forceRecoveryIfRequired();
           return isEveryMemberServing() && history.isEveryRecordTrained(listMemberNodes());
         });
     for (SimulatedNode node : listMemberNodes()) {

@@ -1,0 +1,71 @@
+package dev.shunter.server.membership;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.shunter.cluster.ClusterNode;
+import dev.shunter.cluster.ClusterOptions;
+import dev.shunter.cluster.Member;
+import dev.shunter.model.Model;
+import dev.shunter.server.query.ModelAdapter;
+import java.net.ServerSocket;
+import java.nio.file.FileSystem;
+import java.nio.file.FileSystems;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * Opens the directories of three planners of release 0.1.0 that were killed under load. One has a
+ * snapshot, and all have Raft entries and untrained observations.
+ */
+class ReleasedDataTest {
+  private final List<ClusterNode<Model>> nodes = new ArrayList<>();
+
+  @AfterEach
+  void stopNodes() {
+    nodes.parallelStream().forEach(ClusterNode::close);
+  }
+
+  @Test
+  @Timeout(120)
+  void trainsEveryConfirmedObservationAndRaisesTheFormat(@TempDir Path directory) throws Exception {
+    try (FileSystem archive =
+            FileSystems.newFileSystem(Path.of("src/test/resources/cluster-0.1.0.zip"));
+        var paths = Files.walk(archive.getPath(""))) {
+      for (Path path : paths.skip(1).toList()) {
+        Files.copy(path, directory.resolve(path.toString()));
+      }
+    }
+    List<Member> members = new ArrayList<>();
+    for (String name : List.of("planner1", "planner2", "planner3")) {
+      try (var socket = new ServerSocket(0)) {
+        members.add(new Member(name, "127.0.0.1", socket.getLocalPort()));
+      }
+    }
+    var machine = new ModelAdapter();
+    for (Member member : members) {
+      nodes.add(
+          ClusterNode.start(
+              new ClusterOptions(member.name(), directory.resolve(member.name()), members, null),
+              machine));
+    }
+
+    List<String> confirmedIds = Files.readAllLines(directory.resolve("confirmed-ids.txt"));
+    assertThat(confirmedIds).hasSizeGreaterThan(400);
+    for (ClusterNode<Model> node : nodes) {
+      while (!node.isReady() || node.getWriteFormat() != machine.getNewestFormat()) {
+        Thread.sleep(50);
+      }
+      assertThat(confirmedIds).allMatch(id -> node.findRecordVersion(id).isPresent());
+      assertThat(node.getHashKey()).isEqualTo(nodes.getFirst().getHashKey());
+    }
+    for (Member member : members) {
+      assertThat(directory.resolve(member.name(), "raft.quarantined")).doesNotExist();
+    }
+  }
+}

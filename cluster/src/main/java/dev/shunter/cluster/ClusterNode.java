@@ -52,6 +52,9 @@ public interface ClusterNode<M> extends AutoCloseable {
   /** Returns whether this node has recovered, reaches a majority and is not draining. */
   boolean isReady();
 
+  /** Returns why this node is not ready, or empty if it is. */
+  Optional<String> findUnreadyReason();
+
   /** Returns, without blocking, whether this node believes that it is the leader. */
   boolean isLeader();
 

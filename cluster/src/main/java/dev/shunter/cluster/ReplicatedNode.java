@@ -165,6 +165,14 @@ final class ReplicatedNode<M> implements ClusterNode<M> {
   }
 
   @Override
+  public Optional<String> findUnreadyReason() {
+    ReplicaStatus status = getReplica().getStatus();
+    return status.state() == State.DRAINING
+        ? Optional.of("node %s is draining".formatted(nodeName))
+        : Optional.ofNullable(status.refusal());
+  }
+
+  @Override
   public boolean waitUntilReady(Duration timeout) throws InterruptedException {
     Polling.waitUntil(() -> isReady() || isClosed.get(), timeout);
     return isReady();

@@ -153,8 +153,12 @@ final class RaftRecovery {
         .allMatch(
             log ->
                 log.getValue().matchesAdmission(RaftAdmission::canVote)
-                    && (log.getKey().compareTo(peers.getLocalName()) >= 0
-                        || !log.getValue().lastEntry().equals(minimumLastEntry)));
+                    && !isPrecedingCandidate(log.getKey(), log.getValue()));
+  }
+
+  private boolean isPrecedingCandidate(String name, RaftStatus log) {
+    int order = log.lastEntry().compareTo(peers.getRaftStatus().lastEntry());
+    return order == 0 ? name.compareTo(peers.getLocalName()) < 0 : order > 0;
   }
 
   /** A member joins only as a voter, so that Raft's majorities include those who serve. */

@@ -51,24 +51,34 @@ final class Witnesses {
   }
 
   /**
-   * Returns the end of a log that holds every committed entry and that Ratis can elect. It elects
-   * only the latest voters, although a node that is being added or removed can have a longer log.
+   * Returns the shortest log that must hold every committed entry, if one of the latest voters has
+   * it. Ratis elects no other node, although one that is being removed can have the longest log.
    */
   Optional<LogPosition> findElectableLog() {
     List<Set<String>> groups = getVoterGroups();
-    LogPosition lastEntry =
-        groups.getFirst().stream()
-            .filter(logs::containsKey)
-            .map(logs::get)
-            .map(RaftStatus::lastEntry)
-            .max(Comparator.naturalOrder())
-            .orElse(LogPosition.NONE);
+    return logs.values().stream()
+        .map(RaftStatus::lastEntry)
+        .distinct()
+        .sorted()
+        .filter(this::coversCommittedEntries)
+        .findFirst()
+        .filter(
+            lastEntry ->
+                isSufficient()
+                    && countAmong(
+                            groups.getFirst(),
+                            findVoters(log -> log.lastEntry().compareTo(lastEntry) >= 0))
+                        > 0);
+  }
+
+  private boolean coversCommittedEntries(LogPosition lastEntry) {
     List<String> coveredNames = findVoters(log -> log.lastEntry().compareTo(lastEntry) <= 0);
-    boolean isComplete =
-        isSufficient()
-            && (peers.isUnfounded()
-                || groups.stream().allMatch(voters -> hasIntactQuorum(voters, coveredNames)));
-    return isComplete ? Optional.of(lastEntry) : Optional.empty();
+    return getVoterGroups().stream()
+        .allMatch(
+            voters ->
+                peers.isUnfounded()
+                    ? coveredNames.containsAll(voters)
+                    : hasIntactQuorum(voters, coveredNames));
   }
 
   /** Returns whether these witnesses suffice to resume the cluster, or to found it. */

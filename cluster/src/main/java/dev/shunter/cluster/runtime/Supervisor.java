@@ -246,7 +246,8 @@ public final class Supervisor<M> implements Closeable, Transport.Listener {
   @Override
   public void handleMessage(String sender, Message message) {
     Incarnation<M> current = incarnation;
-    if (current != null && !calls.handleMessage(sender, message)) {
+    // A call gets its failure even during the start, or the leader would wait for its timeout.
+    if (!calls.handleMessage(sender, message) && current != null) {
       current.runTask(() -> current.getReplica().handleMessage(sender, message));
     }
   }

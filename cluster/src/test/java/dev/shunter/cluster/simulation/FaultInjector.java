@@ -104,7 +104,7 @@ final class FaultInjector {
       case LOSE_COMMON_MEMBERS -> loseCommonMembers(members);
       case LOSE_VOTE -> {
         isVoteLossPending = true;
-        crashNode(leader);
+        scheduler.scheduleTask(4 * SECOND, cutOffNodes(List.of(leader), true));
       }
       case LOSE_ENTRY -> isEntryLossPending = true;
       case STALL_RAFT -> stallRaft(node, members);

@@ -17,6 +17,7 @@ import dev.shunter.server.system.ActivityDirectory;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -67,11 +68,9 @@ public final class SessionManager implements SessionFactory, AutoCloseable {
   /** A node that cannot answer refuses the connection, so that the client tries its next host. */
   @Override
   public synchronized Session openSession(ClientConnection connection) {
-    if (!services.cluster().isReady()) {
-      throw new SqlException(
-          SqlState.CANNOT_CONNECT_NOW,
-          "node \"%s\" is starting, or cannot reach a majority of its cluster"
-              .formatted(services.nodeName()));
+    Optional<String> unreadyReason = services.cluster().findUnreadyReason();
+    if (unreadyReason.isPresent()) {
+      throw new SqlException(SqlState.CANNOT_CONNECT_NOW, unreadyReason.get());
     }
     String userName = connection.getStartupParameters().getOrDefault("user", "");
     User user = getUsers().findUser(userName);

@@ -34,10 +34,12 @@ public record PlanComparison(
         pairCount, pairedMean, unpairedMean, (float) (pairCount * computeScore(pairedMean)), 0);
   }
 
-  /** Adds a pair. One that favors a rejected challenger starts a new test. */
+  /** Adds a pair. One that contradicts a rejection starts a new test. */
   public PlanComparison addPair(double pairedRatio, double unpairedRatio) {
     double pairScore = computeScore(pairedRatio);
-    if (isRejected() && !isAccepted() && pairScore > 0) {
+    if (isRejected()
+        && pairScore > 0
+        && Math.max(pairedRatio, unpairedRatio) < pairedMean - Math.log(PlanHistory.DRIFT_RATIO)) {
       return NONE.addPair(pairedRatio, unpairedRatio);
     }
     int count = pairCount + 1;

@@ -25,6 +25,9 @@ public record PlanSample(
   /** The time that a plan's first run may lose to compilation and cold caches in the backends. */
   public static final long WARM_UP_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
+  /** A run that is overdue at its cut-off is assumed to need as long again. */
+  public static final double LOWER_BOUND_LOG_EXCESS = Math.log(2);
+
   /** Returns the logarithm of the cost, without the load. */
   public double getLogCost() {
     return Math.log(Math.max(1, costNanos)) - logLoad;

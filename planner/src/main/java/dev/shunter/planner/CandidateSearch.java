@@ -45,7 +45,11 @@ final class CandidateSearch {
               .createSearch(Restrictions.NONE.withStalls(avoided))
               .findPlacements(learned, Hashes.combine(seed, 0), 1));
     }
-    for (int sample = 1; sample <= POSTERIOR_SAMPLE_COUNT; sample++) {
+    double costNanos =
+        history != null ? history.getCostNanos() : cheapest == null ? 0 : cheapest.getCostNanos();
+    // A long query repays one more draw for each second that it takes.
+    double sampleCount = Math.min(WIDE_SAMPLE_COUNT, POSTERIOR_SAMPLE_COUNT + costNanos / 1e9);
+    for (int sample = 1; sample <= sampleCount; sample++) {
       placements.addAll(search.findPlacements(learned, Hashes.combine(seed, sample), 1));
     }
     placements.addAll(search.findPlacements(Preference.create(Policy.Kind.BIND), 0, 1));

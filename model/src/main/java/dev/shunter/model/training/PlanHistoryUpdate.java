@@ -103,8 +103,8 @@ final class PlanHistoryUpdate {
     PlanSample lower = informative.get((count - 1) / 2);
     PlanSample upper = informative.get(count / 2);
     double costError = (lower.getLogCost() + upper.getLogCost()) / 2 - incumbent.logCost;
-    // A run that is overdue at its cut-off is assumed to need as long again.
-    double censoring = lower.isLowerBound() ? Math.min(costError, Math.log(2)) : 0;
+    double censoring =
+        lower.isLowerBound() ? Math.min(costError, PlanSample.LOWER_BOUND_LOG_EXCESS) : 0;
     costError += censoring;
     double elapsedError =
         (lower.getLogElapsed() + upper.getLogElapsed()) / 2 + censoring - incumbent.logElapsed;

@@ -32,7 +32,12 @@ record Challenger(
     }
     double measured = history.estimateLogRatio(record);
     return new Challenger(
-        plan, record, predicted, record.runCount() == 0 ? Math.max(measured, predicted) : measured);
+        plan,
+        record,
+        predicted,
+        record.runCount() == 0
+            ? Math.max(measured + PlanSample.LOWER_BOUND_LOG_EXCESS, predicted)
+            : measured);
   }
 
   long getWarmUpNanos() {

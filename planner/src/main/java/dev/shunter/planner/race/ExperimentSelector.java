@@ -18,7 +18,7 @@ final class ExperimentSelector {
   /** The error otherwise, when most of the two plans' errors cancel out. */
   private static final double CORRELATED_DEVIATION = 0.6;
 
-  /** Times the squared number of compared plans, the saving that justifies measuring another. */
+  /** The saving that justifies a first experiment. It grows with the plans and pairs measured. */
   private static final double MINIMUM_SAVED_SHARE = 0.004;
 
   /** A challenger, and the share of the incumbent's cost that measuring it is expected to save. */
@@ -60,7 +60,12 @@ final class ExperimentSelector {
     }
     PlanComparison comparison = record.comparison();
     if (comparison.pairCount() > 0 && !comparison.isRejected()) {
-      return computeSavedShare(comparison.pairedMean(), CORRELATED_DEVIATION);
+      double share =
+          computeSavedShare(
+              comparison.pairedMean(), CORRELATED_DEVIATION / Math.sqrt(comparison.pairCount()));
+      if (share >= MINIMUM_SAVED_SHARE * countComparedPlans(history) * comparison.pairCount()) {
+        return share;
+      }
     }
     double former = record.formerLogCost() - history.baseline().logCost();
     double optimistic = Math.min(challenger.logRatio(), Math.min(predicted, former));
@@ -68,6 +73,12 @@ final class ExperimentSelector {
         && (record.runCount() > 0 || record.updateTime() < history.driftTime())) {
       // The plan has had only its warm-up, or drift has discarded its comparison.
       return applyMinimum(computeSavedShare(optimistic, INDEPENDENT_DEVIATION), history);
+    }
+    if (comparison.pairCount() == 0) {
+      // Its runs ended before the incumbent's, and the next may too, so other plans go first.
+      double dueShare = Math.min(1, (double) record.idleMillis() / record.retestMillis());
+      return applyMinimum(
+          dueShare * computeSavedShare(challenger.logRatio(), CORRELATED_DEVIATION), history);
     }
     // The least of three noisy estimates is too low by about one deviation.
     double share =
@@ -79,11 +90,15 @@ final class ExperimentSelector {
   }
 
   private static double applyMinimum(double share, @Nullable PlanHistory history) {
+    return share >= MINIMUM_SAVED_SHARE * Math.pow(countComparedPlans(history), 2) ? share : 0;
+  }
+
+  private static int countComparedPlans(@Nullable PlanHistory history) {
     int planCount = 1;
     for (PlanRecord plan : history == null ? List.<PlanRecord>of() : history.plans()) {
       planCount += plan.comparison().pairCount() > 0 ? 1 : 0;
     }
-    return share >= MINIMUM_SAVED_SHARE * planCount * planCount ? share : 0;
+    return planCount;
   }
 
   /** Returns the expected gain beyond the hysteresis, for a logistic distribution of the ratio. */

@@ -1,5 +1,7 @@
 # Checking the promises from outside
 
+The checks of P3 are superseded by [slowdown-check](slowdown-check.md).
+
 ## Problem
 
 Each module tested its own promises. Nothing recorded what clients see while everything fails

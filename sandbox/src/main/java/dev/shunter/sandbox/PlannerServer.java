@@ -25,7 +25,7 @@ final class PlannerServer extends ManagedServer {
   static final int PORT_COUNT = 3;
 
   private static final YAMLMapper YAML = new YAMLMapper();
-  private static final int MINIMUM_BACKEND_CONNECTION_COUNT = 96;
+  private static final int DEFAULT_BACKEND_CONNECTION_COUNT = 64;
   private static final int BACKEND_CONNECTIONS_PER_PLANNER = 4;
   private static final int MAXIMUM_HEAP_PERCENTAGE = 25;
   private static final int TOTAL_HEAP_PERCENTAGE = 60;
@@ -97,15 +97,14 @@ final class PlannerServer extends ManagedServer {
         .put("key_file", secrets.getKeyFile().toString())
         .put("authority_file", secrets.getAuthorityFile().toString());
     root.putObject("security").put("users_file", usersFile.toString());
-    int connectionCount =
-        Math.max(
-            MINIMUM_BACKEND_CONNECTION_COUNT, BACKEND_CONNECTIONS_PER_PLANNER * members.size());
     backends.forEach(
-        (name, configuration) ->
-            root.withObjectProperty("backends")
-                .putObject(name)
-                .put("max_connections", connectionCount)
-                .setAll(YAML.<ObjectNode>valueToTree(configuration)));
+        (name, configuration) -> {
+          ObjectNode backend = root.withObjectProperty("backends").putObject(name);
+          backend.setAll(YAML.<ObjectNode>valueToTree(configuration));
+          if (members.size() > DEFAULT_BACKEND_CONNECTION_COUNT) {
+            backend.put("max_connections", BACKEND_CONNECTIONS_PER_PLANNER * members.size());
+          }
+        });
     specification.plannerSettings().forEach((path, value) -> applySetting(root, path, value));
     YAML.writeValue(getConfigurationFile().toFile(), root);
     LocalFiles.syncFile(usersFile);

@@ -75,7 +75,7 @@ final class BudgetAudit implements AutoCloseable {
             () -> experiments.keySet().forEach(this::readNewStatements));
   }
 
-  /** Declares the limits that {@link #checkBudget} assumes, which are also the defaults. */
+  /** Declares the limits that {@link #checkBudget} assumes. */
   static void declareBudget(SandboxOptions.Builder builder) {
     builder
         .plannerSetting("exploration.busy_share", BUSY_SHARE)

@@ -209,12 +209,24 @@ public sealed interface PlanNode {
 
   private static List<Column> getJoinColumns(
       JoinKind kind, PlanNode left, PlanNode right, @Nullable Mark mark) {
-    if (mark != null) {
-      return concatenate(left.columns(), List.of(mark.column()));
+    List<Column> columns = new ArrayList<>();
+    addJoinColumns(kind, left, right, mark, columns);
+    return columns;
+  }
+
+  /** Appends to one list, so that a chain of joins takes linear time. */
+  private static void addJoinColumns(
+      JoinKind kind, PlanNode left, PlanNode right, @Nullable Mark mark, List<Column> columns) {
+    if (left instanceof Join join) {
+      addJoinColumns(join.kind(), join.left(), join.right(), join.mark(), columns);
+    } else {
+      columns.addAll(left.columns());
     }
-    return kind == JoinKind.SEMI || kind == JoinKind.ANTI
-        ? left.columns()
-        : concatenate(left.columns(), right.columns());
+    if (mark != null) {
+      columns.add(mark.column());
+    } else if (kind != JoinKind.SEMI && kind != JoinKind.ANTI) {
+      columns.addAll(right.columns());
+    }
   }
 
   private static List<Column> concatenate(List<Column> first, List<Column> second) {

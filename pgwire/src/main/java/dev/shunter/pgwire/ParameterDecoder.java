@@ -17,7 +17,11 @@ final class ParameterDecoder {
   private ParameterDecoder() {}
 
   static Type getDeclaredType(int oid) {
-    Type type = oid == 0 ? Type.UNKNOWN : Types.findByOid(oid);
+    // The statement's context determines an enum type, which only the catalog knows.
+    Type type =
+        oid == 0 || (Type.isBackendTypeOid(oid) && Types.findByOid(oid) == null)
+            ? Type.UNKNOWN
+            : Types.findByOid(oid);
     if (type == null) {
       throw SqlException.createUnsupported(
           "a parameter of the type with OID " + Integer.toUnsignedString(oid));

@@ -127,6 +127,13 @@ public record Type(
     return fieldNames.isEmpty() ? "f" + (index + 1) : fieldNames.get(index);
   }
 
+  /**
+   * Tests whether {@code oid} is in the range of {@link #getCatalogOid} for backends' own types.
+   */
+  public static boolean isBackendTypeOid(int oid) {
+    return oid >= FIRST_BACKEND_TYPE_OID;
+  }
+
   public Type getElementType() {
     return components.getFirst();
   }
@@ -136,9 +143,13 @@ public record Type(
     return components.get(kind == TypeKind.ARRAY ? 0 : index);
   }
 
-  /** Returns the OID on the wire, where an enum, citext and an opaque type are text. */
+  /** Returns the OID on the wire, where an opaque type is text since it has no binary form. */
   public int getOid() {
-    return kind == TypeKind.ARRAY ? getElementType().kind.getArrayOid() : kind.getOid();
+    Type scalar = kind == TypeKind.ARRAY ? getElementType() : this;
+    if (scalar.kind == TypeKind.ENUM || scalar.kind == TypeKind.CITEXT) {
+      return getCatalogOid();
+    }
+    return kind == TypeKind.ARRAY ? scalar.kind.getArrayOid() : kind.getOid();
   }
 
   /**
@@ -149,8 +160,11 @@ public record Type(
     if (!scalar.kind.isSentAsText()) {
       return getOid();
     }
+    // The first label tells enums with one name apart, and adding a label rarely changes it.
     int hash =
-        Objects.hash(scalar.toString(), scalar.kind == TypeKind.ENUM ? scalar.getLabels() : null);
+        Objects.hash(
+            scalar.toString(),
+            scalar.kind == TypeKind.ENUM ? scalar.getLabels().stream().findFirst() : null);
     return FIRST_BACKEND_TYPE_OID
         + 2 * Math.floorMod(hash, BACKEND_TYPE_BUCKET_COUNT)
         + (kind == TypeKind.ARRAY ? 1 : 0);

@@ -114,7 +114,7 @@ public enum TypeKind {
     return catalogName;
   }
 
-  /** Tests whether the kind has no OID of its own in PostgreSQL, and is sent to clients as text. */
+  /** Tests whether backends define the kind's types, whose binary form is their text. */
   public boolean isSentAsText() {
     return this == CITEXT || this == ENUM || this == OPAQUE;
   }

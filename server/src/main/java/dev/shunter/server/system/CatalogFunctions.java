@@ -26,7 +26,10 @@ final class CatalogFunctions {
   static void defineAll(FunctionDefinitions stable) {
     defineFeatureStubs(stable);
     defineDefinitionFunctions(stable);
-    stable.withNullArguments().define("format_type(oid, int4) text", CatalogFunctions::formatType);
+    define(
+        stable.withNullArguments(),
+        "format_type(oid, int4) text",
+        (session, arguments) -> formatType(session, (Long) arguments[0], (Long) arguments[1]));
     define(
         stable,
         "pg_get_userbyid(oid) name",
@@ -146,11 +149,13 @@ final class CatalogFunctions {
         : Quoting.quoteIdentifier(columns.get(columnNumber.intValue() - 1).name());
   }
 
-  private static @Nullable String formatType(@Nullable Long oid, @Nullable Long modifier) {
+  private static @Nullable String formatType(
+      SessionContext session, @Nullable Long oid, @Nullable Long modifier) {
     if (oid == null) {
       return null;
     }
-    Type type = Types.findByOid(oid.intValue(), modifier == null ? -1 : modifier.intValue());
+    Type type =
+        TypeTables.findType(session.getCatalog(), oid, modifier == null ? -1 : modifier.intValue());
     return type != null ? Types.formatName(type) : oid == 0 ? "-" : "???";
   }
 

@@ -130,7 +130,11 @@ final class InformationSchemaTables {
 
   private static void describeType(Row row, Type type) {
     TypeKind kind = type.kind();
-    row.set("data_type", kind == TypeKind.ARRAY ? "ARRAY" : kind.getSqlName())
+    row.set(
+            "data_type",
+            kind == TypeKind.ARRAY
+                ? "ARRAY"
+                : kind.isSentAsText() ? "USER-DEFINED" : kind.getSqlName())
         .set("udt_name", TypeTables.getCatalogName(type));
     boolean isConstrained = type.precision() != Type.UNCONSTRAINED;
     switch (kind) {

@@ -74,7 +74,7 @@ record ObjectNames(CatalogSnapshot catalog, List<String> searchPath) {
                   .map(relation -> formatRelationName(relation, oid));
           case REGNAMESPACE -> findKey(catalog.getSchemaOids(), oid).map(Quoting::quoteIdentifier);
           case REGPROC -> findKey(TypeTables.getFunctionOids(), oid);
-          default -> Optional.ofNullable(Types.findByOid((int) oid)).map(Type::toString);
+          default -> Optional.ofNullable(TypeTables.findType(catalog, oid, -1)).map(Type::toString);
         };
     return name.orElse(oid == 0 ? "-" : Long.toString(oid));
   }
@@ -109,11 +109,15 @@ record ObjectNames(CatalogSnapshot catalog, List<String> searchPath) {
         .orElse(null);
   }
 
-  private static @Nullable Long findTypeOid(String name) {
-    Type type = Types.findByName(name.replaceAll("\\([0-9, ]*\\)|\\[]|\"", ""));
+  private @Nullable Long findTypeOid(String name) {
+    String baseName = name.replaceAll("\\([0-9, ]*\\)|\\[]|\"", "");
+    Type type =
+        Types.findByName(baseName) instanceof Type builtIn
+            ? builtIn
+            : catalog.findType(baseName, List.of());
     if (type == null) {
       return null;
     }
-    return (long) (name.endsWith("[]") ? type.kind().getArrayOid() : type.getOid());
+    return (long) (name.endsWith("[]") ? Type.createArray(type) : type).getCatalogOid();
   }
 }

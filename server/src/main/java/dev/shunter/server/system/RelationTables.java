@@ -40,6 +40,11 @@ final class RelationTables {
 
   static Stream<Relation> listRelations(SessionContext session) {
     return session.getCatalog().getRelations().stream()
+        .filter(
+            relation ->
+                !(relation.table() instanceof Table table
+                    && table.handle() instanceof Table.InheritanceMember member
+                    && member.isPartition()))
         .filter(relation -> session.getUser().canReadRelation(relation.schema(), relation.name()));
   }
 
@@ -134,7 +139,7 @@ final class RelationTables {
                   .set("attrelid", relationOid)
                   .set("attname", column.name())
                   .set("attnum", index + 1)
-                  .set("atttypid", column.type().getOid())
+                  .set("atttypid", TypeTables.getTypeOid(column.type()))
                   .set("attlen", Types.getLength(column.type()))
                   .set("atttypmod", Types.getTypeModifier(column.type()))
                   .set("attcollation", TypeTables.getCollationOid(column.type()))

@@ -1,17 +1,23 @@
 package dev.shunter.server.system;
 
+import dev.shunter.core.catalog.Table;
 import dev.shunter.core.type.Type;
 import dev.shunter.core.type.TypeKind;
 import dev.shunter.core.type.Types;
 import dev.shunter.pgwire.CatalogVectors;
 import dev.shunter.server.catalog.CatalogSnapshot;
+import dev.shunter.server.catalog.Relation;
 import dev.shunter.server.system.SystemTable.RowSource;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * pg_type, and in pg_proc the types' input and output functions, by whose names drivers recognize
@@ -47,7 +53,11 @@ final class TypeTables {
   static Map<String, RowSource> getSources() {
     return Map.of(
         "pg_catalog.pg_type",
-        _ -> TYPES.stream().map(TypeTables::describeType),
+        session ->
+            Stream.concat(TYPES.stream(), listBackendTypes(session.getCatalog()))
+                .map(TypeTables::describeType),
+        "pg_catalog.pg_enum",
+        TypeTables::listEnumLabels,
         "pg_catalog.pg_proc",
         _ ->
             FUNCTION_OIDS.entrySet().stream()
@@ -58,6 +68,21 @@ final class TypeTables {
 
   static Map<String, Long> getFunctionOids() {
     return FUNCTION_OIDS;
+  }
+
+  /** Looks up a built-in type or a backend's own, and applies an {@code atttypmod}. */
+  static @Nullable Type findType(CatalogSnapshot catalog, long oid, int typeModifier) {
+    Type builtIn = Types.findByOid((int) oid, typeModifier);
+    return builtIn != null
+        ? builtIn
+        : listBackendTypes(catalog)
+            .filter(type -> type.getCatalogOid() == oid)
+            .findFirst()
+            .orElse(null);
+  }
+
+  static int getTypeOid(Type type) {
+    return CatalogVectors.isVector(type) ? CatalogVectors.getOid(type) : type.getCatalogOid();
   }
 
   static long getCollationOid(Type type) {
@@ -72,7 +97,39 @@ final class TypeTables {
     }
     return type.kind() == TypeKind.ARRAY
         ? "_" + getCatalogName(type.getElementType())
-        : type.kind().getCatalogName();
+        : type.kind().isSentAsText() ? type.toString() : type.kind().getCatalogName();
+  }
+
+  private static Stream<Type> listBackendTypes(CatalogSnapshot catalog) {
+    return catalog.getBackendTypes().stream()
+        .collect(
+            Collectors.toMap(Type::getCatalogOid, type -> type, (first, _) -> first, TreeMap::new))
+        .values()
+        .stream()
+        .flatMap(type -> Stream.of(type, Type.createArray(type)));
+  }
+
+  /** Labels are data, so a user sees only those of the tables that are listed for that user. */
+  private static Stream<Row> listEnumLabels(SessionContext session) {
+    return RelationTables.listRelations(session)
+        .map(Relation::table)
+        .filter(Objects::nonNull)
+        .flatMap(Table::streamBackendTypes)
+        .filter(type -> type.kind() == TypeKind.ENUM)
+        .distinct()
+        .flatMap(
+            type ->
+                IntStream.range(0, type.getLabels().size())
+                    .mapToObj(
+                        index ->
+                            new Row()
+                                .set(
+                                    "oid",
+                                    CatalogSnapshot.hashToOid(
+                                        "label " + type.getCatalogOid() + " " + index))
+                                .set("enumtypid", type.getCatalogOid())
+                                .set("enumsortorder", index + 1.0)
+                                .set("enumlabel", type.getLabels().get(index))));
   }
 
   private static Row describeType(Type type) {
@@ -81,14 +138,24 @@ final class TypeTables {
     String category = getCategory(type.kind());
     Row row =
         new Row()
-            .set("oid", CatalogVectors.getOid(type))
+            .set("oid", getTypeOid(type))
             .set("typname", getCatalogName(type))
             .set("typlen", length)
             .set("typbyval", length > 0 && length <= Long.BYTES)
-            .set("typtype", category.equals("P") || category.equals("X") ? "p" : "b")
+            .set(
+                "typtype",
+                category.equals("P") || category.equals("X")
+                    ? "p"
+                    : type.kind() == TypeKind.ENUM ? "e" : "b")
             .set("typcategory", category)
             .set("typelem", isArray ? type.getElementType().getOid() : 0)
-            .set("typarray", isArray ? 0 : type.kind().getArrayOid())
+            .set(
+                "typarray",
+                isArray
+                    ? 0
+                    : type.kind().isSentAsText()
+                        ? Type.createArray(type).getCatalogOid()
+                        : type.kind().getArrayOid())
             .set("typcollation", getCollationOid(type));
     FUNCTION_SUFFIXES.forEach(
         (column, suffix) -> row.set(column, FUNCTION_OIDS.get(getFunctionName(type, suffix))));
@@ -98,7 +165,7 @@ final class TypeTables {
   private static String getFunctionName(Type type, String suffix) {
     return (type.kind() == TypeKind.ARRAY && !CatalogVectors.isVector(type)
             ? "array_"
-            : getCatalogName(type))
+            : type.kind().isSentAsText() ? "text" : getCatalogName(type))
         + suffix;
   }
 
@@ -108,8 +175,9 @@ final class TypeTables {
       case BOOLEAN -> "B";
       case DATE, TIME, TIMESTAMP, TIMESTAMPTZ -> "D";
       case INTERVAL -> "T";
-      case TEXT, VARCHAR, BPCHAR, NAME -> "S";
+      case TEXT, VARCHAR, BPCHAR, NAME, CITEXT -> "S";
       case CHAR -> "Z";
+      case ENUM -> "E";
       case INET, CIDR -> "I";
       case RECORD -> "P";
       case UNKNOWN -> "X";

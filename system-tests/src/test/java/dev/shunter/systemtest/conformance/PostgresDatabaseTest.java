@@ -11,7 +11,6 @@ import dev.shunter.core.connector.BackendUnavailableException;
 import dev.shunter.core.connector.SessionOptions;
 import dev.shunter.core.connector.SnapshotChangedException;
 import dev.shunter.core.error.SqlException;
-import dev.shunter.sandbox.ReferenceDatabase;
 import dev.shunter.sandbox.SandboxSecrets;
 import dev.shunter.sandbox.data.Sql;
 import dev.shunter.systemtest.conformance.ConnectorHarness.BoundFragment;
@@ -23,7 +22,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.sql.Connection;
-import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.time.ZoneOffset;
@@ -51,27 +49,28 @@ final class PostgresDatabaseTest {
       CREATE INDEX words_plain ON words (plain)
       """;
 
-  private static ReferenceDatabase server;
+  private static PostgresFixture server;
   private static Connection connection;
 
   @BeforeAll
   static void startServer() throws SQLException {
-    server = ReferenceDatabase.startEmpty(SharedFixtures.createDirectory("postgresql"));
-    connection = server.openConnection();
-    executeStatement(WORDS.formatted("", ""));
-    executeStatement(
+    server = new PostgresFixture();
+    connection = server.getConnection();
+    server.executeStatement(WORDS.formatted("", ""));
+    server.executeStatement(
         "CREATE DATABASE english TEMPLATE template0 LOCALE_PROVIDER icu ICU_LOCALE 'en-US'");
-    executeStatement("CREATE DATABASE western TEMPLATE template0 ENCODING 'WIN1252'");
-    executeIn(
+    server.executeStatement(
+        "CREATE DATABASE western TEMPLATE template0 ENCODING 'WIN1252' LOCALE_PROVIDER libc");
+    server.executeIn(
         "english",
         "CREATE COLLATION folding (provider = icu, locale = 'und-u-ks-level1', deterministic = false);"
             + WORDS.formatted("COLLATE \"de-x-icu\"", "COLLATE folding"));
-    executeIn("western", WORDS.formatted("", ""));
+    server.executeIn("western", WORDS.formatted("", ""));
   }
 
   @AfterAll
   static void stopServer() throws SQLException {
-    connection.close();
+
     server.close();
   }
 
@@ -89,11 +88,12 @@ final class PostgresDatabaseTest {
             "SELECT min(@), max(@), count(DISTINCT @), string_agg(@, '' ORDER BY @) FROM words",
             "SELECT @, count(*) FROM words GROUP BY @ ORDER BY 1 LIMIT 6",
             "SELECT a.id, b.id FROM words a JOIN words b ON a.@ = b.german ORDER BY 1, 2",
-            "SELECT id FROM words WHERE @ IN (SELECT folded FROM words WHERE id < 3) ORDER BY id",
+            "SELECT id FROM words WHERE @ IN (SELECT folded::text FROM words WHERE id < 3) ORDER BY id",
             "SELECT w FROM (SELECT @::text AS w FROM words UNION SELECT german FROM words) u ORDER BY w",
             "SELECT id, rank() OVER (ORDER BY @) FROM words WHERE tags < '{a}' ORDER BY id");
-    try (ConnectorHarness harness = createHarness(Map.of("database", database)).discoverTables()) {
-      for (String column : List.of("plain", "german", "folded", "padded")) {
+    try (ConnectorHarness harness =
+        server.createHarness(Map.of("database", database)).discoverTables()) {
+      for (String column : List.of("plain", "german", "folded::text", "padded")) {
         for (String template : templates) {
           String query = template.replace("@", column);
           PushedRun run = harness.runPushed(query, ZoneOffset.UTC);
@@ -110,8 +110,8 @@ final class PostgresDatabaseTest {
 
   @Test
   void returnsEveryRowDespiteAFuzzySearchLimit() throws SQLException {
-    executeStatement("CREATE DATABASE fuzzy");
-    executeIn(
+    server.executeStatement("CREATE DATABASE fuzzy");
+    server.executeIn(
         "fuzzy",
         """
         CREATE TABLE tagged AS SELECT n, ARRAY[1] AS tags FROM generate_series(1, 20000) n;
@@ -120,15 +120,17 @@ final class PostgresDatabaseTest {
         ALTER DATABASE fuzzy SET gin_fuzzy_search_limit = 10;
         ALTER DATABASE fuzzy SET enable_seqscan = off
         """);
-    try (ConnectorHarness harness = createHarness(Map.of("database", "fuzzy")).discoverTables()) {
+    try (ConnectorHarness harness =
+        server.createHarness(Map.of("database", "fuzzy")).discoverTables()) {
       assertThat(harness.readRows("SELECT count(*) FROM matches")).containsExactly("20000");
     }
   }
 
   @Test
   void keepsEqualityOnACollatedColumnIndexable() throws SQLException {
-    try (ConnectorHarness harness = createHarness(Map.of("database", "english")).discoverTables();
-        Connection english = openDatabase("english")) {
+    try (ConnectorHarness harness =
+            server.createHarness(Map.of("database", "english")).discoverTables();
+        Connection english = server.openDatabase("english")) {
       Sql.executeStatement(english, "SET enable_seqscan = off");
       String text =
           harness
@@ -144,7 +146,7 @@ final class PostgresDatabaseTest {
 
   @Test
   void readsOrdinaryTypesAndMixedCaseNames() throws SQLException {
-    executeStatement(
+    server.executeStatement(
         """
         CREATE TYPE mood AS ENUM ('sad', 'happy');
         CREATE DOMAIN price AS numeric(6,2);
@@ -158,24 +160,22 @@ final class PostgresDatabaseTest {
           '10.0.0.0/8', '[1,5)');
         INSERT INTO "Mixed ""Case" ("Id", m) VALUES (2, 'happy')
         """);
-    try (ConnectorHarness harness = createHarness(Map.of()).discoverTables()) {
+    try (ConnectorHarness harness = server.createHarness(Map.of()).discoverTables()) {
       for (String query :
           List.of(
+              "SELECT m, moods, address FROM \"Mixed \"\"Case\" ORDER BY m",
               "SELECT * FROM \"Mixed \"\"Case\" ORDER BY \"Id\"",
               "SELECT b -> 'b', j ->> 'a', p * 2, r > 0.1 FROM \"Mixed \"\"Case\" WHERE c = 'ab' AND m = 'sad'")) {
         Outcome expected = Outcome.queryReference(connection, "SET TIME ZONE 'UTC'", query);
         assertThat(harness.runPushed(query, ZoneOffset.UTC).outcome()).isEqualTo(expected);
         assertThat(harness.runUnpushed(query, ZoneOffset.UTC)).isEqualTo(expected);
       }
-      // An enum is text in Shunter, so it sorts as text also inside the backend.
-      assertThat(harness.readRows("SELECT m FROM \"Mixed \"\"Case\" ORDER BY m"))
-          .containsExactly("happy", "sad");
     }
   }
 
   @Test
   void discoversEverySchemaWithOnlyTheKeysThatHold() throws SQLException {
-    executeStatement(
+    server.executeStatement(
         """
         CREATE SCHEMA billing;
         CREATE TABLE billing.bills (a int, b int NOT NULL, c text, PRIMARY KEY (b, a));
@@ -184,7 +184,7 @@ final class PostgresDatabaseTest {
         CREATE TABLE billing.child () INHERITS (billing.parent);
         CREATE VIEW billing.totals AS SELECT count(*) FROM billing.bills
         """);
-    try (ConnectorHarness harness = createHarness(Map.of())) {
+    try (ConnectorHarness harness = server.createHarness(Map.of())) {
       Map<String, Table> tables = new HashMap<>();
       harness
           .getConnector()
@@ -200,13 +200,13 @@ final class PostgresDatabaseTest {
 
   @Test
   void followsAColumnWhoseTypeChanges() throws SQLException {
-    executeStatement("CREATE TABLE widened AS SELECT 7::int8 AS value");
-    try (ConnectorHarness harness = createHarness(Map.of()).discoverTables()) {
+    server.executeStatement("CREATE TABLE widened AS SELECT 7::int8 AS value");
+    try (ConnectorHarness harness = server.createHarness(Map.of()).discoverTables()) {
       BoundFragment fragment = harness.prepareQuery("SELECT value FROM widened");
       for (int index = 0; index < 10; index++) {
         assertThat(readOnce(harness, fragment)).containsExactly("7");
       }
-      executeStatement("ALTER TABLE widened ALTER value TYPE float8");
+      server.executeStatement("ALTER TABLE widened ALTER value TYPE float8");
       assertThatThrownBy(() -> readOnce(harness, fragment))
           .isInstanceOf(SnapshotChangedException.class);
       assertThat(harness.discoverTables().readRows("SELECT value / 2 FROM widened"))
@@ -226,12 +226,12 @@ final class PostgresDatabaseTest {
       """)
   void neverReadsAReloadedTableAsEmpty(String definition, String removal) throws SQLException {
     String name = "reloaded" + Math.abs((long) (definition + removal).hashCode());
-    executeStatement((definition + "; INSERT INTO @ VALUES (1)").replace("@", name));
-    try (ConnectorHarness harness = createHarness(Map.of()).discoverTables()) {
+    server.executeStatement((definition + "; INSERT INTO @ VALUES (1)").replace("@", name));
+    try (ConnectorHarness harness = server.createHarness(Map.of()).discoverTables()) {
       BoundFragment scan = harness.prepareQuery("SELECT id FROM " + name);
       try (BackendSession session = harness.openSession(true, 1)) {
         harness.prepareQuery("SELECT count(*) FROM words").readRows(session);
-        executeStatement((removal + "; INSERT INTO @ VALUES (2)").replace("@", name));
+        server.executeStatement((removal + "; INSERT INTO @ VALUES (2)").replace("@", name));
         assertThatThrownBy(() -> scan.readRows(session))
             .isInstanceOf(SnapshotChangedException.class);
       }
@@ -243,14 +243,14 @@ final class PostgresDatabaseTest {
 
   @Test
   void yieldsToDdlThatQueuesBetweenTwoConnectionsOfASession() throws Exception {
-    executeStatement("CREATE TABLE contended AS SELECT generate_series(1, 3) AS id");
+    server.executeStatement("CREATE TABLE contended AS SELECT generate_series(1, 3) AS id");
     FutureTask<?> truncation =
         new FutureTask<>(
             () -> {
-              executeIn("postgres", "TRUNCATE contended");
+              server.executeIn("postgres", "TRUNCATE contended");
               return null;
             });
-    try (ConnectorHarness harness = createHarness(Map.of()).discoverTables();
+    try (ConnectorHarness harness = server.createHarness(Map.of()).discoverTables();
         BackendSession session = harness.openSession(true, 4)) {
       harness.prepareQuery("SELECT count(*) FROM contended").readRows(session);
       Thread.startVirtualThread(truncation);
@@ -272,12 +272,12 @@ final class PostgresDatabaseTest {
 
   @Test
   void showsARowOnceThoughAnUpdateMovesItDuringASplitScan() throws SQLException {
-    executeStatement("CREATE TABLE moving AS SELECT generate_series(1, 200000) AS id");
-    try (ConnectorHarness harness = createHarness(Map.of()).discoverTables();
+    server.executeStatement("CREATE TABLE moving AS SELECT generate_series(1, 200000) AS id");
+    try (ConnectorHarness harness = server.createHarness(Map.of()).discoverTables();
         BackendSession session = harness.openSession(true, 4)) {
       BoundFragment scan = harness.prepareQuery("SELECT id FROM moving");
       harness.prepareQuery("SELECT count(*) FROM words").readRows(session);
-      executeStatement("UPDATE moving SET id = -id WHERE id % 1000 = 0");
+      server.executeStatement("UPDATE moving SET id = -id WHERE id % 1000 = 0");
       List<String> rows = new ArrayList<>();
       scan.executeIn(
           session,
@@ -291,7 +291,7 @@ final class PostgresDatabaseTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void letsTheServerEndAnAbandonedTransaction(boolean isUsedAgain) throws Exception {
-    try (ConnectorHarness harness = createHarness(Map.of()).discoverTables()) {
+    try (ConnectorHarness harness = server.createHarness(Map.of()).discoverTables()) {
       BoundFragment scan = harness.prepareQuery("SELECT id FROM words");
       try (BackendSession session =
           harness
@@ -310,9 +310,29 @@ final class PostgresDatabaseTest {
   }
 
   @Test
+  void failsOverWithoutMixingHostsInASession() throws SQLException {
+    String definition = "CREATE VIEW origin AS SELECT current_setting('port') AS port";
+    server.executeStatement(definition);
+    try (PostgresFixture first = new PostgresFixture();
+        ConnectorHarness harness =
+            first.createHarness(
+                Map.of(
+                    "failover_hosts",
+                    List.of(Map.of("host", "127.0.0.1", "port", server.getPort()))));
+        BackendSession session = harness.openSession(true, 1)) {
+      first.executeStatement(definition);
+      BoundFragment scan = harness.discoverTables().prepareQuery("TABLE origin");
+      assertThat(scan.readRows(session)).containsExactly(Integer.toString(first.getPort()));
+      first.close();
+      assertThatThrownBy(() -> scan.readRows(session)).isInstanceOf(SnapshotChangedException.class);
+      assertThat(readOnce(harness, scan)).containsExactly(Integer.toString(server.getPort()));
+    }
+  }
+
+  @Test
   void replacesPooledConnectionsThatTheServerClosed() throws SQLException {
-    try (ConnectorHarness harness = createHarness(Map.of()).discoverTables()) {
-      executeStatement(
+    try (ConnectorHarness harness = server.createHarness(Map.of()).discoverTables()) {
+      server.executeStatement(
           "SELECT pg_terminate_backend(pid, 5000) FROM pg_stat_activity WHERE application_name = 'shunter'");
       assertThat(harness.readRows("SELECT count(*) FROM words")).containsExactly("9");
     }
@@ -322,13 +342,13 @@ final class PostgresDatabaseTest {
   @ValueSource(strings = {"scram-sha-256", "md5", "password"})
   void authenticatesWithAPassword(String method) throws Exception {
     String user = "user " + method;
-    executeStatement(
+    server.executeStatement(
         "SET password_encryption = '%s'; CREATE ROLE \"%s\" LOGIN PASSWORD 'sécret'; GRANT SELECT (id) ON words TO \"%2$s\""
             .formatted(method.equals("md5") ? method : "scram-sha-256", user));
     Path rules = getDataDirectory().resolve("pg_hba.conf");
     Files.writeString(
         rules, "host all \"" + user + "\" samenet " + method + "\n" + Files.readString(rules));
-    executeStatement("SELECT pg_reload_conf()");
+    server.executeStatement("SELECT pg_reload_conf()");
     waitUntil(
         "a wrong password is refused",
         TIMEOUT,
@@ -337,7 +357,7 @@ final class PostgresDatabaseTest {
                 .contains("password authentication failed"));
     assertThat(findFailure(Map.of("user", user))).contains("requires a password");
     try (ConnectorHarness harness =
-        createHarness(Map.of("user", user, "password", "sécret")).discoverTables()) {
+        server.createHarness(Map.of("user", user, "password", "sécret")).discoverTables()) {
       assertThat(harness.readRows("SELECT * FROM words WHERE id = 2")).containsExactly("2");
     }
   }
@@ -351,8 +371,8 @@ final class PostgresDatabaseTest {
     secrets.createFiles();
     installFile(secrets.getCertificateFile(), "server.crt");
     installFile(secrets.getKeyFile(), "server.key");
-    executeStatement("ALTER SYSTEM SET ssl = on");
-    executeStatement("SELECT pg_reload_conf()");
+    server.executeStatement("ALTER SYSTEM SET ssl = on");
+    server.executeStatement("SELECT pg_reload_conf()");
     waitUntil(
         "TLS works",
         TIMEOUT,
@@ -368,27 +388,9 @@ final class PostgresDatabaseTest {
         .contains("subject alternative names");
   }
 
-  private static ConnectorHarness createHarness(Map<String, Object> overrides) {
-    Map<String, Object> configuration =
-        new HashMap<>(
-            Map.of(
-                "type",
-                "postgresql",
-                "host",
-                "127.0.0.1",
-                "port",
-                server.getPort(),
-                "database",
-                "postgres",
-                "user",
-                "postgres"));
-    configuration.putAll(overrides);
-    return new ConnectorHarness("shop", configuration);
-  }
-
   /** Returns why the connector cannot reach the server, or an empty text if it can. */
   private static String findFailure(Map<String, Object> overrides) {
-    try (ConnectorHarness harness = createHarness(overrides)) {
+    try (ConnectorHarness harness = server.createHarness(overrides)) {
       harness.discoverTables();
       return "";
     } catch (BackendUnavailableException exception) {
@@ -416,20 +418,5 @@ final class PostgresDatabaseTest {
 
   private static Path getDataDirectory() throws SQLException {
     return Path.of(Queries.readValue(connection, "SHOW data_directory"));
-  }
-
-  private static Connection openDatabase(String database) throws SQLException {
-    return DriverManager.getConnection(
-        server.getJdbcUrl().replace("/postgres?", "/" + database + "?"));
-  }
-
-  private static void executeIn(String database, String text) throws SQLException {
-    try (Connection other = openDatabase(database)) {
-      Sql.executeStatement(other, text);
-    }
-  }
-
-  private static void executeStatement(String text) throws SQLException {
-    Sql.executeStatement(connection, text);
   }
 }

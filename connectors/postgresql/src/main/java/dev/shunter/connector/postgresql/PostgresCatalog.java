@@ -6,88 +6,63 @@ import dev.shunter.connector.sql.RowCollector.Row;
 import dev.shunter.connector.sql.SqlText;
 import dev.shunter.connector.sql.TableBuilder;
 import dev.shunter.core.catalog.Table;
+import dev.shunter.core.catalog.UnservedRelation;
 import dev.shunter.core.connector.BackendUnavailableException;
+import dev.shunter.core.connector.Discovery;
 import dev.shunter.core.type.Type;
 import dev.shunter.core.type.TypeKind;
-import dev.shunter.core.type.Types;
+import java.util.ArrayList;
 import java.util.Collections;
-import java.util.EnumSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** Reads the tables, columns and indexes that the configured role may select from. */
+/** One consistent reading of the relations, columns and indexes that the configured role sees. */
 final class PostgresCatalog {
-  /** The values of {@code pg_class.relkind} whose rows lie in pages of their own. */
-  static final Set<String> HEAP_KINDS = Set.of("r", "m");
-
-  private static final int MINIMUM_SERVER_VERSION = 140_000;
+  private static final int MINIMUM_SERVER_VERSION = 14;
   private static final long DEFAULT_COLLATION_OID = 100;
   private static final long C_COLLATION_OID = 950;
 
-  /** Types whose values mean something else outside the backend, which are read as text. */
-  private static final Set<TypeKind> BACKEND_SPECIFIC_KINDS =
-      EnumSet.of(
-          TypeKind.REGCLASS,
-          TypeKind.REGTYPE,
-          TypeKind.REGPROC,
-          TypeKind.REGNAMESPACE,
-          TypeKind.RECORD,
-          TypeKind.UNKNOWN);
-
-  // to_jsonb reads the columns of pg_database that only newer versions have.
-  private static final String LOCALE_QUERY =
-      """
-      SELECT current_setting('server_version_num')::int8,
-             CASE coalesce(to_jsonb(d) ->> 'datlocprovider', 'c')
-               WHEN 'c' THEN datcollate IN ('C', 'POSIX') AND datctype IN ('C', 'POSIX')
-               WHEN 'b' THEN to_jsonb(d) ->> 'datlocale' = 'C'
-               ELSE false END,
-             pg_encoding_to_char(encoding) = 'UTF8'
-      FROM pg_catalog.pg_database d WHERE datname = current_database()
-      """;
-
+  /** The start of each query. */
   private static final String RELATIONS =
       """
-      relations AS (
-        SELECT c.oid, n.nspname, c.relname, c.relkind,
-               c.relkind = 'p' OR c.relkind = 'r' AND NOT c.relhassubclass AS is_constrained
+      WITH RECURSIVE relations AS (
+        SELECT c.oid, n.nspname, c.relname, c.relkind, c.relrowsecurity, c.relhassubclass, c.relispartition,
+               c.relkind = 'p' OR c.relkind = 'r' AND NOT c.relhassubclass AS is_constrained,
+               has_schema_privilege(n.oid, 'USAGE') IS TRUE AS has_usage
         FROM pg_catalog.pg_class c JOIN pg_catalog.pg_namespace n ON n.oid = c.relnamespace
-        WHERE c.relkind IN ('r', 'p', 'v', 'm', 'f') AND has_schema_privilege(n.oid, 'USAGE')
+        WHERE c.relkind IN ('r', 'p', 'v', 'm', 'f')
           AND coalesce(n.nspname = $1, n.nspname !~ '^(pg_|information_schema$)'))
       """;
 
+  private static final String RELATION_QUERY =
+      """
+      SELECT oid::int8, nspname::text, relname::text, relkind::text, %s,
+             relrowsecurity OR relhassubclass, relispartition, has_usage
+      FROM relations c ORDER BY c.nspname, c.relname
+      """
+          .formatted(TableDefinition.RELATION_DIGEST);
+
   private static final String COLUMN_QUERY =
-      "WITH RECURSIVE "
-          + RELATIONS
-          + """
-          , domains(oid, base, modifier) AS (
-            SELECT oid, typbasetype, typtypmod FROM pg_catalog.pg_type WHERE typtype = 'd'
-            UNION ALL
-            SELECT d.oid, t.typbasetype, greatest(d.modifier, t.typtypmod)
-            FROM domains d JOIN pg_catalog.pg_type t ON t.oid = d.base AND t.typtype = 'd')
-          SELECT r.oid::int8, r.nspname::text, r.relname::text, r.relkind::text, a.attname::text,
-                 t.oid::int8, coalesce(d.modifier, a.atttypmod)::int8, t.typcategory = 'A',
-                 d.oid IS NOT NULL OR k.collisdeterministic IS FALSE, a.attcollation::int8,
-                 a.attnotnull AND r.is_constrained AND NOT EXISTS (
-                   SELECT FROM pg_catalog.pg_constraint x
-                   WHERE x.conrelid = r.oid AND x.contype = 'n' AND NOT x.convalidated)
-          FROM relations r
-          JOIN pg_catalog.pg_attribute a ON a.attrelid = r.oid AND a.attnum > 0
-          LEFT JOIN domains d ON d.oid = a.atttypid
-          JOIN pg_catalog.pg_type t ON t.oid = coalesce(d.base, a.atttypid) AND t.typtype <> 'd'
-          LEFT JOIN pg_catalog.pg_collation k ON k.oid = a.attcollation
-          WHERE NOT a.attisdropped AND has_column_privilege(r.oid, a.attnum, 'SELECT')
-          ORDER BY r.nspname, r.relname, a.attnum
-          """;
+      """
+      SELECT r.oid::int8, a.attname::text, a.atttypid::int8, a.atttypmod::int8, a.attcollation::int8,
+             coalesce(k.collname::text, ''),
+             a.attnotnull AND r.is_constrained AND NOT EXISTS (
+               SELECT FROM pg_catalog.pg_constraint x
+               WHERE x.conrelid = r.oid AND x.contype = 'n' AND NOT x.convalidated)
+      FROM relations r
+      JOIN pg_catalog.pg_attribute a ON a.attrelid = r.oid AND a.attnum > 0
+      LEFT JOIN pg_catalog.pg_collation k ON k.oid = a.attcollation AND NOT k.collisdeterministic
+      WHERE r.has_usage AND NOT a.attisdropped AND has_column_privilege(r.oid, a.attnum, 'SELECT') IS NOT FALSE
+      ORDER BY r.oid, a.attnum
+      """;
 
   /** An expression in an index has no column name. */
   private static final String INDEX_QUERY =
-      "WITH "
-          + RELATIONS
-          + """
+      """
           SELECT r.oid::int8, i.indisprimary AND r.is_constrained,
                  ARRAY(SELECT coalesce(a.attname::text, '')
                        FROM unnest(i.indkey::int2[]) WITH ORDINALITY k(number, position)
@@ -99,102 +74,164 @@ final class PostgresCatalog {
           ORDER BY i.indisprimary DESC, i.indexrelid
           """;
 
-  private final WireBackend backend;
+  private static final String SOURCE_QUERY =
+      "SELECT DISTINCT reader::int8, source::int8 FROM " + TableDefinition.SOURCE_EDGES;
+
+  private final String backendName;
   private final @Nullable String schema;
+  private final DatabaseProfile profile;
+  private final TypeCatalog types;
+  private final List<Row> relations;
+  private final Map<Long, List<Row>> columnsByRelation;
+  private final Map<Long, List<Row>> indexesByRelation;
+  private final Map<Long, List<Row>> sourcesByRelation;
 
+  /**
+   * Reads the catalog.
+   *
+   * @param schema null for every schema
+   */
   PostgresCatalog(WireBackend backend, @Nullable String schema) {
-    this.backend = backend;
+    backendName = backend.getName();
     this.schema = schema;
-  }
-
-  DatabaseLocale readLocale() {
-    Row row =
-        backend
-            .queryRows(
-                WireStatement.createPrepared(LOCALE_QUERY, Type.BIGINT, Type.BOOLEAN, Type.BOOLEAN))
-            .getFirst();
-    if (row.getLong(0) < MINIMUM_SERVER_VERSION) {
+    profile = DatabaseProfile.createFromRow(backend.queryRows(DatabaseProfile.QUERY).getFirst());
+    if (profile.majorVersion() < MINIMUM_SERVER_VERSION) {
       throw new BackendUnavailableException(
-          backend.getName(), "PostgreSQL 14 or later is required, not " + row.getLong(0), null);
+          backendName, "PostgreSQL 14 or later is required, not " + profile.majorVersion(), null);
     }
-    return new DatabaseLocale(row.getBoolean(1), row.getBoolean(2));
+    List<List<Row>> results =
+        backend.queryAll(
+            List.of(
+                createQuery(TypeCatalog.QUERY, TypeCatalog.RESULT_TYPES),
+                createQuery(
+                    RELATION_QUERY,
+                    List.of(
+                        Type.BIGINT,
+                        Type.TEXT,
+                        Type.TEXT,
+                        Type.TEXT,
+                        Type.BIGINT,
+                        Type.BOOLEAN,
+                        Type.BOOLEAN,
+                        Type.BOOLEAN)),
+                createQuery(
+                    COLUMN_QUERY,
+                    List.of(
+                        Type.BIGINT,
+                        Type.TEXT,
+                        Type.BIGINT,
+                        Type.BIGINT,
+                        Type.BIGINT,
+                        Type.TEXT,
+                        Type.BOOLEAN)),
+                createQuery(
+                    INDEX_QUERY, List.of(Type.BIGINT, Type.BOOLEAN, Type.createArray(Type.TEXT))),
+                createQuery(SOURCE_QUERY, List.of(Type.BIGINT, Type.BIGINT))));
+    types = new TypeCatalog(results.get(0), profile);
+    relations = results.get(1);
+    columnsByRelation = groupByRelation(results.get(2));
+    indexesByRelation = groupByRelation(results.get(3));
+    sourcesByRelation = groupByRelation(results.get(4));
   }
 
-  List<Table> readTables(DatabaseLocale locale) {
-    Map<Long, TableBuilder> tables = new LinkedHashMap<>();
-    for (Row row :
-        queryRelations(
-            COLUMN_QUERY,
-            Type.BIGINT,
-            Type.TEXT,
-            Type.TEXT,
-            Type.TEXT,
-            Type.TEXT,
-            Type.BIGINT,
-            Type.BIGINT,
-            Type.BOOLEAN,
-            Type.BOOLEAN,
-            Type.BIGINT,
-            Type.BOOLEAN)) {
-      addColumn(tables.computeIfAbsent(row.getLong(0), _ -> createBuilder(row)), row, locale);
-    }
-    for (Row row :
-        queryRelations(INDEX_QUERY, Type.BIGINT, Type.BOOLEAN, Type.createArray(Type.TEXT))) {
-      TableBuilder table = tables.get(row.getLong(0));
-      if (table != null) {
-        table.addAccessPath(row.getStrings(2), row.getBoolean(1));
+  DatabaseProfile getProfile() {
+    return profile;
+  }
+
+  Discovery createDiscovery() {
+    List<Table> tables = new ArrayList<>();
+    List<UnservedRelation> unserved = new ArrayList<>();
+    for (Row relation : relations) {
+      String backendSchema = relation.getString(1);
+      String exposedSchema =
+          schema != null || backendSchema.equals("public")
+              ? backendName
+              : backendName + "_" + backendSchema;
+      List<Row> columns = columnsByRelation.get(relation.getLong(0));
+      if (columns != null) {
+        tables.add(createTable(relation, exposedSchema, columns));
+      } else {
+        String reason =
+            relation.getBoolean(7)
+                ? "it has no column that the backend's user may read; grant SELECT on it"
+                : "the backend's user may not use the schema "
+                    + backendSchema
+                    + "; grant USAGE on it";
+        unserved.add(new UnservedRelation(exposedSchema, relation.getString(2), reason));
       }
     }
-    return tables.values().stream().map(TableBuilder::buildTable).toList();
+    return new Discovery(tables, unserved);
   }
 
-  private TableBuilder createBuilder(Row row) {
-    String backendSchema = row.getString(1);
-    String name = row.getString(2);
-    return new TableBuilder(
-        backend.getName(),
-        schema != null || backendSchema.equals("public")
-            ? backend.getName()
-            : backend.getName() + "_" + backendSchema,
-        name,
-        SqlText.quoteIdentifier(backendSchema) + "." + SqlText.quoteIdentifier(name),
-        row.getString(3));
-  }
-
-  private static void addColumn(TableBuilder table, Row row, DatabaseLocale locale) {
-    Type type = findType((int) row.getLong(5), (int) row.getLong(6));
-    long collation = row.getLong(9);
-    String storageType;
-    if (type == null || row.getBoolean(8)) {
-      storageType = PostgresDialect.CONVERTED;
-    } else if (!PostgresDialect.isCollatable(type)
-        || collation == C_COLLATION_OID
-        || (collation == DEFAULT_COLLATION_OID && locale.isCollationC())) {
-      storageType = PostgresDialect.NATIVE;
-    } else {
-      storageType = "collation " + collation;
+  private Table createTable(Row relation, String exposedSchema, List<Row> columns) {
+    long oid = relation.getLong(0);
+    String name = relation.getString(2);
+    String kind = relation.getString(3);
+    String sqlName =
+        SqlText.quoteIdentifier(relation.getString(1)) + "." + SqlText.quoteIdentifier(name);
+    TableBuilder table = new TableBuilder(backendName, exposedSchema, name, sqlName, kind);
+    TypeCatalog.Usage usage = new TypeCatalog.Usage();
+    columns.forEach(column -> addColumn(table, column, usage));
+    for (Row index : indexesByRelation.getOrDefault(oid, List.of())) {
+      table.addAccessPath(index.getStrings(2), index.getBoolean(1));
     }
-    Type textType = row.getBoolean(7) ? Type.createArray(Type.TEXT) : Type.TEXT;
+    boolean isSelfContained = PostgresTable.HEAP_KINDS.contains(kind) && !relation.getBoolean(5);
+    Set<Long> sourceOids = new TreeSet<>();
+    if (!isSelfContained) {
+      collectSources(oid, sourceOids);
+    }
+    TableDefinition definition =
+        new TableDefinition(
+            sqlName,
+            relation.getLong(4),
+            usage.compositeDigests,
+            usage.enumDigests,
+            isSelfContained,
+            sourceOids);
+    return table.buildTable(
+        sqlTable ->
+            new PostgresTable(
+                sqlTable, definition, usage.typeOids, usage.citextSchema, relation.getBoolean(6)));
+  }
+
+  private void addColumn(TableBuilder table, Row column, TypeCatalog.Usage usage) {
+    long typeOid = column.getLong(2);
+    Type type = types.resolveType(typeOid, (int) column.getLong(3), column.getString(5), usage);
+    long collation = column.getLong(4);
+    boolean isBytewise =
+        !PostgresValues.isCollatable(type)
+            || collation == C_COLLATION_OID
+            || (collation == DEFAULT_COLLATION_OID && profile.isBytewise());
+    String storageType = isBytewise ? PostgresValues.NATIVE : "collation " + collation;
+    boolean isConverted =
+        types.isDomain(typeOid)
+            || type.containsKind(TypeKind.OPAQUE)
+            || type.containsKind(TypeKind.RECORD);
     table.addColumn(
-        row.getString(4), type == null ? textType : type, !row.getBoolean(10), storageType);
+        column.getString(1),
+        type,
+        !column.getBoolean(6),
+        (isConverted ? PostgresValues.CONVERSION_PREFIX : "") + storageType);
   }
 
-  private static @Nullable Type findType(int oid, int modifier) {
-    Type type = Types.findByOid(oid, modifier);
-    if (type == null) {
-      return null;
+  private void collectSources(long oid, Set<Long> sourceOids) {
+    for (Row edge : sourcesByRelation.getOrDefault(oid, List.of())) {
+      if (sourceOids.add(edge.getLong(1))) {
+        collectSources(edge.getLong(1), sourceOids);
+      }
     }
-    TypeKind kind = type.kind() == TypeKind.ARRAY ? type.getElementType().kind() : type.kind();
-    return BACKEND_SPECIFIC_KINDS.contains(kind) ? null : type;
   }
 
-  private List<Row> queryRelations(String query, Type... resultTypes) {
-    return backend.queryRows(
-        new WireStatement(
-            query,
-            List.of(Type.TEXT),
-            Collections.singletonList(schema),
-            List.of(resultTypes),
-            false));
+  private static Map<Long, List<Row>> groupByRelation(List<Row> rows) {
+    return rows.stream().collect(Collectors.groupingBy(row -> row.getLong(0)));
+  }
+
+  private WireStatement createQuery(String text, List<Type> resultTypes) {
+    return new WireStatement(
+        RELATIONS + text,
+        List.of(Type.TEXT),
+        Collections.singletonList(schema),
+        resultTypes,
+        false);
   }
 }

@@ -2,18 +2,22 @@ package dev.shunter.connector.postgresql;
 
 import dev.shunter.connector.postgresql.wire.Login;
 import dev.shunter.connector.sql.network.Endpoint;
+import dev.shunter.connector.sql.network.HostAddress;
 import dev.shunter.connector.sql.network.TlsConfiguration;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The keys of a backend of type {@code postgresql}.
  *
  * @param port omitted: 5432
+ * @param failoverHosts servers with the same data, which replace one that fails
  * @param schema the schema to expose under the backend's name; omitted: every schema
  */
 public record PostgresConfiguration(
     String host,
     @Nullable Integer port,
+    List<HostAddress> failoverHosts,
     String database,
     @Nullable String schema,
     String user,
@@ -22,16 +26,20 @@ public record PostgresConfiguration(
   private static final int DEFAULT_PORT = 5432;
 
   public PostgresConfiguration {
-    new Endpoint(host, port == null ? DEFAULT_PORT : port, tls);
+    HostAddress.createEndpoints(host, port == null ? DEFAULT_PORT : port, failoverHosts, tls);
   }
 
-  Login createLogin() {
-    return new Login(
-        new Endpoint(host, port == null ? DEFAULT_PORT : port, tls), database, user, password);
+  List<Endpoint> createEndpoints() {
+    return HostAddress.createEndpoints(
+        host, port == null ? DEFAULT_PORT : port, failoverHosts, tls);
+  }
+
+  Login createLogin(Endpoint endpoint) {
+    return new Login(endpoint, database, user, password);
   }
 
   @Override
   public String toString() {
-    return createLogin().toString();
+    return createLogin(createEndpoints().getFirst()).toString();
   }
 }

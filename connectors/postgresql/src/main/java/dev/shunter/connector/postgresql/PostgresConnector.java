@@ -1,41 +1,44 @@
 package dev.shunter.connector.postgresql;
 
+import dev.shunter.connector.postgresql.wire.Login;
 import dev.shunter.connector.postgresql.wire.WireBackend;
 import dev.shunter.connector.postgresql.wire.WireConnector;
-import dev.shunter.connector.sql.SqlStatement;
-import dev.shunter.connector.sql.StatementGenerator;
-import dev.shunter.core.catalog.Table;
+import dev.shunter.core.connector.Discovery;
 import dev.shunter.core.connector.PreparedFragment;
+import dev.shunter.core.connector.RelationFilter;
 import dev.shunter.core.plan.PlanNode;
-import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /** Access to one database of a PostgreSQL server, version 14 or later. */
 final class PostgresConnector extends WireConnector {
-  private final PostgresCatalog catalog;
+  private final @Nullable String schema;
   private final SlowStatementDetector detector = new SlowStatementDetector();
 
-  /** Until the first discovery, the locale that needs every compensation. */
-  private volatile DatabaseLocale locale = new DatabaseLocale(false, false);
+  /** That of the latest discovery on any of the backend's hosts. */
+  private final AtomicReference<DatabaseProfile> profile;
 
-  PostgresConnector(String backendName, PostgresConfiguration configuration) {
-    super(new WireBackend(backendName, configuration.createLogin(), new PostgresEngine()));
-    catalog = new PostgresCatalog(backend, configuration.schema());
+  PostgresConnector(
+      String backendName,
+      Login login,
+      @Nullable String schema,
+      AtomicReference<DatabaseProfile> profile) {
+    super(new WireBackend(backendName, login, new PostgresEngine()));
+    this.schema = schema;
+    this.profile = profile;
   }
 
   @Override
-  public List<Table> discoverTables() {
-    locale = catalog.readLocale();
-    return catalog.readTables(locale);
+  public Discovery discoverRelations(RelationFilter filter) {
+    PostgresCatalog catalog = new PostgresCatalog(backend, schema);
+    profile.set(catalog.getProfile());
+    return catalog.createDiscovery();
   }
 
   @Override
   public @Nullable PreparedFragment prepareFragment(PlanNode fragment) {
-    PostgresDialect dialect = new PostgresDialect(locale, true, null);
-    SqlStatement statement = StatementGenerator.tryGenerate(fragment, dialect);
-    return statement == null
-        ? null
-        : new PostgresFragment(
-            fragment, statement, locale, dialect.isTimeZoneDependent(), detector);
+    return PostgresFragment.tryCreate(
+        backend.getName(), fragment, Objects.requireNonNull(profile.get()), detector);
   }
 }

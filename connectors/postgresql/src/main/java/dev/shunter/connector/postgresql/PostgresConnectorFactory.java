@@ -1,7 +1,9 @@
 package dev.shunter.connector.postgresql;
 
+import dev.shunter.connector.sql.network.FailoverConnector;
 import dev.shunter.core.connector.Connector;
 import dev.shunter.core.connector.ConnectorFactory;
+import java.util.concurrent.atomic.AtomicReference;
 
 /** Creates the connectors of type {@code postgresql}. */
 public final class PostgresConnectorFactory implements ConnectorFactory<PostgresConfiguration> {
@@ -17,6 +19,12 @@ public final class PostgresConnectorFactory implements ConnectorFactory<Postgres
 
   @Override
   public Connector createConnector(String backendName, PostgresConfiguration configuration) {
-    return new PostgresConnector(backendName, configuration);
+    AtomicReference<DatabaseProfile> profile = new AtomicReference<>(DatabaseProfile.UNKNOWN);
+    return FailoverConnector.createConnector(
+        backendName,
+        configuration.createEndpoints(),
+        endpoint ->
+            new PostgresConnector(
+                backendName, configuration.createLogin(endpoint), configuration.schema(), profile));
   }
 }

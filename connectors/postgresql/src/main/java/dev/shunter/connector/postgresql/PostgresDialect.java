@@ -1,5 +1,8 @@
 package dev.shunter.connector.postgresql;
 
+import static dev.shunter.connector.postgresql.PostgresValues.formatType;
+import static dev.shunter.connector.postgresql.PostgresValues.hasCommonCollation;
+import static dev.shunter.connector.postgresql.PostgresValues.isCollatable;
 import static dev.shunter.connector.sql.UnsupportedPushdownException.requireSupport;
 
 import dev.shunter.connector.sql.Aggregation;
@@ -8,8 +11,12 @@ import dev.shunter.connector.sql.SqlDialect;
 import dev.shunter.connector.sql.SqlExpression;
 import dev.shunter.connector.sql.SqlExpression.Constant;
 import dev.shunter.connector.sql.SqlStatement.Binding;
+import dev.shunter.connector.sql.SqlTable;
 import dev.shunter.connector.sql.SqlText;
 import dev.shunter.connector.sql.UnsupportedPushdownException;
+import dev.shunter.core.catalog.Table;
+import dev.shunter.core.connector.FragmentArguments;
+import dev.shunter.core.error.SqlException;
 import dev.shunter.core.expression.ComparisonOperator;
 import dev.shunter.core.plan.PlanNode.Scan;
 import dev.shunter.core.plan.PlanNode.SentTable;
@@ -19,126 +26,166 @@ import dev.shunter.core.type.TypeKind;
 import dev.shunter.core.type.Types;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.EnumSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.StringJoiner;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/**
- * PostgreSQL is the reference, so only collations need compensation: the canonical form of text has
- * the collation "C". A deterministic collation has the same equality, so equality uses the stored
- * column and with it the column's indexes.
- */
+/** PostgreSQL is the reference, so only locales, settings and a database's own types need care. */
 final class PostgresDialect extends SqlDialect {
-  /** The storage type of a column that needs no conversion. */
-  static final String NATIVE = "native";
+  /** The types whose values are equal whenever their casts to text are. */
+  private static final Set<TypeKind> PARSED_KEY_KINDS =
+      EnumSet.of(
+          TypeKind.ENUM,
+          TypeKind.CITEXT,
+          TypeKind.BPCHAR,
+          TypeKind.UUID,
+          TypeKind.INET,
+          TypeKind.CIDR);
 
-  /** The storage type of a domain, a nondeterministic collation, or a type that is read as text. */
-  static final String CONVERTED = "converted";
+  private static final int AMBIGUOUS_OID = 0;
 
-  /** Any other storage type names a deterministic collation; this one the database's default. */
-  static final String DEFAULT_COLLATION = "collation 100";
+  private final DatabaseProfile profile;
+  private final PostgresValues values;
+  private final StatementRequirements requirements;
+  private final Map<Type, Integer> typeOids = new HashMap<>();
 
-  private static final String COLLATE_C = " COLLATE pg_catalog.\"C\"";
+  /** The operand of each generated cast from one of {@link #PARSED_KEY_KINDS} to text. */
+  private final Map<SqlExpression, SqlExpression> operandsByCast = new HashMap<>();
 
-  private final DatabaseLocale locale;
   private final boolean isKeyNarrowed;
   private final @Nullable PageRange pageRange;
-  private boolean isTimeZoneDependent;
+  private @Nullable String citextSchema;
 
   /**
    * @param isKeyNarrowed whether integer keys are bound in the type of their column, which
    *     PostgreSQL needs to hash them. Binding then fails for a key outside that type.
    */
-  PostgresDialect(DatabaseLocale locale, boolean isKeyNarrowed, @Nullable PageRange pageRange) {
-    this.locale = locale;
+  PostgresDialect(
+      DatabaseProfile profile,
+      List<PostgresTable> tables,
+      boolean isKeyNarrowed,
+      @Nullable PageRange pageRange) {
+    this.profile = profile;
     this.isKeyNarrowed = isKeyNarrowed;
     this.pageRange = pageRange;
+    values = new PostgresValues(profile);
+    requirements = new StatementRequirements(profile);
+    for (PostgresTable table : tables) {
+      table
+          .typeOids()
+          .forEach(
+              (type, oid) ->
+                  typeOids.merge(
+                      type, oid, (first, second) -> first.equals(second) ? first : AMBIGUOUS_OID));
+      if (table.citextSchema() != null) {
+        citextSchema = table.citextSchema();
+      }
+      if (!table.definition().isSelfContained()) {
+        requirements.requireTimeZone();
+      }
+    }
+    typeOids.values().removeIf(oid -> oid == AMBIGUOUS_OID);
   }
 
-  /** Tests whether the generated statement depends on the session's time zone. */
-  boolean isTimeZoneDependent() {
-    return isTimeZoneDependent;
+  StatementRequirements getRequirements() {
+    return requirements;
+  }
+
+  /** Returns the backend's OIDs of the enum and citext types that parameters can have. */
+  Map<Type, Integer> getTypeOids() {
+    return typeOids;
+  }
+
+  @Override
+  protected SqlTable getSqlTable(Table table) {
+    return PostgresTable.getHandle(table).sqlTable();
   }
 
   @Override
   protected SqlExpression readColumn(String text, String storageType, Type type) {
-    return switch (storageType) {
-      case NATIVE -> new SqlExpression(text, type);
-      case CONVERTED -> {
-        String converted = text + "::" + formatType(type.withoutModifiers());
-        yield new SqlExpression(isCollatable(type) ? collateAsC(converted) : converted, type);
-      }
-      default -> new SqlExpression(collateAsC(text), type).withStored(text, storageType);
-    };
+    if (type.containsKind(TypeKind.OPAQUE)) {
+      requirements.requireTimeZone();
+    }
+    return values.readColumn(text, storageType, type);
   }
 
   @Override
   protected SqlExpression translateConstant(Constant constant, Type type) {
-    String typeName = formatType(type.withoutModifiers());
+    Type boundType = type.kind() == TypeKind.UNKNOWN ? Type.TEXT : type.withoutModifiers();
+    Object value = constant.value();
     String text;
-    if (constant.isParameter()) {
-      int index = constant.parameterIndex();
-      Type boundType = type.kind() == TypeKind.UNKNOWN ? Type.TEXT : type.withoutModifiers();
+    if (constant.isParameter()
+        || PostgresValues.isBackendType(type)
+        || type.containsKind(TypeKind.MONEY)
+        || (value instanceof List<?> elements && elements.stream().anyMatch(Objects::isNull))) {
       text =
-          getPlaceholders()
-              .addBinding(
-                  index,
-                  new Binding(boundType, arguments -> arguments.context().parameters().get(index)));
-    } else if (constant.value() == null) {
-      text = "NULL::" + typeName;
+          addBinding(
+              List.of(constant, boundType), boundType, arguments -> getValue(constant, arguments));
     } else {
       text =
-          SqlText.quoteString(TextCodec.format(type, constant.value(), ZoneOffset.UTC))
+          (value == null
+                  ? "NULL"
+                  : PostgresValues.quoteString(TextCodec.format(type, value, ZoneOffset.UTC)))
               + "::"
-              + typeName;
+              + formatType(boundType);
     }
-    return createValue(text, type).withConstant(constant);
+    return values.createValue(text, type).withConstant(constant);
   }
 
   @Override
   protected SqlExpression translateCall(String name, List<SqlExpression> arguments, Type type) {
-    recordTimeZoneUse(type);
-    for (SqlExpression argument : arguments) {
-      recordTimeZoneUse(argument.type());
-      requireSupport(locale.isCodePointOrdered() || !isCollatable(argument.type()), name);
-    }
-    if (!Character.isLetter(name.charAt(0))) {
-      String operands =
-          arguments.size() == 1
-              ? name + " " + arguments.getFirst().text()
-              : SqlText.joinTexts(" " + name + " ", arguments);
-      return createValue("(" + operands + ")", type);
-    }
-    String operands = "(" + SqlText.joinTexts(", ", arguments) + ")";
     if (PostgresFunctions.KEYWORD_FUNCTIONS.contains(name)) {
       checkOrdering(type);
-      return createValue(name + operands, type);
     }
-    requireSupport(PostgresFunctions.SCALAR_FUNCTIONS.contains(name), name);
-    return createValue("pg_catalog." + name + operands, type);
+    return new PostgresCalls(values, requirements).translateCall(name, arguments, type);
   }
 
   @Override
   protected SqlExpression translateCast(SqlExpression operand, Type type) {
-    recordTimeZoneUse(operand.type());
-    recordTimeZoneUse(type);
+    requireSupport(!operand.type().containsKind(TypeKind.RECORD), "a cast of a record");
+    for (Type castType : List.of(operand.type(), type)) {
+      requirements.recordOperand(castType);
+      if (isCollatable(operand.type()) || isCollatable(type)) {
+        requirements.requireTextForm(castType);
+      }
+    }
     if (operand.getKind() == TypeKind.VARCHAR
         && type.equals(Type.TEXT)
         && operand.stored() != null) {
-      return createValue(operand.text() + "::text", type)
+      return values
+          .createValue(operand.text() + "::text", type)
           .withStored(operand.getStoredText() + "::text", operand.stored().storageType());
     }
-    return createValue(operand.text() + "::" + formatType(type), type);
+    SqlExpression cast = values.createValue(operand.text() + "::" + formatType(type), type);
+    if (type.equals(Type.TEXT)
+        && PARSED_KEY_KINDS.contains(operand.getKind())
+        && isComparable(operand.type())) {
+      operandsByCast.put(cast, operand);
+    }
+    return cast;
   }
 
   @Override
   protected SqlExpression translateComparison(
       ComparisonOperator operator, SqlExpression left, SqlExpression right) {
-    if (operator == ComparisonOperator.EQUAL && hasCommonCollation(left, right)) {
-      return formatComparison(operator, left.getStoredText(), right.getStoredText());
-    }
     checkComparison(operator, left.type());
-    return formatComparison(operator, left.text(), right.text());
+    boolean isStored = operator == ComparisonOperator.EQUAL && hasCommonCollation(left, right);
+    SqlExpression comparison =
+        formatOperation(
+            operator,
+            left.type(),
+            isStored ? left.getStoredText() : left.text(),
+            isStored ? right.getStoredText() : right.text());
+    return operator == ComparisonOperator.EQUAL
+        ? addIndexCondition(comparison, left, right)
+        : comparison;
   }
 
   @Override
@@ -154,10 +201,29 @@ final class PostgresDialect extends SqlDialect {
         && value.getKind() != array.type().getElementType().kind()) {
       keys = bindKeysAs(array.constant().parameterIndex(), Type.of(value.getKind()));
     }
-    return formatComparison(
-        operator,
-        isStored ? value.getStoredText() : value.text(),
-        (isAll ? "ALL (" : "ANY (") + keys + ")");
+    SqlExpression comparison =
+        formatOperation(
+            operator,
+            value.type(),
+            isStored ? value.getStoredText() : value.text(),
+            (isAll ? "ALL (" : "ANY (") + keys + ")");
+    return operator == ComparisonOperator.EQUAL && !isAll
+        ? addIndexCondition(comparison, value, array)
+        : comparison;
+  }
+
+  @Override
+  protected String formatMembershipOperator(Type type) {
+    checkComparison(ComparisonOperator.EQUAL, type);
+    return type.kind() == TypeKind.CITEXT
+        ? formatOperator(ComparisonOperator.EQUAL, type) + " ANY"
+        : "IN";
+  }
+
+  @Override
+  protected SqlExpression prepareGroupKey(SqlExpression key) {
+    checkComparison(ComparisonOperator.EQUAL, key.type());
+    return key;
   }
 
   @Override
@@ -166,8 +232,12 @@ final class PostgresDialect extends SqlDialect {
         elements.stream()
             .map(element -> element.constant() == null ? element.text() : element.getStoredText())
             .toList();
-    return createValue(
-        "(ARRAY[" + String.join(", ", texts) + "]::" + formatType(type.withoutModifiers()) + ")",
+    boolean isInferred = PostgresValues.isBackendType(type) && !elements.isEmpty();
+    return values.createValue(
+        "(ARRAY["
+            + String.join(", ", texts)
+            + (isInferred ? "]" : "]::" + formatType(type.withoutModifiers()))
+            + ")",
         type);
   }
 
@@ -175,6 +245,9 @@ final class PostgresDialect extends SqlDialect {
   protected SqlExpression translateAggregation(Aggregation call) {
     String name = call.name();
     List<SqlExpression> arguments = call.arguments();
+    arguments.forEach(
+        argument -> requireSupport(!argument.type().containsKind(TypeKind.RECORD), name));
+    String schemaPrefix = "";
     String text;
     if (PostgresFunctions.ORDERED_SET_FUNCTIONS.contains(name)) {
       List<SqlExpression> direct = arguments.subList(0, arguments.size() - 1);
@@ -186,6 +259,7 @@ final class PostgresDialect extends SqlDialect {
       requireSupport(PostgresFunctions.AGGREGATE_FUNCTIONS.contains(name), name);
       if (name.equals("min") || name.equals("max")) {
         checkOrdering(call.type());
+        schemaPrefix = call.type().kind() == TypeKind.CITEXT ? getCitextSchema() + "." : "";
       }
       text =
           (call.isDistinct() ? "DISTINCT " : "")
@@ -194,7 +268,8 @@ final class PostgresDialect extends SqlDialect {
               + (call.ordering().isEmpty() ? "" : " ORDER BY " + call.ordering());
     }
     String filter = call.filter() == null ? "" : " FILTER (WHERE " + call.filter().text() + ")";
-    return createValue(name + "(" + text + ")" + filter + call.overClause(), call.type());
+    return values.createValue(
+        schemaPrefix + name + "(" + text + ")" + filter + call.overClause(), call.type());
   }
 
   @Override
@@ -205,15 +280,14 @@ final class PostgresDialect extends SqlDialect {
     for (int index = 0; index < table.columns().size(); index++) {
       int columnIndex = index;
       Type type = table.columns().get(index).type();
-      formatType(type);
       requireSupport(type.kind() != TypeKind.ARRAY && type.kind() != TypeKind.UNKNOWN, "the type");
-      Binding binding =
-          new Binding(
+      arrays.add(
+          addBinding(
+              List.of(table.tableIndex(), index),
               Type.createArray(type.withoutModifiers()),
-              arguments -> readSentColumn(arguments, table.tableIndex(), columnIndex));
-      arrays.add(getPlaceholders().addBinding(List.of(table.tableIndex(), index), binding));
+              arguments -> readSentColumn(arguments, table.tableIndex(), columnIndex)));
       names.add("c" + index);
-      columns.add(createValue(alias + ".c" + index, type));
+      columns.add(values.createValue(alias + ".c" + index, type));
     }
     return new Relation("unnest(" + arrays + ") AS " + alias + "(" + names + ")", columns);
   }
@@ -245,38 +319,92 @@ final class PostgresDialect extends SqlDialect {
     return true;
   }
 
-  static boolean isCollatable(Type type) {
-    return switch (type.kind()) {
-      case TEXT, VARCHAR, BPCHAR, NAME, UNKNOWN -> true;
-      case ARRAY -> isCollatable(type.getElementType());
-      default -> false;
-    };
-  }
-
-  /** Creates a value that, if it is text, PostgreSQL may give the database's default collation. */
-  private SqlExpression createValue(String text, Type type) {
-    return locale.isCollationC() || !isCollatable(type)
-        ? new SqlExpression(text, type)
-        : readColumn(text, DEFAULT_COLLATION, type);
-  }
-
-  /** Tests whether the stored forms of two values can be compared without a collation conflict. */
-  private static boolean hasCommonCollation(SqlExpression left, SqlExpression right) {
-    String leftCollation = getCollation(left);
-    String rightCollation = getCollation(right);
-    return leftCollation.equals(rightCollation)
-        || leftCollation.equals(DEFAULT_COLLATION)
-        || rightCollation.equals(DEFAULT_COLLATION);
-  }
-
-  private static String getCollation(SqlExpression value) {
-    if (value.stored() != null) {
-      return value.stored().storageType();
+  /**
+   * Lets an index serve {@code column::text = keys}, by adding an implied condition on the bare
+   * column. With {@code OR NULL}, which PostgreSQL drops in a WHERE clause, that condition never
+   * changes the result.
+   */
+  private SqlExpression addIndexCondition(
+      SqlExpression comparison, SqlExpression cast, SqlExpression keys) {
+    SqlExpression column = operandsByCast.get(cast);
+    Constant constant = keys.constant();
+    if (column == null || constant == null) {
+      return comparison;
     }
-    return value.constant() == null ? NATIVE : DEFAULT_COLLATION;
+    Type keyType = column.type().withoutModifiers();
+    String parsedKeys =
+        addBinding(
+            List.of("parsed keys", constant, keyType),
+            Type.createArray(keyType),
+            arguments -> parseKeys(getValue(constant, arguments), keyType));
+    SqlExpression implied =
+        formatOperation(
+            ComparisonOperator.EQUAL, keyType, column.getStoredText(), "ANY (" + parsedKeys + ")");
+    return SqlExpression.createPredicate(
+        "((" + implied.text() + " OR NULL) AND " + comparison.text() + ")");
+  }
+
+  /** Converts a text or an array of texts to {@code keyType}. */
+  private static List<Object> parseKeys(@Nullable Object texts, Type keyType) {
+    List<Object> keys = new ArrayList<>();
+    for (Object element : texts instanceof List<?> list ? list : Collections.singletonList(texts)) {
+      try {
+        if (element instanceof String text) {
+          keys.add(TextCodec.parse(keyType, text, ZoneOffset.UTC));
+        }
+      } catch (SqlException _) {
+        // No value of the type has this text.
+      }
+    }
+    return keys;
+  }
+
+  private static @Nullable Object getValue(Constant constant, FragmentArguments arguments) {
+    return constant.isParameter()
+        ? arguments.context().parameters().get(constant.parameterIndex())
+        : constant.value();
+  }
+
+  private String addBinding(
+      Object key, Type type, Function<FragmentArguments, @Nullable Object> reader) {
+    if (!typeOids.containsKey(type)) {
+      formatType(type);
+    }
+    return getPlaceholders().addBinding(key, new Binding(type, reader));
+  }
+
+  /** Tests whether a column of {@code type} can be compared with a parameter. */
+  private boolean isComparable(Type type) {
+    return !PostgresValues.isBackendType(type)
+        || (typeOids.containsKey(type) && (type.kind() != TypeKind.CITEXT || citextSchema != null));
+  }
+
+  private SqlExpression formatOperation(
+      ComparisonOperator operator, Type type, String left, String right) {
+    return SqlExpression.createPredicate(
+        "(" + left + " " + formatOperator(operator, type) + " " + right + ")");
+  }
+
+  /** Outside the search path, an unqualified operator would compare citext as text. */
+  private String formatOperator(ComparisonOperator operator, Type type) {
+    if (type.kind() != TypeKind.CITEXT) {
+      return operator.getSymbol();
+    }
+    requireSupport(
+        operator != ComparisonOperator.DISTINCT && operator != ComparisonOperator.NOT_DISTINCT,
+        "IS DISTINCT FROM on citext");
+    return "OPERATOR(" + getCitextSchema() + "." + operator.getSymbol() + ")";
+  }
+
+  private String getCitextSchema() {
+    if (citextSchema == null) {
+      throw new UnsupportedPushdownException("citext without USAGE on its schema");
+    }
+    return citextSchema;
   }
 
   private void checkComparison(ComparisonOperator operator, Type type) {
+    requireSupport(!type.containsKind(TypeKind.RECORD), "a comparison of records");
     switch (operator) {
       case EQUAL, NOT_EQUAL, DISTINCT, NOT_DISTINCT -> {}
       case LESS, LESS_OR_EQUAL, GREATER, GREATER_OR_EQUAL -> checkOrdering(type);
@@ -285,14 +413,10 @@ final class PostgresDialect extends SqlDialect {
 
   /** Strings inside jsonb always compare by the database's default collation. */
   private void checkOrdering(Type type) {
-    boolean isJsonb = type.kind() == TypeKind.JSONB;
-    requireSupport(locale.isCollationC() || !isJsonb, "the order of jsonb");
-    requireSupport(locale.isCodePointOrdered() || !(isJsonb || isCollatable(type)), "text order");
-  }
-
-  private void recordTimeZoneUse(Type type) {
-    isTimeZoneDependent |=
-        type.kind() == TypeKind.TIMESTAMPTZ || type.getOid() == TypeKind.TIMESTAMPTZ.getArrayOid();
+    requireSupport(!type.containsKind(TypeKind.RECORD), "the order of records");
+    boolean isJsonb = type.containsKind(TypeKind.JSONB);
+    requireSupport(profile.isBytewise() || !isJsonb, "the order of jsonb");
+    requireSupport(profile.isUtf8() || !(isJsonb || isCollatable(type)), "text order");
   }
 
   private String bindKeysAs(int parameterIndex, Type keyType) {
@@ -301,8 +425,8 @@ final class PostgresDialect extends SqlDialect {
             Type.createArray(keyType),
             arguments -> {
               Object keys = arguments.context().parameters().get(parameterIndex);
-              if (keys instanceof List<?> values) {
-                for (Object key : values) {
+              if (keys instanceof List<?> elements) {
+                for (Object key : elements) {
                   requireSupport(
                       key == null || IntegerRange.contains(keyType, (Long) key), "a key");
                 }
@@ -310,26 +434,5 @@ final class PostgresDialect extends SqlDialect {
               return keys;
             });
     return getPlaceholders().addBinding(List.of(parameterIndex, keyType), binding);
-  }
-
-  private static String collateAsC(String text) {
-    return "(" + text + COLLATE_C + ")";
-  }
-
-  private static String formatType(Type type) {
-    String name =
-        switch (type.kind()) {
-          case ARRAY -> formatType(type.getElementType()) + "[]";
-          case UNKNOWN -> TypeKind.TEXT.getCatalogName();
-          case CHAR -> type.kind().getSqlName();
-          case RECORD, REGCLASS, REGTYPE, REGPROC, REGNAMESPACE ->
-              throw new UnsupportedPushdownException("type " + type);
-          default -> type.kind().getCatalogName();
-        };
-    if (type.precision() == Type.UNCONSTRAINED || type.kind() == TypeKind.ARRAY) {
-      return name;
-    }
-    String scale = type.kind() == TypeKind.NUMERIC ? "," + type.scale() : "";
-    return name + "(" + type.precision() + scale + ")";
   }
 }

@@ -16,37 +16,26 @@ final class PostgresEngine implements WireEngine {
   /** A session is terminated only if the statement timeout, which is cheaper, had no effect. */
   private static final int TERMINATION_DELAY_MILLIS = 500;
 
-  /** Whatever the role and database configure, expressions behave as in the reference. */
+  /** None of these changes the meaning of a view or a policy. */
   @Override
-  public List<String> getConnectionCommands() {
+  public List<String> getSettings() {
     return List.of(
-        "SET default_transaction_read_only = on",
-        "SET default_transaction_isolation = 'read committed'",
-        "SET standard_conforming_strings = on",
-        "SET transform_null_equals = off",
-        "SET array_nulls = on",
-        "SET TimeZone = 'UTC'",
-        "SET DateStyle = 'ISO, MDY'",
-        "SET IntervalStyle = 'postgres'",
-        "SET extra_float_digits = 1",
-        "SET bytea_output = 'hex'",
-        "SET lc_monetary = 'C'",
-        "SET lc_numeric = 'C'",
-        "SET lc_time = 'C'",
-        "SET gin_fuzzy_search_limit = 0",
-        "SET jit = off");
+        "default_transaction_read_only = on",
+        "default_transaction_isolation = 'read committed'",
+        "gin_fuzzy_search_limit = 0",
+        "jit = off");
   }
 
   /** The statement timeout neither ends an idle transaction nor a write to a paused client. */
   @Override
-  public List<String> formatTimeoutCommands(int timeoutMillis, int serverMajorVersion) {
+  public List<String> formatTimeoutSettings(int timeoutMillis, int serverMajorVersion) {
     String setting =
         serverMajorVersion >= FIRST_VERSION_WITH_TRANSACTION_TIMEOUT
             ? "transaction_timeout"
             : "idle_in_transaction_session_timeout";
     return List.of(
-        "SET statement_timeout = " + timeoutMillis,
-        "SET " + setting + " = " + (timeoutMillis + TERMINATION_DELAY_MILLIS));
+        "statement_timeout = " + timeoutMillis,
+        setting + " = " + (timeoutMillis + TERMINATION_DELAY_MILLIS));
   }
 
   @Override
@@ -70,7 +59,13 @@ final class PostgresEngine implements WireEngine {
     String qualifiedMessage = "backend \"" + backendName + "\" failed: " + message;
     return switch (error.getCode()) {
       // A dropped column or table, a vanished exported snapshot, or a standby's recovery conflict.
-      case "42703", "42P01", "42704", "40001", "40P01" -> new SnapshotChangedException(backendName);
+      case "42703", "42P01", "42704", "3F000", "40001", "40P01" ->
+          new SnapshotChangedException(backendName);
+      // The type of a parameter was dropped.
+      case "XX000" ->
+          message.startsWith("cache lookup failed")
+              ? new SnapshotChangedException(backendName)
+              : new SqlException(SqlState.FDW_ERROR, qualifiedMessage, error);
       case "42501" -> new SqlException(SqlState.INSUFFICIENT_PRIVILEGE, qualifiedMessage, error);
       // A character outside the database's encoding.
       case "22P05" -> new PushdownRejectedException(backendName, message);

@@ -2,16 +2,17 @@ package dev.shunter.connector.postgresql;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.shunter.connector.postgresql.wire.StatementCheck;
 import dev.shunter.connector.postgresql.wire.WireSession;
 import dev.shunter.connector.postgresql.wire.WireSession.RunOptions;
 import dev.shunter.connector.postgresql.wire.WireSession.WireFragment;
 import dev.shunter.connector.postgresql.wire.WireStatement;
 import dev.shunter.connector.sql.RowCollector;
 import dev.shunter.connector.sql.SqlStatement;
-import dev.shunter.connector.sql.SqlTable;
 import dev.shunter.connector.sql.StatementGenerator;
 import dev.shunter.connector.sql.UnsupportedPushdownException;
 import dev.shunter.core.connector.FragmentArguments;
+import dev.shunter.core.connector.PushdownRejectedException;
 import dev.shunter.core.plan.PlanNode;
 import dev.shunter.core.type.Type;
 import dev.shunter.core.vector.BatchSink;
@@ -19,6 +20,7 @@ import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,26 +38,43 @@ final class PostgresFragment implements WireFragment {
 
   private final PlanNode plan;
   private final SqlStatement statement;
-  private final WireStatement rewriteCheck;
-  private final DatabaseLocale locale;
-  private final boolean isTimeZoneDependent;
+  private final String backendName;
+  private final DatabaseProfile profile;
+  private final StatementRequirements requirements;
+  private final Map<Type, Integer> typeOids;
   private final SlowStatementDetector detector;
 
   /** Whether the last execution was slow, or there was none. Affects speed only. */
   private volatile boolean wasSlow = true;
 
-  PostgresFragment(
+  /** Created by the first execution, since the planner translates many fragments that never run. */
+  private volatile @Nullable StatementCheck check;
+
+  private PostgresFragment(
+      String backendName,
       PlanNode plan,
       SqlStatement statement,
-      DatabaseLocale locale,
-      boolean isTimeZoneDependent,
+      DatabaseProfile profile,
+      PostgresDialect dialect,
       SlowStatementDetector detector) {
-    this.detector = detector;
+    this.backendName = backendName;
     this.plan = plan;
     this.statement = statement;
-    rewriteCheck = RewriteCheck.createStatement(plan);
-    this.locale = locale;
-    this.isTimeZoneDependent = isTimeZoneDependent;
+    this.profile = profile;
+    this.detector = detector;
+    requirements = dialect.getRequirements();
+    typeOids = Map.copyOf(dialect.getTypeOids());
+  }
+
+  /** Returns null unless the backend can evaluate {@code plan} exactly. */
+  static @Nullable PostgresFragment tryCreate(
+      String backendName, PlanNode plan, DatabaseProfile profile, SlowStatementDetector detector) {
+    PostgresDialect dialect =
+        new PostgresDialect(profile, PostgresTable.collectHandles(plan), true, null);
+    SqlStatement statement = StatementGenerator.tryGenerate(plan, dialect);
+    return statement == null
+        ? null
+        : new PostgresFragment(backendName, plan, statement, profile, dialect, detector);
   }
 
   @Override
@@ -70,15 +89,18 @@ final class PostgresFragment implements WireFragment {
 
   @Override
   public void executeIn(WireSession session, FragmentArguments arguments, BatchSink sink) {
+    requirements.checkParameters(arguments, backendName);
     WireStatement bound = bindStatement(statement, arguments, null);
     boolean hasManyKeys = countKeys(bound) > MAXIMUM_PREPARED_KEY_COUNT;
     RunOptions options =
         new RunOptions(
             wasSlow || hasManyKeys,
-            isTimeZoneDependent ? formatTimeZone(arguments.context().timeZone()) : null,
-            rewriteCheck);
+            requirements.isTimeZoneDependent()
+                ? formatTimeZone(arguments.context().timeZone())
+                : null,
+            getCheck());
     int splitCount = Math.min(arguments.splitCount(), session.getConnectionCount());
-    SqlTable table = splitCount > 1 && !hasManyKeys ? findHeapTable(plan) : null;
+    PostgresTable table = splitCount > 1 && !hasManyKeys ? findHeapTable(plan) : null;
     if (table != null) {
       scanRanges(session, table, splitCount, arguments, options.timeZone(), sink);
       return;
@@ -91,22 +113,53 @@ final class PostgresFragment implements WireFragment {
     }
   }
 
+  private StatementCheck getCheck() {
+    StatementCheck existing = check;
+    if (existing == null) {
+      existing = createCheck();
+      check = existing;
+    }
+    return existing;
+  }
+
+  /** A connection's settings can differ from those that discovery read. */
+  private StatementCheck createCheck() {
+    StatementCheck definitions =
+        new DefinitionCheck(backendName, PostgresTable.collectHandles(plan));
+    if (requirements.getSettingNames().isEmpty()) {
+      return definitions;
+    }
+    WireStatement differingSettings =
+        WireStatement.createPrepared(
+            DatabaseProfile.formatDifferingSettingsQuery(requirements.getSettingNames()),
+            Type.TEXT);
+    return queue -> {
+      definitions.queueChecks(queue);
+      queue.queueCheck(
+          differingSettings,
+          batch -> {
+            throw new PushdownRejectedException(
+                backendName, "the setting " + batch.getColumn(0).getValue(0) + " has changed");
+          });
+    };
+  }
+
   /** Reads disjoint ranges of the table's pages concurrently, on one exported snapshot. */
   private void scanRanges(
       WireSession session,
-      SqlTable table,
+      PostgresTable table,
       int splitCount,
       FragmentArguments arguments,
       @Nullable String timeZone,
       BatchSink sink) {
     session.requireTransaction();
-    RunOptions options = new RunOptions(true, timeZone, rewriteCheck);
+    RunOptions options = new RunOptions(true, timeZone, getCheck());
     RowCollector rows = new RowCollector();
     session.runStatement(
         new WireStatement(
             PAGE_COUNT_QUERY,
             List.of(Type.TEXT),
-            List.of(table.sqlName()),
+            List.of(table.definition().sqlName()),
             List.of(Type.BIGINT),
             true),
         options,
@@ -128,15 +181,19 @@ final class PostgresFragment implements WireFragment {
   private WireStatement bindStatement(
       SqlStatement preferred, FragmentArguments arguments, @Nullable PageRange range) {
     try {
-      return WireStatement.bindStatement(preferred, arguments);
+      return WireStatement.bindStatement(preferred, arguments).withTypeOids(typeOids);
     } catch (UnsupportedPushdownException _) {
-      return WireStatement.bindStatement(generateStatement(false, range), arguments);
+      return WireStatement.bindStatement(generateStatement(false, range), arguments)
+          .withTypeOids(typeOids);
     }
   }
 
   private SqlStatement generateStatement(boolean isKeyNarrowed, @Nullable PageRange range) {
     return requireNonNull(
-        StatementGenerator.tryGenerate(plan, new PostgresDialect(locale, isKeyNarrowed, range)));
+        StatementGenerator.tryGenerate(
+            plan,
+            new PostgresDialect(
+                profile, PostgresTable.collectHandles(plan), isKeyNarrowed, range)));
   }
 
   private static long countKeys(WireStatement bound) {
@@ -148,13 +205,13 @@ final class PostgresFragment implements WireFragment {
   }
 
   /** Returns the table of a fragment that only filters and projects an ordinary table. */
-  private static @Nullable SqlTable findHeapTable(PlanNode node) {
+  private static @Nullable PostgresTable findHeapTable(PlanNode node) {
     return switch (node) {
       case PlanNode.Filter filter -> findHeapTable(filter.input());
       case PlanNode.Project project -> findHeapTable(project.input());
       case PlanNode.Scan scan
-          when scan.table().handle() instanceof SqlTable table
-              && PostgresCatalog.HEAP_KINDS.contains(table.kind()) ->
+          when scan.table().handle() instanceof PostgresTable table
+              && PostgresTable.HEAP_KINDS.contains(table.sqlTable().kind()) ->
           table;
       default -> null;
     };

@@ -23,7 +23,20 @@ final class PostgresFunctions {
           to_number to_timestamp
           json_array_length jsonb_array_length json_typeof jsonb_typeof json_extract_path
           jsonb_extract_path json_extract_path_text jsonb_extract_path_text
+          host masklen family network broadcast hostmask netmask set_masklen
           """);
+
+  /** These depend on the case mappings and character classes of their arguments' collation. */
+  static final Set<String> CHARACTER_CLASS_FUNCTIONS =
+      splitNames(
+          "lower upper initcap ~~* ~ ~* !~ !~* regexp_replace regexp_match regexp_split_to_array");
+
+  /** These convert arguments of any type to text. */
+  static final Set<String> FORMATTING_FUNCTIONS = splitNames("|| concat concat_ws array_to_string");
+
+  /** These take a template, some of whose patterns depend on the {@code lc_} settings. */
+  static final Set<String> TEMPLATE_FUNCTIONS =
+      splitNames("to_char to_date to_number to_timestamp");
 
   /** These are syntax, so their names must not be quoted. */
   static final Set<String> KEYWORD_FUNCTIONS = splitNames("greatest least nullif");

@@ -9,13 +9,13 @@ import java.util.List;
 /** A stand-in's commands and errors. */
 final class StandinEngine implements WireEngine {
   @Override
-  public List<String> getConnectionCommands() {
+  public List<String> getSettings() {
     return List.of();
   }
 
   @Override
-  public List<String> formatTimeoutCommands(int timeoutMillis, int serverMajorVersion) {
-    return List.of("SET statement_timeout = " + timeoutMillis);
+  public List<String> formatTimeoutSettings(int timeoutMillis, int serverMajorVersion) {
+    return List.of("statement_timeout = " + timeoutMillis);
   }
 
   @Override

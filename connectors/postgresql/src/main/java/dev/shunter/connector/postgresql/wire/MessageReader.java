@@ -65,16 +65,18 @@ final class MessageReader {
     String code = "";
     String message = "";
     String routine = "";
+    String severity = "";
     for (byte field = buffer.get(); field != 0; field = buffer.get()) {
       String value = readString();
       switch (field) {
         case 'C' -> code = value;
         case 'M' -> message = value;
         case 'R' -> routine = value;
+        case 'V' -> severity = value;
         default -> {}
       }
     }
-    return new ServerErrorException(code, message, routine);
+    return new ServerErrorException(code, message, routine, severity);
   }
 
   /** Blocks until {@code byteCount} bytes follow the current message in the buffer. */

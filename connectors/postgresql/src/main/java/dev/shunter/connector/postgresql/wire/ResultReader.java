@@ -35,17 +35,27 @@ final class ResultReader {
   private final @Nullable TextDictionary[] dictionaries;
 
   private boolean hasRows;
+  private boolean isDiscarded;
 
   ResultReader(List<Type> types, BatchSink sink) {
     this.types = types;
     writer = new BatchWriter(types, sink);
     dictionaries = new TextDictionary[types.size()];
     for (int index = 0; index < dictionaries.length; index++) {
-      if (Types.isString(types.get(index))) {
+      if (Types.isString(types.get(index)) || types.get(index).kind().isSentAsText()) {
         dictionaries[index] =
             new TextDictionary((bytes, offset, length) -> new String(bytes, offset, length, UTF_8));
       }
     }
+  }
+
+  /** Makes the reader ignore its rows, of which none has arrived yet. */
+  void discardRows() {
+    isDiscarded = true;
+  }
+
+  boolean isDiscarded() {
+    return isDiscarded;
   }
 
   boolean hasRows() {
@@ -60,13 +70,20 @@ final class ResultReader {
       reader.readString();
       int oid = body.position(body.position() + FIELD_ORIGIN_LENGTH).getInt();
       body.position(body.position() + FIELD_TRAILER_LENGTH);
-      if (oid != type.getOid() && !(isText(oid) && isText(type.getOid()))) {
+      boolean hasBackendOid =
+          type.containsKind(TypeKind.ENUM)
+              || type.containsKind(TypeKind.CITEXT)
+              || type.containsKind(TypeKind.RECORD);
+      if (!hasBackendOid && oid != type.getOid() && !(isText(oid) && isText(type.getOid()))) {
         throw new ResultTypeException(type, oid);
       }
     }
   }
 
   void readRow(ByteBuffer body) {
+    if (isDiscarded) {
+      return;
+    }
     hasRows = true;
     int offset = body.position() + Short.BYTES;
     for (int index = 0; index < types.size(); index++) {

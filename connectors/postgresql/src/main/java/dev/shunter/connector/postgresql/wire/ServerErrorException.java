@@ -9,11 +9,14 @@ public final class ServerErrorException extends IOException {
 
   private final String code;
   private final String routine;
+  private final boolean isStatementError;
 
-  ServerErrorException(String code, String message, String routine) {
+  ServerErrorException(String code, String message, String routine, String severity) {
     super(message);
     this.code = code;
     this.routine = routine;
+    // A pooler's own errors name no routine.
+    isStatementError = severity.equals("ERROR") && !routine.isEmpty();
   }
 
   /** Returns the SQLSTATE. */
@@ -25,9 +28,13 @@ public final class ServerErrorException extends IOException {
     return code.substring(0, Math.min(2, code.length()));
   }
 
-  /** Tests whether the server refused or ended the session, rather than one statement. */
+  /**
+   * Tests whether the server refused or ended the session, rather than one statement. A foreign
+   * table passes on the same SQLSTATEs from its own server.
+   */
   boolean isConnectionFailure() {
-    return CONNECTION_CLASSES.contains(getErrorClass()) || code.startsWith("57P");
+    return !isStatementError
+        && (CONNECTION_CLASSES.contains(getErrorClass()) || code.startsWith("57P"));
   }
 
   /** Tests whether a schema change altered the result type of a prepared statement. */

@@ -11,9 +11,9 @@ import dev.shunter.core.error.SqlState;
 import java.io.IOException;
 import java.net.SocketTimeoutException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 
 /** The connections to one server that speaks PostgreSQL's protocol. Thread-safe. */
 public final class WireBackend implements AutoCloseable {
@@ -45,8 +45,13 @@ public final class WireBackend implements AutoCloseable {
 
   /** Runs a catalog query outside any session. */
   public List<RowCollector.Row> queryRows(WireStatement statement) {
+    return queryAll(List.of(statement)).getFirst();
+  }
+
+  /** Runs catalog queries on one snapshot, and returns the rows of each. */
+  public List<List<RowCollector.Row>> queryAll(List<WireStatement> statements) {
     try {
-      return queryRows(statement.withoutPreparation(), CATALOG_TIMEOUT_MILLIS);
+      return queryAll(statements, CATALOG_TIMEOUT_MILLIS);
     } catch (IOException exception) {
       throw translateFailure(exception);
     }
@@ -55,7 +60,7 @@ public final class WireBackend implements AutoCloseable {
   /** Throws {@link BackendUnavailableException} unless the server responds. */
   public void checkHealth() {
     try {
-      queryRows(null, (int) Connector.HEALTH_TIMEOUT.toMillis());
+      queryAll(List.of(), (int) Connector.HEALTH_TIMEOUT.toMillis());
     } catch (IOException exception) {
       // A server without free connections still serves those that are open.
       if (!(exception instanceof ServerErrorException error
@@ -125,24 +130,33 @@ public final class WireBackend implements AutoCloseable {
   }
 
   /** Without a statement, sends only Sync, which an overloaded engine answers too. */
-  private List<RowCollector.Row> queryRows(@Nullable WireStatement statement, int timeoutMillis)
+  private List<List<RowCollector.Row>> queryAll(List<WireStatement> statements, int timeoutMillis)
       throws IOException {
     while (true) {
       WireConnection connection = pool.acquireConnection();
       boolean isReused = connection.isOpened();
-      RowCollector rows = new RowCollector();
+      List<RowCollector> results = new ArrayList<>();
       try {
         connection.ensureOpened(timeoutMillis);
         connection.setReadTimeout(timeoutMillis);
-        if (statement != null) {
-          connection.queueTimeout(timeoutMillis);
-          connection.queueStatement(statement, new ResultReader(statement.resultTypes(), rows));
+        if (connection.isPooler()) {
+          connection.readResults();
+        }
+        if (!statements.isEmpty()) {
+          connection.queueContext(engine.getBeginCommand(), timeoutMillis, null);
+          for (WireStatement statement : statements) {
+            results.add(new RowCollector());
+            connection.queueStatement(
+                statement.withoutPreparation(),
+                new ResultReader(statement.resultTypes(), results.getLast()));
+          }
+          connection.queueStatement(WireStatement.createPrepared(engine.getEndCommand()), null);
         }
         connection.sendPipeline();
         connection.readResults();
         connection.setReadTimeout(0);
         pool.releaseConnection(connection);
-        return rows.getRows();
+        return results.stream().map(RowCollector::getRows).toList();
       } catch (IOException | RuntimeException exception) {
         connection.close();
         if (!(isReused && exception instanceof IOException failure && isStaleConnection(failure))) {

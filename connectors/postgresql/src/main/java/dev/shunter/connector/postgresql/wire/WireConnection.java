@@ -3,9 +3,12 @@ package dev.shunter.connector.postgresql.wire;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import dev.shunter.connector.sql.RowCollector;
+import dev.shunter.connector.sql.SqlText;
 import dev.shunter.connector.sql.network.BackendConnection;
 import dev.shunter.connector.sql.network.Endpoint;
 import dev.shunter.core.type.BinaryCodec;
+import dev.shunter.core.type.TextCodec;
 import dev.shunter.core.type.Type;
 import java.io.IOException;
 import java.io.InputStream;
@@ -13,6 +16,9 @@ import java.io.OutputStream;
 import java.net.ProtocolException;
 import java.net.Socket;
 import java.net.SocketTimeoutException;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.time.ZoneOffset;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.LinkedHashMap;
@@ -26,17 +32,31 @@ import org.jspecify.annotations.Nullable;
  * A pipelining client of PostgreSQL's protocol. The {@code queue} methods only buffer; {@link
  * #sendPipeline} writes everything at once, and {@link #readResults} consumes every outstanding
  * response. After any exception, the connection must be closed.
+ *
+ * <p>A pooler may give each transaction another server session. Statements to a pooler are
+ * therefore unnamed and its settings local, so the caller must begin a transaction first.
  */
 final class WireConnection extends BackendConnection {
   private static final int PROTOCOL_VERSION = 3 << 16;
   private static final int TLS_REQUEST = (1234 << 16) | 5679;
   private static final int CANCEL_REQUEST = (1234 << 16) | 5678;
   private static final String CHECK_PORTAL = "check";
+  private static final int TEXT_FORMAT = 0;
   private static final int BINARY_FORMAT = 1;
   private static final int DISCARD_TIMEOUT_MILLIS = 400;
   private static final int MAXIMUM_PREPARED_COUNT = 256;
 
-  private record StatementKey(String text, List<Type> parameterTypes) {}
+  private static final WireStatement PROCESS_ID_QUERY =
+      WireStatement.createPrepared("SELECT pg_catalog.pg_backend_pid()", Type.INTEGER)
+          .withoutPreparation();
+
+  /** A pooler drops a closed client's CancelRequest, but closes its server connection. */
+  private static final WireStatement DETECT_DISCONNECTION =
+      WireStatement.createPrepared(
+          "SELECT pg_catalog.set_config('client_connection_check_interval', '250', true) WHERE pg_catalog.version() LIKE '%linux%'");
+
+  private record StatementKey(
+      String text, List<Type> parameterTypes, Map<Type, Integer> typeOids) {}
 
   private final Login login;
   private final WireEngine engine;
@@ -47,6 +67,9 @@ final class WireConnection extends BackendConnection {
   /** The reader of each queued statement; empty if its rows are to be ignored. */
   private final Deque<Optional<ResultReader>> pendingResults = new ArrayDeque<>();
 
+  private final SequencedMap<String, Object> verifiedVersions =
+      new LinkedHashMap<>(16, 0.75f, true);
+
   private MessageReader reader = new MessageReader(InputStream.nullInputStream());
   private OutputStream output = OutputStream.nullOutputStream();
   private volatile byte @Nullable [] cancelKey;
@@ -54,7 +77,8 @@ final class WireConnection extends BackendConnection {
   private int pendingSyncCount;
   private int statementCount;
   private int timeoutMillis;
-  private String timeZone = "'UTC'";
+  private String timeZone = "";
+  private boolean isPooler;
 
   WireConnection(Login login, WireEngine engine) {
     this.login = login;
@@ -93,8 +117,59 @@ final class WireConnection extends BackendConnection {
         default -> {}
       }
     }
+    isPooler = engine.isPostgres() && !isServerProcess();
     setReadTimeout(0);
-    queueCommands(engine.getConnectionCommands());
+    if (!isPooler) {
+      queueSettings(engine.getSettings());
+    }
+  }
+
+  /** A pooler makes up the process ID of its cancellation key. */
+  private boolean isServerProcess() throws IOException {
+    RowCollector rows = new RowCollector();
+    queueStatement(PROCESS_ID_QUERY, new ResultReader(PROCESS_ID_QUERY.resultTypes(), rows));
+    sendPipeline();
+    readResults();
+    byte[] key = cancelKey;
+    return key != null && ByteBuffer.wrap(key).getInt() == rows.getRows().getFirst().getLong(0);
+  }
+
+  boolean isPooler() {
+    return isPooler;
+  }
+
+  Map<String, Object> getVerifiedVersions() {
+    while (verifiedVersions.size() > MAXIMUM_PREPARED_COUNT) {
+      verifiedVersions.pollFirstEntry();
+    }
+    return verifiedVersions;
+  }
+
+  /**
+   * Queues the settings of the next statement, and {@code beginCommand} unless it is null.
+   *
+   * @param newTimeZone null if the statement does not depend on the TimeZone setting
+   */
+  void queueContext(
+      @Nullable String beginCommand, long remainingMillis, @Nullable String newTimeZone)
+      throws IOException {
+    if (isPooler && beginCommand != null) {
+      // The pooler reassigns the server session when the previous transaction ends.
+      readResults();
+      queueStatement(WireStatement.createPrepared(beginCommand), null);
+      timeoutMillis = 0;
+      timeZone = "";
+      queueSettings(engine.getSettings());
+      queueStatement(DETECT_DISCONNECTION, null);
+    }
+    queueTimeout(remainingMillis);
+    if (newTimeZone != null && !timeZone.equals(newTimeZone)) {
+      timeZone = newTimeZone;
+      queueSettings(List.of("TimeZone = " + SqlText.quoteString(newTimeZone)));
+    }
+    if (!isPooler && beginCommand != null) {
+      queueStatement(WireStatement.createPrepared(beginCommand), null);
+    }
   }
 
   /** Sets the time that a read may block, or 0 for no limit. */
@@ -106,21 +181,11 @@ final class WireConnection extends BackendConnection {
    * Makes the server abort the following statements no earlier than after {@code remainingMillis},
    * and at most 5% later. The tolerance lets most statements keep the connection's last setting.
    */
-  void queueTimeout(long remainingMillis) {
+  private void queueTimeout(long remainingMillis) {
     int minimumMillis = Math.clamp(remainingMillis, 1, Integer.MAX_VALUE / 2);
     if (timeoutMillis < minimumMillis || timeoutMillis > minimumMillis + minimumMillis / 20) {
       timeoutMillis = minimumMillis + minimumMillis / 40;
-      queueCommands(engine.formatTimeoutCommands(timeoutMillis, serverMajorVersion));
-    }
-  }
-
-  /**
-   * @param quotedTimeZone a string literal
-   */
-  void queueTimeZone(String quotedTimeZone) {
-    if (!timeZone.equals(quotedTimeZone)) {
-      timeZone = quotedTimeZone;
-      queueCommands(List.of("SET TimeZone = " + quotedTimeZone));
+      queueSettings(engine.formatTimeoutSettings(timeoutMillis, serverMajorVersion));
     }
   }
 
@@ -133,35 +198,52 @@ final class WireConnection extends BackendConnection {
    * Queues {@code check} to run when {@code statement} holds its locks, but has returned no row.
    */
   void queueCheckedStatement(
-      WireStatement statement, ResultReader result, WireStatement check, ResultReader checkResult) {
+      WireStatement statement, ResultReader result, StatementCheck check, CheckQueue queue) {
     boolean isNew = queueBinding(statement, "");
+    check.queueChecks(queue);
+    queueExecution(isNew, result);
+  }
+
+  /** Queues a statement in a portal of its own, so that the unnamed one stays open. */
+  void queueCheck(WireStatement check, ResultReader result) {
     queueBinding(check, CHECK_PORTAL);
     writer.beginMessage('E').writeString(CHECK_PORTAL).writeInt(0).endMessage();
     writer.beginMessage('C').writeByte('P').writeString(CHECK_PORTAL).endMessage();
-    pendingResults.addLast(Optional.of(checkResult));
-    queueExecution(isNew, result);
+    pendingResults.addLast(Optional.of(result));
   }
 
   /** Returns whether the statement is new to the server. */
   private boolean queueBinding(WireStatement statement, String portal) {
-    StatementKey key = new StatementKey(statement.text(), statement.parameterTypes());
-    String name = statement.isPrepared() ? preparedNames.get(key) : null;
+    StatementKey key =
+        new StatementKey(statement.text(), statement.parameterTypes(), statement.typeOids());
+    boolean isNamed = statement.isPrepared() && !isPooler;
+    String name = isNamed ? preparedNames.get(key) : null;
     boolean isNew = name == null;
     if (name == null) {
-      name = statement.isPrepared() ? registerStatement(key) : "";
+      name = isNamed ? registerStatement(key) : "";
       writer.beginMessage('P').writeString(name).writeString(statement.text());
       writer.writeShort(statement.parameterTypes().size());
-      statement.parameterTypes().forEach(type -> writer.writeInt(type.getOid()));
+      statement
+          .parameterTypes()
+          .forEach(type -> writer.writeInt(statement.typeOids().getOrDefault(type, type.getOid())));
       writer.endMessage();
     }
     writer.beginMessage('B').writeString(portal).writeString(name);
-    writer.writeShort(1).writeShort(BINARY_FORMAT).writeShort(statement.parameterTypes().size());
+    writer.writeShort(statement.parameterTypes().size());
+    for (Type type : statement.parameterTypes()) {
+      writer.writeShort(statement.typeOids().containsKey(type) ? TEXT_FORMAT : BINARY_FORMAT);
+    }
+    writer.writeShort(statement.parameterTypes().size());
     for (int index = 0; index < statement.parameterTypes().size(); index++) {
       Object value = statement.parameterValues().get(index);
       if (value == null) {
         writer.writeInt(-1);
       } else {
-        byte[] bytes = BinaryCodec.encode(statement.parameterTypes().get(index), value);
+        Type type = statement.parameterTypes().get(index);
+        byte[] bytes =
+            statement.typeOids().containsKey(type)
+                ? TextCodec.format(type, value, ZoneOffset.UTC).getBytes(StandardCharsets.UTF_8)
+                : BinaryCodec.encode(type, value);
         writer.writeInt(bytes.length).writeBytes(bytes);
       }
     }
@@ -256,15 +338,17 @@ final class WireConnection extends BackendConnection {
     }
   }
 
-  /** Queues commands that do not become part of a following BEGIN's transaction. */
-  private void queueCommands(List<String> commands) {
-    if (commands.isEmpty()) {
-      return;
+  /** Outside a pooler, the settings do not become part of a following BEGIN's transaction. */
+  private void queueSettings(List<String> settings) {
+    for (String setting : settings) {
+      queueStatement(
+          WireStatement.createPrepared((isPooler ? "SET LOCAL " : "SET ") + setting)
+              .withoutPreparation(),
+          null);
     }
-    for (String command : commands) {
-      queueStatement(WireStatement.createPrepared(command).withoutPreparation(), null);
+    if (!isPooler && !settings.isEmpty()) {
+      queueSync();
     }
-    queueSync();
   }
 
   private void queueSync() {

@@ -23,6 +23,11 @@ public abstract class WireConnector implements Connector {
   }
 
   @Override
+  public final void closeIdleConnections(int retainedCount) {
+    backend.getPool().closeIdleConnections(retainedCount);
+  }
+
+  @Override
   public final void close() {
     backend.close();
   }

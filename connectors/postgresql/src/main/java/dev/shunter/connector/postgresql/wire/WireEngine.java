@@ -5,11 +5,11 @@ import java.util.List;
 
 /** What differs between the engines that speak PostgreSQL's protocol. */
 public interface WireEngine {
-  /** Returns the commands that every new connection runs. */
-  List<String> getConnectionCommands();
+  /** Returns the settings of all statements, each as {@code name = value}. */
+  List<String> getSettings();
 
-  /** Returns the commands after which the server aborts work that outlasts the timeout. */
-  List<String> formatTimeoutCommands(int timeoutMillis, int serverMajorVersion);
+  /** Returns the settings under which the server aborts work that outlasts the timeout. */
+  List<String> formatTimeoutSettings(int timeoutMillis, int serverMajorVersion);
 
   String getBeginCommand();
 

@@ -42,6 +42,8 @@ public final class WireSession implements BackendSession {
   private static final WireStatement LIMIT_LOCK_WAIT =
       WireStatement.createPrepared("SET LOCAL lock_timeout = '1s'");
 
+  private static final String BEGIN_SINGLE_STATEMENT =
+      "BEGIN ISOLATION LEVEL READ COMMITTED READ ONLY";
   private static final String LOCK_NOT_AVAILABLE = "55P03";
   private static final WireStatement SAVEPOINT = WireStatement.createPrepared("SAVEPOINT s");
   private static final WireStatement RELEASE_SAVEPOINT = WireStatement.createPrepared("RELEASE s");
@@ -58,19 +60,28 @@ public final class WireSession implements BackendSession {
    *
    * @param isSlow whether other statements should get their own connections meanwhile
    * @param timeZone the value of the TimeZone setting, if the statement depends on it
-   * @param snapshotCheck returns a row if a transaction's snapshot is not valid for the statement
    */
   public record RunOptions(
-      boolean isSlow, @Nullable String timeZone, @Nullable WireStatement snapshotCheck) {}
+      boolean isSlow, @Nullable String timeZone, @Nullable StatementCheck check) {}
 
   /** A connection of this session. */
   private static final class Member {
     WireConnection connection;
     boolean isInTransaction;
     boolean hasSavepoint;
+    boolean isSnapshotImported;
 
     Member(WireConnection connection) {
       this.connection = connection;
+    }
+
+    CheckQueue.SnapshotSource getSnapshotSource() {
+      if (!isInTransaction) {
+        return CheckQueue.SnapshotSource.STATEMENT;
+      }
+      return isSnapshotImported
+          ? CheckQueue.SnapshotSource.OTHER_CONNECTION
+          : CheckQueue.SnapshotSource.TRANSACTION;
     }
   }
 
@@ -112,21 +123,28 @@ public final class WireSession implements BackendSession {
   public void runStatement(WireStatement statement, RunOptions runOptions, BatchSink sink) {
     Member member = acquireMember();
     try {
+      boolean isRepetitionAllowed = !runOptions.isSlow();
       while (true) {
         boolean isRetryable = member.connection.isOpened() && !member.isInTransaction;
         ResultReader result = new ResultReader(statement.resultTypes(), sink);
         try {
-          runPipeline(member, statement, runOptions, result);
-          return;
+          runPipeline(member, statement, runOptions, result, isRepetitionAllowed);
+          if (!result.isDiscarded()) {
+            return;
+          }
+          isRepetitionAllowed = false;
         } catch (IOException exception) {
           member.connection.close();
           if (!isRetryable
               || result.hasRows()
-              || !WireBackend.isStaleConnection(exception)
+              || !(result.isDiscarded() || WireBackend.isStaleConnection(exception))
               || !replaceConnection(member)) {
             throw recordFailure(isCancelled ? createCancelled() : translateFailure(exception));
           }
         } catch (RuntimeException | Error exception) {
+          if (exception instanceof SnapshotChangedException change) {
+            recordFailure(change);
+          }
           abortStatement(member);
           throw exception;
         }
@@ -178,23 +196,32 @@ public final class WireSession implements BackendSession {
   }
 
   private void runPipeline(
-      Member member, WireStatement statement, RunOptions runOptions, ResultReader result)
+      Member member,
+      WireStatement statement,
+      RunOptions runOptions,
+      ResultReader result,
+      boolean isRepetitionAllowed)
       throws IOException {
     WireConnection connection = member.connection;
     connection.ensureOpened(Endpoint.SESSION_CONNECT_TIMEOUT_MILLIS);
     boolean isExporting =
-        isTransactional && runOptions.isSlow() && snapshotId == null && isSnapshotShared();
+        isTransactional
+            && runOptions.isSlow()
+            && snapshotId == null
+            && isSnapshotShared(connection);
     // A snapshot cannot be exported inside a savepoint, and a rollback to one reverts settings.
     if (member.hasSavepoint) {
       connection.queueStatement(RELEASE_SAVEPOINT, null);
     }
-    connection.queueTimeout(
-        TimeUnit.NANOSECONDS.toMillis(options.deadlineNanos() - System.nanoTime()) + 1);
-    if (runOptions.timeZone() != null) {
-      connection.queueTimeZone(SqlText.quoteString(runOptions.timeZone()));
-    }
-    if (isTransactional && !member.isInTransaction) {
-      queueBegin(member);
+    boolean isBeginning = isTransactional && !member.isInTransaction;
+    boolean hasOwnTransaction = !isTransactional && connection.isPooler();
+    connection.queueContext(
+        isBeginning ? engine.getBeginCommand() : hasOwnTransaction ? BEGIN_SINGLE_STATEMENT : null,
+        TimeUnit.NANOSECONDS.toMillis(options.deadlineNanos() - System.nanoTime()) + 1,
+        runOptions.timeZone());
+    if (isBeginning) {
+      member.isInTransaction = true;
+      queueSnapshotImport(member);
     }
     if (isExporting) {
       connection.queueStatement(LIMIT_LOCK_WAIT, null);
@@ -206,28 +233,27 @@ public final class WireSession implements BackendSession {
     if (member.hasSavepoint) {
       connection.queueStatement(SAVEPOINT, null);
     }
-    WireStatement check = runOptions.snapshotCheck();
-    if (check != null && member.isInTransaction) {
+    StatementCheck check = runOptions.check();
+    if (check != null) {
       connection.queueCheckedStatement(
           statement,
           result,
           check,
-          new ResultReader(
-              check.resultTypes(),
-              _ -> {
-                throw recordFailure(new SnapshotChangedException(backend.getName()));
-              }));
+          new CheckQueue(
+              connection, member.getSnapshotSource(), isRepetitionAllowed ? result : null));
     } else {
       connection.queueStatement(statement, result);
+    }
+    if (hasOwnTransaction) {
+      connection.queueStatement(WireStatement.createPrepared(engine.getEndCommand()), null);
     }
     connection.sendPipeline();
     connection.readResults();
   }
 
-  private void queueBegin(Member member) {
-    member.isInTransaction = true;
-    member.connection.queueStatement(WireStatement.createPrepared(engine.getBeginCommand()), null);
+  private void queueSnapshotImport(Member member) {
     String sharedSnapshotId = snapshotId;
+    member.isSnapshotImported = sharedSnapshotId != null;
     if (sharedSnapshotId != null) {
       String command = "SET TRANSACTION SNAPSHOT " + SqlText.quoteString(sharedSnapshotId);
       member.connection.queueStatement(
@@ -274,8 +300,12 @@ public final class WireSession implements BackendSession {
         });
   }
 
-  private boolean isSnapshotShared() {
-    return engine.isPostgres() && options.connectionCount() > 1 && backend.allowsSharedSnapshots();
+  /** Sessions that each await a second connection from a pooler could exhaust it and deadlock. */
+  private boolean isSnapshotShared(WireConnection connection) {
+    return !connection.isPooler()
+        && engine.isPostgres()
+        && options.connectionCount() > 1
+        && backend.allowsSharedSnapshots();
   }
 
   private synchronized void publishSnapshot(Batch batch) {

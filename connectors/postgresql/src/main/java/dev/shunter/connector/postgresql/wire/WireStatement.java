@@ -6,19 +6,31 @@ import dev.shunter.core.connector.FragmentArguments;
 import dev.shunter.core.type.Type;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A statement with its parameters' boxed values.
  *
  * @param isPrepared whether a connection keeps it for reuse, rather than have it planned afresh
+ * @param typeOids the OIDs of the backend's own types, whose values are sent in text form
  */
 public record WireStatement(
     String text,
     List<Type> parameterTypes,
     List<@Nullable Object> parameterValues,
     List<Type> resultTypes,
-    boolean isPrepared) {
+    boolean isPrepared,
+    Map<Type, Integer> typeOids) {
+
+  public WireStatement(
+      String text,
+      List<Type> parameterTypes,
+      List<@Nullable Object> parameterValues,
+      List<Type> resultTypes,
+      boolean isPrepared) {
+    this(text, parameterTypes, parameterValues, resultTypes, isPrepared, Map.of());
+  }
 
   /** Creates a prepared statement without parameters. */
   public static WireStatement createPrepared(String text, Type... resultTypes) {
@@ -37,6 +49,11 @@ public record WireStatement(
   }
 
   public WireStatement withoutPreparation() {
-    return new WireStatement(text, parameterTypes, parameterValues, resultTypes, false);
+    return new WireStatement(text, parameterTypes, parameterValues, resultTypes, false, typeOids);
+  }
+
+  public WireStatement withTypeOids(Map<Type, Integer> newTypeOids) {
+    return new WireStatement(
+        text, parameterTypes, parameterValues, resultTypes, isPrepared, newTypeOids);
   }
 }

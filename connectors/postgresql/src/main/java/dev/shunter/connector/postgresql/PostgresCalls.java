@@ -1,0 +1,110 @@
+package dev.shunter.connector.postgresql;
+
+import static dev.shunter.connector.sql.UnsupportedPushdownException.requireSupport;
+
+import dev.shunter.connector.sql.SqlExpression;
+import dev.shunter.core.type.Type;
+import dev.shunter.core.type.TypeCategory;
+import dev.shunter.core.type.TypeKind;
+import dev.shunter.core.type.Types;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import java.util.regex.Pattern;
+
+/** Translates calls of scalar functions and operators, whatever the backend's locale is. */
+record PostgresCalls(PostgresValues values, StatementRequirements requirements) {
+  private static final Pattern LOCALIZED_DATE_TEMPLATE = Pattern.compile("(?i)TM");
+  private static final Pattern LOCALIZED_NUMBER_TEMPLATE = Pattern.compile("(?i)[DGLS]");
+
+  /** The parts of a regular expression that can name a character class or ignore case. */
+  private static final Pattern LOCALIZED_REGEX = Pattern.compile("\\\\[wWsSmMyY]|\\[:|\\(\\?[a-z]");
+
+  SqlExpression translateCall(String name, List<SqlExpression> arguments, Type type) {
+    requirements.recordOperand(type);
+    for (SqlExpression argument : arguments) {
+      Type argumentType = argument.type();
+      requirements.recordOperand(argumentType);
+      requireSupport(values.profile().isUtf8() || !PostgresValues.isCollatable(argumentType), name);
+      requireSupport(!argumentType.containsKind(TypeKind.RECORD), name);
+      requireSupport(argument.getKind() != TypeKind.CITEXT || name.startsWith("~~"), name);
+      if (PostgresFunctions.FORMATTING_FUNCTIONS.contains(name) && Types.isString(type)) {
+        requirements.requireTextForm(argumentType);
+      }
+    }
+    if (PostgresFunctions.TEMPLATE_FUNCTIONS.contains(name) && arguments.size() == 2) {
+      boolean isNumber =
+          name.equals("to_number")
+              || TypeCategory.classify(arguments.getFirst().type()) == TypeCategory.NUMBER;
+      Pattern localized = isNumber ? LOCALIZED_NUMBER_TEMPLATE : LOCALIZED_DATE_TEMPLATE;
+      requirements.requireConstant(
+          arguments.getLast(),
+          localized.asPredicate().negate(),
+          "a template that depends on the locale");
+    }
+    boolean isCitextMatch =
+        name.startsWith("~~") && arguments.getFirst().getKind() == TypeKind.CITEXT;
+    if (!isCitextMatch
+        && !PostgresFunctions.CHARACTER_CLASS_FUNCTIONS.contains(name)
+        && !isRegexSubstring(name, arguments)) {
+      return values.createValue(
+          formatCall(name, arguments.stream().map(SqlExpression::text).toList()), type);
+    }
+    String textName = isCitextMatch ? "~~*" : name;
+    String text =
+        values.profile().hasBuiltinCollation()
+            ? formatCall(textName, collateAll(arguments, values::collateAsReference))
+            : formatUnderAscii(textName, arguments);
+    return values.createValue(
+        PostgresValues.isCollatable(type) ? values.collateBytewise(text) : text, type);
+  }
+
+  /** Before version 17, pushes the patterns that mean the same under the collation "C". */
+  private String formatUnderAscii(String name, List<SqlExpression> arguments) {
+    List<String> operands = new ArrayList<>(collateAll(arguments, PostgresValues::collateAsAscii));
+    if (name.equals("~~*")) {
+      requirements.requireConstant(
+          arguments.getLast(),
+          pattern -> pattern.chars().allMatch(unit -> unit < 0x80),
+          "an ILIKE pattern that is not ASCII");
+      // Only the Kelvin sign and the dotted capital I have an ASCII lower-case form.
+      operands.set(0, "pg_catalog.translate(" + operands.getFirst() + ", E'\\u212A\\u0130', 'ki')");
+    } else {
+      int argumentCountWithoutFlags = name.equals("regexp_replace") ? 3 : 2;
+      requireSupport(arguments.size() == argumentCountWithoutFlags && !name.endsWith("*"), name);
+      requirements.requireConstant(
+          arguments.get(1),
+          LOCALIZED_REGEX.asPredicate().negate(),
+          "a regular expression with a character class");
+    }
+    return formatCall(name, operands);
+  }
+
+  private static boolean isRegexSubstring(String name, List<SqlExpression> arguments) {
+    return name.equals("substring") && Types.isString(arguments.get(1).type());
+  }
+
+  private static List<String> collateAll(
+      List<SqlExpression> arguments, UnaryOperator<String> collator) {
+    return arguments.stream()
+        .map(
+            argument ->
+                PostgresValues.isCollatable(argument.type())
+                    ? collator.apply(
+                        argument.text() + (argument.getKind() == TypeKind.CITEXT ? "::text" : ""))
+                    : argument.text())
+        .toList();
+  }
+
+  private static String formatCall(String name, List<String> operands) {
+    if (!Character.isLetter(name.charAt(0))) {
+      return "("
+          + (operands.size() == 1 ? name + " " : "")
+          + String.join(" " + name + " ", operands)
+          + ")";
+    }
+    boolean isKeyword = PostgresFunctions.KEYWORD_FUNCTIONS.contains(name);
+    requireSupport(isKeyword || PostgresFunctions.SCALAR_FUNCTIONS.contains(name), name);
+    return (isKeyword ? "" : "pg_catalog.") + name + "(" + String.join(", ", operands) + ")";
+  }
+}

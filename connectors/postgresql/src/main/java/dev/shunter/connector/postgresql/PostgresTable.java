@@ -1,0 +1,58 @@
+package dev.shunter.connector.postgresql;
+
+import dev.shunter.connector.sql.SqlTable;
+import dev.shunter.core.catalog.Table;
+import dev.shunter.core.plan.PlanNode;
+import dev.shunter.core.plan.Plans;
+import dev.shunter.core.type.Type;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The handle of a PostgreSQL relation.
+ *
+ * @param typeOids the backend's OID of each enum and citext type of a column, and of its array
+ * @param citextSchema the quoted schema of citext's operators; null if no column can use them
+ */
+record PostgresTable(
+    SqlTable sqlTable,
+    TableDefinition definition,
+    Map<Type, Integer> typeOids,
+    @Nullable String citextSchema,
+    boolean isPartition)
+    implements Table.InheritanceMember {
+
+  /** The values of {@code pg_class.relkind} whose rows lie in pages of their own. */
+  static final Set<String> HEAP_KINDS = Set.of("r", "m");
+
+  static PostgresTable getHandle(Table table) {
+    return (PostgresTable) Objects.requireNonNull(table.handle());
+  }
+
+  /** Returns the handle of each scan in {@code fragment}. */
+  static List<PostgresTable> collectHandles(PlanNode fragment) {
+    List<PostgresTable> tables = new ArrayList<>();
+    Plans.visitAll(
+        fragment,
+        node -> {
+          if (node instanceof PlanNode.Scan scan) {
+            tables.add(getHandle(scan.table()));
+          }
+        });
+    return tables;
+  }
+
+  @Override
+  public PostgresTable withoutChildren() {
+    return new PostgresTable(
+        new SqlTable("ONLY " + definition.sqlName(), sqlTable.storageTypes(), sqlTable.kind()),
+        definition,
+        typeOids,
+        citextSchema,
+        isPartition);
+  }
+}

@@ -1,0 +1,151 @@
+package dev.shunter.connector.postgresql;
+
+import static dev.shunter.connector.sql.UnsupportedPushdownException.requireSupport;
+
+import dev.shunter.connector.sql.SqlExpression;
+import dev.shunter.connector.sql.SqlText;
+import dev.shunter.connector.sql.UnsupportedPushdownException;
+import dev.shunter.core.type.Type;
+import dev.shunter.core.type.TypeKind;
+import java.util.StringJoiner;
+
+/**
+ * The canonical form of each type in a statement. Text has a bytewise collation, an opaque value is
+ * text, and a record is its binary form, on which no operator applies. A deterministic collation
+ * has bytewise equality, so equality uses the stored column and with it the column's indexes.
+ */
+record PostgresValues(DatabaseProfile profile) {
+  /** The storage type of a column that needs no conversion. */
+  static final String NATIVE = "native";
+
+  /** Any other storage type names a deterministic collation; this one the database's default. */
+  static final String DEFAULT_COLLATION = "collation 100";
+
+  /** Precedes the storage type of a domain, a composite type or an opaque type. */
+  static final String CONVERSION_PREFIX = "converted ";
+
+  private static final String COLLATION_C = "pg_catalog.\"C\"";
+
+  SqlExpression readColumn(String text, String storageType, Type type) {
+    if (storageType.equals(NATIVE)) {
+      return new SqlExpression(text, type);
+    }
+    if (!storageType.startsWith(CONVERSION_PREFIX)) {
+      return new SqlExpression(collateBytewise(text), type).withStored(text, storageType);
+    }
+    if (type.containsKind(TypeKind.RECORD)) {
+      String function = type.kind() == TypeKind.ARRAY ? "array_send" : "record_send";
+      return new SqlExpression(
+          "pg_catalog." + function + "(" + convertOpaqueParts(text, type) + ")", type);
+    }
+    if (type.containsKind(TypeKind.OPAQUE)) {
+      return new SqlExpression(collateBytewise(convertOpaqueParts(text, type)), type)
+          .withStored(text, storageType);
+    }
+    // COALESCE yields the base type of a domain without naming it, which needs a privilege.
+    String baseValue =
+        isBackendType(type)
+            ? "coalesce(" + text + ", NULL)"
+            : text + "::" + formatType(type.withoutModifiers());
+    return readColumn(
+        type.kind() == TypeKind.CITEXT ? text : baseValue,
+        storageType.substring(CONVERSION_PREFIX.length()),
+        type);
+  }
+
+  /** Creates a value that, if it is text, PostgreSQL may give the database's default collation. */
+  SqlExpression createValue(String text, Type type) {
+    return readColumn(
+        text, profile.isBytewise() || !isCollatable(type) ? NATIVE : DEFAULT_COLLATION, type);
+  }
+
+  /** Prefers the default collation, since indexes on expressions have it. */
+  String collateBytewise(String text) {
+    return collate(text, profile.isBytewise() ? "pg_catalog.\"default\"" : COLLATION_C);
+  }
+
+  /** Applies a collation with the reference's case mappings and character classes. */
+  String collateAsReference(String text) {
+    requireSupport(profile.hasBuiltinCollation(), "Unicode case without the collation pg_c_utf8");
+    return profile.isReferenceLocale()
+        ? collateBytewise(text)
+        : collate(text, "pg_catalog.pg_c_utf8");
+  }
+
+  /** Applies the collation under which only ASCII characters have a case and a class. */
+  static String collateAsAscii(String text) {
+    return collate(text, COLLATION_C);
+  }
+
+  /** Tests whether the stored forms of two values can be compared without a collation conflict. */
+  static boolean hasCommonCollation(SqlExpression left, SqlExpression right) {
+    String leftCollation = getCollation(left);
+    String rightCollation = getCollation(right);
+    return leftCollation.equals(rightCollation)
+        || leftCollation.equals(DEFAULT_COLLATION)
+        || rightCollation.equals(DEFAULT_COLLATION);
+  }
+
+  static boolean isCollatable(Type type) {
+    return switch (type.kind()) {
+      case TEXT, VARCHAR, BPCHAR, NAME, CITEXT, OPAQUE, UNKNOWN -> true;
+      case ARRAY -> isCollatable(type.getElementType());
+      default -> false;
+    };
+  }
+
+  /** Tests for a type that a statement cannot name, and whose values are bound by its OID. */
+  static boolean isBackendType(Type type) {
+    return type.containsKind(TypeKind.ENUM) || type.containsKind(TypeKind.CITEXT);
+  }
+
+  /** Quotes a string independently of {@code standard_conforming_strings}. */
+  static String quoteString(String value) {
+    return (value.contains("\\") ? "E" : "") + SqlText.quoteString(value.replace("\\", "\\\\"));
+  }
+
+  static String formatType(Type type) {
+    String name =
+        switch (type.kind()) {
+          case ARRAY -> formatType(type.getElementType()) + "[]";
+          case UNKNOWN -> TypeKind.TEXT.getCatalogName();
+          case CHAR -> type.kind().getSqlName();
+          case RECORD, REGCLASS, REGTYPE, REGPROC, REGNAMESPACE, ENUM, CITEXT, OPAQUE ->
+              throw new UnsupportedPushdownException("type " + type);
+          default -> type.kind().getCatalogName();
+        };
+    if (type.precision() == Type.UNCONSTRAINED || type.kind() == TypeKind.ARRAY) {
+      return name;
+    }
+    String scale = type.kind() == TypeKind.NUMERIC ? "," + type.scale() : "";
+    return name + "(" + type.precision() + scale + ")";
+  }
+
+  private static String convertOpaqueParts(String text, Type type) {
+    if (!type.containsKind(TypeKind.OPAQUE)) {
+      return text;
+    }
+    if (type.kind() != TypeKind.RECORD) {
+      return text + (type.kind() == TypeKind.ARRAY ? "::text[]" : "::text");
+    }
+    StringJoiner fields = new StringJoiner(", ");
+    for (int index = 0; index < type.components().size(); index++) {
+      fields.add(
+          convertOpaqueParts(
+              "(" + text + ")." + SqlText.quoteIdentifier(type.getFieldName(index)),
+              type.getComponentType(index)));
+    }
+    return "CASE WHEN pg_catalog.num_nulls(" + text + ") = 0 THEN ROW(" + fields + ") END";
+  }
+
+  private static String getCollation(SqlExpression value) {
+    if (value.stored() != null) {
+      return value.stored().storageType();
+    }
+    return value.constant() == null ? NATIVE : DEFAULT_COLLATION;
+  }
+
+  private static String collate(String text, String collation) {
+    return "(" + text + " COLLATE " + collation + ")";
+  }
+}

@@ -1,0 +1,93 @@
+package dev.shunter.connector.postgresql;
+
+import static dev.shunter.connector.sql.UnsupportedPushdownException.requireSupport;
+
+import dev.shunter.connector.sql.SqlExpression;
+import dev.shunter.connector.sql.SqlExpression.Constant;
+import dev.shunter.connector.sql.UnsupportedPushdownException;
+import dev.shunter.core.connector.FragmentArguments;
+import dev.shunter.core.connector.PushdownRejectedException;
+import dev.shunter.core.type.Type;
+import dev.shunter.core.type.TypeKind;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+
+/** What a statement needs of its session and its parameters. Constant once it is generated. */
+final class StatementRequirements {
+  private record ParameterCondition(
+      int parameterIndex, Predicate<String> condition, String construct) {}
+
+  private final DatabaseProfile profile;
+  private final Set<String> settingNames = new TreeSet<>();
+  private final List<ParameterCondition> parameterConditions = new ArrayList<>();
+  private boolean isTimeZoneDependent;
+
+  StatementRequirements(DatabaseProfile profile) {
+    this.profile = profile;
+  }
+
+  boolean isTimeZoneDependent() {
+    return isTimeZoneDependent;
+  }
+
+  /** Returns the settings that must have the reference's value. */
+  Set<String> getSettingNames() {
+    return settingNames;
+  }
+
+  void requireTimeZone() {
+    isTimeZoneDependent = true;
+  }
+
+  /** Records an operation on a value of {@code type}. */
+  void recordOperand(Type type) {
+    isTimeZoneDependent |= type.containsKind(TypeKind.TIMESTAMPTZ);
+  }
+
+  /**
+   * Records a conversion between {@code type} and text, or throws if the backend's would differ.
+   */
+  void requireTextForm(Type type) {
+    switch (type.kind()) {
+      case DATE, TIMESTAMP, TIMESTAMPTZ -> requireSetting("DateStyle");
+      case INTERVAL -> requireSetting("IntervalStyle");
+      case REAL, DOUBLE -> requireSetting("extra_float_digits");
+      case BYTEA -> requireSetting("bytea_output");
+      case MONEY -> throw new UnsupportedPushdownException("the text form of money");
+      case ARRAY -> requireTextForm(type.getElementType());
+      default -> {}
+    }
+  }
+
+  /** Throws unless {@code value} is a literal that meets {@code condition}, or a parameter. */
+  void requireConstant(SqlExpression value, Predicate<String> condition, String construct) {
+    Constant constant = value.constant();
+    if (constant == null) {
+      throw new UnsupportedPushdownException(construct);
+    }
+    if (constant.isParameter()) {
+      parameterConditions.add(
+          new ParameterCondition(constant.parameterIndex(), condition, construct));
+    } else if (constant.value() instanceof String text) {
+      requireSupport(condition.test(text), construct);
+    }
+  }
+
+  /** Throws {@link PushdownRejectedException} unless each parameter meets its condition. */
+  void checkParameters(FragmentArguments arguments, String backendName) {
+    for (ParameterCondition required : parameterConditions) {
+      if (arguments.context().parameters().get(required.parameterIndex()) instanceof String text
+          && !required.condition().test(text)) {
+        throw new PushdownRejectedException(backendName, required.construct());
+      }
+    }
+  }
+
+  private void requireSetting(String name) {
+    requireSupport(!profile.differingSettings().contains(name), "the backend's " + name);
+    settingNames.add(name);
+  }
+}

@@ -1,0 +1,223 @@
+package dev.shunter.connector.sql.network;
+
+import dev.shunter.core.connector.BackendSession;
+import dev.shunter.core.connector.BackendUnavailableException;
+import dev.shunter.core.connector.Connector;
+import dev.shunter.core.connector.Discovery;
+import dev.shunter.core.connector.FragmentArguments;
+import dev.shunter.core.connector.InferredSchema;
+import dev.shunter.core.connector.MaintenanceTask;
+import dev.shunter.core.connector.PreparedFragment;
+import dev.shunter.core.connector.RelationFilter;
+import dev.shunter.core.connector.SessionOptions;
+import dev.shunter.core.connector.SnapshotChangedException;
+import dev.shunter.core.error.SqlException;
+import dev.shunter.core.plan.PlanNode;
+import dev.shunter.core.vector.BatchSink;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Reads a backend through one of several hosts with the same data, and keeps that host until it
+ * fails. A session stays on the host where it began. If that host is replaced, the session throws
+ * {@link SnapshotChangedException}, so that the whole query starts again.
+ */
+public final class FailoverConnector implements Connector {
+  private static final Logger LOGGER = LoggerFactory.getLogger(FailoverConnector.class);
+
+  private record Host(Endpoint endpoint, Connector connector) {}
+
+  private final String backendName;
+  private final List<Host> hosts;
+  private final Set<PinnedSession> sessions = ConcurrentHashMap.newKeySet();
+  private final AtomicReference<Host> currentHost;
+
+  private FailoverConnector(String backendName, List<Host> hosts) {
+    this.backendName = backendName;
+    this.hosts = hosts;
+    currentHost = new AtomicReference<>(hosts.getFirst());
+  }
+
+  /**
+   * Creates a connector that starts with the first of {@code endpoints}.
+   *
+   * @param connectorFactory creates connectors whose sessions accept each other's fragments
+   */
+  public static Connector createConnector(
+      String backendName,
+      List<Endpoint> endpoints,
+      Function<Endpoint, Connector> connectorFactory) {
+    List<Host> hosts =
+        endpoints.stream()
+            .map(endpoint -> new Host(endpoint, connectorFactory.apply(endpoint)))
+            .toList();
+    return hosts.size() == 1
+        ? hosts.getFirst().connector()
+        : new FailoverConnector(backendName, hosts);
+  }
+
+  @Override
+  public Discovery discoverRelations(RelationFilter filter) {
+    try {
+      return getConnector().discoverRelations(filter);
+    } catch (BackendUnavailableException _) {
+      checkHealth();
+      return getConnector().discoverRelations(filter);
+    }
+  }
+
+  @Override
+  public @Nullable InferredSchema findInferredSchema() {
+    return getConnector().findInferredSchema();
+  }
+
+  @Override
+  public @Nullable PreparedFragment prepareFragment(PlanNode fragment) {
+    return getConnector().prepareFragment(fragment);
+  }
+
+  @Override
+  public BackendSession openSession(SessionOptions options) {
+    PinnedSession session = new PinnedSession(getHost(), options);
+    sessions.add(session);
+    return session;
+  }
+
+  @Override
+  public boolean hasSnapshotIds() {
+    return getConnector().hasSnapshotIds();
+  }
+
+  /** Succeeds if any host responds, and replaces the current host if that one does not. */
+  @Override
+  public void checkHealth() {
+    Host host = getHost();
+    try {
+      host.connector().checkHealth();
+    } catch (BackendUnavailableException failure) {
+      Host replacement = findReplacement(host, failure);
+      if (currentHost.compareAndSet(host, replacement)) {
+        LOGGER.warn(
+            "Backend {} fails over to {}: {}",
+            backendName,
+            replacement.endpoint(),
+            failure.getMessage());
+        sessions.stream()
+            .filter(session -> session.host.equals(host))
+            .forEach(PinnedSession::abandon);
+      }
+    }
+  }
+
+  @Override
+  public @Nullable MaintenanceTask findMaintenanceTask() {
+    return getConnector().findMaintenanceTask();
+  }
+
+  @Override
+  public void closeIdleConnections(int retainedCount) {
+    hosts.forEach(
+        host -> host.connector().closeIdleConnections(host.equals(getHost()) ? retainedCount : 0));
+  }
+
+  @Override
+  public void close() {
+    hosts.forEach(host -> host.connector().close());
+  }
+
+  private Host getHost() {
+    return Objects.requireNonNull(currentHost.get());
+  }
+
+  private Connector getConnector() {
+    return getHost().connector();
+  }
+
+  /** Returns the first other host to respond, or throws {@code failure}. */
+  private Host findReplacement(Host failedHost, BackendUnavailableException failure) {
+    List<Callable<Host>> probes =
+        hosts.stream()
+            .filter(host -> !host.equals(failedHost))
+            .<Callable<Host>>map(
+                host ->
+                    () -> {
+                      host.connector().checkHealth();
+                      return host;
+                    })
+            .toList();
+    try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      return threads.invokeAny(probes);
+    } catch (ExecutionException exception) {
+      failure.addSuppressed(exception);
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    }
+    throw failure;
+  }
+
+  private final class PinnedSession implements BackendSession {
+    private final Host host;
+    private final BackendSession session;
+    private volatile boolean isAbandoned;
+
+    PinnedSession(Host host, SessionOptions options) {
+      this.host = host;
+      session = host.connector().openSession(options);
+    }
+
+    @Override
+    public void executeFragment(
+        PreparedFragment fragment, FragmentArguments arguments, BatchSink sink) {
+      runOnHost(() -> session.executeFragment(fragment, arguments, sink));
+    }
+
+    @Override
+    public void verifySnapshot() {
+      runOnHost(session::verifySnapshot);
+    }
+
+    @Override
+    public @Nullable String findSnapshotId() {
+      String snapshotId = session.findSnapshotId();
+      return snapshotId == null ? null : host.endpoint() + " " + snapshotId;
+    }
+
+    @Override
+    public void cancel() {
+      session.cancel();
+    }
+
+    @Override
+    public void close() {
+      sessions.remove(this);
+      session.close();
+    }
+
+    void abandon() {
+      isAbandoned = true;
+      session.cancel();
+    }
+
+    private void runOnHost(Runnable operation) {
+      try {
+        operation.run();
+      } catch (BackendUnavailableException failure) {
+        checkHealth();
+        throw host.equals(getHost()) ? failure : new SnapshotChangedException(backendName);
+      } catch (SqlException failure) {
+        throw isAbandoned ? new SnapshotChangedException(backendName) : failure;
+      }
+    }
+  }
+}

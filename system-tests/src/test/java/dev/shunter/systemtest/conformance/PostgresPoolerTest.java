@@ -1,0 +1,167 @@
+package dev.shunter.systemtest.conformance;
+
+import static dev.shunter.systemtest.support.Conditions.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.shunter.core.connector.BackendSession;
+import dev.shunter.sandbox.data.Sql;
+import dev.shunter.sandbox.engine.EngineInstaller;
+import dev.shunter.sandbox.process.Commands;
+import dev.shunter.sandbox.process.ManagedProcess;
+import dev.shunter.sandbox.process.PortAllocator;
+import dev.shunter.sandbox.support.LocalFiles;
+import dev.shunter.systemtest.support.Queries;
+import dev.shunter.systemtest.support.SharedFixtures;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.time.ZoneOffset;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+
+/** The PostgreSQL connector behind a real PgBouncer in transaction mode. */
+final class PostgresPoolerTest {
+  private static final int CLIENT_COUNT = 6;
+  private static final int POOL_SIZE = 2;
+  private static final Duration TIMEOUT = Duration.ofSeconds(10);
+
+  private static PostgresFixture server;
+  private static ManagedProcess pooler;
+  private static int poolerPort;
+
+  @BeforeAll
+  static void startServers() throws SQLException {
+    server = new PostgresFixture();
+    Path root =
+        EngineInstaller.createDefault()
+            .installOnce(
+                "pgbouncer",
+                target ->
+                    Commands.runCommand(
+                        Commands.createCommand(
+                            "bash",
+                            LocalFiles.getHomeDirectory()
+                                .resolve(
+                                    "system-tests/src/test/resources/clients/unpack-debian.sh"),
+                            target,
+                            "pgbouncer")))
+            .resolve("root");
+    Path directory = SharedFixtures.createDirectory("pgbouncer");
+    poolerPort = PortAllocator.allocateRange(1);
+    Path configuration =
+        LocalFiles.writeText(
+            directory.resolve("pgbouncer.ini"),
+            """
+        [databases]
+        postgres = host=127.0.0.1 port=%d user=postgres
+        [pgbouncer]
+        listen_addr = 127.0.0.1
+        listen_port = %d
+        unix_socket_dir =
+        auth_type = any
+        pool_mode = transaction
+        default_pool_size = %d
+        server_round_robin = 1
+        %s
+        """
+                .formatted(
+                    server.getPort(),
+                    poolerPort,
+                    POOL_SIZE,
+                    System.getProperty("user.name").equals("root") ? "user = nobody" : ""));
+    pooler = new ManagedProcess("pgbouncer", directory);
+    pooler.launch(
+        Commands.createCommand(
+            "env",
+            "LD_LIBRARY_PATH=%1$s/x86_64-linux-gnu:%1$s/aarch64-linux-gnu"
+                .formatted(root.resolve("usr/lib")),
+            root.resolve("usr/sbin/pgbouncer"),
+            configuration));
+    pooler.waitUntilReady(() -> connectToPooler().close());
+    server.executeStatement("CREATE VIEW sleeper AS SELECT 1 AS id FROM pg_sleep(60)");
+  }
+
+  @AfterAll
+  static void stopServers() throws SQLException {
+    pooler.kill();
+    server.close();
+  }
+
+  @Test
+  void returnsEachClientsOwnRowsAndLeavesNoSessionState() throws Exception {
+    for (int index = 0; index < CLIENT_COUNT; index++) {
+      server.executeStatement(
+          "CREATE VIEW v%1$d AS SELECT %1$d AS id, extract(hour FROM to_timestamp(0)) AS hour"
+              .formatted(index));
+    }
+    try (ConnectorHarness harness =
+            server.createHarness(Map.of("port", poolerPort)).discoverTables();
+        ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      for (Future<?> client :
+          IntStream.range(0, CLIENT_COUNT)
+              .mapToObj(index -> threads.submit(() -> readView(harness, index)))
+              .toList()) {
+        client.get();
+      }
+      try (Connection other = connectToPooler()) {
+        for (int count = 0; count < 2 * POOL_SIZE; count++) {
+          assertThat(
+                  Queries.readRows(
+                      other,
+                      """
+              SELECT name FROM pg_prepared_statements UNION ALL
+              SELECT name FROM pg_settings
+              WHERE source = 'session' AND name NOT IN ('application_name', 'DateStyle', 'TimeZone')
+              """))
+              .isEmpty();
+        }
+      }
+    }
+  }
+
+  @Test
+  void endsACancelledStatement() throws Exception {
+    try (ConnectorHarness harness =
+            server.createHarness(Map.of("port", poolerPort)).discoverTables();
+        BackendSession session = harness.openSession(false, 1)) {
+      FutureTask<?> query =
+          new FutureTask<>(() -> harness.prepareQuery("SELECT id FROM sleeper").readRows(session));
+      Thread.startVirtualThread(query);
+      waitUntil("the statement runs", TIMEOUT, () -> countSleepers() == 1);
+      session.cancel();
+      assertThatThrownBy(query::get).hasMessageContaining("cancelled");
+      waitUntil("the statement ends", TIMEOUT, () -> countSleepers() == 0);
+    }
+  }
+
+  private static void readView(ConnectorHarness harness, int index) {
+    String query = "SELECT a.id, b.hour FROM v%1$d a JOIN v%1$d b USING (id)".formatted(index);
+    Outcome expected = new Outcome(List.of(index + Outcome.SEPARATOR + index), null);
+    for (int count = 0; count < 40; count++) {
+      assertThat(harness.runPushed(query, ZoneOffset.ofHours(index)).outcome()).isEqualTo(expected);
+      assertThat(harness.runUnpushed(query, ZoneOffset.ofHours(index))).isEqualTo(expected);
+    }
+  }
+
+  private static long countSleepers() throws SQLException {
+    return Sql.queryLong(
+        server.getConnection(),
+        "SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'PgSleep'");
+  }
+
+  private static Connection connectToPooler() throws SQLException {
+    return DriverManager.getConnection(
+        "jdbc:postgresql://127.0.0.1:" + poolerPort + "/postgres?user=postgres&prepareThreshold=0");
+  }
+}

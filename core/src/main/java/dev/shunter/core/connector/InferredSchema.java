@@ -47,6 +47,11 @@ public final class InferredSchema {
     return facts.addAll(storedFacts);
   }
 
+  /** Forgets all facts, which the server does only before it has replicated any. */
+  public void clearFacts() {
+    facts.clear();
+  }
+
   public void addAttribute(String table, String field, String attribute) {
     facts.add(String.join(SEPARATOR, table, field, attribute));
   }

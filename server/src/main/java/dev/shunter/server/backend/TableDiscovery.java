@@ -1,5 +1,6 @@
 package dev.shunter.server.backend;
 
+import dev.shunter.core.connector.InferredSchema;
 import dev.shunter.core.catalog.UnservedRelation;
 import dev.shunter.core.connector.Discovery;
 import dev.shunter.core.connector.RelationFilter;
@@ -19,6 +20,8 @@ final class TableDiscovery implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(TableDiscovery.class);
   private static final Duration RETRY_INTERVAL = Duration.ofSeconds(2);
 
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+
   /** Requests start a run only after this multiple of the previous run's duration... */
   private static final int REQUEST_DELAY_FACTOR = 10;
 
@@ -29,6 +32,7 @@ final class TableDiscovery implements AutoCloseable {
   private final RelationFilter filter;
   private final Supplier<Duration> refreshInterval;
   private final Runnable onChange;
+  private final @Nullable SchemaReplica schemaReplica;
   private final Semaphore requests = new Semaphore(0);
   private final CompletableFuture<@Nullable Void> firstRun = new CompletableFuture<>();
   private final Thread thread;
@@ -41,11 +45,14 @@ final class TableDiscovery implements AutoCloseable {
       Backend backend,
       RelationFilter filter,
       Supplier<Duration> refreshInterval,
+      SchemaFactStore factStore,
       Runnable onChange) {
     this.backend = backend;
     this.filter = filter;
     this.refreshInterval = refreshInterval;
     this.onChange = onChange;
+    InferredSchema schema = backend.getConnector().findInferredSchema();
+    schemaReplica = schema == null ? null : new SchemaReplica(backend.getName(), schema, factStore);
     thread = Thread.ofVirtual().name("discovery-" + backend.getName()).start(this::runLoop);
   }
 
@@ -81,16 +88,29 @@ final class TableDiscovery implements AutoCloseable {
         run.complete(null);
         long delayNanos = REQUEST_DELAY_FACTOR * (System.nanoTime() - startNanos);
         TimeUnit.NANOSECONDS.sleep(Math.min(delayNanos, MAXIMUM_REQUEST_DELAY.toNanos()));
-        Duration interval = failureReason == null ? refreshInterval.get() : RETRY_INTERVAL;
-        requests.tryAcquire(interval.toMillis(), TimeUnit.MILLISECONDS);
+        waitForRequest(failureReason == null ? refreshInterval.get() : RETRY_INTERVAL);
       }
     } catch (InterruptedException _) {
       nextRun.complete(null);
     }
   }
 
+  /** New schema facts from another planner count as a request. */
+  private void waitForRequest(Duration timeout) throws InterruptedException {
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    long pollNanos = (schemaReplica == null ? timeout : POLL_INTERVAL).toNanos();
+    while (!requests.tryAcquire(pollNanos, TimeUnit.NANOSECONDS)) {
+      if (System.nanoTime() - deadlineNanos >= 0 || (schemaReplica != null && schemaReplica.needsDiscovery())) {
+        return;
+      }
+    }
+  }
+
   private void discoverTables() {
     try {
+      if (schemaReplica != null) {
+        schemaReplica.loadFacts();
+      }
       Discovery newResult =
           backend.getConnector().discoverRelations(filter).selectRelations(filter);
       failureReason = null;
@@ -98,6 +118,9 @@ final class TableDiscovery implements AutoCloseable {
         logChanges(newResult);
         result = newResult;
         onChange.run();
+      }
+      if (schemaReplica != null) {
+        schemaReplica.storeFacts();
       }
     } catch (RuntimeException exception) {
       String reason = ManagedBackend.describeFailure(exception);

@@ -1,5 +1,12 @@
 package dev.shunter.systemtest.conformance;
 
+import com.mongodb.client.model.Indexes;
+import com.mongodb.client.model.Updates;
+import com.mongodb.client.model.Filters;
+import dev.shunter.core.connector.RelationFilter;
+import dev.shunter.core.type.Type;
+import java.time.Duration;
+import static dev.shunter.systemtest.support.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -156,7 +163,7 @@ final class MongoDocumentsTest {
   void reportsAMismatchAlikeWhetherPushedOrNot(
       String type, String validValue, String invalidValue, String bsonType) {
     database.getCollection("readings").drop();
-    insertDocuments("readings", "{r: {x: " + validValue + "}}", "{r: {x: null}}", "{r: 3}");
+    insertDocuments("readings", "{r: {x: " + validValue + "}}", "{r: {x: null}}", "{r: null}");
     Map<String, Object> column = Map.of("name", "x", "type", type, "path", "r.x");
     try (ConnectorHarness harness =
         connect(Map.of("tables", Map.of("readings", Map.of("columns", List.of(column)))))) {
@@ -187,6 +194,127 @@ final class MongoDocumentsTest {
         assertThatThrownBy(() -> harness.readRows("SELECT 1 FROM codes WHERE " + condition))
             .hasMessageContaining("BSON string");
       }
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          numeric | {x: NumberDecimal('NaN')} | x >= 1
+          integer | {x: 7.5}                  | x = 7.5
+          integer | {x: 7.7}                  | x > 7.6
+          integer | 3                         | x IS NULL
+          uuid    | 'text'                    | x IS NULL
+          """)
+  void reportsAMismatchThatAConditionSelects(String type, String parent, String condition) {
+    database.getCollection("gauges").drop();
+    insertDocuments("gauges", "{r: " + parent + "}");
+    Map<String, Object> column = Map.of("name", "x", "type", type, "path", "r.x");
+    for (String indexedPath : List.of("other", "r.x")) {
+      database.getCollection("gauges").createIndex(Indexes.ascending(indexedPath));
+      try (ConnectorHarness harness =
+          connect(Map.of("tables", Map.of("gauges", Map.of("columns", List.of(column)))))) {
+        for (String output : List.of("1", "count(*)")) {
+          String query = "SELECT " + output + " FROM gauges WHERE " + condition;
+          assertThat(harness.runPushed(query, ZoneOffset.UTC).outcome().errorCode())
+              .startsWith("HV004")
+              .isEqualTo(harness.runUnpushed(query, ZoneOffset.UTC).errorCode());
+        }
+      }
+    }
+  }
+
+  @Test
+  void keepsAndWidensColumnsWhenTheSampleMoves() {
+    insertDocuments(
+        "prices",
+        IntStream.range(0, 2501)
+            .mapToObj(index -> index == 2000 ? "{price: 7.5, rare: true}" : "{price: 7, n: 1}")
+            .toArray(String[]::new));
+    try (ConnectorHarness harness = connect(Map.of())) {
+      assertThat(harness.readRows("SELECT price / 2 FROM prices LIMIT 1")).containsExactly("3.5");
+      assertThat(harness.readRows("SELECT rare FROM prices WHERE price = 7.5")).containsExactly("t");
+      Table earlier = harness.getTable("prices");
+      database.getCollection("prices").deleteMany(new BsonDocument());
+      insertDocuments("prices", "{price: 'seven'}", "{price: {net: 7}}");
+      assertThat(harness.discoverTables().getTable("prices").columns()).isEqualTo(earlier.columns());
+
+      // A read widens a column, even if the value is gone before the next sample.
+      insertDocuments("prices", "{n: 0.5}");
+      assertThatThrownBy(() -> harness.readRows("SELECT sum(n) FROM prices")).hasMessageContaining("double");
+      database.getCollection("prices").deleteMany(new BsonDocument());
+      assertThat(harness.discoverTables().getTable("prices").columns().get(2).type()).isEqualTo(Type.DOUBLE);
+
+      database.getCollection("prices").drop();
+      insertDocuments("prices", "{price: 'seven'}");
+      assertThat(harness.discoverTables().readRows("SELECT price FROM prices")).containsExactly("seven");
+    }
+  }
+
+  @Test
+  void usesADeclaredKeyOnlyWhileAnIndexEnforcesIt() {
+    insertDocuments("skus", "{code: 1}");
+    runCommand(database, "{createIndexes: 'skus', indexes: [{key: {code: 1}, name: 'code', unique: true}]}");
+    Map<String, Object> table =
+        Map.of("columns", List.of(Map.of("name", "code", "type", "int")), "primary_key", List.of("code"));
+    String query = "SELECT DISTINCT code FROM skus";
+    try (ConnectorHarness harness = connect(Map.of("tables", Map.of("skus", table)))) {
+      assertThat(harness.getTable("skus").primaryKey()).containsExactly(0);
+      runCommand(database, "{dropIndexes: 'skus', index: 'code'}");
+      insertDocuments("skus", "{code: 1}");
+      assertThatThrownBy(() -> harness.readRows(query)).isInstanceOf(SnapshotChangedException.class);
+      assertThat(harness.discoverTables().getTable("skus").primaryKey()).isEmpty();
+      assertThat(harness.readRows(query)).containsExactly("1");
+    }
+  }
+
+  @Test
+  void servesTheReadableRelationsOfARestrictedUser() {
+    insertDocuments("visible", "{n: 0}");
+    insertDocuments("secret", "{n: 1}");
+    runCommand(database, "{create: 'failing', viewOn: 'visible', pipeline: [{$project: {q: {$divide: [1, '$n']}}}]}");
+    for (String action : List.of("listCollections", "killCursors")) {
+      runCommand(
+          database,
+          """
+          {createRole: '%1$s', roles: [], privileges: [
+            {resource: {db: 'shop', collection: ''}, actions: ['%1$s']},
+            {resource: {db: 'shop', collection: 'failing'}, actions: ['find']},
+            {resource: {db: 'shop', collection: 'visible'}, actions: ['find', 'collStats']}]}
+          """
+              .formatted(action));
+      runCommand(database, "{createUser: '%1$s', pwd: '%2$s', roles: ['%1$s']}".formatted(action, PASSWORD));
+      try (ConnectorHarness harness = connect(Map.of("user", action))) {
+        assertThat(harness.readRows("SELECT n FROM visible")).containsExactly("0");
+        assertThat(harness.getConnector().discoverRelations(RelationFilter.ALL).unservedRelations())
+            .anyMatch(one -> one.name().equals("secret") && one.reason().endsWith("find on \"secret\""))
+            .anyMatch(one -> one.name().equals("failing"));
+      }
+    }
+  }
+
+  @Test
+  void detectsAWriteThatSpansTheWholeQuery() throws Exception {
+    insertDocuments("slow", IntStream.range(0, 2000).mapToObj(_ -> "{n: 0}").toArray(String[]::new));
+    try (ConnectorHarness harness = connect(Map.of());
+        BackendSession session = harness.openSession(false, 1)) {
+      BsonDocument slowFilter = BsonDocument.parse("{$where: 'sleep(20) || true'}");
+      Thread writer =
+          Thread.startVirtualThread(
+              () -> database.getCollection("slow").updateMany(slowFilter, Updates.set("n", 1)));
+      harness.prepareQuery("SELECT sum(n) FROM slow").readRows(session);
+      long updatedCount = database.getCollection("slow").countDocuments(Filters.eq("n", 1));
+      waitUntil(
+          "the update has progressed",
+          Duration.ofSeconds(20),
+          () -> database.getCollection("slow").countDocuments(Filters.eq("n", 1)) > updatedCount + 1);
+      assertThatThrownBy(session::verifySnapshot).isInstanceOf(SnapshotChangedException.class);
+      assertThat(writer.isAlive()).isTrue();
+      database.getCollection("slow").deleteMany(new BsonDocument());
+      writer.join();
     }
   }
 

@@ -1,5 +1,8 @@
 package dev.shunter.systemtest.conformance;
 
+import dev.shunter.core.connector.SnapshotChangedException;
+import java.time.Duration;
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -159,28 +162,64 @@ final class Neo4jConformanceTest extends ConnectorConformance {
         "List|[7]|false",
         "IndexedList|[7]|true",
         "Fraction|7.5|false",
+        "IndexedFraction|7.5|true",
         "Wide|5000000000|false"
       })
   void reportsAValueOfAnotherTypeWhetherPushedOrNot(String label, String value, boolean isIndexed) {
-    runCypher("CREATE (:%1$s {x: 7}), (:%1$s {x: %2$s})".formatted(label, value));
+    runCypher("CREATE (:%1$s {x: 7}), (:%1$s {x: 9}), (:%1$s {x: %2$s})".formatted(label, value));
     if (isIndexed) {
       createIndex(label, "x");
     }
-    Map<String, Object> configuration = new HashMap<>(getConfiguration());
-    configuration.put(
-        "tables",
-        Map.of(
-            "t",
-            Map.of("label", label, "columns", List.of(Map.of("name", "x", "type", "integer")))));
-    try (ConnectorHarness declared =
-        new ConnectorHarness("store", configuration).discoverTables()) {
-      for (String query :
-          List.of(
-              "SELECT count(*) FROM t WHERE x = 7", "SELECT sum(x) FROM t", "SELECT x FROM t")) {
+    List<String> queries =
+        new ArrayList<>(List.of("SELECT count(*) FROM t WHERE x > 6", "SELECT sum(x) FROM t", "SELECT x FROM t"));
+    queries.add("SELECT count(*) FROM t WHERE x = " + (value.equals("7.5") ? value : "7"));
+    try (ConnectorHarness declared = declareIntegerTable(label)) {
+      for (String query : queries) {
         Outcome unpushed = declared.runUnpushed(query, ZoneOffset.UTC);
         assertThat(unpushed.toString()).contains("HV004", "store.t.x");
         assertThat(declared.runPushed(query, ZoneOffset.UTC).outcome()).isEqualTo(unpushed);
       }
+    }
+  }
+
+  @Test
+  void refusesAnIntegerThatAFloatWouldRound() {
+    runCypher("CREATE (:mixed {x: 0.5}), (:mixed {x: 9007199254740993})");
+    harness.discoverTables();
+    for (String query : List.of("SELECT x FROM mixed", "SELECT max(x) FROM mixed")) {
+      assertThat(harness.runPushed(query, ZoneOffset.UTC).outcome().errorCode()).startsWith("HV004");
+    }
+  }
+
+  @Test
+  void findsPropertiesAndFractionsBeyondTheFirstElements() {
+    runCypher(
+        "UNWIND range(1, 5000) AS id CREATE (:parcel {weight: CASE id WHEN 3000 THEN 7.5 ELSE 7 END,"
+            + " late: CASE WHEN id > 3000 THEN true END})");
+    harness.discoverTables();
+    assertPushed("SELECT min(weight / 2), count(late) FROM parcel", "3.5|2000");
+    runCypher("CREATE (:parcel {rare: 'x'})");
+    harness
+        .getConnector()
+        .findInferredSchema()
+        .getColumnSearch()
+        .searchColumn(harness.getTable("parcel"), "rare", System.nanoTime() + Duration.ofMinutes(1).toNanos());
+    runCypher("MATCH (p:parcel) WHERE p.weight IS NOT NULL DELETE p");
+    harness.discoverTables();
+    assertPushed("SELECT rare, weight, late FROM parcel", "x|<null>|<null>");
+  }
+
+  @Test
+  void usesADeclaredKeyOnlyWhileAConstraintEnforcesIt() {
+    runCypher("CREATE CONSTRAINT keyed FOR (node:Keyed) REQUIRE node.x IS UNIQUE");
+    try (ConnectorHarness declared = declareIntegerTable("Keyed")) {
+      assertThat(declared.getTable("t").primaryKey()).containsExactly(0);
+      runCypher("DROP CONSTRAINT keyed");
+      runCypher("CREATE (:Keyed {x: 1}), (:Keyed {x: 1})");
+      String query = "SELECT DISTINCT x FROM t";
+      assertThatThrownBy(() -> declared.readRows(query)).isInstanceOf(SnapshotChangedException.class);
+      assertThat(declared.discoverTables().getTable("t").primaryKey()).isEmpty();
+      assertThat(declared.readRows(query)).containsExactly("1");
     }
   }
 
@@ -279,6 +318,13 @@ final class Neo4jConformanceTest extends ConnectorConformance {
     try (ConnectorHarness secured = new ConnectorHarness("store", configuration)) {
       return secured.discoverTables().readRows("SELECT count(*) FROM samples");
     }
+  }
+
+  private ConnectorHarness declareIntegerTable(String label) {
+    List<?> columns = List.of(Map.of("name", "x", "type", "integer"));
+    Map<String, Object> configuration = new HashMap<>(getConfiguration());
+    configuration.put("tables", Map.of("t", Map.of("label", label, "columns", columns, "primary_key", List.of("x"))));
+    return new ConnectorHarness("store", configuration).discoverTables();
   }
 
   private void assertPushed(String query, String expectedRow) {

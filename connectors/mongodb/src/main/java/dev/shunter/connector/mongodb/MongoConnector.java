@@ -1,10 +1,15 @@
 package dev.shunter.connector.mongodb;
 
+import dev.shunter.core.connector.RelationFilter;
+import dev.shunter.core.connector.Discovery;
+import dev.shunter.core.connector.InferredSchema;
+import dev.shunter.connector.mongodb.schema.TableDeclaration;
+import dev.shunter.connector.mongodb.schema.CollectionSampler;
+import java.util.Map;
 import com.mongodb.MongoException;
 import com.mongodb.client.MongoClient;
 import com.mongodb.client.MongoDatabase;
 import dev.shunter.connector.mongodb.pipeline.PlanTranslator;
-import dev.shunter.connector.mongodb.schema.MongoCatalog;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.connector.BackendSession;
 import dev.shunter.core.connector.BackendUnavailableException;
@@ -28,7 +33,9 @@ final class MongoConnector implements Connector {
   private final String backend;
   private final MongoClient client;
   private final MongoDatabase database;
-  private final MongoCatalog catalog;
+  private final MongoDatabase discoveryDatabase;
+  private final Map<String, TableDeclaration> declarations;
+  private final CollectionSampler sampler;
   private final boolean allowsTornReads;
 
   MongoConnector(String backend, MongoClient client, MongoConfiguration configuration) {
@@ -36,19 +43,24 @@ final class MongoConnector implements Connector {
     this.client = client;
     allowsTornReads = Boolean.TRUE.equals(configuration.allowTornReads());
     database = client.getDatabase(configuration.database());
-    catalog =
-        new MongoCatalog(
-            backend,
-            database.withTimeout(DISCOVERY_TIMEOUT_SECONDS, TimeUnit.SECONDS),
-            configuration.tables(),
+    discoveryDatabase = database.withTimeout(DISCOVERY_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+    declarations = configuration.tables();
+    sampler =
+        new CollectionSampler(
+            discoveryDatabase,
             Objects.requireNonNullElse(configuration.sampleSize(), DEFAULT_SAMPLE_SIZE));
   }
 
   @Override
-  public List<Table> discoverTables() {
+  public InferredSchema findInferredSchema() {
+    return sampler.getSchema();
+  }
+
+  @Override
+  public Discovery discoverRelations(RelationFilter filter) {
     checkHealth();
     try {
-      return catalog.discoverTables();
+      return new MongoCatalog(backend, discoveryDatabase, declarations, sampler).discoverRelations(filter);
     } catch (MongoException exception) {
       throw new BackendUnavailableException(backend, MongoErrors.describe(exception), exception);
     }
@@ -61,7 +73,7 @@ final class MongoConnector implements Connector {
 
   @Override
   public BackendSession openSession(SessionOptions options) {
-    return new MongoSession(backend, client, database, allowsTornReads, options);
+    return new MongoSession(backend, client, database, sampler.getSchema(), allowsTornReads, options);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.shunter.connector.mongodb;
 
+import org.jspecify.annotations.Nullable;
 import com.mongodb.MongoCommandException;
 import com.mongodb.MongoCursorNotFoundException;
 import com.mongodb.MongoException;
@@ -23,11 +24,13 @@ import java.util.regex.Pattern;
 
 /** Maps the driver's exceptions to the errors of the connector contract. */
 final class MongoErrors {
+  static final int UNAUTHORIZED_CODE = 13;
+
   /** QueryPlanKilled, SnapshotTooOld, SnapshotUnavailable and StaleChunkHistory. */
   private static final Set<Integer> SNAPSHOT_CODES = Set.of(175, 239, 246, 250);
 
   /** Unauthorized, CursorKilled and Interrupted, which a smaller fragment would not avoid. */
-  private static final Set<Integer> FINAL_CODES = Set.of(13, 237, 11601);
+  private static final Set<Integer> FINAL_CODES = Set.of(UNAUTHORIZED_CODE, 237, 11601);
 
   /**
    * HostUnreachable, HostNotFound, NetworkTimeout, FailedToSatisfyReadPreference and
@@ -39,7 +42,8 @@ final class MongoErrors {
 
   private MongoErrors() {}
 
-  static SqlException translate(String backend, MongoFragment fragment, MongoException exception) {
+  /** {@code fragment} is null for a command that reads no documents. */
+  static SqlException translate(String backend, @Nullable MongoFragment fragment, MongoException exception) {
     if (exception instanceof MongoExecutionTimeoutException) {
       return createTimeout();
     }
@@ -52,11 +56,11 @@ final class MongoErrors {
     if (SNAPSHOT_CODES.contains(error.getErrorCode())) {
       return new SnapshotChangedException(backend);
     }
-    MismatchException mismatch = fragment.findMismatch(error.getErrorMessage());
+    MismatchException mismatch = fragment == null ? null : fragment.findMismatch(error.getErrorMessage());
     if (mismatch != null) {
       return mismatch;
     }
-    return fragment.isBareScan() || FINAL_CODES.contains(error.getErrorCode())
+    return fragment == null || fragment.isBareScan() || FINAL_CODES.contains(error.getErrorCode())
         ? new SqlException(
             SqlState.FDW_ERROR, "backend \"" + backend + "\" failed: " + describe(error), error)
         : new PushdownRejectedException(backend, describe(error));
@@ -77,6 +81,9 @@ final class MongoErrors {
   /** Returns the cause without the driver's dump of the topology or the response. */
   static String describe(MongoException exception) {
     return switch (exception) {
+      // The rest of the message quotes the whole command, with its values and session id.
+      case MongoCommandException error when error.getErrorCode() == UNAUTHORIZED_CODE ->
+          error.getErrorMessage().replaceFirst("(?s)\\{ (\\w+): (\"[^\"]*\").*", "$1 on $2");
       case MongoCommandException error -> error.getErrorMessage();
       case MongoSecurityException _ -> "authentication failed";
       case MongoTimeoutException timeout -> {

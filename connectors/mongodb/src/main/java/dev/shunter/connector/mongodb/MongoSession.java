@@ -1,5 +1,16 @@
 package dev.shunter.connector.mongodb;
 
+import dev.shunter.core.connector.SnapshotChangedException;
+import dev.shunter.core.connector.InferredSchema;
+import dev.shunter.connector.mongodb.schema.Field;
+import dev.shunter.connector.mongodb.schema.InferredFields;
+import dev.shunter.connector.mongodb.schema.CollectionIndexes;
+import dev.shunter.connector.mongodb.codec.MismatchException;
+import dev.shunter.core.error.SqlException;
+import org.bson.BsonValue;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Set;
 import com.mongodb.MongoException;
 import com.mongodb.client.MongoClient;
 import com.mongodb.client.MongoDatabase;
@@ -35,6 +46,8 @@ final class MongoSession implements BackendSession {
   private final String backend;
   private final MongoClient client;
   private final MongoDatabase database;
+  private final InferredSchema schema;
+  private final Set<CollectionHandle> keyedCollections = ConcurrentHashMap.newKeySet();
   private final SessionOptions options;
   private final Semaphore connections;
   private final List<MongoStatement> statements = new ArrayList<>(1);
@@ -48,11 +61,13 @@ final class MongoSession implements BackendSession {
       String backend,
       MongoClient client,
       MongoDatabase database,
+      InferredSchema schema,
       boolean allowsTornReads,
       SessionOptions options) {
     this.backend = backend;
     this.client = client;
     this.database = database;
+    this.schema = schema;
     this.allowsTornReads = allowsTornReads;
     this.options = options;
     writeCounters = new WriteCounters(backend, database);
@@ -65,6 +80,11 @@ final class MongoSession implements BackendSession {
     MongoFragment fragment = (MongoFragment) prepared;
     List<Command> commands = fragment.createCommands(arguments);
     boolean isSplit = arguments.splitCount() > 1 && fragment.isSplittable() && commands.size() == 1;
+    for (CollectionHandle collection : fragment.getCollections()) {
+      if (!collection.uniquePaths().isEmpty()) {
+        keyedCollections.add(collection);
+      }
+    }
     try {
       prepareSnapshot(fragment, isSplit);
       if (isSplit) {
@@ -76,7 +96,14 @@ final class MongoSession implements BackendSession {
         }
       }
     } catch (MongoException exception) {
-      throw MongoErrors.translate(backend, fragment, exception);
+      SqlException error = MongoErrors.translate(backend, fragment, exception);
+      if (error instanceof MismatchException mismatch) {
+        widenColumn(fragment, mismatch);
+      }
+      throw error;
+    } catch (MismatchException mismatch) {
+      widenColumn(fragment, mismatch);
+      throw mismatch;
     } catch (BsonMaximumSizeExceededException exception) {
       throw new PushdownRejectedException(backend, "the command exceeds MongoDB's size limit");
     }
@@ -85,6 +112,7 @@ final class MongoSession implements BackendSession {
   @Override
   public void verifySnapshot() {
     writeCounters.verifyUnchanged();
+    keyedCollections.forEach(this::verifyUniqueIndex);
   }
 
   @Override
@@ -95,6 +123,32 @@ final class MongoSession implements BackendSession {
 
   @Override
   public void close() {}
+
+  /** The server then discovers the tables, and runs the query again if the column has changed. */
+  private void widenColumn(MongoFragment fragment, MismatchException mismatch) {
+    for (CollectionHandle collection : fragment.getCollections()) {
+      for (Field field : collection.fields()) {
+        if (collection.schemaKey() != null && mismatch.findValue(field) instanceof BsonValue value) {
+          new InferredFields(schema, collection.schemaKey()).addValue(field.path(), value);
+        }
+      }
+    }
+  }
+
+  private void verifyUniqueIndex(CollectionHandle collection) {
+    MongoDatabase bounded = database.withTimeout(WriteCounters.TIMEOUT_SECONDS, TimeUnit.SECONDS);
+    try {
+      CollectionIndexes indexes =
+          new CollectionIndexes(
+              bounded.getCollection(collection.name(), BsonDocument.class),
+              MongoCatalog.listIndexes(bounded, collection.name()));
+      if (!indexes.enforcesUniqueness(collection.uniquePaths())) {
+        throw new SnapshotChangedException(backend);
+      }
+    } catch (MongoException exception) {
+      throw MongoErrors.translate(backend, null, exception);
+    }
+  }
 
   private void prepareSnapshot(MongoFragment fragment, boolean isSplit) {
     CollectionHandle first = fragment.getCollections().getFirst();

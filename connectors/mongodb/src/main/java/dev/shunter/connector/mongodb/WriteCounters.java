@@ -18,12 +18,23 @@ import org.bson.BsonDocument;
  */
 final class WriteCounters {
   /** A reading is not cancelled with its session, since a cancelled session is verified too. */
-  private static final int TIMEOUT_SECONDS = 5;
+  static final int TIMEOUT_SECONDS = 5;
 
+  /**
+   * MongoDB counts a command when it ends, and its storage engine counts each document's write when
+   * it starts, which reveals a command that is still running.
+   */
   private static final List<BsonDocument> STAGES =
       List.of(
-          BsonDocument.parse("{$collStats: {latencyStats: {}}}"),
-          BsonDocument.parse("{$project: {writes: '$latencyStats.writes.ops'}}"));
+          BsonDocument.parse("{$collStats: {latencyStats: {}, storageStats: {}}}"),
+          BsonDocument.parse(
+              """
+              {$project: {commands: '$latencyStats.writes.ops', documents: [
+                '$storageStats.wiredTiger.cursor.insert calls',
+                '$storageStats.wiredTiger.cursor.modify',
+                '$storageStats.wiredTiger.cursor.update calls',
+                '$storageStats.wiredTiger.cursor.remove calls']}}
+              """));
 
   private final String backend;
   private final MongoDatabase database;
@@ -47,7 +58,8 @@ final class WriteCounters {
     initialCounts.forEach(
         (name, count) -> {
           if (!readCount(name).equals(count)) {
-            throw new SnapshotChangedException(backend);
+            throw new SnapshotChangedException(backend)
+.withHint("A standalone MongoDB server has no snapshots; make it a replica set of one member.");
           }
         });
   }
@@ -60,7 +72,7 @@ final class WriteCounters {
           .aggregate(STAGES)
           .into(new ArrayList<>());
     } catch (MongoException exception) {
-      throw new BackendUnavailableException(backend, MongoErrors.describe(exception), exception);
+      throw MongoErrors.translate(backend, null, exception);
     }
   }
 }

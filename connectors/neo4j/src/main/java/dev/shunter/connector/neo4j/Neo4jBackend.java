@@ -1,5 +1,6 @@
 package dev.shunter.connector.neo4j;
 
+import dev.shunter.connector.neo4j.schema.PropertySampler;
 import dev.shunter.connector.neo4j.bolt.BoltConnection;
 import dev.shunter.connector.neo4j.bolt.BoltConnection.RecordConsumer;
 import dev.shunter.connector.neo4j.bolt.BoltConnection.Request;
@@ -16,7 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 
-/** What the sessions of one backend share: idle connections and the latest bookmark. */
+/** What the sessions of one backend share: idle connections and caches. */
 final class Neo4jBackend {
   static final String TRIVIAL_QUERY = "RETURN 1";
 
@@ -26,8 +27,9 @@ final class Neo4jBackend {
   private final Endpoint endpoint;
   private final ConnectionPool<BoltConnection> pool;
   private final List<TableDeclaration> versionedTables;
-  private final IndexTypeCheck indexTypeCheck = new IndexTypeCheck();
+  private final SchemaCheck schemaCheck = new SchemaCheck();
   private final FragmentHistory fragmentHistory = new FragmentHistory();
+  private final PropertySampler sampler = new PropertySampler(this::queryRows);
   private final BookmarkCache bookmarks = new BookmarkCache();
 
   Neo4jBackend(String name, Neo4jConfiguration configuration) {
@@ -54,8 +56,8 @@ final class Neo4jBackend {
     return versionedTables;
   }
 
-  IndexTypeCheck getIndexTypeCheck() {
-    return indexTypeCheck;
+  SchemaCheck getSchemaCheck() {
+    return schemaCheck;
   }
 
   FragmentHistory getFragmentHistory() {
@@ -66,38 +68,16 @@ final class Neo4jBackend {
     return bookmarks;
   }
 
-  /** Runs a statement, and returns the bookmark at its end. */
-  String runStatement(BoltConnection connection, Request request, RecordConsumer consumer)
-      throws IOException {
-    String bookmark = connection.runStatement(request, consumer);
-    bookmarks.recordBookmark(bookmark);
-    return bookmark;
+  PropertySampler getSampler() {
+    return sampler;
   }
 
   /** Runs a statement that belongs to no session. */
-  List<List<?>> queryRows(String text, int timeoutMillis) {
-    while (true) {
-      BoltConnection connection = pool.acquireConnection();
-      boolean wasIdle = connection.isOpened();
-      try {
-        if (!wasIdle) {
-          connection.open(timeoutMillis);
-        }
-        List<List<?>> rows = new ArrayList<>();
-        runStatement(
-            connection,
-            new Request(text, Map.of(), null, timeoutMillis),
-            (row, _) -> rows.add(row));
-        return rows;
-      } catch (IOException exception) {
-        connection.close();
-        if (!discardIfStale(connection, wasIdle, exception)) {
-          throw createUnavailable(exception);
-        }
-      } finally {
-        pool.releaseConnection(connection);
-      }
-    }
+  List<List<?>> queryRows(String text, Map<String, ?> parameters, Duration timeout) {
+    List<List<?>> rows = new ArrayList<>();
+    new StatementRunner(this, System.nanoTime() + timeout.toNanos())
+        .runStatement(text, parameters, null, false, (row, _) -> rows.add(row));
+    return rows;
   }
 
   /** Tests whether a connection was lost while it was idle, and if so drops the other idle ones. */

@@ -1,5 +1,11 @@
 package dev.shunter.connector.neo4j;
 
+import dev.shunter.core.connector.BackendUnavailableException;
+import dev.shunter.core.connector.RelationFilter;
+import dev.shunter.core.connector.Discovery;
+import dev.shunter.core.connector.InferredSchema;
+import dev.shunter.core.error.SqlException;
+import java.io.IOException;
 import dev.shunter.connector.neo4j.cypher.CypherGenerator;
 import dev.shunter.connector.neo4j.schema.SchemaReader;
 import dev.shunter.connector.neo4j.schema.TableDeclaration;
@@ -16,9 +22,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Access to one Neo4j database, whose labels and relationship types are tables. */
 final class Neo4jConnector implements Connector {
-
-  private static final int DISCOVERY_TIMEOUT_MILLIS = 30_000;
-
   private final Map<String, TableDeclaration> declarations;
   private final Neo4jBackend backend;
 
@@ -28,11 +31,15 @@ final class Neo4jConnector implements Connector {
   }
 
   @Override
-  public List<Table> discoverTables() {
+  public Discovery discoverRelations(RelationFilter filter) {
     checkHealth();
-    return new SchemaReader(
-            backend.getName(), text -> backend.queryRows(text, DISCOVERY_TIMEOUT_MILLIS))
-        .readTables(declarations);
+    return new SchemaReader(backend.getName(), backend::queryRows, backend.getSampler())
+        .readRelations(declarations, filter);
+  }
+
+  @Override
+  public InferredSchema findInferredSchema() {
+    return backend.getSampler().getSchema();
   }
 
   @Override
@@ -58,7 +65,15 @@ final class Neo4jConnector implements Connector {
 
   @Override
   public void checkHealth() {
-    backend.queryRows(Neo4jBackend.TRIVIAL_QUERY, (int) HEALTH_TIMEOUT.toMillis());
+    try {
+      backend.queryRows(Neo4jBackend.TRIVIAL_QUERY, Map.of(), HEALTH_TIMEOUT);
+    } catch (BackendUnavailableException exception) {
+      throw exception;
+    } catch (SqlException exception) {
+      throw exception.getCause() instanceof IOException cause
+          ? backend.createUnavailable(cause)
+          : new BackendUnavailableException(backend.getName(), "it is overloaded", exception);
+    }
     backend.getPool().closeExpiredConnections();
   }
 

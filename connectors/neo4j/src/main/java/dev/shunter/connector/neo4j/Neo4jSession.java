@@ -1,5 +1,7 @@
 package dev.shunter.connector.neo4j;
 
+import dev.shunter.connector.neo4j.schema.GraphTable.StoredColumn;
+import dev.shunter.connector.neo4j.cypher.MismatchException;
 import dev.shunter.connector.neo4j.SessionSnapshot.ReadKey;
 import dev.shunter.connector.neo4j.SnapshotProof.State;
 import dev.shunter.connector.neo4j.cypher.CypherGenerator;
@@ -137,8 +139,7 @@ final class Neo4jSession implements BackendSession {
     Consumer<List<?>> rowConsumer =
         row -> {
           for (int index = 0; index < outputs.size(); index++) {
-            Object value = outputs.get(index).decodeValue(row.get(index), backend.getName());
-            writer.getColumn(index).appendValue(value);
+            writer.getColumn(index).appendValue(decodeValue(outputs.get(index), row.get(index)));
           }
           writer.endRow();
         };
@@ -155,6 +156,19 @@ final class Neo4jSession implements BackendSession {
       }
     }
     writer.finish();
+  }
+
+  /** After a mismatch the server discovers the tables, and retries if a column has widened. */
+  private @Nullable Object decodeValue(Output output, @Nullable Object value) {
+    try {
+      return output.decodeValue(value, backend.getName());
+    } catch (MismatchException mismatch) {
+      StoredColumn column = output.storedColumn();
+      if (value != null && column != null && column.schemaKey() != null) {
+        backend.getSampler().addValues(column.schemaKey(), Map.of(column.property(), List.of(value)));
+      }
+      throw mismatch;
+    }
   }
 
   private CypherStatement generateStatement(
@@ -216,9 +230,7 @@ final class Neo4jSession implements BackendSession {
           backend.getName(), nextOptions -> new Neo4jSession(backend, nextOptions, next));
     }
     for (StatementRead read : reads) {
-      for (GraphIndex index : read.getStatement().searchedIndexes()) {
-        backend.getIndexTypeCheck().checkIndex(verifier, index, state.bookmark(), startNanos);
-      }
+      backend.getSchemaCheck().checkStatement(verifier, read.getStatement(), new SchemaCheck.Reading(state.bookmark(), startNanos));
     }
     snapshotId = state.bookmark();
   }

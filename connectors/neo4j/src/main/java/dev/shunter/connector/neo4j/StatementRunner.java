@@ -1,5 +1,6 @@
 package dev.shunter.connector.neo4j;
 
+import dev.shunter.core.connector.Connector;
 import dev.shunter.connector.neo4j.bolt.BoltConnection;
 import dev.shunter.connector.neo4j.bolt.BoltConnection.RecordConsumer;
 import dev.shunter.connector.neo4j.bolt.BoltConnection.Request;
@@ -21,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 /** Runs statements on pooled connections until a deadline or a cancellation. Thread-safe. */
 final class StatementRunner {
   private static final int MAXIMUM_TIMEOUT_MILLIS = Integer.MAX_VALUE / 2;
+
+  /** A deadline that expires during a login must not make the backend seem unreachable. */
+  private static final int MINIMUM_CONNECT_TIMEOUT_MILLIS = (int) Connector.HEALTH_TIMEOUT.toMillis();
 
   private final Neo4jBackend backend;
   private final long deadlineNanos;
@@ -82,13 +86,13 @@ final class StatementRunner {
       boolean isOpen = wasIdle;
       try {
         if (!wasIdle) {
-          connection.open(Endpoint.SESSION_CONNECT_TIMEOUT_MILLIS);
+          connection.open(Math.min(Endpoint.SESSION_CONNECT_TIMEOUT_MILLIS, Math.max(getTimeoutMillis(), MINIMUM_CONNECT_TIMEOUT_MILLIS)));
           isOpen = true;
         }
-        long remainingMillis = TimeUnit.NANOSECONDS.toMillis(deadlineNanos - System.nanoTime());
-        int timeoutMillis = Math.clamp(remainingMillis, 1, MAXIMUM_TIMEOUT_MILLIS);
-        return backend.runStatement(
-            connection, new Request(text, parameters, bookmark, timeoutMillis), consumer);
+        String finalBookmark =
+            connection.runStatement(new Request(text, parameters, bookmark, getTimeoutMillis()), consumer);
+        backend.getBookmarks().recordBookmark(finalBookmark);
+        return finalBookmark;
       } catch (IOException exception) {
         connection.close();
         throwIfCancelled();
@@ -104,6 +108,11 @@ final class StatementRunner {
         releaseConnection(connection);
       }
     }
+  }
+
+  private int getTimeoutMillis() {
+    long remainingMillis = TimeUnit.NANOSECONDS.toMillis(deadlineNanos - System.nanoTime());
+    return Math.clamp(remainingMillis, 1, MAXIMUM_TIMEOUT_MILLIS);
   }
 
   private SqlException translateFailure(IOException exception, boolean isRejectable) {

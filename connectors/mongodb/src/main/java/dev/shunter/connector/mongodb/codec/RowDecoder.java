@@ -1,5 +1,6 @@
 package dev.shunter.connector.mongodb.codec;
 
+import org.bson.BsonNull;
 import dev.shunter.connector.mongodb.schema.BsonTypes;
 import dev.shunter.connector.mongodb.schema.Field;
 import dev.shunter.connector.mongodb.schema.Field.Encoding;
@@ -127,8 +128,9 @@ public final class RowDecoder {
           }
           if (!node.children.isEmpty() && type == BsonType.DOCUMENT) {
             writeFields(buffer, offset, node);
-          } else if (!node.children.isEmpty() && type == BsonType.ARRAY) {
-            throw createMismatch(node.children.getFirst().findFirstColumn(), type);
+          } else if (!node.children.isEmpty() && type != BsonType.NULL) {
+            Field field = fields.get(node.children.getFirst().findFirstColumn());
+            throw new MismatchException(backend, field, MismatchException.INVALID_PARENT, null);
           }
         }
         offset += measureValue(type, buffer, offset);
@@ -176,7 +178,7 @@ public final class RowDecoder {
             .getColumn(column)
             .appendValue(ValueConverter.convertValue(value, fields.get(column)));
       } catch (ArithmeticException _) {
-        throw createMismatch(column, value.getBsonType());
+        throw new MismatchException(backend, fields.get(column), BsonTypes.getName(value.getBsonType()), value);
       }
     }
 
@@ -189,7 +191,7 @@ public final class RowDecoder {
   }
 
   private MismatchException createMismatch(int column, BsonType type) {
-    return new MismatchException(backend, fields.get(column), BsonTypes.getName(type));
+    return new MismatchException(backend, fields.get(column), BsonTypes.getName(type), type == BsonType.NULL ? BsonNull.VALUE : null);
   }
 
   private static int measureValue(BsonType type, ByteBuffer buffer, int offset) {

@@ -71,8 +71,8 @@ record FieldComparison(Field field, boolean isLocalTime) {
           long floor = ValueEncoder.floorToMilliseconds((Long) stored, field.type());
           yield createQuery(isLower ? "$lte" : "$gt", new BsonDateTime(floor));
         }
-        yield encoded.isDouble()
-            ? renderDoubleRange(operator, isLower, encoded.asDouble())
+        yield encoded.isDouble() || field.type().kind() == TypeKind.NUMERIC
+            ? renderRangeWithNan(operator, isLower, encoded)
             : createQuery(operatorName, encoded);
       }
     };
@@ -102,9 +102,9 @@ record FieldComparison(Field field, boolean isLocalTime) {
   }
 
   /** PostgreSQL puts NaN above all numbers, whereas a MongoDB range never contains it. */
-  private BsonDocument renderDoubleRange(
-      ComparisonOperator operator, boolean isLower, BsonDouble bound) {
-    if (Double.isNaN(bound.getValue())) {
+  private BsonDocument renderRangeWithNan(
+      ComparisonOperator operator, boolean isLower, BsonValue bound) {
+    if (bound.equals(NAN)) {
       return switch (operator) {
         case LESS -> createQuery("$nin", new BsonArray(List.of(NAN, BsonNull.VALUE)));
         case LESS_OR_EQUAL -> createQuery("$ne", BsonNull.VALUE);

@@ -158,11 +158,7 @@ public final class MongoFragment implements PreparedFragment {
 
   /** Returns the mismatch that a server's error message reports, if it reports one. */
   public @Nullable MismatchException findMismatch(String errorMessage) {
-    Matcher matcher = TypeChecks.FAILURE_PATTERN.matcher(errorMessage);
-    return matcher.find()
-        ? new MismatchException(
-            backend, checkedFields.get(Integer.parseInt(matcher.group(1))), matcher.group(2))
-        : null;
+    return TypeChecks.parseFailure(backend, errorMessage, checkedFields);
   }
 
   private void decodeRows(Command command, CommandRunner runner, BatchSink sink) {

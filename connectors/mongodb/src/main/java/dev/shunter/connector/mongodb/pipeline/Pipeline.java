@@ -1,5 +1,6 @@
 package dev.shunter.connector.mongodb.pipeline;
 
+import dev.shunter.core.connector.IntegerBounds;
 import static dev.shunter.connector.mongodb.pipeline.Template.createDocument;
 
 import dev.shunter.connector.mongodb.schema.CollectionHandle;
@@ -120,7 +121,7 @@ final class Pipeline {
   }
 
   void addFilter(Expression predicate) {
-    for (Expression conjunct : Expressions.splitConjuncts(predicate)) {
+    for (Expression conjunct : IntegerBounds.splitWithOpenBounds(predicate)) {
       if (form == Form.FILTERED && filter != null) {
         filter.addCondition(conjunct, createTranslator());
       } else {
@@ -157,7 +158,7 @@ final class Pipeline {
   /** Returns all stages, with a validation of the scanned fields, which it adds to the list. */
   Template finishChecked(List<Field> checkedFields) {
     List<Template> queries = new ArrayList<>(getConditions());
-    List<Field> fields = scannedFields.stream().filter(Field::isComparable).toList();
+    List<Field> fields = scannedFields.stream().filter(TypeChecks::isCheckable).toList();
     if (!fields.isEmpty()) {
       queries.add(TypeChecks.createValidation(fields, checkedFields));
     }

@@ -78,7 +78,7 @@ final class SourceFilter {
   }
 
   /**
-   * Also selects the documents with a wrong type in a tested field, so that they raise an error.
+   * Also selects the documents with a mismatch in a tested field, so that they raise an error.
    */
   void addCondition(Expression conjunct, ExpressionTranslator expressions) {
     QueryTranslator translator = new QueryTranslator(expressions.columns());
@@ -105,8 +105,8 @@ final class SourceFilter {
         } else if (conjunct instanceof Comparison comparison) {
           addIndexedComparison(field, comparison.operator(), query);
         }
-      } else if (field.isComparable()) {
-        alternatives.addAll(TypeChecks.findWrongTypes(field));
+      } else if (TypeChecks.isCheckable(field)) {
+        alternatives.add(TypeChecks.selectMismatches(field));
       }
     }
     alternatives.add(query == null ? expressions.createQuery(conjunct) : query);

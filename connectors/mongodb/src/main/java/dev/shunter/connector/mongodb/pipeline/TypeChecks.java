@@ -1,5 +1,12 @@
 package dev.shunter.connector.mongodb.pipeline;
 
+import dev.shunter.connector.mongodb.codec.MismatchException;
+import org.jspecify.annotations.Nullable;
+import org.bson.BsonDouble;
+import org.bson.BsonNull;
+import org.bson.BsonValue;
+import java.util.regex.Matcher;
+import java.util.Map;
 import static dev.shunter.connector.mongodb.pipeline.Template.createCall;
 import static dev.shunter.connector.mongodb.pipeline.Template.createDocument;
 
@@ -21,18 +28,37 @@ final class TypeChecks {
   private static final String MARKER = "shunter-mismatch:";
 
   /** Matches the error of a failed check; the groups are the field's number and the BSON type. */
-  static final Pattern FAILURE_PATTERN = Pattern.compile(MARKER + "(\\d+):(\\w+)");
+  private static final Pattern FAILURE_PATTERN = Pattern.compile(MARKER + "(\\d+):(\\w+)");
+
+  /** For each type whose mismatch can widen an inferred column, a value that does so. */
+  private static final Map<String, BsonValue> REPRESENTATIVE_VALUES =
+      Map.of(
+          "null", BsonNull.VALUE,
+          "double", new BsonDouble(0.5),
+          "decimal", new BsonDecimal128(Decimal128.parse("0.5")));
 
   private TypeChecks() {}
 
-  /** Returns queries, any of which selects a document whose field has a type that never fits. */
-  static List<Template> findWrongTypes(Field field) {
-    return findOtherTypes(field, field.getAcceptedTypes());
+  /** Returns the mismatch that the failure of {@link #createValidation} reports, or else null. */
+  static @Nullable MismatchException parseFailure(
+      String backend, String errorMessage, List<Field> checkedFields) {
+    Matcher matcher = FAILURE_PATTERN.matcher(errorMessage);
+    if (!matcher.find()) {
+      return null;
+    }
+    String typeName = matcher.group(2);
+    Field field = checkedFields.get(Integer.parseInt(matcher.group(1)));
+    return new MismatchException(backend, field, typeName, REPRESENTATIVE_VALUES.get(typeName));
+  }
+
+  /** Returns a query for the documents whose value does not fit {@code field}. */
+  static Template selectMismatches(Field field) {
+    return createCall("$nor", selectValid(findSuspectTypes(field), testFit(field)));
   }
 
   /**
-   * Returns a query that passes every valid document and fails the command at any other. Only the
-   * documents that a cheap test of their types cannot clear reach the aggregation expression.
+   * Returns a query that passes every valid document and fails the command at any other. Of a field
+   * that is not comparable only the parents are tested, since the decoder gets its value.
    *
    * @param checkedFields receives the fields, whose index there is their number in an error
    */
@@ -40,40 +66,80 @@ final class TypeChecks {
     List<Template> suspicions = new ArrayList<>();
     List<Template> checks = new ArrayList<>();
     for (Field field : fields) {
-      String value = "$" + field.path();
+      Template typeName =
+          createCall(
+              "$cond",
+              testParents(field),
+              createCall("$type", "$" + field.path()),
+              MismatchException.INVALID_PARENT);
       // MongoDB has no operator that raises an error, but a failed conversion quotes its input.
       Template failure =
-          createCall(
-              "$toInt",
-              createCall(
-                  "$concat", MARKER + checkedFields.size() + ":", createCall("$type", value)));
+          createCall("$toInt", createCall("$concat", MARKER + checkedFields.size() + ":", typeName));
       checkedFields.add(field);
-      suspicions.addAll(findOtherTypes(field, field.getExactTypes()));
-      Template isNull = createCall("$in", createCall("$type", value), List.of("null", "missing"));
-      Template isAccepted =
-          createCall(
-              "$in", createCall("$type", value), BsonTypes.listNames(field.getAcceptedTypes()));
-      Template fits =
-          createCall("$cond", isAccepted, testRange(field), field.isNullable() ? isNull : false);
-      checks.add(createCall("$cond", fits, true, failure));
+      suspicions.addAll(findSuspectTypes(field));
+      checks.add(createCall("$cond", testFit(field), true, failure));
     }
+    return selectValid(suspicions, Template.combine("$and", checks));
+  }
+
+  /** Tests whether MongoDB can find any mismatch of {@code field}. */
+  static boolean isCheckable(Field field) {
+    return field.isComparable() || field.path().contains(".");
+  }
+
+  /** Only the documents that match one of the cheap {@code suspicions} reach {@code check}. */
+  private static Template selectValid(List<Template> suspicions, Template check) {
     // MongoDB evaluates a negation after the conditions' disjunctions, so only on their matches.
-    Template isInvalid =
-        createDocument("$expr", createCall("$not", Template.combine("$and", checks)));
+    Template isInvalid = createDocument("$expr", createCall("$not", check));
     return createCall("$nor", createCall("$and", createDocument("$or", suspicions), isInvalid));
   }
 
-  private static List<Template> findOtherTypes(Field field, Set<BsonType> types) {
-    String path = field.path();
+  /** Returns queries, of which every document with a mismatch in {@code field} matches one. */
+  private static List<Template> findSuspectTypes(Field field) {
     List<Template> queries = new ArrayList<>();
-    queries.add(createDocument(path, createDocument("$type", BsonTypes.listOtherNames(types))));
+    if (field.isComparable()) {
+      queries.add(selectOtherTypes(field.path(), field.getExactTypes()));
+    }
     if (!field.isNullable()) {
-      queries.add(createDocument(path, Template.NULL));
+      queries.add(createDocument(field.path(), Template.NULL));
     }
-    for (int end = path.indexOf('.'); end >= 0; end = path.indexOf('.', end + 1)) {
-      queries.add(createDocument(path.substring(0, end), createDocument("$type", "array")));
-    }
+    listParents(field).forEach(path -> queries.add(selectOtherTypes(path, Set.of(BsonType.DOCUMENT))));
     return queries;
+  }
+
+  private static Template selectOtherTypes(String path, Set<BsonType> types) {
+    return createDocument(path, createDocument("$type", BsonTypes.listOtherNames(types)));
+  }
+
+  private static List<String> listParents(Field field) {
+    String path = field.path();
+    List<String> parents = new ArrayList<>();
+    for (int end = path.indexOf('.'); end >= 0; end = path.indexOf('.', end + 1)) {
+      parents.add(path.substring(0, end));
+    }
+    return parents;
+  }
+
+  private static Template testParents(Field field) {
+    List<String> typeNames = List.of("object", "null", "missing");
+    return createDocument(
+        "$and",
+        listParents(field).stream()
+            .map(path -> createCall("$in", createCall("$type", "$" + path), typeNames))
+            .toList());
+  }
+
+  private static Template testFit(Field field) {
+    if (!field.isComparable()) {
+      return testParents(field);
+    }
+    Template typeName = createCall("$type", "$" + field.path());
+    Template isNull = createCall("$in", typeName, List.of("null", "missing"));
+    Template isAccepted = createCall("$in", typeName, BsonTypes.listNames(field.getAcceptedTypes()));
+    return createCall(
+        "$and",
+        testParents(field),
+        createCall("$cond", isAccepted, testRange(field), field.isNullable() ? isNull : false));
   }
 
   /** Tests a value of an accepted type. NaN fails the lower bounds, because it sorts first. */

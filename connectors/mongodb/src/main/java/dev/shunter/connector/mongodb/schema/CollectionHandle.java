@@ -1,14 +1,17 @@
 package dev.shunter.connector.mongodb.schema;
 
+import org.jspecify.annotations.Nullable;
 import java.util.List;
 import java.util.Set;
 
 /**
  * The physical description of a table.
  *
+ * @param schemaKey identifies the collection in the inferred schema; null if columns are declared
  * @param sourceNames the collections whose writes change its documents
  * @param fields one per column
  * @param indexes the paths of each usable index
+ * @param uniquePaths the primary key, if it depends on a unique index that could be dropped
  * @param trustedPaths the indexed paths in which no value of a wrong type is known; a filter on
  *     them does not search for such values, because that would defeat the index
  * @param hasCollation whether the collection's default collation must be overridden
@@ -17,9 +20,11 @@ import java.util.Set;
  */
 public record CollectionHandle(
     String name,
+    @Nullable String schemaKey,
     Set<String> sourceNames,
     List<Field> fields,
     List<List<String>> indexes,
+    Set<String> uniquePaths,
     Set<String> trustedPaths,
     boolean hasCollation,
     boolean isView,

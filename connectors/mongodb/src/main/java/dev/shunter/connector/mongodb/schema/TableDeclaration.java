@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * A table whose columns the configuration declares instead of sampling.
  *
  * @param collection omitted: the table's name
- * @param primaryKey names of columns that the user declares unique
+ * @param primaryKey names of columns that a unique index covers; otherwise it is not used
  */
 public record TableDeclaration(
     @Nullable String collection, List<ColumnDeclaration> columns, List<String> primaryKey) {
@@ -28,6 +28,12 @@ public record TableDeclaration(
     if (!names.containsAll(primaryKey)) {
       throw new IllegalArgumentException("primary_key " + primaryKey + " is not among " + names);
     }
+  }
+
+  public List<Field> createFields(String table) {
+    return columns.stream()
+        .map(column -> column.createField(table, primaryKey.contains(column.name())))
+        .toList();
   }
 
   /**
@@ -47,7 +53,7 @@ public record TableDeclaration(
     public ColumnDeclaration {
       parseType(type);
       String fullPath = path == null ? name : path;
-      if (!Arrays.stream(fullPath.split("\\.", -1)).allMatch(SchemaSampler::isAddressable)) {
+      if (!Arrays.stream(fullPath.split("\\.", -1)).allMatch(Shape::isAddressable)) {
         throw new IllegalArgumentException(
             "path \"" + fullPath + "\" has an empty field name or one that starts with $");
       }
@@ -59,15 +65,12 @@ public record TableDeclaration(
           name,
           path == null ? name : path,
           parseType(type),
-          type.equalsIgnoreCase(OBJECT_ID) ? Encoding.OBJECT_ID : Encoding.NATIVE,
+          type.toLowerCase(Locale.ROOT).contains(OBJECT_ID) ? Encoding.OBJECT_ID : Encoding.NATIVE,
           nullable == null ? !isKey : nullable);
     }
 
     private static Type parseType(String text) {
-      if (text.equalsIgnoreCase(OBJECT_ID)) {
-        return Type.TEXT;
-      }
-      Matcher matcher = TYPE_SYNTAX.matcher(text.strip().toLowerCase(Locale.ROOT));
+      Matcher matcher = TYPE_SYNTAX.matcher(text.strip().toLowerCase(Locale.ROOT).replace(OBJECT_ID, "text"));
       Type type = matcher.matches() ? Types.findByName(matcher.group(1)) : null;
       if (type != null && matcher.group(2) != null) {
         type = type.kind() == TypeKind.NUMERIC ? constrainNumeric(matcher.group(2)) : null;

@@ -1,5 +1,6 @@
 package dev.shunter.connector.neo4j.cypher;
 
+import dev.shunter.core.connector.LikeRegexes;
 import static dev.shunter.connector.sql.UnsupportedPushdownException.requireSupport;
 
 import dev.shunter.connector.neo4j.bolt.Structure;
@@ -165,7 +166,7 @@ final class CallTranslator {
       case "length/1", "char_length/1" -> "size(" + getText(0) + ")";
       case "starts_with/2" -> "(" + getText(0) + " STARTS WITH " + getText(1) + ")";
       case "~~/2", "~~*/2" ->
-          LikePatterns.formatMatch(getText(0), getConstant(1, "%"), name.equals("~~*"), context);
+          formatLike(name.equals("~~*"));
       case "left/2", "right/2" -> name + "(" + getText(0) + ", " + addCount(1, 0) + ")";
       case "substring/2", "substr/2" -> "substring(" + getText(0) + ", " + addCount(1, 1) + ")";
       case "substring/3", "substr/3" ->
@@ -273,5 +274,12 @@ final class CallTranslator {
       throw new UnsupportedPushdownException("a NULL argument of " + name);
     }
     return (T) value;
+  }
+
+  /** Cypher's regular expressions are Java's, and must match the whole text. */
+  private String formatLike(boolean ignoresCase) {
+    String regex = LikeRegexes.translatePattern(getConstant(1, "%"), ignoresCase);
+    requireSupport(regex != null, "a pattern that ends with the escape character");
+    return "(" + getText(0) + " =~ " + context.addParameter("(?s)" + regex + ".*") + ")";
   }
 }

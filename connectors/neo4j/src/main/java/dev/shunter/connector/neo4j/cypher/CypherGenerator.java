@@ -1,5 +1,6 @@
 package dev.shunter.connector.neo4j.cypher;
 
+import dev.shunter.core.connector.IntegerBounds;
 import static dev.shunter.connector.sql.UnsupportedPushdownException.requireSupport;
 import static java.util.Objects.requireNonNull;
 
@@ -58,7 +59,7 @@ public final class CypherGenerator {
       items.add(term.getOutputText() + " AS c" + items.size());
       Origin origin = term.origin();
       outputs.add(
-          new Output(term.type(), origin == null ? null : origin.qualifiedName(), term.scale()));
+          new Output(term.type(), origin == null ? null : origin.column(), term.scale()));
     }
     String clauses = block.formatClauses();
     String returnClause = "\nRETURN " + (items.isEmpty() ? "1" : String.join(", ", items));
@@ -96,6 +97,9 @@ public final class CypherGenerator {
     block.addPattern(
         declaration.formatPattern(variables.get(0), variables.get(1), variables.get(2)));
     context.addTable(declaration);
+    if (table.uniqueKey() != null) {
+      context.addUniqueKey(table.uniqueKey());
+    }
     String sequenceProperty = declaration.sequenceProperty();
     if (sequenceProperty != null) {
       block.addPredicate(
@@ -117,12 +121,14 @@ public final class CypherGenerator {
           new Origin(
               variables.get(stored.source().ordinal()),
               declaration.isNode(stored.source()),
-              stored,
-              scan.table().getQualifiedName() + "." + column.name());
+              stored);
       String text =
           stored.isElementId()
               ? origin.formatAccess()
               : Guards.readProperty(origin.formatAccess(), column.type());
+      if (text != null && stored.isKey()) {
+        text = Guards.checkNotNull(text);
+      }
       block.putTerm(
           scan.columns().get(index),
           new Term(
@@ -176,7 +182,7 @@ public final class CypherGenerator {
   private Block translateFilter(PlanNode.Filter filter) {
     Block block = translateNode(filter.input());
     PredicateTranslator translator = new PredicateTranslator(context, block.getTerms());
-    Expressions.splitConjuncts(filter.predicate())
+    IntegerBounds.splitWithOpenBounds(filter.predicate())
         .forEach(conjunct -> block.addPredicate(translator.translateConjunct(conjunct)));
     return block;
   }

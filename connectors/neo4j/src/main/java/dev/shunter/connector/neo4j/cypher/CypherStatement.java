@@ -1,5 +1,7 @@
 package dev.shunter.connector.neo4j.cypher;
 
+import dev.shunter.connector.neo4j.schema.UniqueKey;
+import dev.shunter.connector.neo4j.schema.GraphTable.StoredColumn;
 import dev.shunter.connector.neo4j.schema.GraphIndex;
 import dev.shunter.connector.neo4j.schema.GraphValues;
 import dev.shunter.connector.neo4j.schema.TableDeclaration;
@@ -20,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param streamText the text of the same statement with a record per row
  * @param searchedIndexes the indexes whose values the statement compares without a type check
+ * @param uniqueKeys the constraints on which the statement or its query may rely
  * @param sequenceBounds the parameters, null by default, above which the rows of a table with a
  *     sequence property are left out
  */
@@ -29,6 +32,7 @@ public record CypherStatement(
     Map<String, @Nullable Object> parameters,
     List<Output> outputs,
     Set<GraphIndex> searchedIndexes,
+    Set<UniqueKey> uniqueKeys,
     List<TableDeclaration> tables,
     Map<String, TableDeclaration> sequenceBounds) {
   private static final int BYTE_COUNT_PER_VALUE = 32;
@@ -49,14 +53,14 @@ public record CypherStatement(
   /**
    * A column of the result.
    *
-   * @param storedColumn the qualified name of the column that is returned as stored, or null for a
+   * @param storedColumn the column that is returned as stored, or null for a
    *     computed value
    * @param scale a computed numeric value arrives as an integer, multiplied by 10 to this power
    */
-  public record Output(Type type, @Nullable String storedColumn, int scale) {
+  public record Output(Type type, @Nullable StoredColumn storedColumn, int scale) {
     /** Returns the boxed value. A stored value that does not fit its column raises HV004. */
     public @Nullable Object decodeValue(@Nullable Object value, String backendName) {
-      if (value == null) {
+      if (value == null && (storedColumn == null || !storedColumn.isKey())) {
         return null;
       }
       if (storedColumn == null
@@ -72,12 +76,7 @@ public record CypherStatement(
         throw new PushdownRejectedException(
             backendName, "a computed value is outside the range of type " + type);
       }
-      throw new SqlException(
-          SqlState.FDW_INVALID_DATA_TYPE,
-          "column "
-              + storedColumn
-              + " holds a value that does not fit its type "
-              + Types.formatName(type));
+      throw new MismatchException(storedColumn, type);
     }
   }
 }

@@ -23,6 +23,7 @@ final class Guards {
   /** Decimal numbers of this many digits map to distinct floats. */
   private static final int MAXIMUM_FLOAT_DIGIT_COUNT = 15;
 
+  private static final long EXACT_FLOAT_INTEGER_LIMIT = 1L << 53;
   private static final String MAXIMUM_FLOAT = "1.7976931348623157E308";
   private static final String YEAR_RANGE =
       GraphValues.MINIMUM_YEAR + " <= %1$s.year <= " + GraphValues.MAXIMUM_YEAR;
@@ -39,7 +40,7 @@ final class Guards {
       case DOUBLE ->
           checkValue(
               property,
-              "%1$s IS :: INTEGER | FLOAT AND abs(toFloat(%1$s)) <= " + MAXIMUM_FLOAT,
+              "(%1$s IS :: FLOAT AND abs(toFloat(%1$s)) <= " + MAXIMUM_FLOAT + " OR %1$s IS :: INTEGER AND abs(toFloat(%1$s)) < " + EXACT_FLOAT_INTEGER_LIMIT + ")",
               "toFloat(%1$s)");
       case NUMERIC -> readNumeric(property, type);
       case TEXT -> checkValue(property, "%1$s IS :: STRING", "%1$s");
@@ -76,6 +77,10 @@ final class Guards {
         + " pair[1] WHEN pair[0] IS NULL OR pair[1] IS NULL THEN null "
         + FAILURE_BRANCH
         + " END][0]";
+  }
+
+  static String checkNotNull(String expression) {
+    return "coalesce(" + expression + ", CASE " + FAILURE_BRANCH + " END)";
   }
 
   /** Returns text on which UTF-16 order, which Neo4j may use, is the order of code points. */

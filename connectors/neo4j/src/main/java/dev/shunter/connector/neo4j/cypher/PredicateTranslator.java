@@ -1,5 +1,7 @@
 package dev.shunter.connector.neo4j.cypher;
 
+import dev.shunter.connector.neo4j.schema.UniqueKey;
+import java.util.Set;
 import dev.shunter.connector.neo4j.cypher.Term.Origin;
 import dev.shunter.connector.neo4j.schema.GraphIndex;
 import dev.shunter.core.expression.Column;
@@ -61,9 +63,13 @@ final class PredicateTranslator {
           + formatTimeBounds(right, operator.swapOperands(), left)
           + ExpressionTranslator.formatComparison(operator, left, right);
     }
-    return isSearchable(left) || isSearchable(right)
-        ? formatSearchOperand(left) + " " + operator.getSymbol() + " " + formatSearchOperand(right)
-        : ExpressionTranslator.formatComparison(operator, left, right);
+    String checkedComparison = ExpressionTranslator.formatComparison(operator, left, right);
+    if (!isSearchable(left) && !isSearchable(right)) {
+      return checkedComparison;
+    }
+    String search = formatSearchOperand(left) + " " + operator.getSymbol() + " " + formatSearchOperand(right);
+    // A range also contains fractions and out-of-range values, which the checked operands reject.
+    return operator == ComparisonOperator.EQUAL ? search : search + " AND " + checkedComparison;
   }
 
   /**
@@ -89,6 +95,9 @@ final class PredicateTranslator {
             && index.equals(second.column().index());
     if (!isSameKey && !(first.isNodeId() && second.isNodeId())) {
       return null;
+    }
+    if (isSameKey && index != null) {
+      context.addUniqueKey(new UniqueKey(true, index.name(), Set.of(index.property())));
     }
     context.mergeVariables(second.variable(), first.variable());
     return formatSearchOperand(outer) + " IS NOT NULL";

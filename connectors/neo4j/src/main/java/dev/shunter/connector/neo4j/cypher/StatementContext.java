@@ -1,5 +1,6 @@
 package dev.shunter.connector.neo4j.cypher;
 
+import dev.shunter.connector.neo4j.schema.UniqueKey;
 import static dev.shunter.connector.sql.UnsupportedPushdownException.requireSupport;
 
 import dev.shunter.connector.neo4j.bolt.Structure;
@@ -40,6 +41,7 @@ final class StatementContext {
       new HashMap<>(Map.of(Guards.ZERO_PARAMETER, 0L));
   private final Map<String, String> mergedVariables = new HashMap<>();
   private final Set<GraphIndex> searchedIndexes = new HashSet<>();
+  private final Set<UniqueKey> uniqueKeys = new HashSet<>();
   private final List<TableDeclaration> tables = new ArrayList<>();
   private final Map<String, TableDeclaration> sequenceBounds = new HashMap<>();
   private int variableCount;
@@ -134,6 +136,10 @@ final class StatementContext {
     }
   }
 
+  void addUniqueKey(UniqueKey key) {
+    uniqueKeys.add(key);
+  }
+
   void addTable(TableDeclaration table) {
     tables.add(table);
   }
@@ -154,6 +160,7 @@ final class StatementContext {
         parameters,
         outputs,
         searchedIndexes,
+        uniqueKeys,
         tables,
         sequenceBounds);
   }

@@ -24,7 +24,7 @@ record Term(
     @Nullable String uncheckedText,
     @Nullable Origin origin) {
   /** A stored column of the element that {@code variable} is bound to. */
-  record Origin(String variable, boolean isNode, StoredColumn column, String qualifiedName) {
+  record Origin(String variable, boolean isNode, StoredColumn column) {
     boolean isNodeId() {
       return isNode && column.isElementId();
     }

@@ -47,6 +47,9 @@ public final class GraphTypes {
           TypeKind.JSON,
           TypeKind.JSONB);
 
+  private static final Map<Type, Type> WIDER_TYPES =
+      Map.of(Type.BIGINT, Type.DOUBLE, Type.createArray(Type.BIGINT), Type.createArray(Type.DOUBLE));
+
   static {
     SUPPORTED_KINDS.addAll(OPERABLE_KINDS);
   }
@@ -93,11 +96,20 @@ public final class GraphTypes {
         counts.merge(type, 1, Integer::sum);
       }
     }
-    widenIntegers(counts, Type.BIGINT, Type.DOUBLE);
-    widenIntegers(counts, Type.createArray(Type.BIGINT), Type.createArray(Type.DOUBLE));
+    WIDER_TYPES.forEach((integerType, floatType) -> widenIntegers(counts, integerType, floatType));
     return counts.keySet().stream()
         .max(Comparator.<Type, Integer>comparing(counts::get).thenComparing(Type::toString))
         .orElse(null);
+  }
+
+  /** Returns null unless one of {@code values} fits a wider type, but not {@code type}. */
+  static @Nullable Type findWiderType(Type type, Collection<?> values) {
+    Type widerType = WIDER_TYPES.get(type);
+    return widerType != null
+            && values.stream()
+                .anyMatch(value -> GraphValues.convertValue(value, type) == null && GraphValues.convertValue(value, widerType) != null)
+        ? widerType
+        : null;
   }
 
   private static void widenIntegers(Map<Type, Integer> counts, Type integerType, Type floatType) {

@@ -56,7 +56,10 @@ public final class GraphValues {
                 : value;
         yield integer instanceof Long number && IntegerRange.contains(type, number) ? number : null;
       }
-      case DOUBLE -> value instanceof Number number ? Double.valueOf(number.doubleValue()) : null;
+      case DOUBLE ->
+          value instanceof Long number && new BigDecimal(number.doubleValue()).longValueExact() == number
+              ? Double.valueOf(number.doubleValue())
+              : value instanceof Double ? value : null;
       case NUMERIC ->
           value instanceof Number || value instanceof String
               ? convertNumeric(new BigDecimal(value.toString()), type)

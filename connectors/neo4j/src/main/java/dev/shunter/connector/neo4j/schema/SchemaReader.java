@@ -1,5 +1,14 @@
 package dev.shunter.connector.neo4j.schema;
 
+import dev.shunter.core.connector.SnapshotChangedException;
+import dev.shunter.core.connector.RelationFilter;
+import dev.shunter.core.connector.Discovery;
+import dev.shunter.core.catalog.UnservedRelation;
+import dev.shunter.core.error.SqlState;
+import dev.shunter.core.error.SqlException;
+import java.nio.charset.StandardCharsets;
+import java.util.UUID;
+import java.time.Duration;
 import dev.shunter.connector.neo4j.schema.GraphTable.StoredColumn;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.catalog.TableColumn;
@@ -17,7 +26,13 @@ import org.jspecify.annotations.Nullable;
 
 /** Builds the declared tables, and a sampled table for every other label and relationship type. */
 public final class SchemaReader {
-  private static final int SAMPLE_SIZE = 1000;
+  /** Queries wait for discoveries, so after this time further surveys are left to the next one. */
+  private static final long SURVEY_TIMEOUT_NANOS = Duration.ofSeconds(3).toNanos();
+
+  /** The types in which distinct stored values stay distinct. */
+  private static final Set<Type> KEY_TYPES =
+      Set.of(Type.BOOLEAN, Type.SMALLINT, Type.INTEGER, Type.BIGINT, Type.TEXT, Type.DATE);
+
   private static final String INDEX_QUERY =
       """
       SHOW RANGE INDEXES YIELD entityType, labelsOrTypes, properties, owningConstraint, state
@@ -28,17 +43,24 @@ public final class SchemaReader {
   private record IndexKey(boolean isNode, String name, String property) {}
 
   private final String backendName;
-  private final Function<String, List<List<?>>> database;
+  private final GraphQueries queries;
+  private final PropertySampler sampler;
   private final Map<IndexKey, Boolean> uniquenessByIndex = new HashMap<>();
+  private final List<UniqueKey> uniqueKeys;
+  private final String databaseId;
+  private final long startNanos;
 
-  /** {@code database} returns the rows of a Cypher query. */
-  public SchemaReader(String backendName, Function<String, List<List<?>>> database) {
+  public SchemaReader(String backendName, GraphQueries queries, PropertySampler sampler) {
     this.backendName = backendName;
-    this.database = database;
+    this.queries = queries;
+    this.sampler = sampler;
+    uniqueKeys = queries.queryRows(UniqueKey.QUERY).stream().map(UniqueKey::parseRow).toList();
+    databaseId = (String) queries.queryRows("CALL db.info() YIELD id").getFirst().getFirst();
+    startNanos = System.nanoTime();
   }
 
-  public List<Table> readTables(Map<String, TableDeclaration> declared) {
-    for (List<?> row : database.apply(INDEX_QUERY)) {
+  public Discovery readRelations(Map<String, TableDeclaration> declared, RelationFilter filter) {
+    for (List<?> row : queries.queryRows(INDEX_QUERY)) {
       uniquenessByIndex.put(
           new IndexKey((Boolean) row.get(0), (String) row.get(1), (String) row.get(2)),
           (Boolean) row.get(3));
@@ -63,13 +85,25 @@ public final class SchemaReader {
           chooseUnusedName(type, declarations.keySet()),
           TableDeclaration.createUndeclared(null, type));
     }
-    return declarations.entrySet().stream()
-        .map(entry -> createTable(entry.getKey(), entry.getValue()))
-        .toList();
+    declarations.keySet().removeIf(name -> !filter.isIncluded(backendName, name));
+    List<Table> tables = new ArrayList<>();
+    List<UnservedRelation> unservedRelations = new ArrayList<>();
+    declarations.forEach(
+        (name, declaration) -> {
+          try {
+            tables.add(createTable(name, declaration));
+          } catch (SqlException exception) {
+            if (exception.getState() != SqlState.FDW_ERROR) {
+              throw exception;
+            }
+            unservedRelations.add(new UnservedRelation(backendName, name, "it cannot be read: " + exception.getMessage()));
+          }
+        });
+    return new Discovery(tables, unservedRelations);
   }
 
   private List<String> listNames(String query, Set<@Nullable String> excludedNames) {
-    return database.apply(query).stream()
+    return queries.queryRows(query).stream()
         .map(row -> (String) row.getFirst())
         .filter(name -> !excludedNames.contains(name))
         .sorted()
@@ -77,23 +111,32 @@ public final class SchemaReader {
   }
 
   private Table createTable(String name, TableDeclaration declaration) {
-    boolean isSampled = declaration.columns().isEmpty();
+    String schemaKey = declaration.columns().isEmpty() ? computeSchemaKey(declaration) : null;
+    UniqueKey uniqueKey = findUniqueKey(declaration);
+    boolean hasKey =
+        uniqueKey != null || listKeyProperties(declaration).contains(ColumnDeclaration.ELEMENT_ID);
+    List<String> keyNames = hasKey ? declaration.primaryKey() : List.of();
     List<TableColumn> columns = new ArrayList<>();
     List<StoredColumn> storedColumns = new ArrayList<>();
     for (ColumnDeclaration column :
-        isSampled ? sampleColumns(declaration) : declaration.columns()) {
+        schemaKey != null ? sampleColumns(schemaKey, declaration) : declaration.columns()) {
       Type type = GraphTypes.parseType(column.type());
       StoredColumn stored =
           new StoredColumn(
-              column.getSource(), column.getProperty(), findIndex(declaration, column, type));
+              String.join(".", backendName, name, column.name()),
+              column.getSource(),
+              column.getProperty(),
+              findIndex(declaration, column, type),
+              keyNames.contains(column.name()),
+              schemaKey);
       storedColumns.add(stored);
       columns.add(new TableColumn(column.name(), type, !stored.isElementId()));
     }
     List<String> columnNames = columns.stream().map(TableColumn::name).toList();
     List<Integer> primaryKey =
-        isSampled
+        schemaKey != null
             ? List.of(0)
-            : declaration.primaryKey().stream().map(columnNames::indexOf).toList();
+            : keyNames.stream().map(columnNames::indexOf).toList();
     List<List<Integer>> accessPaths =
         IntStream.range(0, columns.size())
             .filter(
@@ -109,7 +152,29 @@ public final class SchemaReader {
         List.copyOf(columns),
         primaryKey,
         accessPaths,
-        new GraphTable(declaration, List.copyOf(storedColumns)));
+        new GraphTable(declaration, List.copyOf(storedColumns), schemaKey, uniqueKey));
+  }
+
+  private String computeSchemaKey(TableDeclaration table) {
+    return UUID.nameUUIDFromBytes((databaseId + table.formatPattern("", "", "")).getBytes(StandardCharsets.UTF_8)).toString();
+  }
+
+  /** Returns a constraint that makes the declared primary key unique. */
+  private @Nullable UniqueKey findUniqueKey(TableDeclaration table) {
+    return uniqueKeys.stream()
+        .filter(key -> key.isNode() == table.isNode(Source.ENTITY))
+        .filter(key -> key.name().equals(table.getName(Source.ENTITY)))
+        .filter(key -> listKeyProperties(table).containsAll(key.properties()))
+        .findFirst()
+        .orElse(null);
+  }
+
+  private static List<String> listKeyProperties(TableDeclaration table) {
+    return table.columns().stream()
+        .filter(column -> table.primaryKey().contains(column.name()) && column.getSource() == Source.ENTITY)
+        .filter(column -> KEY_TYPES.contains(GraphTypes.parseType(column.type())))
+        .map(ColumnDeclaration::getProperty)
+        .toList();
   }
 
   private @Nullable GraphIndex findIndex(
@@ -124,19 +189,13 @@ public final class SchemaReader {
   }
 
   /** Returns the element ids, and then the sampled properties in alphabetical order. */
-  private List<ColumnDeclaration> sampleColumns(TableDeclaration table) {
-    Map<String, List<Object>> samples = new TreeMap<>();
-    String query =
-        "MATCH "
-            + table.formatPattern("entity", "", "")
-            + " RETURN properties(entity) LIMIT "
-            + SAMPLE_SIZE;
-    for (List<?> row : database.apply(query)) {
-      ((Map<?, ?>) row.getFirst())
-          .forEach(
-              (key, value) ->
-                  samples.computeIfAbsent((String) key, _ -> new ArrayList<>()).add(value));
+  private List<ColumnDeclaration> sampleColumns(String schemaKey, TableDeclaration table) {
+    try {
+      sampler.sampleTable(schemaKey, table, System.nanoTime() - startNanos < SURVEY_TIMEOUT_NANOS);
+    } catch (SnapshotChangedException _) {
+      // A sampled element was deleted meanwhile; the known properties stay.
     }
+    Map<String, Type> types = sampler.getTypes(schemaKey);
     List<ColumnDeclaration> columns = new ArrayList<>();
     for (Source source :
         table.label() == null ? List.of(Source.values()) : List.of(Source.ENTITY)) {
@@ -148,18 +207,12 @@ public final class SchemaReader {
           };
       columns.add(
           new ColumnDeclaration(
-              chooseUnusedName(name, samples.keySet()),
+              chooseUnusedName(name, types.keySet()),
               "text",
               ColumnDeclaration.ELEMENT_ID,
               source));
     }
-    samples.forEach(
-        (property, values) -> {
-          Type type = GraphTypes.inferType(values);
-          if (type != null && !property.equals(ColumnDeclaration.ELEMENT_ID)) {
-            columns.add(new ColumnDeclaration(property, type.toString(), null, null));
-          }
-        });
+    types.forEach((property, type) -> columns.add(new ColumnDeclaration(property, type.toString(), null, null)));
     return columns;
   }
 

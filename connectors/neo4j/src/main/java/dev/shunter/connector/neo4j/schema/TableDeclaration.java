@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * @param excludedLabel nodes that also have this label are not rows
  * @param startLabel if set, only relationships from such nodes are rows; likewise {@code endLabel}
  * @param columns omitted: discovered by sampling
- * @param primaryKey columns that the user declares unique and never NULL
+ * @param primaryKey columns that a uniqueness constraint covers; otherwise it is not used
  * @param version a property that every transaction that changes the table sets to a new value
  * @param appendOnly promises that the elements of the label or type, and the values and labels that
  *     the table reads from them and their endpoints, are never changed or removed

@@ -1,0 +1,251 @@
+package dev.shunter.connector.mongodb;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.mongodb.MongoCommandException;
+import com.mongodb.client.MongoDatabase;
+import dev.shunter.connector.mongodb.schema.CollectionHandle;
+import dev.shunter.connector.mongodb.schema.CollectionIndexes;
+import dev.shunter.connector.mongodb.schema.CollectionSampler;
+import dev.shunter.connector.mongodb.schema.Field;
+import dev.shunter.connector.mongodb.schema.InferredFields;
+import dev.shunter.connector.mongodb.schema.TableDeclaration;
+import dev.shunter.core.catalog.Table;
+import dev.shunter.core.catalog.TableColumn;
+import dev.shunter.core.catalog.UnservedRelation;
+import dev.shunter.core.connector.Discovery;
+import dev.shunter.core.connector.RelationFilter;
+import dev.shunter.core.type.Type;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.stream.Collectors;
+import org.bson.BsonArray;
+import org.bson.BsonDocument;
+import org.bson.BsonString;
+import org.bson.BsonValue;
+import org.jspecify.annotations.Nullable;
+
+/** One discovery of the tables of a database. */
+final class MongoCatalog {
+  /** Queries wait for discoveries, so after this time new documents are left to the next one. */
+  private static final long NEW_DOCUMENTS_TIMEOUT_NANOS = Duration.ofMillis(1500).toNanos();
+
+  private final String backend;
+  private final MongoDatabase database;
+  private final Map<String, TableDeclaration> declarations;
+  private final CollectionSampler sampler;
+  private final long startNanos = System.nanoTime();
+  private final Map<String, BsonDocument> descriptions = new TreeMap<>();
+  private final List<Table> tables = new ArrayList<>();
+  private final List<UnservedRelation> unservedRelations = new ArrayList<>();
+  private final boolean isSharded;
+  private final boolean supportsSnapshots;
+
+  MongoCatalog(
+      String backend,
+      MongoDatabase database,
+      Map<String, TableDeclaration> declarations,
+      CollectionSampler sampler) {
+    this.backend = backend;
+    this.database = database;
+    this.declarations = declarations;
+    this.sampler = sampler;
+    BsonDocument hello = runCommand("{hello: 1}");
+    isSharded = hello.containsKey("msg");
+    supportsSnapshots = isSharded || hello.containsKey("setName");
+    listCollections().forEach(one -> descriptions.put(one.getString("name").getValue(), one));
+  }
+
+  Discovery discoverRelations(RelationFilter filter) {
+    Map<String, String> collectionNames = new TreeMap<>();
+    descriptions.keySet().stream()
+        .filter(name -> !name.startsWith("system."))
+        .forEach(name -> collectionNames.put(name, name));
+    declarations.forEach(
+        (name, declaration) ->
+            collectionNames.put(name, Objects.requireNonNullElse(declaration.collection(), name)));
+    collectionNames.keySet().removeIf(name -> !filter.isIncluded(backend, name));
+    collectionNames.forEach(
+        (tableName, collectionName) -> {
+          try {
+            addRelation(tableName, collectionName);
+          } catch (MongoCommandException exception) {
+            if (MongoErrors.isUnreachable(exception)) {
+              throw exception;
+            }
+            addUnservedRelation(tableName, "it cannot be read: " + MongoErrors.describe(exception));
+          }
+        });
+    return new Discovery(tables, unservedRelations);
+  }
+
+  private List<BsonDocument> listCollections() {
+    try {
+      return database.listCollections(BsonDocument.class).into(new ArrayList<>());
+    } catch (MongoCommandException exception) {
+      if (exception.getErrorCode() != MongoErrors.UNAUTHORIZED_CODE) {
+        throw exception;
+      }
+      // A user with privileges on single collections may list only their names and types.
+      return runCommand("{listCollections: 1, authorizedCollections: true, nameOnly: true}")
+          .getDocument("cursor")
+          .getArray("firstBatch")
+          .stream()
+          .map(BsonValue::asDocument)
+          .toList();
+    }
+  }
+
+  private void addRelation(String name, String collectionName) {
+    BsonDocument description = descriptions.get(collectionName);
+    TableDeclaration declaration = declarations.get(name);
+    if (description == null) {
+      addUnservedRelation(name, "collection \"" + collectionName + "\" does not exist");
+    } else if (!supportsSnapshots && findStoredNames(collectionName).isEmpty() && !description.containsKey("options")) {
+      addUnservedRelation(
+          name, "on a standalone server, a view needs the privilege listCollections");
+    } else if (declaration != null) {
+      addTable(name, description, null, declaration.createFields(name), declaration.primaryKey());
+    } else {
+      String schemaKey = computeSchemaKey(collectionName);
+      boolean isSampled = true;
+      if (isView(description)) {
+        isSampled = sampler.sampleView(collectionName, schemaKey);
+      } else {
+        boolean readsNewDocuments = System.nanoTime() - startNanos < NEW_DOCUMENTS_TIMEOUT_NANOS;
+        sampler.sampleCollection(collectionName, schemaKey, readsNewDocuments);
+      }
+      InferredFields fields = new InferredFields(sampler.getSchema(), schemaKey);
+      if (isSampled || !fields.isEmpty()) {
+        addTable(name, description, schemaKey, fields.listFields(name, isView(description)), List.of());
+      } else {
+        addUnservedRelation(name, "sampling it timed out; declare its columns under \"tables\"");
+      }
+    }
+  }
+
+  private void addUnservedRelation(String name, String reason) {
+    unservedRelations.add(new UnservedRelation(backend, name, reason));
+  }
+
+  private void addTable(
+      String name,
+      BsonDocument description,
+      @Nullable String schemaKey,
+      List<Field> fields,
+      List<String> declaredKey) {
+    String collectionName = description.getString("name").getValue();
+    CollectionIndexes indexes =
+        new CollectionIndexes(
+            database.getCollection(collectionName, BsonDocument.class),
+            isView(description) ? List.of() : listIndexes(database, collectionName));
+    List<String> paths = fields.stream().map(Field::path).toList();
+    List<List<Integer>> accessPaths =
+        indexes.listPaths().stream()
+            .map(index -> index.stream().takeWhile(paths::contains).map(paths::indexOf).toList())
+            .filter(columns -> !columns.isEmpty())
+            .toList();
+    List<String> names = fields.stream().map(Field::name).toList();
+    List<Field> key = declaredKey.stream().map(names::indexOf).map(fields::get).toList();
+    Set<String> uniquePaths = key.stream().map(Field::path).collect(Collectors.toSet());
+    if (!key.stream().allMatch(MongoCatalog::isKeyField) || !indexes.enforcesUniqueness(uniquePaths)) {
+      // Each shard enforces the uniqueness of _id only among its own documents.
+      boolean hasUniqueId = !isSharded && !isView(description);
+      uniquePaths = Set.of();
+      key =
+          fields.stream()
+              .filter(field -> hasUniqueId && field.path().equals("_id") && isKeyField(field))
+              .limit(1)
+              .toList();
+    }
+    BsonDocument options = description.getDocument("options", null);
+    CollectionHandle handle =
+        new CollectionHandle(
+            collectionName,
+            schemaKey,
+            findStoredNames(collectionName),
+            fields,
+            indexes.listPaths(),
+            uniquePaths,
+            indexes.findTrustedPaths(fields),
+            options == null || options.containsKey("collation"),
+            isView(description),
+            supportsSnapshots);
+    // Only a read of a field verifies that it is not null, so the optimizer must not assume it.
+    List<TableColumn> columns =
+        fields.stream().map(field -> new TableColumn(field.name(), field.type(), true)).toList();
+    List<Integer> keyIndexes = key.stream().map(fields::indexOf).toList();
+    tables.add(new Table(backend, backend, name, columns, keyIndexes, accessPaths, handle));
+  }
+
+  /** Tests whether distinct stored values are distinct SQL values. */
+  private static boolean isKeyField(Field field) {
+    return !field.isNullable() && (field.isComparable() || field.type().equals(Type.UUID));
+  }
+
+  /** A user who may not list a collection's indexes is taken to have none. */
+  static List<BsonDocument> listIndexes(MongoDatabase database, String collectionName) {
+    try {
+      return database.getCollection(collectionName).listIndexes(BsonDocument.class).into(new ArrayList<>());
+    } catch (MongoCommandException exception) {
+      if (exception.getErrorCode() != MongoErrors.UNAUTHORIZED_CODE) {
+        throw exception;
+      }
+      return List.of();
+    }
+  }
+
+  /** A collection that is created again, or a view that is redefined, gets a new key. */
+  private String computeSchemaKey(String collectionName) {
+    BsonDocument identity = new BsonDocument();
+    findSources(collectionName)
+        .forEach(
+            (name, source) ->
+                identity.put(name, source.getDocument("info", source).get("uuid", source)));
+    return UUID.nameUUIDFromBytes((database.getName() + "." + collectionName + identity.toJson()).getBytes(UTF_8)).toString();
+  }
+
+  /** Returns the collections and time series whose writes change the documents of {@code name}. */
+  private Set<String> findStoredNames(String name) {
+    Map<String, BsonDocument> sources = findSources(name);
+    sources.values().removeIf(source -> source.getString("type").getValue().equals("view"));
+    return Set.copyOf(sources.keySet());
+  }
+
+  /** A view is taken to read every collection whose name is a string in its definition. */
+  private Map<String, BsonDocument> findSources(String name) {
+    Map<String, BsonDocument> sources = new TreeMap<>();
+    Deque<BsonValue> values = new ArrayDeque<>(List.of(new BsonString(name)));
+    while (!values.isEmpty()) {
+      switch (values.pop()) {
+        case BsonDocument document -> values.addAll(document.values());
+        case BsonArray array -> values.addAll(array);
+        case BsonString text
+            when descriptions.get(text.getValue()) instanceof BsonDocument source -> {
+          if (sources.put(text.getValue(), source) == null
+              && source.getString("type").getValue().equals("view")) {
+            values.add(source.getDocument("options", new BsonDocument()));
+          }
+        }
+        default -> {}
+      }
+    }
+    return sources;
+  }
+
+  private static boolean isView(BsonDocument description) {
+    return !description.getString("type").getValue().equals("collection");
+  }
+
+  private BsonDocument runCommand(String command) {
+    return database.runCommand(BsonDocument.parse(command), BsonDocument.class);
+  }
+}

@@ -1,0 +1,78 @@
+package dev.shunter.connector.mongodb.schema;
+
+import com.mongodb.MongoCommandException;
+import com.mongodb.client.MongoCollection;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.bson.BsonBoolean;
+import org.bson.BsonDocument;
+import org.bson.BsonType;
+
+/** The indexes of one collection that cover all its documents. */
+public final class CollectionIndexes {
+  private final MongoCollection<BsonDocument> collection;
+  private final List<BsonDocument> descriptions;
+
+  /** {@code allDescriptions} is the result of the command listIndexes. */
+  public CollectionIndexes(MongoCollection<BsonDocument> collection, List<BsonDocument> allDescriptions) {
+    this.collection = collection;
+    descriptions =
+        allDescriptions.stream().filter(index -> !index.containsKey("partialFilterExpression")).toList();
+  }
+
+  /** Tests whether an index makes the combination of {@code paths} unique across all shards. */
+  public boolean enforcesUniqueness(Set<String> paths) {
+    return descriptions.stream()
+        .anyMatch(
+            index ->
+                BsonBoolean.TRUE.equals(index.get("unique"))
+                    && paths.containsAll(index.getDocument("key").keySet()));
+  }
+
+  /** Returns the paths of each ordered index that compares text bytewise. */
+  public List<List<String>> listPaths() {
+    return listOrderedKeys().stream().map(key -> List.copyOf(key.keySet())).toList();
+  }
+
+  /** Searches each index for a leading value of a wrong type, which takes a few seeks. */
+  public Set<String> findTrustedPaths(List<Field> fields) {
+    Set<String> paths = new HashSet<>();
+    listPaths().forEach(paths::addAll);
+    for (Field field : fields) {
+      listOrderedKeys().stream()
+          .filter(key -> field.isComparable() && key.getFirstKey().equals(field.path()))
+          .findFirst()
+          .filter(key -> hasWrongType(key, field))
+          .ifPresent(_ -> paths.remove(field.path()));
+    }
+    return Set.copyOf(paths);
+  }
+
+  private List<BsonDocument> listOrderedKeys() {
+    return descriptions.stream()
+        .filter(index -> List.of("collation", "hidden", "clustered").stream().noneMatch(index::containsKey))
+        .map(index -> index.getDocument("key"))
+        .filter(key -> key.values().stream().allMatch(direction -> direction.isNumber()))
+        .filter(key -> !key.getFirstKey().contains("$"))
+        .toList();
+  }
+
+  private boolean hasWrongType(BsonDocument key, Field field) {
+    // An index cannot be searched for arrays, and it files the two obsolete types under others.
+    Set<BsonType> skippedTypes = new HashSet<>(field.getAcceptedTypes());
+    skippedTypes.addAll(
+        List.of(
+            BsonType.ARRAY,
+            BsonType.SYMBOL,
+            BsonType.UNDEFINED,
+            BsonType.MIN_KEY,
+            BsonType.MAX_KEY));
+    if (skippedTypes.contains(BsonType.INT32)) {
+      skippedTypes.addAll(List.of(BsonType.DOUBLE, BsonType.DECIMAL128));
+    }
+    BsonDocument wrongType = new BsonDocument("$type", BsonTypes.listOtherNames(skippedTypes));
+    return collection.find(new BsonDocument(field.path(), wrongType)).hint(key).first() != null;
+  }
+}

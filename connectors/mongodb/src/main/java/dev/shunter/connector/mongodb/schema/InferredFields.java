@@ -1,0 +1,169 @@
+package dev.shunter.connector.mongodb.schema;
+
+import dev.shunter.connector.mongodb.schema.TableDeclaration.ColumnDeclaration;
+import dev.shunter.core.connector.InferredSchema;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeSet;
+import org.bson.BsonValue;
+
+/**
+ * The columns of one undeclared collection, as a function of its facts. A path's attributes are its
+ * position, its first type, and the wider types that later values needed. A value of any other type
+ * adds no fact, so it raises an error instead of changing the column. Not thread-safe.
+ */
+public final class InferredFields {
+  private static final String ID_PATH = "_id";
+  private static final String POSITION_PREFIX = "#";
+  private static final String NULLABLE = "null";
+  private static final Map<String, String> NARROWER_TYPE_NAMES =
+      Map.of(
+          "float8", "bigint",
+          "float8[]", "bigint[]",
+          "numeric", "bigint",
+          "numeric[]", "bigint[]",
+          "bytea", "uuid",
+          "bytea[]", "uuid[]");
+
+  private final InferredSchema schema;
+  private final String schemaKey;
+  private final SortedMap<String, Set<String>> attributesByPath;
+
+  /** {@code schemaKey} identifies the collection among the facts of {@code schema}. */
+  public InferredFields(InferredSchema schema, String schemaKey) {
+    this.schema = schema;
+    this.schemaKey = schemaKey;
+    attributesByPath = schema.getAttributes(schemaKey);
+  }
+
+  /** Widens the column at {@code path}, if a wider type holds {@code value}. */
+  public void addValue(String path, BsonValue value) {
+    if (value.isNull()) {
+      addAttribute(path, NULLABLE);
+    }
+    Shape shape = new Shape();
+    shape.addValue(value);
+    widenColumn(path, shape);
+  }
+
+  public boolean isEmpty() {
+    return attributesByPath.isEmpty();
+  }
+
+  void addSample(Shape documents) {
+    documents
+        .listLeaves()
+        .forEach(
+            (path, shape) -> {
+              if (!isCovered(path)) {
+                addColumn(path, shape);
+              }
+            });
+    documents.listPaths().forEach(this::widenColumn);
+  }
+
+  /** Adds the column {@code name}, even if another column holds its parent or its children. */
+  void addNamedColumn(Shape documents, String name) {
+    documents.listPaths().entrySet().stream()
+        .filter(entry -> formatName(entry.getKey()).equals(name))
+        .findFirst()
+        .ifPresent(entry -> addColumn(entry.getKey(), entry.getValue()));
+  }
+
+  /** Returns the columns in order of first occurrence. Only a collection guarantees an id. */
+  public List<Field> listFields(String table, boolean isView) {
+    List<String> paths = new ArrayList<>(isEmpty() ? Set.of(ID_PATH) : attributesByPath.keySet());
+    paths.sort(Comparator.comparingInt(this::getPosition));
+    // A top-level field keeps its own name; a nested one that collides with it gets a suffix.
+    Set<String> names = new HashSet<>(paths);
+    List<Field> fields = new ArrayList<>();
+    for (String path : paths.subList(0, Math.min(paths.size(), Shape.MAXIMUM_COLUMN_COUNT))) {
+      String name = formatName(path);
+      while (path.contains(".") && !names.add(name)) {
+        name += "_";
+      }
+      String type = getTypeName(path).replace(Shape.UNKNOWN_TYPE, "jsonb");
+      boolean isId = path.equals(ID_PATH) && !isView && !type.equals("jsonb");
+      boolean isNullable = !isId || getAttributes(path).contains(NULLABLE);
+      fields.add(new ColumnDeclaration(name, type, path, isNullable).createField(table, false));
+    }
+    return List.copyOf(fields);
+  }
+
+  private static String formatName(String path) {
+    return path.replace('.', '_');
+  }
+
+  /** Tests whether columns hold a parent or children of {@code path}, or its parent is a map. */
+  private boolean isCovered(String path) {
+    for (int end = path.indexOf('.'); end >= 0; end = path.indexOf('.', end + 1)) {
+      if (!getTypeName(path.substring(0, end)).equals(Shape.UNKNOWN_TYPE)) {
+        return true;
+      }
+    }
+    int parentEnd = path.lastIndexOf('.');
+    long siblingCount =
+        parentEnd < 0
+            ? 0
+            : listDescendants(path.substring(0, parentEnd)).stream()
+                .filter(other -> other.lastIndexOf('.') == parentEnd)
+                .count();
+    return siblingCount >= Shape.MAXIMUM_FLATTENED_FIELD_COUNT || !listDescendants(path).isEmpty();
+  }
+
+  private Set<String> listDescendants(String path) {
+    return attributesByPath.subMap(path + '.', path + (char) ('.' + 1)).keySet();
+  }
+
+  private void addColumn(String path, Shape shape) {
+    if (!attributesByPath.containsKey(path)
+        && attributesByPath.size() < Shape.MAXIMUM_COLUMN_COUNT) {
+      addAttribute(path, POSITION_PREFIX + attributesByPath.size());
+      widenColumn(path, shape);
+    }
+  }
+
+  private void widenColumn(String path, Shape shape) {
+    if (!attributesByPath.containsKey(path)) {
+      return;
+    }
+    String typeName = getTypeName(path);
+    if (typeName.equals(Shape.UNKNOWN_TYPE) && !typeName.equals(shape.inferTypeName())) {
+      addAttribute(path, shape.inferTypeName());
+    }
+    shape.listWiderTypeNames().stream()
+        .filter(wider -> typeName.equals(NARROWER_TYPE_NAMES.get(wider)))
+        .findFirst()
+        .ifPresent(wider -> addAttribute(path, wider));
+  }
+
+  /** Several types remain only if planners saw different ones first at the same time. */
+  private String getTypeName(String path) {
+    Set<String> names = new HashSet<>(getAttributes(path));
+    names.removeIf(name -> name.startsWith(POSITION_PREFIX) || name.equals(NULLABLE));
+    getAttributes(path).forEach(name -> names.remove(NARROWER_TYPE_NAMES.get(name)));
+    return names.size() > 1 ? "jsonb" : names.stream().findFirst().orElse(Shape.UNKNOWN_TYPE);
+  }
+
+  private int getPosition(String path) {
+    return getAttributes(path).stream()
+        .filter(attribute -> attribute.startsWith(POSITION_PREFIX))
+        .mapToInt(attribute -> Integer.parseInt(attribute.substring(POSITION_PREFIX.length())))
+        .min()
+        .orElse(Integer.MAX_VALUE);
+  }
+
+  private Set<String> getAttributes(String path) {
+    return attributesByPath.getOrDefault(path, Set.of());
+  }
+
+  private void addAttribute(String path, String attribute) {
+    schema.addAttribute(schemaKey, path, attribute);
+    attributesByPath.computeIfAbsent(path, _ -> new TreeSet<>()).add(attribute);
+  }
+}

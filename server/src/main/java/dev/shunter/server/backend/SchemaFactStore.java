@@ -1,0 +1,32 @@
+package dev.shunter.server.backend;
+
+import java.util.List;
+import java.util.Set;
+
+/** The cluster's durable copy of the facts of each backend's inferred schema. Never blocks. */
+public interface SchemaFactStore {
+  /** For a process outside a cluster. */
+  SchemaFactStore NONE =
+      new SchemaFactStore() {
+        @Override
+        public boolean isCurrent() {
+          return false;
+        }
+
+        @Override
+        public Set<String> getFacts(String backend) {
+          return Set.of();
+        }
+
+        @Override
+        public void offerFacts(String backend, List<String> facts) {}
+      };
+
+  /** Returns false while this node may lack facts that the cluster has long had. */
+  boolean isCurrent();
+
+  Set<String> getFacts(String backend);
+
+  /** Adds {@code facts} in the background, or drops them if the cluster cannot store them now. */
+  void offerFacts(String backend, List<String> facts);
+}

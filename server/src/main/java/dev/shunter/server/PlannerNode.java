@@ -88,6 +88,7 @@ public final class PlannerNode implements AutoCloseable {
                 consoleAddress,
                 () -> new ConsoleServer(consoleAddress, tlsContext, services, metrics)));
     services.cluster().waitUntilReady(READINESS_TIMEOUT);
+    services.backends().loadInferredSchemas();
     PgServerOptions options = createSqlOptions(root.listen(), tlsContext);
     sqlServer = own(bindPort("listen", options.address(), () -> PgServer.start(options, sessions)));
     sessions.receiveCancelRequests(sqlServer::cancelStatement);
@@ -141,7 +142,7 @@ public final class PlannerNode implements AutoCloseable {
     ServerConfiguration root = live.getConfiguration();
     ClusterNode<Model> cluster =
         own(ClusterNode.start(ConfigurationLoader.createClusterOptions(root), new ModelAdapter()));
-    BackendRegistry backends = own(new BackendRegistry(new SystemConnector()));
+    BackendRegistry backends = own(new BackendRegistry(new SystemConnector(), new ModelSchemaFactStore(cluster)));
     own(new LeaseExchange(root.node().name(), cluster, backends));
     live.addConfigurationListener(
         configuration -> {

@@ -35,9 +35,12 @@ import org.jspecify.annotations.Nullable;
 public final class BackendRegistry implements BackendDirectory, AutoCloseable {
   private static final Duration FIRST_DISCOVERY_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration REFRESH_TIMEOUT = Duration.ofSeconds(3);
+  private static final Duration SAMPLING_REFRESH_TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration COLUMN_SEARCH_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration AVAILABILITY_INTERVAL = Duration.ofMillis(100);
   private static final int SYSTEM_CONNECTION_LIMIT = 4096;
 
+  private final SchemaFactStore factStore;
   private final Backend systemBackend;
   private final Discovery systemTables;
   private final PeriodicTask scheduler = new PeriodicTask("backend-availability");
@@ -49,7 +52,8 @@ public final class BackendRegistry implements BackendDirectory, AutoCloseable {
   private volatile CatalogSnapshot catalog;
   private List<View> views = List.of();
 
-  public BackendRegistry(Connector systemConnector) {
+  public BackendRegistry(Connector systemConnector, SchemaFactStore factStore) {
+    this.factStore = factStore;
     systemBackend = new Backend(SYSTEM_BACKEND, systemConnector);
     systemBackend.setConnectionLimit(SYSTEM_CONNECTION_LIMIT);
     systemTables = new Discovery(systemConnector.discoverTables());
@@ -114,12 +118,25 @@ public final class BackendRegistry implements BackendDirectory, AutoCloseable {
 
   /** Reads the tables of the reachable ones among {@code names} again, and waits briefly. */
   public void refreshTables(List<String> names) {
+    List<TableDiscovery> discoveries = names.stream().flatMap(this::findDiscovery).toList();
     waitForRuns(
-        names.stream()
-            .map(backends::get)
-            .filter(managed -> managed != null && managed.backend.isAvailable())
-            .map(managed -> managed.discovery.requestRun()),
-        REFRESH_TIMEOUT);
+        discoveries.stream().map(TableDiscovery::requestRun),
+        discoveries.stream().anyMatch(TableDiscovery::infersSchema)
+            ? SAMPLING_REFRESH_TIMEOUT
+            : REFRESH_TIMEOUT);
+  }
+
+  /** Searches those of {@code tables} whose columns are inferred; a refresh shows the result. */
+  public void searchColumn(List<Table> tables, String columnName) {
+    long deadlineNanos = System.nanoTime() + COLUMN_SEARCH_TIMEOUT.toNanos();
+    for (Table table : tables) {
+      findDiscovery(table.backend()).forEach(one -> one.searchColumn(table, columnName, deadlineNanos));
+    }
+  }
+
+  /** Waits until the catalog has the columns that the cluster inferred before this node started. */
+  public void loadInferredSchemas() {
+    refreshTables(backends.keySet().stream().filter(name -> !factStore.getFacts(name).isEmpty()).toList());
   }
 
   @Override
@@ -156,13 +173,20 @@ public final class BackendRegistry implements BackendDirectory, AutoCloseable {
     backends.values().forEach(ManagedBackend::close);
   }
 
+  /** Returns nothing for a backend that is unknown or unreachable. */
+  private Stream<TableDiscovery> findDiscovery(String name) {
+    return Stream.ofNullable(backends.get(name))
+        .filter(managed -> managed.backend.isAvailable())
+        .map(managed -> managed.discovery);
+  }
+
   private ManagedBackend obtainBackend(String name, BackendConfiguration configuration) {
     for (ManagedBackend existing : Iterables.concat(backends.values(), candidates)) {
       if (existing.backend.getName().equals(name) && existing.canAdopt(configuration)) {
         return existing;
       }
     }
-    ManagedBackend candidate = new ManagedBackend(name, configuration, this::publishTables);
+    ManagedBackend candidate = new ManagedBackend(name, configuration, factStore, this::publishTables);
     candidates.add(candidate);
     return candidate;
   }

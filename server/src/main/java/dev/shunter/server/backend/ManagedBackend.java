@@ -21,7 +21,7 @@ final class ManagedBackend implements AutoCloseable {
   private volatile BackendConfiguration configuration;
 
   ManagedBackend(
-      String name, BackendConfiguration configuration, Consumer<ManagedBackend> onTablesChanged) {
+      String name, BackendConfiguration configuration, SchemaFactStore factStore, Consumer<ManagedBackend> onTablesChanged) {
     this.configuration = configuration;
     backend = new Backend(name, configuration.createConnector(name));
     backend.enableMerging();
@@ -32,6 +32,7 @@ final class ManagedBackend implements AutoCloseable {
             backend,
             configuration.commonKeys().createFilter(),
             this::getRefreshInterval,
+            factStore,
             () -> onTablesChanged.accept(this));
     health = new HealthMonitor(backend, discovery::requestRun);
   }

@@ -1,5 +1,7 @@
 package dev.shunter.server.backend;
 
+import dev.shunter.core.catalog.Table;
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.shunter.core.connector.InferredSchema;
 import dev.shunter.core.catalog.UnservedRelation;
 import dev.shunter.core.connector.Discovery;
@@ -34,6 +36,7 @@ final class TableDiscovery implements AutoCloseable {
   private final Runnable onChange;
   private final @Nullable SchemaReplica schemaReplica;
   private final Semaphore requests = new Semaphore(0);
+  private final Semaphore searchPermit = new Semaphore(1);
   private final CompletableFuture<@Nullable Void> firstRun = new CompletableFuture<>();
   private final Thread thread;
   private volatile CompletableFuture<@Nullable Void> nextRun = firstRun;
@@ -75,6 +78,25 @@ final class TableDiscovery implements AutoCloseable {
     CompletableFuture<@Nullable Void> run = nextRun;
     requests.release();
     return run;
+  }
+
+  boolean infersSchema() {
+    return schemaReplica != null;
+  }
+
+  /** A search may scan the table until the deadline, so only one runs at a time. */
+  void searchColumn(Table table, String columnName, long deadlineNanos) {
+    InferredSchema schema = backend.getConnector().findInferredSchema();
+    Duration timeout = Duration.ofNanos(deadlineNanos - System.nanoTime());
+    if (schema != null
+        && timeout.isPositive()
+        && Uninterruptibles.tryAcquireUninterruptibly(searchPermit, timeout)) {
+      try {
+        schema.getColumnSearch().searchColumn(table, columnName, deadlineNanos);
+      } finally {
+        searchPermit.release();
+      }
+    }
   }
 
   private void runLoop() {

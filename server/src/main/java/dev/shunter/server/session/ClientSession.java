@@ -1,5 +1,9 @@
 package dev.shunter.server.session;
 
+import dev.shunter.sql.UndefinedColumnException;
+import dev.shunter.core.catalog.Table;
+import java.util.HashSet;
+import java.util.Set;
 import static dev.shunter.server.settings.SettingDefinitions.ISOLATION;
 import static dev.shunter.server.settings.SettingDefinitions.LAST_OBSERVATION_ID;
 import static dev.shunter.server.settings.SettingDefinitions.MODEL_VERSION;
@@ -107,19 +111,30 @@ final class ClientSession implements Session, SessionContext {
 
   /** A name that is missing from the catalog may have been created since the last discovery. */
   private Statement analyzeStatement(StatementText text, List<Type> parameterTypes) {
-    AnalysisContext context = createAnalysisContext(parameterTypes);
-    try {
-      return services.analyzer().analyze(text, context);
-    } catch (SqlException error) {
-      if (error.getState() != SqlState.UNDEFINED_TABLE
-          && error.getState() != SqlState.UNDEFINED_COLUMN) {
-        throw error;
+    Set<String> errorMessages = new HashSet<>();
+    while (true) {
+      AnalysisContext context = createAnalysisContext(parameterTypes);
+      try {
+        return services.analyzer().analyze(text, context);
+      } catch (SqlException error) {
+        if ((error.getState() != SqlState.UNDEFINED_TABLE
+                && error.getState() != SqlState.UNDEFINED_COLUMN)
+            || !errorMessages.add(String.valueOf(error.getMessage()))) {
+          throw error;
+        }
+        if (error instanceof UndefinedColumnException undefined) {
+          List<Table> readableTables =
+              undefined.getCandidateTables().stream()
+                  .filter(table -> getUser().canReadRelation(table.schema(), table.name()))
+                  .distinct()
+                  .toList();
+          services.backends().searchColumn(readableTables, undefined.getColumnName());
+        }
+        services.backends().refreshTables(findMentionedBackends(text.getText()));
+        if (getCatalog().getVersion() == context.catalog().getVersion()) {
+          throw error;
+        }
       }
-      services.backends().refreshTables(findMentionedBackends(text.getText()));
-      if (getCatalog().getVersion() == context.catalog().getVersion()) {
-        throw error;
-      }
-      return services.analyzer().analyze(text, createAnalysisContext(parameterTypes));
     }
   }
 

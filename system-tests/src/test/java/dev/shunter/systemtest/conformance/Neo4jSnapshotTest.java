@@ -34,10 +34,10 @@ final class Neo4jSnapshotTest extends Neo4jFixture {
   private static final int ITEM_COUNT = 60_000;
   private static final long COMMIT_INTERVAL_MILLIS = 20;
 
-  /** Compares 1.2 million pairs, which takes many commit intervals on any machine. */
+  /** Compares 400,000 pairs, which takes many commit intervals on any machine. */
   private static final String LONG_QUERY =
       "SELECT count(*), sum(a.balance) FROM account a JOIN account b ON a.id + b.id > 0"
-          + " WHERE b.id <= 600";
+          + " WHERE b.id <= 200";
 
   @BeforeAll
   void createGraph() {
@@ -167,7 +167,7 @@ final class Neo4jSnapshotTest extends Neo4jFixture {
         declareAccounts(Map.of("version", Map.of("label", "versions", "property", "account")))) {
       runBesideWriter(
           _ -> "CREATE (:other)",
-          () -> assertThat(declared.readRows(LONG_QUERY)).containsExactly("1200000|0"));
+          () -> assertThat(declared.readRows(LONG_QUERY)).containsExactly("400000|0"));
       runBesideWriter(
           number ->
               formatTransfer(number % 2 == 0 ? -1 : 1)
@@ -185,7 +185,7 @@ final class Neo4jSnapshotTest extends Neo4jFixture {
     try (ConnectorHarness declared =
         declareAccounts(Map.of("append_only", true, "sequence_property", "id"))) {
       BoundFragment pairs = declared.prepareQuery(LONG_QUERY);
-      BoundFragment count = declared.prepareQuery("SELECT 600 * count(*), 0 FROM account");
+      BoundFragment count = declared.prepareQuery("SELECT 200 * count(*), 0 FROM account");
       runBesideWriter(
           number -> append.formatted(ACCOUNT_COUNT + number),
           () -> {

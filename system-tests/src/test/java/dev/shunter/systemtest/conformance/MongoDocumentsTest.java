@@ -389,15 +389,46 @@ final class MongoDocumentsTest {
       assertThat(readBothWays(harness, query.formatted("NULLS FIRST", 2))).hasSize(5);
       assertThat(readBothWays(harness, query.formatted("DESC NULLS LAST", 998))).hasSize(2);
       assertThat(readBothWays(harness, query.formatted("DESC NULLS LAST", 3))).hasSize(5);
-      runCommand(database, "{profile: 2}");
-      harness.readRows(query.formatted("DESC NULLS LAST", 3));
-      runCommand(database, "{profile: 0}");
-      assertThat(
-              database
-                  .getCollection("system.profile")
-                  .find(BsonDocument.parse("{'command.find': 'pings'}")))
-          .singleElement()
-          .matches(entry -> entry.getInteger("docsExamined") < 50);
+      assertThat(countExaminedDocuments("pings", () -> harness.readRows(query.formatted("DESC NULLS LAST", 3)))).isLessThan(50);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          items @> '[{"sku": "S7"}]'                       | 3 | 4
+          items @> '[{"sku": "S7", "n": 0.1}]'             | 1 | 4
+          items @> '[{"sku": "65a000000000000000000001"}]' | 1 | 2
+          items @> '[{"sku": "AQI="}]'                     | 1 | 1
+          items @> '[[{"sku": "S7"}]]'                     | 1 | 106
+          items @> '[]'                                    | 105 | 106
+          tags @> '{7}'                                    | 1 | 1
+          7 = ANY (tags)                                   | 1 | 1
+          """)
+  void searchesAnIndexForContainment(String condition, int rowCount, int maximumExaminedCount) {
+    List.of("carts", "system.profile").forEach(name -> database.getCollection(name).drop());
+    insertDocuments(
+        "carts",
+        IntStream.range(0, 100)
+            .mapToObj(id -> "{items: [{sku: 'S%1$d'}], tags: [%1$d]}".formatted(id))
+            .toArray(String[]::new));
+    insertDocuments(
+        "carts",
+        "{items: [{sku: 'S7', n: 0.1}]}",
+        "{items: [{sku: 'S7'}, {n: 0.1}]}",
+        "{items: {sku: 'S7'}}",
+        "{items: [[{sku: 'S7'}]]}",
+        "{items: [{sku: ObjectId('65a000000000000000000001')}]}",
+        "{items: [{sku: BinData(0, 'AQI=')}]}");
+    List.of("items.sku", "tags").forEach(path -> database.getCollection("carts").createIndex(Indexes.ascending(path)));
+    try (ConnectorHarness harness = connect(Map.of())) {
+      String query = "SELECT tags FROM carts WHERE " + condition;
+      assertThat(harness.runUnpushed(query, ZoneOffset.UTC).rows()).hasSize(rowCount);
+      assertThat(countExaminedDocuments("carts", () -> assertThat(harness.readRows(query)).hasSize(rowCount)))
+          .isLessThanOrEqualTo(maximumExaminedCount);
     }
   }
 
@@ -467,6 +498,19 @@ final class MongoDocumentsTest {
     assertThat(run.outcome().errorCode()).as(query).isNull();
     assertThat(run.outcome()).as(query).isEqualTo(harness.runUnpushed(query, ZoneOffset.UTC));
     return run.outcome().rows();
+  }
+
+  /** {@code query} must send one find command for {@code collection}. */
+  private int countExaminedDocuments(String collection, Runnable query) {
+    runCommand(database, "{profile: 2}");
+    try {
+      query.run();
+    } finally {
+      runCommand(database, "{profile: 0}");
+    }
+    var entries = database.getCollection("system.profile").find(Filters.eq("command.find", collection));
+    assertThat(entries).hasSize(1);
+    return entries.first().getInteger("docsExamined");
   }
 
   private ConnectorHarness connect(Map<String, Object> extraKeys) {

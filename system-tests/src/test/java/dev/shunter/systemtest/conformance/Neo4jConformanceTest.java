@@ -183,6 +183,15 @@ final class Neo4jConformanceTest extends ConnectorConformance {
   }
 
   @Test
+  void comparesElementIdsAsText() {
+    String id = runCypher("CREATE (node:single) RETURN elementId(node)").getFirst().get(0).asString();
+    harness.discoverTables();
+    String query = "SELECT count(*) FROM single WHERE element_id ";
+    assertPushed(query + "IN ('%1$s', '%1$s', 'x')".formatted(id), "1");
+    assertPushed(query + "= '" + id.replaceFirst(":(\\d+)$", ":0$1") + "'", "0");
+  }
+
+  @Test
   void refusesAnIntegerThatAFloatWouldRound() {
     runCypher("CREATE (:mixed {x: 0.5}), (:mixed {x: 9007199254740993})");
     harness.discoverTables();

@@ -92,7 +92,7 @@ final class MongoSession implements BackendSession {
             .readRows(commands.getFirst());
       } else {
         for (Command command : commands) {
-          fragment.readRows(command, createRunner(fragment, _ -> {}), sink);
+          fragment.readRows(command, arguments, createRunner(fragment, _ -> {}), sink);
         }
       }
     } catch (MongoException exception) {

@@ -41,11 +41,11 @@ final class ParallelRead {
     CommandRunner runner = runnerFactory.apply(_ -> {});
     List<Command> parts = fragment.splitCommand(arguments, runner);
     if (parts.size() == 1) {
-      fragment.readRows(command, runner, sink);
+      fragment.readRows(command, arguments, runner, sink);
     } else if (fragment.needsGroupMerge()) {
-      fragment.readRows(groupParts((Aggregation) command, parts), runner, sink);
+      fragment.readRows(groupParts((Aggregation) command, parts), arguments, runner, sink);
     } else {
-      runParts(parts, (part, partRunner) -> fragment.readRows(part, partRunner, this::emitBatch));
+      runParts(parts, (part, partRunner) -> fragment.readRows(part, arguments, partRunner, this::emitBatch));
     }
   }
 

@@ -78,6 +78,11 @@ final class Neo4jConnector implements Connector {
   }
 
   @Override
+  public void closeIdleConnections(int retainedCount) {
+    backend.getPool().closeIdleConnections(retainedCount);
+  }
+
+  @Override
   public void close() {
     backend.getPool().close();
   }

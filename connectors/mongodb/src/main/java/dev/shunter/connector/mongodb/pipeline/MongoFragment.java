@@ -1,5 +1,6 @@
 package dev.shunter.connector.mongodb.pipeline;
 
+import dev.shunter.core.expression.CompiledExpression;
 import dev.shunter.connector.mongodb.codec.MismatchException;
 import dev.shunter.connector.mongodb.codec.RowDecoder;
 import dev.shunter.connector.mongodb.pipeline.Command.Aggregation;
@@ -45,6 +46,7 @@ public final class MongoFragment implements PreparedFragment {
   private final Template stages;
   private final BsonDocument projection = new BsonDocument("_id", new BsonInt32(0));
   private final RowDecoder decoder;
+  private final @Nullable CompiledExpression residual;
   private final int[] outputIndexes;
 
   MongoFragment(
@@ -83,6 +85,7 @@ public final class MongoFragment implements PreparedFragment {
           output -> fields.add(output.field().withPath(Pipeline.getPositionName(fields.size()))));
       outputIndexes = IntStream.range(0, fields.size()).toArray();
     }
+    residual = pipeline.compileResidual();
     decoder = new RowDecoder(backend, fields);
   }
 
@@ -137,8 +140,14 @@ public final class MongoFragment implements PreparedFragment {
   }
 
   /** Produces the rows of one of the fragment's commands. */
-  public void readRows(Command command, CommandRunner runner, BatchSink sink) {
-    BatchSink outputSink = batch -> sink.accept(selectOutputs(batch));
+  public void readRows(Command command, FragmentArguments arguments, CommandRunner runner, BatchSink sink) {
+    BatchSink outputSink =
+        batch -> {
+          Batch selected = residual == null ? batch : residual.filter(batch, arguments.context());
+          if (selected.rowCount() > 0) {
+            sink.accept(selectOutputs(selected));
+          }
+        };
     PrefixSort prefixSort =
         isFirstSortKeyIndexed && command instanceof Find find ? new PrefixSort(find, fields) : null;
     if (prefixSort != null && prefixSort.isApplicable()) {

@@ -1,5 +1,7 @@
 package dev.shunter.connector.mongodb.pipeline;
 
+import dev.shunter.core.expression.ExpressionCompiler;
+import dev.shunter.core.expression.CompiledExpression;
 import dev.shunter.core.connector.IntegerBounds;
 import static dev.shunter.connector.mongodb.pipeline.Template.createDocument;
 
@@ -41,6 +43,8 @@ final class Pipeline {
   private final @Nullable CollectionHandle collection;
   private final List<Field> scannedFields;
   private final @Nullable SourceFilter filter;
+  private final List<Column> sourceColumns;
+  private final List<Expression> residualConjuncts = new ArrayList<>();
   private final List<Template> stages = new ArrayList<>();
   private Map<Column, Operand> columns = new LinkedHashMap<>();
   private Form form = Form.FILTERED;
@@ -50,6 +54,7 @@ final class Pipeline {
   /** Starts at a collection, or without one at a stage that the caller adds. */
   Pipeline(@Nullable CollectionHandle collection, List<Column> sourceColumns, List<Field> fields) {
     this.collection = collection;
+    this.sourceColumns = sourceColumns;
     scannedFields = collection == null ? List.of() : fields;
     filter = collection == null ? null : new SourceFilter(collection, fields);
     for (int index = 0; index < fields.size(); index++) {
@@ -74,7 +79,7 @@ final class Pipeline {
   }
 
   @Nullable Splitter findSplitter() {
-    return filter == null || combination == Combination.NONE ? null : filter.findSplitter();
+    return filter == null || combination == Combination.NONE || !residualConjuncts.isEmpty() ? null : filter.findSplitter();
   }
 
   /** Tests whether one index serves both the conditions and the first key of the sort. */
@@ -122,13 +127,26 @@ final class Pipeline {
 
   void addFilter(Expression predicate) {
     for (Expression conjunct : IntegerBounds.splitWithOpenBounds(predicate)) {
-      if (form == Form.FILTERED && filter != null) {
+      if (form == Form.FILTERED
+          && filter != null
+          && sourceColumns.containsAll(Expressions.collectColumns(conjunct))
+          && Containment.translateSuperset(conjunct, columns) instanceof Template superset) {
+        filter.getConditions().add(superset);
+        residualConjuncts.add(conjunct);
+      } else if (form == Form.FILTERED && filter != null) {
         filter.addCondition(conjunct, createTranslator());
       } else {
         Template query = new QueryTranslator(columns).translatePredicate(conjunct, true);
         addStage("$match", query == null ? createTranslator().createQuery(conjunct) : query);
       }
     }
+  }
+
+  /** Returns the condition on the scanned fields that the query only approximates, or null. */
+  @Nullable CompiledExpression compileResidual() {
+    return residualConjuncts.isEmpty()
+        ? null
+        : ExpressionCompiler.compile(Expressions.combineConjuncts(residualConjuncts), sourceColumns);
   }
 
   /** Replaces the documents by ones with exactly {@code outputs}, named by their position. */
@@ -152,11 +170,13 @@ final class Pipeline {
 
   /** Returns the stages of a find command, whose documents the decoder validates. */
   Template finishUnchecked() {
+    UnsupportedException.require(residualConjuncts.isEmpty() || form == Form.FILTERED);
     return prependQuery(getConditions());
   }
 
   /** Returns all stages, with a validation of the scanned fields, which it adds to the list. */
   Template finishChecked(List<Field> checkedFields) {
+    UnsupportedException.require(residualConjuncts.isEmpty());
     List<Template> queries = new ArrayList<>(getConditions());
     List<Field> fields = scannedFields.stream().filter(TypeChecks::isCheckable).toList();
     if (!fields.isEmpty()) {

@@ -5,7 +5,7 @@ import static dev.shunter.connector.mongodb.pipeline.Template.createDocument;
 
 import java.util.List;
 
-/** The functions of text, by code point. */
+/** The functions of text, by code point. MongoDB's case functions cover only ASCII. */
 final class TextFunctions {
   private TextFunctions() {}
 
@@ -25,8 +25,6 @@ final class TextFunctions {
     Template length = createCall("$strLenCP", text);
     return switch (name + "/" + values.size()) {
       case "||/2" -> createCall("$concat", text, last);
-      case "lower/1" -> createCall("$toLower", requireAscii(text));
-      case "upper/1" -> createCall("$toUpper", requireAscii(text));
       case "length/1", "char_length/1", "character_length/1" -> length;
       case "octet_length/1" -> createCall("$strLenBytes", text);
       case "btrim/1" -> trimSpaces("$trim", text);
@@ -53,13 +51,6 @@ final class TextFunctions {
                   createDocument("input", text, "find", values.get(1), "replacement", last)));
       default -> throw new UnsupportedException();
     };
-  }
-
-  /** MongoDB maps only the case of ASCII letters. */
-  private static Template requireAscii(Template text) {
-    return NumberFunctions.requireValue(
-        text,
-        value -> createCall("$eq", createCall("$strLenBytes", value), createCall("$strLenCP", value)));
   }
 
   private static Template trimSpaces(String operator, Template text) {

@@ -83,7 +83,8 @@ final class ExpressionTranslator {
     // Without elements, a NULL value would yield false.
     requireSupport(
         elements.isEmpty() || !keys.isEmpty(), "a list without a value of the column's scale");
-    return context.addParameter(keys);
+    // A search by element id returns a row for each occurrence in the list.
+    return context.addParameter(value.isElementId() ? keys.stream().distinct().toList() : keys);
   }
 
   static String formatComparison(ComparisonOperator operator, Term left, Term right) {

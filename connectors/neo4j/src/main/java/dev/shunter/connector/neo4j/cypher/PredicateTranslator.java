@@ -46,7 +46,8 @@ final class PredicateTranslator {
         && operator == ComparisonOperator.EQUAL
         && !isAll) {
       Term term = translator.translate(value);
-      return formatSearchOperand(term) + " IN " + translator.translateKeyList(array, term);
+      String test = " IN " + translator.translateKeyList(array, term);
+      return formatSearchOperand(term) + test + formatIdCheck(term, test);
     }
     if (!(conjunct
             instanceof Expression.Comparison(var operator, var leftOperand, var rightOperand))
@@ -69,7 +70,7 @@ final class PredicateTranslator {
     }
     String search = formatSearchOperand(left) + " " + operator.getSymbol() + " " + formatSearchOperand(right);
     // A range also contains fractions and out-of-range values, which the checked operands reject.
-    return operator == ComparisonOperator.EQUAL ? search : search + " AND " + checkedComparison;
+    return operator == ComparisonOperator.EQUAL ? search + formatIdCheck(left, " = " + right.getText()) + formatIdCheck(right, " = " + left.getText()) : search + " AND " + checkedComparison;
   }
 
   /**
@@ -101,6 +102,11 @@ final class PredicateTranslator {
     }
     context.mergeVariables(second.variable(), first.variable());
     return formatSearchOperand(outer) + " IS NOT NULL";
+  }
+
+  /** A search by element id parses the id, and so also accepts other spellings of it. */
+  private static String formatIdCheck(Term term, String test) {
+    return term.isElementId() ? " AND " + term.getText() + " + ''" + test : "";
   }
 
   private String formatSearchOperand(Term term) {

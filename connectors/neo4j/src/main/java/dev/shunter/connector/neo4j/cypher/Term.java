@@ -46,6 +46,10 @@ record Term(
     return type.kind();
   }
 
+  boolean isElementId() {
+    return origin != null && origin.column.isElementId();
+  }
+
   String getText() {
     requireSupport(text != null, "an operation on a value of this type");
     return requireNonNull(text);

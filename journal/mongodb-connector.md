@@ -1,5 +1,8 @@
 # The MongoDB connector
 
+The sections on values that do not fit, on inference and on standalone servers are superseded by
+[inferred-schemas](inferred-schemas.md) and [mongodb-snapshots](mongodb-snapshots.md).
+
 ## Problem
 
 MongoDB's operators differ from SQL's on null, missing fields, NaN, arrays, mixed types and

@@ -2,6 +2,8 @@
 
 ## Snapshots
 
+Superseded by [neo4j-snapshots](neo4j-snapshots.md).
+
 Neo4j reads committed data and has no snapshot, so even one `sum` can see half of a transfer.
 
 | Option | Verdict |

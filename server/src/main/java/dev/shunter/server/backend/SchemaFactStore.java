@@ -5,23 +5,6 @@ import java.util.Set;
 
 /** The cluster's durable copy of the facts of each backend's inferred schema. Never blocks. */
 public interface SchemaFactStore {
-  /** For a process outside a cluster. */
-  SchemaFactStore NONE =
-      new SchemaFactStore() {
-        @Override
-        public boolean isCurrent() {
-          return false;
-        }
-
-        @Override
-        public Set<String> getFacts(String backend) {
-          return Set.of();
-        }
-
-        @Override
-        public void offerFacts(String backend, List<String> facts) {}
-      };
-
   /** Returns false while this node may lack facts that the cluster has long had. */
   boolean isCurrent();
 

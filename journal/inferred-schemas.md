@@ -1,0 +1,51 @@
+# Inferred schemas, keys and values that do not fit
+
+## Problem
+
+Each planner inferred MongoDB's and Neo4j's columns from its latest sample. With 2,000 documents of
+`price: 7`, one of 7.5 and 500 more of 7, `price / 2` gave 3 and `price = 7.5` no row. Columns vanished
+or became `jsonb` as the sample moved, and Neo4j's first 1,000 nodes hid a property of 40% of them.
+
+## A function of a grow-only set
+
+| Option | Verdict |
+|---|---|
+| Scan every table | Exact until the next write, but its cost grows with tables that no one reads |
+| The leader infers, and replicates schemas | Needs an order of changes, and a round trip when a query meets a new value |
+| **Replicate facts, and derive the schema from their set** | Chosen: union commutes, so any planner may add a fact, at any time and twice |
+
+The first design stored every BSON type seen at a path. One stray string would then have turned a
+`bigint` column into `jsonb` for ever, and broken every query on it even after the document was
+repaired. So a fact is a SQL type, and only a widening is ever added. A whole double does not widen,
+because it would round the large integers of an id column. Two planners can still give a new field
+unrelated types at the same time; MongoDB then takes `jsonb`, and Neo4j the last type by name.
+
+For the same reason, a planner discards what it inferred before it had the cluster's facts. Facts are
+keyed by a collection's UUID or a graph's database id, so a recreated collection starts anew. The
+facts of dropped collections stay, up to the model's limit per backend. Only names and types are
+stored, and a subdocument contributes at most 64 names, since the keys of a map are data.
+
+## A filter that hid its own fraction
+
+A larger sample alone would not have fixed `price = 7.5`. The optimizer adds `price = 8` for the
+index, which is right for integers and hides the stored 7.5. Both connectors now send
+`price > 7 AND price < 9` for such a comparison. Changing the optimizer instead would have cost all
+backends their equality look-ups for `numeric` parameters.
+
+A decimal NaN is in no MongoDB range, so `v >= 1` skipped it. Shunter's `numeric` has no NaN
+([numeric-nan](numeric-nan.md)). Lower bounds now select it, and it raises HV004. Counting it without
+an error was possible for pushed filters only, and would have made the outcome depend on the plan.
+
+An equality search in a MongoDB index still skips a value of another type until the next refresh. It is
+not a row that the query selects, and a `$type` alternative would cost every look-up the index's order.
+
+## Keys and nullability
+
+A declared key counts only if a unique index or constraint enforces it, and that is checked again at
+the end of each session: in MongoDB by `listIndexes`, which `_id` does not need, and in Neo4j once per
+bookmark. Behind a MongoDB router `_id` is no key, because a collection can be sharded at any time.
+All columns are nullable to the optimizer, which would otherwise fold `x IS NULL` without a read.
+
+## What the generated schemas found
+
+- `elementId(e) IN $ids` is a seek per list element, and returned a row for each duplicate.

@@ -47,7 +47,8 @@ record ModelSchemaFactStore(ClusterNode<Model> cluster) implements SchemaFactSto
     if (!facts.isEmpty()) {
       Observation observation =
           Observation.create(System.currentTimeMillis(), SchemaFacts.create(backend, facts));
-      cluster.appendAsync(ObservationCodec.encodeObservation(observation, cluster.getWriteFormat()));
+      cluster.appendAsync(
+          ObservationCodec.encodeObservation(observation, cluster.getWriteFormat()));
     }
   }
 }

@@ -142,7 +142,8 @@ public final class PlannerNode implements AutoCloseable {
     ServerConfiguration root = live.getConfiguration();
     ClusterNode<Model> cluster =
         own(ClusterNode.start(ConfigurationLoader.createClusterOptions(root), new ModelAdapter()));
-    BackendRegistry backends = own(new BackendRegistry(new SystemConnector(), new ModelSchemaFactStore(cluster)));
+    BackendRegistry backends =
+        own(new BackendRegistry(new SystemConnector(), new ModelSchemaFactStore(cluster)));
     own(new LeaseExchange(root.node().name(), cluster, backends));
     live.addConfigurationListener(
         configuration -> {

@@ -15,7 +15,9 @@ public final class LikeRegexes {
   /** No character above the first two planes has a case. */
   private static final int CASED_CODE_POINT_LIMIT = 0x20000;
 
-  /** The other characters with the same lower case, which neither engine's flag i matches exactly. */
+  /**
+   * The other characters with the same lower case, which neither engine's flag i matches exactly.
+   */
   private static final Map<Integer, String> VARIANTS_BY_LOWER_CASE =
       IntStream.range(0, CASED_CODE_POINT_LIMIT)
           .filter(codePoint -> Character.toLowerCase(codePoint) != codePoint)

@@ -130,13 +130,15 @@ public final class BackendRegistry implements BackendDirectory, AutoCloseable {
   public void searchColumn(List<Table> tables, String columnName) {
     long deadlineNanos = System.nanoTime() + COLUMN_SEARCH_TIMEOUT.toNanos();
     for (Table table : tables) {
-      findDiscovery(table.backend()).forEach(one -> one.searchColumn(table, columnName, deadlineNanos));
+      findDiscovery(table.backend())
+          .forEach(one -> one.searchColumn(table, columnName, deadlineNanos));
     }
   }
 
   /** Waits until the catalog has the columns that the cluster inferred before this node started. */
   public void loadInferredSchemas() {
-    refreshTables(backends.keySet().stream().filter(name -> !factStore.getFacts(name).isEmpty()).toList());
+    refreshTables(
+        backends.keySet().stream().filter(name -> !factStore.getFacts(name).isEmpty()).toList());
   }
 
   @Override
@@ -186,7 +188,8 @@ public final class BackendRegistry implements BackendDirectory, AutoCloseable {
         return existing;
       }
     }
-    ManagedBackend candidate = new ManagedBackend(name, configuration, factStore, this::publishTables);
+    ManagedBackend candidate =
+        new ManagedBackend(name, configuration, factStore, this::publishTables);
     candidates.add(candidate);
     return candidate;
   }

@@ -21,7 +21,10 @@ final class ManagedBackend implements AutoCloseable {
   private volatile BackendConfiguration configuration;
 
   ManagedBackend(
-      String name, BackendConfiguration configuration, SchemaFactStore factStore, Consumer<ManagedBackend> onTablesChanged) {
+      String name,
+      BackendConfiguration configuration,
+      SchemaFactStore factStore,
+      Consumer<ManagedBackend> onTablesChanged) {
     this.configuration = configuration;
     backend = new Backend(name, configuration.createConnector(name));
     backend.enableMerging();

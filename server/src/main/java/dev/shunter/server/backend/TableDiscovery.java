@@ -1,10 +1,10 @@
 package dev.shunter.server.backend;
 
-import dev.shunter.core.catalog.Table;
 import com.google.common.util.concurrent.Uninterruptibles;
-import dev.shunter.core.connector.InferredSchema;
+import dev.shunter.core.catalog.Table;
 import dev.shunter.core.catalog.UnservedRelation;
 import dev.shunter.core.connector.Discovery;
+import dev.shunter.core.connector.InferredSchema;
 import dev.shunter.core.connector.RelationFilter;
 import dev.shunter.executor.Backend;
 import java.time.Duration;
@@ -122,7 +122,8 @@ final class TableDiscovery implements AutoCloseable {
     long deadlineNanos = System.nanoTime() + timeout.toNanos();
     long pollNanos = (schemaReplica == null ? timeout : POLL_INTERVAL).toNanos();
     while (!requests.tryAcquire(pollNanos, TimeUnit.NANOSECONDS)) {
-      if (System.nanoTime() - deadlineNanos >= 0 || (schemaReplica != null && schemaReplica.needsDiscovery())) {
+      if (System.nanoTime() - deadlineNanos >= 0
+          || (schemaReplica != null && schemaReplica.needsDiscovery())) {
         return;
       }
     }

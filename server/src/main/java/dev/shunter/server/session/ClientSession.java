@@ -1,13 +1,10 @@
 package dev.shunter.server.session;
 
-import dev.shunter.sql.UndefinedColumnException;
-import dev.shunter.core.catalog.Table;
-import java.util.HashSet;
-import java.util.Set;
 import static dev.shunter.server.settings.SettingDefinitions.ISOLATION;
 import static dev.shunter.server.settings.SettingDefinitions.LAST_OBSERVATION_ID;
 import static dev.shunter.server.settings.SettingDefinitions.MODEL_VERSION;
 
+import dev.shunter.core.catalog.Table;
 import dev.shunter.core.concurrent.CancellationToken;
 import dev.shunter.core.concurrent.PlanningBudget;
 import dev.shunter.core.error.SqlException;
@@ -37,10 +34,13 @@ import dev.shunter.sql.AnalysisContext;
 import dev.shunter.sql.Statement;
 import dev.shunter.sql.StatementAnalyzer;
 import dev.shunter.sql.StatementText;
+import dev.shunter.sql.UndefinedColumnException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 

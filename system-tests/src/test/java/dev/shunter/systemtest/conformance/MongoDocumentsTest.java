@@ -1,11 +1,5 @@
 package dev.shunter.systemtest.conformance;
 
-import com.mongodb.client.model.Indexes;
-import com.mongodb.client.model.Updates;
-import com.mongodb.client.model.Filters;
-import dev.shunter.core.connector.RelationFilter;
-import dev.shunter.core.type.Type;
-import java.time.Duration;
 import static dev.shunter.systemtest.support.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -13,10 +7,15 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.mongodb.client.MongoClient;
 import com.mongodb.client.MongoClients;
 import com.mongodb.client.MongoDatabase;
+import com.mongodb.client.model.Filters;
+import com.mongodb.client.model.Indexes;
+import com.mongodb.client.model.Updates;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.connector.BackendSession;
 import dev.shunter.core.connector.BackendUnavailableException;
+import dev.shunter.core.connector.RelationFilter;
 import dev.shunter.core.connector.SnapshotChangedException;
+import dev.shunter.core.type.Type;
 import dev.shunter.core.type.Types;
 import dev.shunter.sandbox.SandboxSecrets;
 import dev.shunter.sandbox.engine.EngineInstaller;
@@ -29,6 +28,7 @@ import dev.shunter.systemtest.support.SharedFixtures;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.Arrays;
@@ -236,36 +236,48 @@ final class MongoDocumentsTest {
             .toArray(String[]::new));
     try (ConnectorHarness harness = connect(Map.of())) {
       assertThat(harness.readRows("SELECT price / 2 FROM prices LIMIT 1")).containsExactly("3.5");
-      assertThat(harness.readRows("SELECT rare FROM prices WHERE price = 7.5")).containsExactly("t");
+      assertThat(harness.readRows("SELECT rare FROM prices WHERE price = 7.5"))
+          .containsExactly("t");
       Table earlier = harness.getTable("prices");
       database.getCollection("prices").deleteMany(new BsonDocument());
       insertDocuments("prices", "{price: 'seven'}", "{price: {net: 7}}");
-      assertThat(harness.discoverTables().getTable("prices").columns()).isEqualTo(earlier.columns());
+      assertThat(harness.discoverTables().getTable("prices").columns())
+          .isEqualTo(earlier.columns());
 
       // A read widens a column, even if the value is gone before the next sample.
       insertDocuments("prices", "{n: 0.5}");
-      assertThatThrownBy(() -> harness.readRows("SELECT sum(n) FROM prices")).hasMessageContaining("double");
+      assertThatThrownBy(() -> harness.readRows("SELECT sum(n) FROM prices"))
+          .hasMessageContaining("double");
       database.getCollection("prices").deleteMany(new BsonDocument());
-      assertThat(harness.discoverTables().getTable("prices").columns().get(2).type()).isEqualTo(Type.DOUBLE);
+      assertThat(harness.discoverTables().getTable("prices").columns().get(2).type())
+          .isEqualTo(Type.DOUBLE);
 
       database.getCollection("prices").drop();
       insertDocuments("prices", "{price: 'seven'}");
-      assertThat(harness.discoverTables().readRows("SELECT price FROM prices")).containsExactly("seven");
+      assertThat(harness.discoverTables().readRows("SELECT price FROM prices"))
+          .containsExactly("seven");
     }
   }
 
   @Test
   void usesADeclaredKeyOnlyWhileAnIndexEnforcesIt() {
     insertDocuments("skus", "{code: 1}");
-    runCommand(database, "{createIndexes: 'skus', indexes: [{key: {code: 1}, name: 'code', unique: true}]}");
+    runCommand(
+        database,
+        "{createIndexes: 'skus', indexes: [{key: {code: 1}, name: 'code', unique: true}]}");
     Map<String, Object> table =
-        Map.of("columns", List.of(Map.of("name", "code", "type", "int")), "primary_key", List.of("code"));
+        Map.of(
+            "columns",
+            List.of(Map.of("name", "code", "type", "int")),
+            "primary_key",
+            List.of("code"));
     String query = "SELECT DISTINCT code FROM skus";
     try (ConnectorHarness harness = connect(Map.of("tables", Map.of("skus", table)))) {
       assertThat(harness.getTable("skus").primaryKey()).containsExactly(0);
       runCommand(database, "{dropIndexes: 'skus', index: 'code'}");
       insertDocuments("skus", "{code: 1}");
-      assertThatThrownBy(() -> harness.readRows(query)).isInstanceOf(SnapshotChangedException.class);
+      assertThatThrownBy(() -> harness.readRows(query))
+          .isInstanceOf(SnapshotChangedException.class);
       assertThat(harness.discoverTables().getTable("skus").primaryKey()).isEmpty();
       assertThat(harness.readRows(query)).containsExactly("1");
     }
@@ -275,7 +287,9 @@ final class MongoDocumentsTest {
   void servesTheReadableRelationsOfARestrictedUser() {
     insertDocuments("visible", "{n: 0}");
     insertDocuments("secret", "{n: 1}");
-    runCommand(database, "{create: 'failing', viewOn: 'visible', pipeline: [{$project: {q: {$divide: [1, '$n']}}}]}");
+    runCommand(
+        database,
+        "{create: 'failing', viewOn: 'visible', pipeline: [{$project: {q: {$divide: [1, '$n']}}}]}");
     for (String action : List.of("listCollections", "killCursors")) {
       runCommand(
           database,
@@ -286,11 +300,14 @@ final class MongoDocumentsTest {
             {resource: {db: 'shop', collection: 'visible'}, actions: ['find', 'collStats']}]}
           """
               .formatted(action));
-      runCommand(database, "{createUser: '%1$s', pwd: '%2$s', roles: ['%1$s']}".formatted(action, PASSWORD));
+      runCommand(
+          database,
+          "{createUser: '%1$s', pwd: '%2$s', roles: ['%1$s']}".formatted(action, PASSWORD));
       try (ConnectorHarness harness = connect(Map.of("user", action))) {
         assertThat(harness.readRows("SELECT n FROM visible")).containsExactly("0");
         assertThat(harness.getConnector().discoverRelations(RelationFilter.ALL).unservedRelations())
-            .anyMatch(one -> one.name().equals("secret") && one.reason().endsWith("find on \"secret\""))
+            .anyMatch(
+                one -> one.name().equals("secret") && one.reason().endsWith("find on \"secret\""))
             .anyMatch(one -> one.name().equals("failing"));
       }
     }
@@ -298,7 +315,8 @@ final class MongoDocumentsTest {
 
   @Test
   void detectsAWriteThatSpansTheWholeQuery() throws Exception {
-    insertDocuments("slow", IntStream.range(0, 2000).mapToObj(_ -> "{n: 0}").toArray(String[]::new));
+    insertDocuments(
+        "slow", IntStream.range(0, 2000).mapToObj(_ -> "{n: 0}").toArray(String[]::new));
     try (ConnectorHarness harness = connect(Map.of());
         BackendSession session = harness.openSession(false, 1)) {
       BsonDocument slowFilter = BsonDocument.parse("{$where: 'sleep(20) || true'}");
@@ -310,7 +328,8 @@ final class MongoDocumentsTest {
       waitUntil(
           "the update has progressed",
           Duration.ofSeconds(20),
-          () -> database.getCollection("slow").countDocuments(Filters.eq("n", 1)) > updatedCount + 1);
+          () ->
+              database.getCollection("slow").countDocuments(Filters.eq("n", 1)) > updatedCount + 1);
       assertThatThrownBy(session::verifySnapshot).isInstanceOf(SnapshotChangedException.class);
       assertThat(writer.isAlive()).isTrue();
       database.getCollection("slow").deleteMany(new BsonDocument());
@@ -389,7 +408,10 @@ final class MongoDocumentsTest {
       assertThat(readBothWays(harness, query.formatted("NULLS FIRST", 2))).hasSize(5);
       assertThat(readBothWays(harness, query.formatted("DESC NULLS LAST", 998))).hasSize(2);
       assertThat(readBothWays(harness, query.formatted("DESC NULLS LAST", 3))).hasSize(5);
-      assertThat(countExaminedDocuments("pings", () -> harness.readRows(query.formatted("DESC NULLS LAST", 3)))).isLessThan(50);
+      assertThat(
+              countExaminedDocuments(
+                  "pings", () -> harness.readRows(query.formatted("DESC NULLS LAST", 3))))
+          .isLessThan(50);
     }
   }
 
@@ -423,11 +445,14 @@ final class MongoDocumentsTest {
         "{items: [[{sku: 'S7'}]]}",
         "{items: [{sku: ObjectId('65a000000000000000000001')}]}",
         "{items: [{sku: BinData(0, 'AQI=')}]}");
-    List.of("items.sku", "tags").forEach(path -> database.getCollection("carts").createIndex(Indexes.ascending(path)));
+    List.of("items.sku", "tags")
+        .forEach(path -> database.getCollection("carts").createIndex(Indexes.ascending(path)));
     try (ConnectorHarness harness = connect(Map.of())) {
       String query = "SELECT tags FROM carts WHERE " + condition;
       assertThat(harness.runUnpushed(query, ZoneOffset.UTC).rows()).hasSize(rowCount);
-      assertThat(countExaminedDocuments("carts", () -> assertThat(harness.readRows(query)).hasSize(rowCount)))
+      assertThat(
+              countExaminedDocuments(
+                  "carts", () -> assertThat(harness.readRows(query)).hasSize(rowCount)))
           .isLessThanOrEqualTo(maximumExaminedCount);
     }
   }
@@ -508,7 +533,8 @@ final class MongoDocumentsTest {
     } finally {
       runCommand(database, "{profile: 0}");
     }
-    var entries = database.getCollection("system.profile").find(Filters.eq("command.find", collection));
+    var entries =
+        database.getCollection("system.profile").find(Filters.eq("command.find", collection));
     assertThat(entries).hasSize(1);
     return entries.first().getInteger("docsExamined");
   }

@@ -1,12 +1,10 @@
 package dev.shunter.systemtest.conformance;
 
-import dev.shunter.core.connector.SnapshotChangedException;
-import java.time.Duration;
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.shunter.core.catalog.TableColumn;
+import dev.shunter.core.connector.SnapshotChangedException;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.sandbox.Engines;
 import dev.shunter.sandbox.SandboxSecrets;
@@ -15,7 +13,9 @@ import dev.shunter.sandbox.engine.Neo4jServer;
 import dev.shunter.systemtest.conformance.ConnectorHarness.PushedRun;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.ZoneOffset;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -171,7 +171,9 @@ final class Neo4jConformanceTest extends ConnectorConformance {
       createIndex(label, "x");
     }
     List<String> queries =
-        new ArrayList<>(List.of("SELECT count(*) FROM t WHERE x > 6", "SELECT sum(x) FROM t", "SELECT x FROM t"));
+        new ArrayList<>(
+            List.of(
+                "SELECT count(*) FROM t WHERE x > 6", "SELECT sum(x) FROM t", "SELECT x FROM t"));
     queries.add("SELECT count(*) FROM t WHERE x = " + (value.equals("7.5") ? value : "7"));
     try (ConnectorHarness declared = declareIntegerTable(label)) {
       for (String query : queries) {
@@ -184,7 +186,8 @@ final class Neo4jConformanceTest extends ConnectorConformance {
 
   @Test
   void comparesElementIdsAsText() {
-    String id = runCypher("CREATE (node:single) RETURN elementId(node)").getFirst().get(0).asString();
+    String id =
+        runCypher("CREATE (node:single) RETURN elementId(node)").getFirst().get(0).asString();
     harness.discoverTables();
     String query = "SELECT count(*) FROM single WHERE element_id ";
     assertPushed(query + "IN ('%1$s', '%1$s', 'x')".formatted(id), "1");
@@ -196,7 +199,8 @@ final class Neo4jConformanceTest extends ConnectorConformance {
     runCypher("CREATE (:mixed {x: 0.5}), (:mixed {x: 9007199254740993})");
     harness.discoverTables();
     for (String query : List.of("SELECT x FROM mixed", "SELECT max(x) FROM mixed")) {
-      assertThat(harness.runPushed(query, ZoneOffset.UTC).outcome().errorCode()).startsWith("HV004");
+      assertThat(harness.runPushed(query, ZoneOffset.UTC).outcome().errorCode())
+          .startsWith("HV004");
     }
   }
 
@@ -212,7 +216,10 @@ final class Neo4jConformanceTest extends ConnectorConformance {
         .getConnector()
         .findInferredSchema()
         .getColumnSearch()
-        .searchColumn(harness.getTable("parcel"), "rare", System.nanoTime() + Duration.ofMinutes(1).toNanos());
+        .searchColumn(
+            harness.getTable("parcel"),
+            "rare",
+            System.nanoTime() + Duration.ofMinutes(1).toNanos());
     runCypher("MATCH (p:parcel) WHERE p.weight IS NOT NULL DELETE p");
     harness.discoverTables();
     assertPushed("SELECT rare, weight, late FROM parcel", "x|<null>|<null>");
@@ -226,7 +233,8 @@ final class Neo4jConformanceTest extends ConnectorConformance {
       runCypher("DROP CONSTRAINT keyed");
       runCypher("CREATE (:Keyed {x: 1}), (:Keyed {x: 1})");
       String query = "SELECT DISTINCT x FROM t";
-      assertThatThrownBy(() -> declared.readRows(query)).isInstanceOf(SnapshotChangedException.class);
+      assertThatThrownBy(() -> declared.readRows(query))
+          .isInstanceOf(SnapshotChangedException.class);
       assertThat(declared.discoverTables().getTable("t").primaryKey()).isEmpty();
       assertThat(declared.readRows(query)).containsExactly("1");
     }
@@ -332,7 +340,9 @@ final class Neo4jConformanceTest extends ConnectorConformance {
   private ConnectorHarness declareIntegerTable(String label) {
     List<?> columns = List.of(Map.of("name", "x", "type", "integer"));
     Map<String, Object> configuration = new HashMap<>(getConfiguration());
-    configuration.put("tables", Map.of("t", Map.of("label", label, "columns", columns, "primary_key", List.of("x"))));
+    configuration.put(
+        "tables",
+        Map.of("t", Map.of("label", label, "columns", columns, "primary_key", List.of("x"))));
     return new ConnectorHarness("store", configuration).discoverTables();
   }
 

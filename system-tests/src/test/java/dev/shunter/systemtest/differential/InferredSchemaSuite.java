@@ -1,6 +1,5 @@
 package dev.shunter.systemtest.differential;
 
-import java.util.stream.Stream;
 import dev.shunter.sandbox.data.BackendKind;
 import dev.shunter.sandbox.data.Sql;
 import dev.shunter.systemtest.support.SharedFixtures;
@@ -13,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 
 /** Generates the fields and values of engines without a schema, whose columns Shunter infers. */
 abstract class InferredSchemaSuite extends GeneratedSchemaSuite {
@@ -23,7 +23,8 @@ abstract class InferredSchemaSuite extends GeneratedSchemaSuite {
   record Domain(String type, List<Value> values) {
     static Domain create(String type, UnaryOperator<String> formatLiteral, String... texts) {
       return new Domain(
-          type, Arrays.stream(texts).map(text -> new Value(formatLiteral.apply(text), text)).toList());
+          type,
+          Arrays.stream(texts).map(text -> new Value(formatLiteral.apply(text), text)).toList());
     }
 
     /** Takes literals and their texts alternately. */
@@ -37,16 +38,22 @@ abstract class InferredSchemaSuite extends GeneratedSchemaSuite {
   }
 
   /** A table; a row omits the fields that are NULL. A dot in a path denotes a nested field. */
-  record Entities(String name, List<EngineTable.Column> idColumns, Map<String, Domain> domainsByPath, List<Map<String, Value>> rows) {
+  record Entities(
+      String name,
+      List<EngineTable.Column> idColumns,
+      Map<String, Domain> domainsByPath,
+      List<Map<String, Value>> rows) {
     EngineTable createTable() {
       List<EngineTable.Column> columns = new ArrayList<>(idColumns);
       domainsByPath.forEach(
-          (path, domain) -> columns.add(new EngineTable.Column(path.replace('.', '_'), domain.type)));
+          (path, domain) ->
+              columns.add(new EngineTable.Column(path.replace('.', '_'), domain.type)));
       return new EngineTable(name, columns, rows.stream().map(this::listTexts).toList());
     }
 
     private List<String> listTexts(Map<String, Value> row) {
-      return Stream.concat(idColumns.stream().map(EngineTable.Column::name), domainsByPath.keySet().stream())
+      return Stream.concat(
+              idColumns.stream().map(EngineTable.Column::name), domainsByPath.keySet().stream())
           .map(path -> row.containsKey(path) ? row.get(path).text : null)
           .toList();
     }
@@ -61,17 +68,55 @@ abstract class InferredSchemaSuite extends GeneratedSchemaSuite {
           SMALL_INTEGERS,
           SMALL_INTEGERS,
           Domain.create(
-              "bigint", text -> text, "0", "-1", "2147483648", "9007199254740993", "9007199254740992",
-              "9223372036854775807", "-9223372036854775807"),
+              "bigint",
+              text -> text,
+              "0",
+              "-1",
+              "2147483648",
+              "9007199254740993",
+              "9007199254740992",
+              "9223372036854775807",
+              "-9223372036854775807"),
           Domain.create(
-              "double precision", text -> text, "0.5", "7", "0.0", "-0.0", "0.1", "1e300", "-2.5", "NaN",
-              "Infinity", "-Infinity"),
+              "double precision",
+              text -> text,
+              "0.5",
+              "7",
+              "0.0",
+              "-0.0",
+              "0.1",
+              "1e300",
+              "-2.5",
+              "NaN",
+              "Infinity",
+              "-Infinity"),
           Domain.create("double precision", text -> text, "0.5", "7", "7.0", "-2.25", "1024"),
           Domain.create("boolean", text -> text, "true", "false"),
           Domain.create(
-              "text", text -> '"' + text + '"', "a", "", " ", "A", "ab", "a b ", "$a", "it's", "100%", "a_c"),
+              "text",
+              text -> '"' + text + '"',
+              "a",
+              "",
+              " ",
+              "A",
+              "ab",
+              "a b ",
+              "$a",
+              "it's",
+              "100%",
+              "a_c"),
           Domain.create(
-              "text", text -> '"' + text + '"', "Zürich", "ZÜRICH", "zurich", "İ", "i", "ß", "Ａ", "🚚", "k"));
+              "text",
+              text -> '"' + text + '"',
+              "Zürich",
+              "ZÜRICH",
+              "zurich",
+              "İ",
+              "i",
+              "ß",
+              "Ａ",
+              "🚚",
+              "k"));
 
   private final List<Domain> domains = new ArrayList<>(COMMON_DOMAINS);
   private final List<Entities> tables = new ArrayList<>();
@@ -97,7 +142,9 @@ abstract class InferredSchemaSuite extends GeneratedSchemaSuite {
   final List<EngineTable> createTables(Random random, String namePrefix) {
     tables.clear();
     for (int index = 0; index < TABLE_COUNT; index++) {
-      Entities table = new Entities(namePrefix + index, new ArrayList<>(), new LinkedHashMap<>(), new ArrayList<>());
+      Entities table =
+          new Entities(
+              namePrefix + index, new ArrayList<>(), new LinkedHashMap<>(), new ArrayList<>());
       table.domainsByPath.put("a", SMALL_INTEGERS);
       for (int number = 1, count = 3 + random.nextInt(3); number <= count; number++) {
         table.domainsByPath.put(drawPath(random, number), drawElement(random, domains));
@@ -111,7 +158,8 @@ abstract class InferredSchemaSuite extends GeneratedSchemaSuite {
 
   /** Removes the rows that decided the types, widens a column, and adds a field. */
   @Override
-  final List<EngineTable> changeTables(Random random, List<EngineTable> earlierTables) throws SQLException {
+  final List<EngineTable> changeTables(Random random, List<EngineTable> earlierTables)
+      throws SQLException {
     Entities table = drawElement(random, tables);
     int bound = drawElement(random, List.of(0, 2, 1000));
     deleteRows(table, bound);

@@ -1,6 +1,5 @@
 package dev.shunter.systemtest.differential;
 
-import org.junit.jupiter.api.AutoClose;
 import com.mongodb.client.MongoClient;
 import dev.shunter.sandbox.data.BackendKind;
 import dev.shunter.sandbox.engine.MongoDbServer;
@@ -10,27 +9,49 @@ import java.util.Map;
 import java.util.Random;
 import java.util.StringJoiner;
 import org.bson.BsonDocument;
+import org.junit.jupiter.api.AutoClose;
 
 /** Generates collections and views with MongoDB's types, collations and kinds of index. */
 final class MongoSchemaTest extends InferredSchemaSuite {
   private static final List<Domain> DOMAINS =
       List.of(
           Domain.create(
-              "numeric", text -> "NumberDecimal('" + text + "')", "1.50", "0", "-0.001", "7", "2.5",
-              "1234567890123456789012345678901234", "0.000000000000000000000001"),
+              "numeric",
+              text -> "NumberDecimal('" + text + "')",
+              "1.50",
+              "0",
+              "-0.001",
+              "7",
+              "2.5",
+              "1234567890123456789012345678901234",
+              "0.000000000000000000000001"),
           Domain.create(
-              "timestamptz", text -> "{$date: '" + text + "'}", "2024-03-31T01:00:00Z",
-              "1969-12-31T23:59:59.999Z", "1970-01-01T00:00:00Z", "2024-10-27T00:30:00.001Z",
-              "1582-10-10T12:00:00Z", "9999-12-30T23:59:59.999Z", "2018-11-04T03:00:00Z"),
+              "timestamptz",
+              text -> "{$date: '" + text + "'}",
+              "2024-03-31T01:00:00Z",
+              "1969-12-31T23:59:59.999Z",
+              "1970-01-01T00:00:00Z",
+              "2024-10-27T00:30:00.001Z",
+              "1582-10-10T12:00:00Z",
+              "9999-12-30T23:59:59.999Z",
+              "2018-11-04T03:00:00Z"),
           Domain.create(
-              "text", text -> "ObjectId('" + text + "')", "65a000000000000000000001",
-              "000000000000000000000000", "ffffffffffffffffffffffff"),
+              "text",
+              text -> "ObjectId('" + text + "')",
+              "65a000000000000000000001",
+              "000000000000000000000000",
+              "ffffffffffffffffffffffff"),
           Domain.create(
-              "uuid", text -> "UUID('" + text + "')", "00000000-0000-0000-0000-00000000000a",
+              "uuid",
+              text -> "UUID('" + text + "')",
+              "00000000-0000-0000-0000-00000000000a",
               "ffffffff-0000-4000-8000-000000000000"),
-          Domain.createFromPairs("bytea", "BinData(0, 'AQI=')", "\\x0102", "BinData(0, '/w==')", "\\xff"),
-          Domain.createFromPairs("bigint[]", "[1, 9]", "{1,9}", "[]", "{}", "[null]", "{NULL}", "[9]", "{9}"),
-          Domain.create("jsonb", text -> text, "[{\"n\": 1}]", "7", "\"7\"", "true", "[[1], 2]", "[]"));
+          Domain.createFromPairs(
+              "bytea", "BinData(0, 'AQI=')", "\\x0102", "BinData(0, '/w==')", "\\xff"),
+          Domain.createFromPairs(
+              "bigint[]", "[1, 9]", "{1,9}", "[]", "{}", "[null]", "{NULL}", "[9]", "{9}"),
+          Domain.create(
+              "jsonb", text -> text, "[{\"n\": 1}]", "7", "\"7\"", "true", "[[1], 2]", "[]"));
 
   private static final List<String> COLLECTION_OPTIONS =
       List.of(

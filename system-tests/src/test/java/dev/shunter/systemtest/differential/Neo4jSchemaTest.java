@@ -17,14 +17,27 @@ final class Neo4jSchemaTest extends InferredSchemaSuite {
   private static final List<Domain> DOMAINS =
       List.of(
           Domain.create(
-              "date", text -> "date('" + text + "')", "2024-02-29", "1582-10-10", "1969-12-31",
-              "0001-01-02", "9999-12-30", "2018-11-04"),
+              "date",
+              text -> "date('" + text + "')",
+              "2024-02-29",
+              "1582-10-10",
+              "1969-12-31",
+              "0001-01-02",
+              "9999-12-30",
+              "2018-11-04"),
           Domain.create(
-              "timestamp", text -> "localdatetime('" + text + "')", "2024-03-31T02:30:00",
-              "1969-12-31T23:59:59.999999", "2024-10-27T02:30:00.000001", "2024-02-29T00:00:00"),
+              "timestamp",
+              text -> "localdatetime('" + text + "')",
+              "2024-03-31T02:30:00",
+              "1969-12-31T23:59:59.999999",
+              "2024-10-27T02:30:00.000001",
+              "2024-02-29T00:00:00"),
           Domain.create(
-              "timestamptz", text -> "datetime('" + text + "')", "2024-01-01T01:00:00+01:00",
-              "2024-01-01T00:00:00Z", "1969-12-31T23:59:59.5-05:00"),
+              "timestamptz",
+              text -> "datetime('" + text + "')",
+              "2024-01-01T01:00:00+01:00",
+              "2024-01-01T00:00:00Z",
+              "1969-12-31T23:59:59.5-05:00"),
           Domain.create("time", text -> "localtime('" + text + "')", "00:00:00", "23:59:59.999999"),
           Domain.create(
               "interval", text -> "duration('" + text + "')", "P1M", "P30D", "PT720H", "PT-0.5S"),
@@ -86,7 +99,8 @@ final class Neo4jSchemaTest extends InferredSchemaSuite {
 
   @Override
   void deleteRows(Entities table, int bound) {
-    runCypher("MATCH %s WHERE e.a < %d DELETE e".formatted(patternsByTable.get(table.name()), bound));
+    runCypher(
+        "MATCH %s WHERE e.a < %d DELETE e".formatted(patternsByTable.get(table.name()), bound));
   }
 
   @Override

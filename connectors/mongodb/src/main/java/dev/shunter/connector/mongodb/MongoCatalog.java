@@ -109,7 +109,9 @@ final class MongoCatalog {
     TableDeclaration declaration = declarations.get(name);
     if (description == null) {
       addUnservedRelation(name, "collection \"" + collectionName + "\" does not exist");
-    } else if (!supportsSnapshots && findStoredNames(collectionName).isEmpty() && !description.containsKey("options")) {
+    } else if (!supportsSnapshots
+        && findStoredNames(collectionName).isEmpty()
+        && !description.containsKey("options")) {
       addUnservedRelation(
           name, "on a standalone server, a view needs the privilege listCollections");
     } else if (declaration != null) {
@@ -125,7 +127,8 @@ final class MongoCatalog {
       }
       InferredFields fields = new InferredFields(sampler.getSchema(), schemaKey);
       if (isSampled || !fields.isEmpty()) {
-        addTable(name, description, schemaKey, fields.listFields(name, isView(description)), List.of());
+        addTable(
+            name, description, schemaKey, fields.listFields(name, isView(description)), List.of());
       } else {
         addUnservedRelation(name, "sampling it timed out; declare its columns under \"tables\"");
       }
@@ -156,7 +159,8 @@ final class MongoCatalog {
     List<String> names = fields.stream().map(Field::name).toList();
     List<Field> key = declaredKey.stream().map(names::indexOf).map(fields::get).toList();
     Set<String> uniquePaths = key.stream().map(Field::path).collect(Collectors.toSet());
-    if (!key.stream().allMatch(MongoCatalog::isKeyField) || !indexes.enforcesUniqueness(uniquePaths)) {
+    if (!key.stream().allMatch(MongoCatalog::isKeyField)
+        || !indexes.enforcesUniqueness(uniquePaths)) {
       // Each shard enforces the uniqueness of _id only among its own documents.
       boolean hasUniqueId = !isSharded && !isView(description);
       uniquePaths = Set.of();
@@ -194,7 +198,10 @@ final class MongoCatalog {
   /** A user who may not list a collection's indexes is taken to have none. */
   static List<BsonDocument> listIndexes(MongoDatabase database, String collectionName) {
     try {
-      return database.getCollection(collectionName).listIndexes(BsonDocument.class).into(new ArrayList<>());
+      return database
+          .getCollection(collectionName)
+          .listIndexes(BsonDocument.class)
+          .into(new ArrayList<>());
     } catch (MongoCommandException exception) {
       if (exception.getErrorCode() != MongoErrors.UNAUTHORIZED_CODE) {
         throw exception;
@@ -210,7 +217,9 @@ final class MongoCatalog {
         .forEach(
             (name, source) ->
                 identity.put(name, source.getDocument("info", source).get("uuid", source)));
-    return UUID.nameUUIDFromBytes((database.getName() + "." + collectionName + identity.toJson()).getBytes(UTF_8)).toString();
+    return UUID.nameUUIDFromBytes(
+            (database.getName() + "." + collectionName + identity.toJson()).getBytes(UTF_8))
+        .toString();
   }
 
   /** Returns the collections and time series whose writes change the documents of {@code name}. */

@@ -1,23 +1,21 @@
 package dev.shunter.connector.mongodb;
 
-import dev.shunter.core.connector.RelationFilter;
-import dev.shunter.core.connector.Discovery;
-import dev.shunter.core.connector.InferredSchema;
-import dev.shunter.connector.mongodb.schema.TableDeclaration;
-import dev.shunter.connector.mongodb.schema.CollectionSampler;
-import java.util.Map;
 import com.mongodb.MongoException;
 import com.mongodb.client.MongoClient;
 import com.mongodb.client.MongoDatabase;
 import dev.shunter.connector.mongodb.pipeline.PlanTranslator;
-import dev.shunter.core.catalog.Table;
+import dev.shunter.connector.mongodb.schema.CollectionSampler;
+import dev.shunter.connector.mongodb.schema.TableDeclaration;
 import dev.shunter.core.connector.BackendSession;
 import dev.shunter.core.connector.BackendUnavailableException;
 import dev.shunter.core.connector.Connector;
+import dev.shunter.core.connector.Discovery;
+import dev.shunter.core.connector.InferredSchema;
 import dev.shunter.core.connector.PreparedFragment;
+import dev.shunter.core.connector.RelationFilter;
 import dev.shunter.core.connector.SessionOptions;
 import dev.shunter.core.plan.PlanNode;
-import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.bson.BsonDocument;
@@ -60,7 +58,8 @@ final class MongoConnector implements Connector {
   public Discovery discoverRelations(RelationFilter filter) {
     checkHealth();
     try {
-      return new MongoCatalog(backend, discoveryDatabase, declarations, sampler).discoverRelations(filter);
+      return new MongoCatalog(backend, discoveryDatabase, declarations, sampler)
+          .discoverRelations(filter);
     } catch (MongoException exception) {
       throw new BackendUnavailableException(backend, MongoErrors.describe(exception), exception);
     }
@@ -73,7 +72,8 @@ final class MongoConnector implements Connector {
 
   @Override
   public BackendSession openSession(SessionOptions options) {
-    return new MongoSession(backend, client, database, sampler.getSchema(), allowsTornReads, options);
+    return new MongoSession(
+        backend, client, database, sampler.getSchema(), allowsTornReads, options);
   }
 
   @Override

@@ -1,6 +1,5 @@
 package dev.shunter.connector.mongodb;
 
-import org.jspecify.annotations.Nullable;
 import com.mongodb.MongoCommandException;
 import com.mongodb.MongoCursorNotFoundException;
 import com.mongodb.MongoException;
@@ -21,6 +20,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** Maps the driver's exceptions to the errors of the connector contract. */
 final class MongoErrors {
@@ -43,7 +43,8 @@ final class MongoErrors {
   private MongoErrors() {}
 
   /** {@code fragment} is null for a command that reads no documents. */
-  static SqlException translate(String backend, @Nullable MongoFragment fragment, MongoException exception) {
+  static SqlException translate(
+      String backend, @Nullable MongoFragment fragment, MongoException exception) {
     if (exception instanceof MongoExecutionTimeoutException) {
       return createTimeout();
     }
@@ -56,7 +57,8 @@ final class MongoErrors {
     if (SNAPSHOT_CODES.contains(error.getErrorCode())) {
       return new SnapshotChangedException(backend);
     }
-    MismatchException mismatch = fragment == null ? null : fragment.findMismatch(error.getErrorMessage());
+    MismatchException mismatch =
+        fragment == null ? null : fragment.findMismatch(error.getErrorMessage());
     if (mismatch != null) {
       return mismatch;
     }

@@ -1,37 +1,37 @@
 package dev.shunter.connector.mongodb;
 
-import dev.shunter.core.connector.SnapshotChangedException;
-import dev.shunter.core.connector.InferredSchema;
-import dev.shunter.connector.mongodb.schema.Field;
-import dev.shunter.connector.mongodb.schema.InferredFields;
-import dev.shunter.connector.mongodb.schema.CollectionIndexes;
-import dev.shunter.connector.mongodb.codec.MismatchException;
-import dev.shunter.core.error.SqlException;
-import org.bson.BsonValue;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Set;
 import com.mongodb.MongoException;
 import com.mongodb.client.MongoClient;
 import com.mongodb.client.MongoDatabase;
+import dev.shunter.connector.mongodb.codec.MismatchException;
 import dev.shunter.connector.mongodb.pipeline.Command;
 import dev.shunter.connector.mongodb.pipeline.Command.Find;
 import dev.shunter.connector.mongodb.pipeline.CommandRunner;
 import dev.shunter.connector.mongodb.pipeline.MongoFragment;
 import dev.shunter.connector.mongodb.schema.CollectionHandle;
+import dev.shunter.connector.mongodb.schema.CollectionIndexes;
+import dev.shunter.connector.mongodb.schema.Field;
+import dev.shunter.connector.mongodb.schema.InferredFields;
 import dev.shunter.core.connector.BackendSession;
 import dev.shunter.core.connector.FragmentArguments;
+import dev.shunter.core.connector.InferredSchema;
 import dev.shunter.core.connector.PreparedFragment;
 import dev.shunter.core.connector.PushdownRejectedException;
 import dev.shunter.core.connector.SessionOptions;
+import dev.shunter.core.connector.SnapshotChangedException;
+import dev.shunter.core.error.SqlException;
 import dev.shunter.core.vector.BatchSink;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.bson.BsonDocument;
 import org.bson.BsonMaximumSizeExceededException;
 import org.bson.BsonTimestamp;
+import org.bson.BsonValue;
 import org.bson.RawBsonDocument;
 import org.jspecify.annotations.Nullable;
 
@@ -128,7 +128,8 @@ final class MongoSession implements BackendSession {
   private void widenColumn(MongoFragment fragment, MismatchException mismatch) {
     for (CollectionHandle collection : fragment.getCollections()) {
       for (Field field : collection.fields()) {
-        if (collection.schemaKey() != null && mismatch.findValue(field) instanceof BsonValue value) {
+        if (collection.schemaKey() != null
+            && mismatch.findValue(field) instanceof BsonValue value) {
           new InferredFields(schema, collection.schemaKey()).addValue(field.path(), value);
         }
       }

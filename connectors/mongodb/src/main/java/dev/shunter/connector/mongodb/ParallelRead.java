@@ -45,7 +45,9 @@ final class ParallelRead {
     } else if (fragment.needsGroupMerge()) {
       fragment.readRows(groupParts((Aggregation) command, parts), arguments, runner, sink);
     } else {
-      runParts(parts, (part, partRunner) -> fragment.readRows(part, arguments, partRunner, this::emitBatch));
+      runParts(
+          parts,
+          (part, partRunner) -> fragment.readRows(part, arguments, partRunner, this::emitBatch));
     }
   }
 

@@ -3,7 +3,6 @@ package dev.shunter.connector.mongodb;
 import com.mongodb.MongoException;
 import com.mongodb.client.MongoDatabase;
 import dev.shunter.connector.mongodb.schema.CollectionHandle;
-import dev.shunter.core.connector.BackendUnavailableException;
 import dev.shunter.core.connector.SnapshotChangedException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -59,7 +58,8 @@ final class WriteCounters {
         (name, count) -> {
           if (!readCount(name).equals(count)) {
             throw new SnapshotChangedException(backend)
-.withHint("A standalone MongoDB server has no snapshots; make it a replica set of one member.");
+                .withHint(
+                    "A standalone MongoDB server has no snapshots; make it a replica set of one member.");
           }
         });
   }

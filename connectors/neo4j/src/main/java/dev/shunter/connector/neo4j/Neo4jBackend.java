@@ -1,10 +1,8 @@
 package dev.shunter.connector.neo4j;
 
-import dev.shunter.connector.neo4j.schema.PropertySampler;
 import dev.shunter.connector.neo4j.bolt.BoltConnection;
-import dev.shunter.connector.neo4j.bolt.BoltConnection.RecordConsumer;
-import dev.shunter.connector.neo4j.bolt.BoltConnection.Request;
 import dev.shunter.connector.neo4j.bolt.BoltFailureException;
+import dev.shunter.connector.neo4j.schema.PropertySampler;
 import dev.shunter.connector.neo4j.schema.TableDeclaration;
 import dev.shunter.connector.sql.network.ConnectionPool;
 import dev.shunter.connector.sql.network.Endpoint;

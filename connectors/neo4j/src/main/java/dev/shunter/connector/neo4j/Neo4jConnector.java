@@ -1,22 +1,20 @@
 package dev.shunter.connector.neo4j;
 
-import dev.shunter.core.connector.BackendUnavailableException;
-import dev.shunter.core.connector.RelationFilter;
-import dev.shunter.core.connector.Discovery;
-import dev.shunter.core.connector.InferredSchema;
-import dev.shunter.core.error.SqlException;
-import java.io.IOException;
 import dev.shunter.connector.neo4j.cypher.CypherGenerator;
 import dev.shunter.connector.neo4j.schema.SchemaReader;
 import dev.shunter.connector.neo4j.schema.TableDeclaration;
 import dev.shunter.connector.sql.UnsupportedPushdownException;
-import dev.shunter.core.catalog.Table;
 import dev.shunter.core.connector.BackendSession;
+import dev.shunter.core.connector.BackendUnavailableException;
 import dev.shunter.core.connector.Connector;
+import dev.shunter.core.connector.Discovery;
+import dev.shunter.core.connector.InferredSchema;
 import dev.shunter.core.connector.PreparedFragment;
+import dev.shunter.core.connector.RelationFilter;
 import dev.shunter.core.connector.SessionOptions;
+import dev.shunter.core.error.SqlException;
 import dev.shunter.core.plan.PlanNode;
-import java.util.List;
+import java.io.IOException;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 

@@ -1,14 +1,13 @@
 package dev.shunter.connector.neo4j;
 
-import dev.shunter.connector.neo4j.schema.GraphTable.StoredColumn;
-import dev.shunter.connector.neo4j.cypher.MismatchException;
 import dev.shunter.connector.neo4j.SessionSnapshot.ReadKey;
 import dev.shunter.connector.neo4j.SnapshotProof.State;
 import dev.shunter.connector.neo4j.cypher.CypherGenerator;
 import dev.shunter.connector.neo4j.cypher.CypherStatement;
 import dev.shunter.connector.neo4j.cypher.CypherStatement.Output;
+import dev.shunter.connector.neo4j.cypher.MismatchException;
 import dev.shunter.connector.neo4j.cypher.RowList;
-import dev.shunter.connector.neo4j.schema.GraphIndex;
+import dev.shunter.connector.neo4j.schema.GraphTable.StoredColumn;
 import dev.shunter.connector.sql.UnsupportedPushdownException;
 import dev.shunter.core.connector.BackendSession;
 import dev.shunter.core.connector.FragmentArguments;
@@ -165,7 +164,9 @@ final class Neo4jSession implements BackendSession {
     } catch (MismatchException mismatch) {
       StoredColumn column = output.storedColumn();
       if (value != null && column != null && column.schemaKey() != null) {
-        backend.getSampler().addValues(column.schemaKey(), Map.of(column.property(), List.of(value)));
+        backend
+            .getSampler()
+            .addValues(column.schemaKey(), Map.of(column.property(), List.of(value)));
       }
       throw mismatch;
     }
@@ -230,7 +231,10 @@ final class Neo4jSession implements BackendSession {
           backend.getName(), nextOptions -> new Neo4jSession(backend, nextOptions, next));
     }
     for (StatementRead read : reads) {
-      backend.getSchemaCheck().checkStatement(verifier, read.getStatement(), new SchemaCheck.Reading(state.bookmark(), startNanos));
+      backend
+          .getSchemaCheck()
+          .checkStatement(
+              verifier, read.getStatement(), new SchemaCheck.Reading(state.bookmark(), startNanos));
     }
     snapshotId = state.bookmark();
   }

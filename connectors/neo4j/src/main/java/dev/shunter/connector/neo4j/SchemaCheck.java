@@ -36,11 +36,12 @@ final class SchemaCheck {
     }
   }
 
-  private void checkConstraints(StatementRunner runner, Set<UniqueKey> requiredKeys, String bookmark) {
+  private void checkConstraints(
+      StatementRunner runner, Set<UniqueKey> requiredKeys, String bookmark) {
     long startNanos = System.nanoTime();
     Set<UniqueKey> keys = new HashSet<>();
     runner.runStatement(
-            UniqueKey.QUERY, Map.of(), null, false, (row, _) -> keys.add(UniqueKey.parseRow(row)));
+        UniqueKey.QUERY, Map.of(), null, false, (row, _) -> keys.add(UniqueKey.parseRow(row)));
     keys.forEach(key -> keyChecks.put(key, new Reading(bookmark, startNanos)));
     if (!keys.containsAll(requiredKeys)) {
       throw new SnapshotChangedException(runner.getBackend().getName());
@@ -54,17 +55,17 @@ final class SchemaCheck {
   private void checkIndex(StatementRunner runner, GraphIndex index, String bookmark) {
     long startNanos = System.nanoTime();
     runner.runStatement(
-            index.formatExtremesQuery(),
-            Map.of(),
-            null,
-            true,
-            (row, _) -> {
-              if (GraphValues.convertValue(row.getFirst(), index.type()) == null) {
-                throw new PushdownRejectedException(
-                    runner.getBackend().getName(),
-                    "property " + index.property() + " holds values of another type");
-              }
-            });
+        index.formatExtremesQuery(),
+        Map.of(),
+        null,
+        true,
+        (row, _) -> {
+          if (GraphValues.convertValue(row.getFirst(), index.type()) == null) {
+            throw new PushdownRejectedException(
+                runner.getBackend().getName(),
+                "property " + index.property() + " holds values of another type");
+          }
+        });
     indexChecks.put(index, new Reading(bookmark, startNanos));
   }
 }

@@ -1,12 +1,12 @@
 package dev.shunter.connector.neo4j;
 
-import dev.shunter.core.connector.Connector;
 import dev.shunter.connector.neo4j.bolt.BoltConnection;
 import dev.shunter.connector.neo4j.bolt.BoltConnection.RecordConsumer;
 import dev.shunter.connector.neo4j.bolt.BoltConnection.Request;
 import dev.shunter.connector.neo4j.bolt.BoltFailureException;
 import dev.shunter.connector.sql.network.Endpoint;
 import dev.shunter.core.connector.BackendOverloadedException;
+import dev.shunter.core.connector.Connector;
 import dev.shunter.core.connector.PushdownRejectedException;
 import dev.shunter.core.connector.SnapshotChangedException;
 import dev.shunter.core.error.SqlException;
@@ -24,7 +24,8 @@ final class StatementRunner {
   private static final int MAXIMUM_TIMEOUT_MILLIS = Integer.MAX_VALUE / 2;
 
   /** A deadline that expires during a login must not make the backend seem unreachable. */
-  private static final int MINIMUM_CONNECT_TIMEOUT_MILLIS = (int) Connector.HEALTH_TIMEOUT.toMillis();
+  private static final int MINIMUM_CONNECT_TIMEOUT_MILLIS =
+      (int) Connector.HEALTH_TIMEOUT.toMillis();
 
   private final Neo4jBackend backend;
   private final long deadlineNanos;
@@ -86,11 +87,15 @@ final class StatementRunner {
       boolean isOpen = wasIdle;
       try {
         if (!wasIdle) {
-          connection.open(Math.min(Endpoint.SESSION_CONNECT_TIMEOUT_MILLIS, Math.max(getTimeoutMillis(), MINIMUM_CONNECT_TIMEOUT_MILLIS)));
+          connection.open(
+              Math.min(
+                  Endpoint.SESSION_CONNECT_TIMEOUT_MILLIS,
+                  Math.max(getTimeoutMillis(), MINIMUM_CONNECT_TIMEOUT_MILLIS)));
           isOpen = true;
         }
         String finalBookmark =
-            connection.runStatement(new Request(text, parameters, bookmark, getTimeoutMillis()), consumer);
+            connection.runStatement(
+                new Request(text, parameters, bookmark, getTimeoutMillis()), consumer);
         backend.getBookmarks().recordBookmark(finalBookmark);
         return finalBookmark;
       } catch (IOException exception) {

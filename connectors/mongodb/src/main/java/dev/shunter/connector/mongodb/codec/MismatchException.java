@@ -1,11 +1,11 @@
 package dev.shunter.connector.mongodb.codec;
 
-import org.jspecify.annotations.Nullable;
-import org.bson.BsonValue;
 import dev.shunter.connector.mongodb.schema.Field;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
 import dev.shunter.core.type.Types;
+import org.bson.BsonValue;
+import org.jspecify.annotations.Nullable;
 
 /** A document holds a value that does not fit its column, whichever side detected it. */
 public final class MismatchException extends SqlException {
@@ -16,7 +16,8 @@ public final class MismatchException extends SqlException {
   private final transient @Nullable BsonValue value;
 
   /** {@code value} is the stored value or one that fits the same types; null if it is unknown. */
-  public MismatchException(String backend, Field field, String bsonTypeName, @Nullable BsonValue value) {
+  public MismatchException(
+      String backend, Field field, String bsonTypeName, @Nullable BsonValue value) {
     super(
         SqlState.FDW_INVALID_DATA_TYPE,
         "column \"%s\" of table \"%s.%s\" %s"
@@ -37,6 +38,9 @@ public final class MismatchException extends SqlException {
     return bsonTypeName.equals(INVALID_PARENT)
         ? "lies in a field that holds another value than a subdocument"
         : "holds a BSON %s value that does not fit type %s%s"
-            .formatted(bsonTypeName, Types.formatName(field.type()), field.isNullable() ? "" : " NOT NULL");
+            .formatted(
+                bsonTypeName,
+                Types.formatName(field.type()),
+                field.isNullable() ? "" : " NOT NULL");
   }
 }

@@ -1,6 +1,5 @@
 package dev.shunter.connector.mongodb.codec;
 
-import org.bson.BsonNull;
 import dev.shunter.connector.mongodb.schema.BsonTypes;
 import dev.shunter.connector.mongodb.schema.Field;
 import dev.shunter.connector.mongodb.schema.Field.Encoding;
@@ -18,6 +17,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import org.bson.BsonNull;
 import org.bson.BsonType;
 import org.bson.BsonValue;
 import org.bson.RawBsonDocument;
@@ -178,7 +178,8 @@ public final class RowDecoder {
             .getColumn(column)
             .appendValue(ValueConverter.convertValue(value, fields.get(column)));
       } catch (ArithmeticException _) {
-        throw new MismatchException(backend, fields.get(column), BsonTypes.getName(value.getBsonType()), value);
+        throw new MismatchException(
+            backend, fields.get(column), BsonTypes.getName(value.getBsonType()), value);
       }
     }
 
@@ -191,7 +192,11 @@ public final class RowDecoder {
   }
 
   private MismatchException createMismatch(int column, BsonType type) {
-    return new MismatchException(backend, fields.get(column), BsonTypes.getName(type), type == BsonType.NULL ? BsonNull.VALUE : null);
+    return new MismatchException(
+        backend,
+        fields.get(column),
+        BsonTypes.getName(type),
+        type == BsonType.NULL ? BsonNull.VALUE : null);
   }
 
   private static int measureValue(BsonType type, ByteBuffer buffer, int offset) {

@@ -99,7 +99,10 @@ final class Containment {
       case JsonValue.JsonObject object ->
           object.members().stream()
               .filter(member -> PLAIN_NAME.matcher(member.getKey()).matches())
-              .forEach(member -> addJsonConditions(path + "." + member.getKey(), member.getValue(), conditions));
+              .forEach(
+                  member ->
+                      addJsonConditions(
+                          path + "." + member.getKey(), member.getValue(), conditions));
       // A query descends into an array, but not into an array that is an element.
       case JsonValue.JsonArray array ->
           array.elements().stream()
@@ -108,17 +111,22 @@ final class Containment {
       case JsonValue.JsonNumber number -> {
         Field numeric = Field.createComputed(Type.NUMERIC, true);
         if (Double.isFinite(number.getValue().doubleValue())
-            && ValueEncoder.encodeValue(number.getValue().stripTrailingZeros(), numeric) instanceof BsonValue exact) {
+            && ValueEncoder.encodeValue(number.getValue().stripTrailingZeros(), numeric)
+                instanceof BsonValue exact) {
           values.addAll(List.of(exact, new BsonDouble(number.getValue().doubleValue())));
           conditions.add(membership);
         }
       }
       case JsonValue.JsonString string -> {
         addStringSources(string.value(), values);
-        BsonDocument binary = new BsonDocument(path, new BsonDocument("$type", new BsonString("binData")));
-        boolean mayBeBinary = string.value().length() % 4 == 0 && BASE64_OR_UUID.matcher(string.value()).matches();
+        BsonDocument binary =
+            new BsonDocument(path, new BsonDocument("$type", new BsonString("binData")));
+        boolean mayBeBinary =
+            string.value().length() % 4 == 0 && BASE64_OR_UUID.matcher(string.value()).matches();
         conditions.add(
-            mayBeBinary ? new BsonDocument("$or", new BsonArray(List.of(membership, binary))) : membership);
+            mayBeBinary
+                ? new BsonDocument("$or", new BsonArray(List.of(membership, binary)))
+                : membership);
       }
       default -> {
         if (!contained.getText().equals("null")) {
@@ -129,7 +137,9 @@ final class Containment {
     }
   }
 
-  /** Adds the BSON values, other than binary ones, that may be read as the JSON string {@code text}. */
+  /**
+   * Adds the BSON values, other than binary ones, that may be read as the JSON string {@code text}.
+   */
   private static void addStringSources(String text, BsonArray values) {
     values.add(new BsonString(text));
     if (ObjectId.isValid(text)) {

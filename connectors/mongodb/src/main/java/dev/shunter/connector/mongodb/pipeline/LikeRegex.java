@@ -3,7 +3,6 @@ package dev.shunter.connector.mongodb.pipeline;
 import dev.shunter.core.connector.LikeRegexes;
 import dev.shunter.core.expression.Expression;
 import dev.shunter.core.expression.Expression.Call;
-import java.util.ArrayList;
 import java.util.List;
 import org.bson.BsonRegularExpression;
 

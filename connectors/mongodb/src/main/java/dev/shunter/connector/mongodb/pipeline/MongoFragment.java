@@ -1,6 +1,5 @@
 package dev.shunter.connector.mongodb.pipeline;
 
-import dev.shunter.core.expression.CompiledExpression;
 import dev.shunter.connector.mongodb.codec.MismatchException;
 import dev.shunter.connector.mongodb.codec.RowDecoder;
 import dev.shunter.connector.mongodb.pipeline.Command.Aggregation;
@@ -11,6 +10,7 @@ import dev.shunter.connector.mongodb.schema.CollectionHandle;
 import dev.shunter.connector.mongodb.schema.Field;
 import dev.shunter.core.connector.FragmentArguments;
 import dev.shunter.core.connector.PreparedFragment;
+import dev.shunter.core.expression.CompiledExpression;
 import dev.shunter.core.plan.PlanNode;
 import dev.shunter.core.vector.Batch;
 import dev.shunter.core.vector.BatchSink;
@@ -19,7 +19,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.regex.Matcher;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.bson.BsonDocument;
@@ -140,7 +139,8 @@ public final class MongoFragment implements PreparedFragment {
   }
 
   /** Produces the rows of one of the fragment's commands. */
-  public void readRows(Command command, FragmentArguments arguments, CommandRunner runner, BatchSink sink) {
+  public void readRows(
+      Command command, FragmentArguments arguments, CommandRunner runner, BatchSink sink) {
     BatchSink outputSink =
         batch -> {
           Batch selected = residual == null ? batch : residual.filter(batch, arguments.context());

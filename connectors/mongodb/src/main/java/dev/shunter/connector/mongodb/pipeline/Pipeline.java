@@ -1,14 +1,14 @@
 package dev.shunter.connector.mongodb.pipeline;
 
-import dev.shunter.core.expression.ExpressionCompiler;
-import dev.shunter.core.expression.CompiledExpression;
-import dev.shunter.core.connector.IntegerBounds;
 import static dev.shunter.connector.mongodb.pipeline.Template.createDocument;
 
 import dev.shunter.connector.mongodb.schema.CollectionHandle;
 import dev.shunter.connector.mongodb.schema.Field;
+import dev.shunter.core.connector.IntegerBounds;
 import dev.shunter.core.expression.Column;
+import dev.shunter.core.expression.CompiledExpression;
 import dev.shunter.core.expression.Expression;
+import dev.shunter.core.expression.ExpressionCompiler;
 import dev.shunter.core.expression.Expressions;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -79,7 +79,9 @@ final class Pipeline {
   }
 
   @Nullable Splitter findSplitter() {
-    return filter == null || combination == Combination.NONE || !residualConjuncts.isEmpty() ? null : filter.findSplitter();
+    return filter == null || combination == Combination.NONE || !residualConjuncts.isEmpty()
+        ? null
+        : filter.findSplitter();
   }
 
   /** Tests whether one index serves both the conditions and the first key of the sort. */
@@ -146,7 +148,8 @@ final class Pipeline {
   @Nullable CompiledExpression compileResidual() {
     return residualConjuncts.isEmpty()
         ? null
-        : ExpressionCompiler.compile(Expressions.combineConjuncts(residualConjuncts), sourceColumns);
+        : ExpressionCompiler.compile(
+            Expressions.combineConjuncts(residualConjuncts), sourceColumns);
   }
 
   /** Replaces the documents by ones with exactly {@code outputs}, named by their position. */

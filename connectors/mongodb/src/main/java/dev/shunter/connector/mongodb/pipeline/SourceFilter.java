@@ -77,9 +77,7 @@ final class SourceFilter {
         .orElse(null);
   }
 
-  /**
-   * Also selects the documents with a mismatch in a tested field, so that they raise an error.
-   */
+  /** Also selects the documents with a mismatch in a tested field, so that they raise an error. */
   void addCondition(Expression conjunct, ExpressionTranslator expressions) {
     QueryTranslator translator = new QueryTranslator(expressions.columns());
     Template query;

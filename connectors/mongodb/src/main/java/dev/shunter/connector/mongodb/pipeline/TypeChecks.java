@@ -1,15 +1,9 @@
 package dev.shunter.connector.mongodb.pipeline;
 
-import dev.shunter.connector.mongodb.codec.MismatchException;
-import org.jspecify.annotations.Nullable;
-import org.bson.BsonDouble;
-import org.bson.BsonNull;
-import org.bson.BsonValue;
-import java.util.regex.Matcher;
-import java.util.Map;
 import static dev.shunter.connector.mongodb.pipeline.Template.createCall;
 import static dev.shunter.connector.mongodb.pipeline.Template.createDocument;
 
+import dev.shunter.connector.mongodb.codec.MismatchException;
 import dev.shunter.connector.mongodb.schema.BsonTypes;
 import dev.shunter.connector.mongodb.schema.Field;
 import dev.shunter.core.type.Type;
@@ -17,11 +11,17 @@ import java.math.BigDecimal;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.bson.BsonDecimal128;
+import org.bson.BsonDouble;
+import org.bson.BsonNull;
 import org.bson.BsonType;
+import org.bson.BsonValue;
 import org.bson.types.Decimal128;
+import org.jspecify.annotations.Nullable;
 
 /** Finds values that do not fit their column inside MongoDB, as the decoder does in Shunter. */
 final class TypeChecks {
@@ -74,7 +74,8 @@ final class TypeChecks {
               MismatchException.INVALID_PARENT);
       // MongoDB has no operator that raises an error, but a failed conversion quotes its input.
       Template failure =
-          createCall("$toInt", createCall("$concat", MARKER + checkedFields.size() + ":", typeName));
+          createCall(
+              "$toInt", createCall("$concat", MARKER + checkedFields.size() + ":", typeName));
       checkedFields.add(field);
       suspicions.addAll(findSuspectTypes(field));
       checks.add(createCall("$cond", testFit(field), true, failure));
@@ -103,7 +104,8 @@ final class TypeChecks {
     if (!field.isNullable()) {
       queries.add(createDocument(field.path(), Template.NULL));
     }
-    listParents(field).forEach(path -> queries.add(selectOtherTypes(path, Set.of(BsonType.DOCUMENT))));
+    listParents(field)
+        .forEach(path -> queries.add(selectOtherTypes(path, Set.of(BsonType.DOCUMENT))));
     return queries;
   }
 
@@ -135,7 +137,8 @@ final class TypeChecks {
     }
     Template typeName = createCall("$type", "$" + field.path());
     Template isNull = createCall("$in", typeName, List.of("null", "missing"));
-    Template isAccepted = createCall("$in", typeName, BsonTypes.listNames(field.getAcceptedTypes()));
+    Template isAccepted =
+        createCall("$in", typeName, BsonTypes.listNames(field.getAcceptedTypes()));
     return createCall(
         "$and",
         testParents(field),

@@ -1,8 +1,8 @@
 package dev.shunter.connector.mongodb.schema;
 
-import org.jspecify.annotations.Nullable;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The physical description of a table.

@@ -1,8 +1,6 @@
 package dev.shunter.connector.mongodb.schema;
 
-import com.mongodb.MongoCommandException;
 import com.mongodb.client.MongoCollection;
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -16,10 +14,13 @@ public final class CollectionIndexes {
   private final List<BsonDocument> descriptions;
 
   /** {@code allDescriptions} is the result of the command listIndexes. */
-  public CollectionIndexes(MongoCollection<BsonDocument> collection, List<BsonDocument> allDescriptions) {
+  public CollectionIndexes(
+      MongoCollection<BsonDocument> collection, List<BsonDocument> allDescriptions) {
     this.collection = collection;
     descriptions =
-        allDescriptions.stream().filter(index -> !index.containsKey("partialFilterExpression")).toList();
+        allDescriptions.stream()
+            .filter(index -> !index.containsKey("partialFilterExpression"))
+            .toList();
   }
 
   /** Tests whether an index makes the combination of {@code paths} unique across all shards. */
@@ -52,7 +53,9 @@ public final class CollectionIndexes {
 
   private List<BsonDocument> listOrderedKeys() {
     return descriptions.stream()
-        .filter(index -> List.of("collation", "hidden", "clustered").stream().noneMatch(index::containsKey))
+        .filter(
+            index ->
+                List.of("collation", "hidden", "clustered").stream().noneMatch(index::containsKey))
         .map(index -> index.getDocument("key"))
         .filter(key -> key.values().stream().allMatch(direction -> direction.isNumber()))
         .filter(key -> !key.getFirstKey().contains("$"))

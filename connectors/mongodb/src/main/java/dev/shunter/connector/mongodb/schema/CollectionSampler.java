@@ -62,7 +62,8 @@ public final class CollectionSampler {
     }
     long startNanos = System.nanoTime();
     Shape sample = new Shape();
-    boolean isComplete = readUntilTimeout(openCollection(name, SAMPLE_TIMEOUT).find().limit(sampleSize), sample);
+    boolean isComplete =
+        readUntilTimeout(openCollection(name, SAMPLE_TIMEOUT).find().limit(sampleSize), sample);
     new InferredFields(schema, schemaKey).addSample(sample);
     if (System.nanoTime() - startNanos > SLOW_SAMPLE_DURATION.toNanos()) {
       slowViews.put(schemaKey, isComplete);
@@ -110,10 +111,13 @@ public final class CollectionSampler {
     try {
       // A cursor returns nothing until its batch is full, so a rare field needs a limit of 1.
       Duration timeout = Duration.ofNanos(deadlineNanos - System.nanoTime());
-      readUntilTimeout(openCollection(handle.name(), timeout).find(Filters.or(tests)).limit(1), sample);
+      readUntilTimeout(
+          openCollection(handle.name(), timeout).find(Filters.or(tests)).limit(1), sample);
       if (!sample.listPaths().isEmpty()) {
         readUntilTimeout(
-            openCollection(handle.name(), NEW_DOCUMENTS_TIMEOUT).find(Filters.or(tests)).limit(sampleSize),
+            openCollection(handle.name(), NEW_DOCUMENTS_TIMEOUT)
+                .find(Filters.or(tests))
+                .limit(sampleSize),
             sample);
       }
     } catch (MongoException exception) {

@@ -70,7 +70,8 @@ public record TableDeclaration(
     }
 
     private static Type parseType(String text) {
-      Matcher matcher = TYPE_SYNTAX.matcher(text.strip().toLowerCase(Locale.ROOT).replace(OBJECT_ID, "text"));
+      Matcher matcher =
+          TYPE_SYNTAX.matcher(text.strip().toLowerCase(Locale.ROOT).replace(OBJECT_ID, "text"));
       Type type = matcher.matches() ? Types.findByName(matcher.group(1)) : null;
       if (type != null && matcher.group(2) != null) {
         type = type.kind() == TypeKind.NUMERIC ? constrainNumeric(matcher.group(2)) : null;

@@ -1,10 +1,10 @@
 package dev.shunter.connector.neo4j.cypher;
 
-import dev.shunter.core.connector.LikeRegexes;
 import static dev.shunter.connector.sql.UnsupportedPushdownException.requireSupport;
 
 import dev.shunter.connector.neo4j.bolt.Structure;
 import dev.shunter.connector.sql.UnsupportedPushdownException;
+import dev.shunter.core.connector.LikeRegexes;
 import dev.shunter.core.expression.Expression;
 import dev.shunter.core.type.Interval;
 import dev.shunter.core.type.Type;
@@ -165,8 +165,7 @@ final class CallTranslator {
       }
       case "length/1", "char_length/1" -> "size(" + getText(0) + ")";
       case "starts_with/2" -> "(" + getText(0) + " STARTS WITH " + getText(1) + ")";
-      case "~~/2", "~~*/2" ->
-          formatLike(name.equals("~~*"));
+      case "~~/2", "~~*/2" -> formatLike(name.equals("~~*"));
       case "left/2", "right/2" -> name + "(" + getText(0) + ", " + addCount(1, 0) + ")";
       case "substring/2", "substr/2" -> "substring(" + getText(0) + ", " + addCount(1, 1) + ")";
       case "substring/3", "substr/3" ->

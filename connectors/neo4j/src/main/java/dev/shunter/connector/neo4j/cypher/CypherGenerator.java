@@ -1,6 +1,5 @@
 package dev.shunter.connector.neo4j.cypher;
 
-import dev.shunter.core.connector.IntegerBounds;
 import static dev.shunter.connector.sql.UnsupportedPushdownException.requireSupport;
 import static java.util.Objects.requireNonNull;
 
@@ -13,9 +12,9 @@ import dev.shunter.connector.neo4j.schema.TableDeclaration;
 import dev.shunter.connector.sql.UnsupportedPushdownException;
 import dev.shunter.core.catalog.TableColumn;
 import dev.shunter.core.connector.FragmentArguments;
+import dev.shunter.core.connector.IntegerBounds;
 import dev.shunter.core.expression.Column;
 import dev.shunter.core.expression.Expression;
-import dev.shunter.core.expression.Expressions;
 import dev.shunter.core.plan.Assignment;
 import dev.shunter.core.plan.PlanNode;
 import dev.shunter.core.plan.SortKey;
@@ -58,8 +57,7 @@ public final class CypherGenerator {
       values.add(term.getOutputText());
       items.add(term.getOutputText() + " AS c" + items.size());
       Origin origin = term.origin();
-      outputs.add(
-          new Output(term.type(), origin == null ? null : origin.column(), term.scale()));
+      outputs.add(new Output(term.type(), origin == null ? null : origin.column(), term.scale()));
     }
     String clauses = block.formatClauses();
     String returnClause = "\nRETURN " + (items.isEmpty() ? "1" : String.join(", ", items));

@@ -1,16 +1,13 @@
 package dev.shunter.connector.neo4j.cypher;
 
-import dev.shunter.connector.neo4j.schema.UniqueKey;
-import dev.shunter.connector.neo4j.schema.GraphTable.StoredColumn;
 import dev.shunter.connector.neo4j.schema.GraphIndex;
+import dev.shunter.connector.neo4j.schema.GraphTable.StoredColumn;
 import dev.shunter.connector.neo4j.schema.GraphValues;
 import dev.shunter.connector.neo4j.schema.TableDeclaration;
+import dev.shunter.connector.neo4j.schema.UniqueKey;
 import dev.shunter.core.connector.PushdownRejectedException;
-import dev.shunter.core.error.SqlException;
-import dev.shunter.core.error.SqlState;
 import dev.shunter.core.type.Type;
 import dev.shunter.core.type.TypeKind;
-import dev.shunter.core.type.Types;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.Map;
@@ -53,8 +50,7 @@ public record CypherStatement(
   /**
    * A column of the result.
    *
-   * @param storedColumn the column that is returned as stored, or null for a
-   *     computed value
+   * @param storedColumn the column that is returned as stored, or null for a computed value
    * @param scale a computed numeric value arrives as an integer, multiplied by 10 to this power
    */
   public record Output(Type type, @Nullable StoredColumn storedColumn, int scale) {

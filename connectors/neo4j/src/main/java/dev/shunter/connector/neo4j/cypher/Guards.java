@@ -40,7 +40,11 @@ final class Guards {
       case DOUBLE ->
           checkValue(
               property,
-              "(%1$s IS :: FLOAT AND abs(toFloat(%1$s)) <= " + MAXIMUM_FLOAT + " OR %1$s IS :: INTEGER AND abs(toFloat(%1$s)) < " + EXACT_FLOAT_INTEGER_LIMIT + ")",
+              "(%1$s IS :: FLOAT AND abs(toFloat(%1$s)) <= "
+                  + MAXIMUM_FLOAT
+                  + " OR %1$s IS :: INTEGER AND abs(toFloat(%1$s)) < "
+                  + EXACT_FLOAT_INTEGER_LIMIT
+                  + ")",
               "toFloat(%1$s)");
       case NUMERIC -> readNumeric(property, type);
       case TEXT -> checkValue(property, "%1$s IS :: STRING", "%1$s");

@@ -1,14 +1,14 @@
 package dev.shunter.connector.neo4j.cypher;
 
-import dev.shunter.connector.neo4j.schema.UniqueKey;
-import java.util.Set;
 import dev.shunter.connector.neo4j.cypher.Term.Origin;
 import dev.shunter.connector.neo4j.schema.GraphIndex;
+import dev.shunter.connector.neo4j.schema.UniqueKey;
 import dev.shunter.core.expression.Column;
 import dev.shunter.core.expression.ComparisonOperator;
 import dev.shunter.core.expression.Expression;
 import dev.shunter.core.type.TypeKind;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -68,9 +68,14 @@ final class PredicateTranslator {
     if (!isSearchable(left) && !isSearchable(right)) {
       return checkedComparison;
     }
-    String search = formatSearchOperand(left) + " " + operator.getSymbol() + " " + formatSearchOperand(right);
+    String search =
+        formatSearchOperand(left) + " " + operator.getSymbol() + " " + formatSearchOperand(right);
     // A range also contains fractions and out-of-range values, which the checked operands reject.
-    return operator == ComparisonOperator.EQUAL ? search + formatIdCheck(left, " = " + right.getText()) + formatIdCheck(right, " = " + left.getText()) : search + " AND " + checkedComparison;
+    return operator == ComparisonOperator.EQUAL
+        ? search
+            + formatIdCheck(left, " = " + right.getText())
+            + formatIdCheck(right, " = " + left.getText())
+        : search + " AND " + checkedComparison;
   }
 
   /**

@@ -1,6 +1,5 @@
 package dev.shunter.connector.neo4j.cypher;
 
-import dev.shunter.connector.neo4j.schema.UniqueKey;
 import static dev.shunter.connector.sql.UnsupportedPushdownException.requireSupport;
 
 import dev.shunter.connector.neo4j.bolt.Structure;
@@ -8,6 +7,7 @@ import dev.shunter.connector.neo4j.schema.GraphIndex;
 import dev.shunter.connector.neo4j.schema.GraphTypes;
 import dev.shunter.connector.neo4j.schema.GraphValues;
 import dev.shunter.connector.neo4j.schema.TableDeclaration;
+import dev.shunter.connector.neo4j.schema.UniqueKey;
 import dev.shunter.connector.sql.UnsupportedPushdownException;
 import dev.shunter.core.connector.FragmentArguments;
 import dev.shunter.core.error.SqlException;

@@ -9,7 +9,11 @@ import org.jspecify.annotations.Nullable;
  * @param schemaKey identifies the table in the inferred schema; null if its columns are declared
  * @param uniqueKey the constraint on which the table's primary key depends
  */
-public record GraphTable(TableDeclaration declaration, List<StoredColumn> columns, @Nullable String schemaKey, @Nullable UniqueKey uniqueKey) {
+public record GraphTable(
+    TableDeclaration declaration,
+    List<StoredColumn> columns,
+    @Nullable String schemaKey,
+    @Nullable UniqueKey uniqueKey) {
   /**
    * A column's storage.
    *
@@ -17,7 +21,13 @@ public record GraphTable(TableDeclaration declaration, List<StoredColumn> column
    * @param isKey whether it is part of a declared primary key, in which NULL is an error
    * @param schemaKey that of its table
    */
-  public record StoredColumn(String qualifiedName, Source source, String property, @Nullable GraphIndex index, boolean isKey, @Nullable String schemaKey) {
+  public record StoredColumn(
+      String qualifiedName,
+      Source source,
+      String property,
+      @Nullable GraphIndex index,
+      boolean isKey,
+      @Nullable String schemaKey) {
     public boolean isElementId() {
       return property.equals(ColumnDeclaration.ELEMENT_ID);
     }

@@ -48,7 +48,8 @@ public final class GraphTypes {
           TypeKind.JSONB);
 
   private static final Map<Type, Type> WIDER_TYPES =
-      Map.of(Type.BIGINT, Type.DOUBLE, Type.createArray(Type.BIGINT), Type.createArray(Type.DOUBLE));
+      Map.of(
+          Type.BIGINT, Type.DOUBLE, Type.createArray(Type.BIGINT), Type.createArray(Type.DOUBLE));
 
   static {
     SUPPORTED_KINDS.addAll(OPERABLE_KINDS);
@@ -107,7 +108,10 @@ public final class GraphTypes {
     Type widerType = WIDER_TYPES.get(type);
     return widerType != null
             && values.stream()
-                .anyMatch(value -> GraphValues.convertValue(value, type) == null && GraphValues.convertValue(value, widerType) != null)
+                .anyMatch(
+                    value ->
+                        GraphValues.convertValue(value, type) == null
+                            && GraphValues.convertValue(value, widerType) != null)
         ? widerType
         : null;
   }

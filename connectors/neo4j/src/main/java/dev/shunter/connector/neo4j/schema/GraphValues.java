@@ -57,7 +57,8 @@ public final class GraphValues {
         yield integer instanceof Long number && IntegerRange.contains(type, number) ? number : null;
       }
       case DOUBLE ->
-          value instanceof Long number && new BigDecimal(number.doubleValue()).longValueExact() == number
+          value instanceof Long number
+                  && new BigDecimal(number.doubleValue()).longValueExact() == number
               ? Double.valueOf(number.doubleValue())
               : value instanceof Double ? value : null;
       case NUMERIC ->

@@ -78,7 +78,9 @@ public final class PropertySampler {
     return types;
   }
 
-  /** Reads the first elements, and if {@code maySurvey}, surveys a table that is new or has grown. */
+  /**
+   * Reads the first elements, and if {@code maySurvey}, surveys a table that is new or has grown.
+   */
   void sampleTable(String schemaKey, TableDeclaration table, boolean maySurvey) {
     if (schema.getAttributes(schemaKey).isEmpty()) {
       surveyedCounts.remove(schemaKey);

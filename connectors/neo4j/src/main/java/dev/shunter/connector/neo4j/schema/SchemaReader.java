@@ -1,18 +1,17 @@
 package dev.shunter.connector.neo4j.schema;
 
-import dev.shunter.core.connector.SnapshotChangedException;
-import dev.shunter.core.connector.RelationFilter;
-import dev.shunter.core.connector.Discovery;
-import dev.shunter.core.catalog.UnservedRelation;
-import dev.shunter.core.error.SqlState;
-import dev.shunter.core.error.SqlException;
-import java.nio.charset.StandardCharsets;
-import java.util.UUID;
-import java.time.Duration;
 import dev.shunter.connector.neo4j.schema.GraphTable.StoredColumn;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.catalog.TableColumn;
+import dev.shunter.core.catalog.UnservedRelation;
+import dev.shunter.core.connector.Discovery;
+import dev.shunter.core.connector.RelationFilter;
+import dev.shunter.core.connector.SnapshotChangedException;
+import dev.shunter.core.error.SqlException;
+import dev.shunter.core.error.SqlState;
 import dev.shunter.core.type.Type;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -20,7 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.Function;
+import java.util.UUID;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -96,7 +95,9 @@ public final class SchemaReader {
             if (exception.getState() != SqlState.FDW_ERROR) {
               throw exception;
             }
-            unservedRelations.add(new UnservedRelation(backendName, name, "it cannot be read: " + exception.getMessage()));
+            unservedRelations.add(
+                new UnservedRelation(
+                    backendName, name, "it cannot be read: " + exception.getMessage()));
           }
         });
     return new Discovery(tables, unservedRelations);
@@ -134,9 +135,7 @@ public final class SchemaReader {
     }
     List<String> columnNames = columns.stream().map(TableColumn::name).toList();
     List<Integer> primaryKey =
-        schemaKey != null
-            ? List.of(0)
-            : keyNames.stream().map(columnNames::indexOf).toList();
+        schemaKey != null ? List.of(0) : keyNames.stream().map(columnNames::indexOf).toList();
     List<List<Integer>> accessPaths =
         IntStream.range(0, columns.size())
             .filter(
@@ -156,7 +155,9 @@ public final class SchemaReader {
   }
 
   private String computeSchemaKey(TableDeclaration table) {
-    return UUID.nameUUIDFromBytes((databaseId + table.formatPattern("", "", "")).getBytes(StandardCharsets.UTF_8)).toString();
+    return UUID.nameUUIDFromBytes(
+            (databaseId + table.formatPattern("", "", "")).getBytes(StandardCharsets.UTF_8))
+        .toString();
   }
 
   /** Returns a constraint that makes the declared primary key unique. */
@@ -171,7 +172,9 @@ public final class SchemaReader {
 
   private static List<String> listKeyProperties(TableDeclaration table) {
     return table.columns().stream()
-        .filter(column -> table.primaryKey().contains(column.name()) && column.getSource() == Source.ENTITY)
+        .filter(
+            column ->
+                table.primaryKey().contains(column.name()) && column.getSource() == Source.ENTITY)
         .filter(column -> KEY_TYPES.contains(GraphTypes.parseType(column.type())))
         .map(ColumnDeclaration::getProperty)
         .toList();
@@ -212,7 +215,9 @@ public final class SchemaReader {
               ColumnDeclaration.ELEMENT_ID,
               source));
     }
-    types.forEach((property, type) -> columns.add(new ColumnDeclaration(property, type.toString(), null, null)));
+    types.forEach(
+        (property, type) ->
+            columns.add(new ColumnDeclaration(property, type.toString(), null, null)));
     return columns;
   }
 

@@ -1,0 +1,86 @@
+package dev.shunter.systemtest.conformance;
+
+import static dev.shunter.systemtest.support.Conditions.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.mongodb.client.MongoClient;
+import com.mongodb.client.MongoCollection;
+import dev.shunter.sandbox.Engines;
+import dev.shunter.sandbox.Sandbox;
+import dev.shunter.sandbox.SandboxOptions;
+import dev.shunter.sandbox.data.BackendKind;
+import dev.shunter.sandbox.data.DatasetSchema;
+import dev.shunter.sandbox.engine.MongoDbServer;
+import dev.shunter.systemtest.support.SharedFixtures;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.bson.Document;
+import org.junit.jupiter.api.Test;
+
+/** What one planner infers reaches the others, and outlasts the documents and the process. */
+final class MongoSchemaReplicationTest {
+  private static final String COLUMNS_QUERY =
+      "SELECT string_agg(column_name || ' ' || data_type, ', ' ORDER BY ordinal_position)"
+          + " FROM information_schema.columns WHERE table_name = 'items'";
+  private static final String EXPECTED_COLUMNS =
+      "_id bigint, price double precision, ship_to_city text";
+
+  @Test
+  void sharesAndKeepsInferredColumns() throws Exception {
+    SandboxOptions options =
+        SandboxOptions.createBuilder(SharedFixtures.createDirectory("inferred"))
+            .schema(new DatasetSchema(Map.of("store", BackendKind.DOCUMENT_STORE), List.of()))
+            .dataDirectory(SharedFixtures.createDirectory("inferred-data"))
+            .engines(Engines.REAL)
+            .plannerCount(2)
+            .build();
+    try (Sandbox sandbox = Sandbox.up(options);
+        MongoClient client = ((MongoDbServer) sandbox.getServers().getFirst()).openClient()) {
+      MongoCollection<Document> items = client.getDatabase("store").getCollection("items");
+      items.insertMany(
+          IntStream.range(0, 2000)
+              .mapToObj(id -> new Document("_id", id).append("price", 7))
+              .toList());
+      for (int plannerIndex = 0; plannerIndex < 2; plannerIndex++) {
+        assertThat(queryText(sandbox, plannerIndex, "SELECT max(price) FROM store.items"))
+            .isEqualTo("7");
+      }
+
+      // No later sample reads this document.
+      items.replaceOne(
+          new Document("_id", 1000), Document.parse("{price: 7.5, ship_to: {city: 'Ulm'}}"));
+      assertThat(queryText(sandbox, 0, "SELECT price FROM store.items WHERE price = 7.5"))
+          .isEqualTo("7.5");
+      assertThat(queryText(sandbox, 0, "SELECT max(ship_to_city) FROM store.items"))
+          .isEqualTo("Ulm");
+      assertThatThrownBy(() -> queryText(sandbox, 0, "SELECT absent FROM store.items"))
+          .hasFieldOrPropertyWithValue("SQLState", "42703");
+      items.deleteMany(new Document());
+      items.insertOne(Document.parse("{_id: 1, price: 'seven'}"));
+      waitUntil(
+          "the other planner has the columns",
+          Duration.ofSeconds(60),
+          () -> queryText(sandbox, 1, COLUMNS_QUERY).equals(EXPECTED_COLUMNS));
+
+      String plannerName = sandbox.getCluster().planners().getFirst().name();
+      sandbox.kill(plannerName);
+      sandbox.start(plannerName);
+      assertThat(queryText(sandbox, 0, COLUMNS_QUERY)).isEqualTo(EXPECTED_COLUMNS);
+    }
+  }
+
+  private static String queryText(Sandbox sandbox, int plannerIndex, String query)
+      throws SQLException {
+    try (Connection connection = SharedFixtures.openConnection(sandbox, plannerIndex);
+        ResultSet rows = connection.createStatement().executeQuery(query)) {
+      rows.next();
+      return rows.getString(1);
+    }
+  }
+}

@@ -31,8 +31,9 @@ mix. Staleness shows only in the ledger queries.
 - The first run against one PostgreSQL had 26 ledger violations in 366 answers. The writer was wrong:
   it sampled the second key column of `fuel_prices` anew, so its UPDATE matched no row. The lake had
   hidden that, because it overwrites the whole object.
-- The row store's stand-in fell 7.6 s behind in 20 s, with a new DuckDB connection per commit and
-  Nagle's algorithm on its control port. `write_lag_ms` reports such a shortfall.
+- On stand-ins and a busy machine, a writer fell 7.6 s behind in 20 s. After reusing one DuckDB connection and
+  turning off Nagle's algorithm on the control port, one still fell 4.9 s behind in 9 s. The cause is not
+  known. On real engines the lag stayed below 0.8 s. `write_lag_ms` reports it.
 - Keys derive from the position in the schedule, which a locked file reserves 10 s ahead. Reading the
   largest key from each engine would have needed five more implementations.
 

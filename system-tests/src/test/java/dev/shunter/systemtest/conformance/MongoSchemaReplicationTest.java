@@ -41,7 +41,7 @@ final class MongoSchemaReplicationTest {
             .plannerCount(2)
             .build();
     try (Sandbox sandbox = Sandbox.up(options);
-        MongoClient client = ((MongoDbServer) sandbox.getServers().getFirst()).openClient()) {
+        MongoClient client = ((MongoDbServer) sandbox.getServers().getLast()).openClient()) {
       MongoCollection<Document> items = client.getDatabase("store").getCollection("items");
       items.insertMany(
           IntStream.range(0, 2000)

@@ -34,7 +34,8 @@ final class ModelFixture {
 
   void train(Observation observation) {
     Observation stored =
-        ObservationCodec.decodeObservation(ObservationCodec.encodeObservation(observation));
+        ObservationCodec.decodeObservation(
+            ObservationCodec.encodeObservation(observation, Formats.NEWEST));
     ModelDelta delta = Trainer.trainModel(model, List.of(stored));
     model = model.applyDelta(ModelCodec.decodeDelta(ModelCodec.encodeDelta(delta)));
     time += 500;

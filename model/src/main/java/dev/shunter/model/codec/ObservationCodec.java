@@ -1,6 +1,5 @@
 package dev.shunter.model.codec;
 
-import dev.shunter.model.Formats;
 import dev.shunter.model.Observation;
 import dev.shunter.model.RowSample;
 import dev.shunter.model.RowSample.Term;
@@ -9,10 +8,6 @@ import dev.shunter.model.WorkSample;
 /** The stored format of an observation. */
 public final class ObservationCodec {
   private ObservationCodec() {}
-
-  public static byte[] encodeObservation(Observation observation) {
-    return encodeObservation(observation, Formats.NEWEST);
-  }
 
   /** Omits what {@code formatVersion} cannot hold. */
   public static byte[] encodeObservation(Observation observation, int formatVersion) {

@@ -143,7 +143,7 @@ final class CommandProcessor {
           throw new SqlException(SqlState.UNDEFINED_PARAMETER, "there is no parameter $1");
         }
         CancellationToken cancellation = connection.beginStatement();
-        resultWriter.writeResult(statement.execute(List.of(), cancellation), cancellation);
+        sendResult(statement.execute(List.of(), cancellation), cancellation);
       } finally {
         connection.endStatement();
         statement.close();
@@ -181,8 +181,7 @@ final class CommandProcessor {
     }
     registry.addPortal(
         portalName,
-        new Portal(statement.retain(), parameters, resultFormats, false),
-        message.getByteCount());
+        new Portal(statement.retain(), parameters, resultFormats, false));
     writer.begin('2').end();
   }
 
@@ -213,7 +212,7 @@ final class CommandProcessor {
     CancellationToken cancellation = connection.beginStatement();
     try {
       if (!portal.isStarted && portal.statement != null) {
-        startPortal(portal, portal.statement, cancellation);
+        startPortal(name, portal, portal.statement, cancellation);
       } else if (session.getTransactionStatus() == TransactionStatus.FAILED) {
         throw new FailedTransactionException();
       } else if (portal.cursor == null) {
@@ -237,17 +236,20 @@ final class CommandProcessor {
     }
   }
 
-  private void startPortal(Portal portal, SharedStatement statement, CancellationToken cancellation)
+  private void startPortal(String name, Portal portal, SharedStatement statement, CancellationToken cancellation)
       throws IOException {
     portal.isStarted = true;
     StatementResult result = statement.get().execute(portal.parameters, cancellation);
     if (result instanceof StatementResult.Rows rows) {
       portal.cursor = new Cursor(rows.columns(), rows.rows(), false);
-      portal.tag = rows.tag();
+      portal.tag = rows.tag(); registry.reserveResult(name, rows.rows());
     } else {
-      resultWriter.writeResult(result, cancellation);
-    }
-  }
+      sendResult(result, cancellation); } }
+
+/** A client that does not read blocks this call, and keeps the result in memory. */
+private void sendResult(StatementResult result, CancellationToken cancellation) throws IOException {
+Runnable release = registry.reserveUnsentResult(result);
+try { resultWriter.writeResult(result, cancellation); } finally { release.run(); } }
 
   private void processClose(Message message) {
     int kind = message.readByte();

@@ -1,5 +1,6 @@
 package dev.shunter.pgwire;
 
+import java.util.Objects;
 import dev.shunter.core.concurrent.CancellationToken;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
@@ -20,7 +21,7 @@ import org.slf4j.LoggerFactory;
 final class Connection implements ClientConnection {
   private static final Logger LOGGER = LoggerFactory.getLogger(Connection.class);
   private static final long NO_DEADLINE = Long.MAX_VALUE;
-  private static final long DISCONNECT_CHECK_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
+  private static final long DISCONNECT_CHECK_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
   private static final long TERMINATION_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
   private static final Map<String, String> DEFAULT_PARAMETERS =
       Map.of(
@@ -37,9 +38,9 @@ final class Connection implements ClientConnection {
   private final Socket socket;
   private final int processId;
   private final int secretKey;
-  private final MessageReader reader;
+  private final MessageReader reader = new MessageReader();
   private final MessageWriter writer = new MessageWriter();
-  private final StatementRegistry registry;
+  private @Nullable StatementRegistry registry;
   private final Map<String, String> reportedParameters = new HashMap<>(DEFAULT_PARAMETERS);
   private final Map<String, String> pendingParameters = new LinkedHashMap<>(DEFAULT_PARAMETERS);
   private Map<String, String> startupParameters = Map.of();
@@ -59,8 +60,7 @@ final class Connection implements ClientConnection {
     this.socket = socket;
     this.processId = processId;
     this.secretKey = secretKey;
-    reader = new MessageReader(server.getMemoryBudget());
-    registry = new StatementRegistry(server.getMemoryBudget());
+    
     closeDeadlineNanos = System.nanoTime() + server.getOptions().authenticationTimeout().toNanos();
   }
 
@@ -71,8 +71,7 @@ final class Connection implements ClientConnection {
       socket.setKeepAlive(true);
       Map<String, String> parameters = new Handshake(server, socket, reader, writer).negotiate();
       if (parameters != null) {
-        startupParameters = parameters;
-        runSession();
+        startupParameters = parameters; server.finishHandshake(this); runSession();
       }
     } catch (SqlException exception) {
       sendFatalError(exception);
@@ -85,7 +84,6 @@ final class Connection implements ClientConnection {
     } catch (RuntimeException | Error exception) {
       sendFatalError(ErrorMessages.convertToSqlException(exception));
     } finally {
-      reader.close();
       closeSocket();
     }
   }
@@ -94,7 +92,8 @@ final class Connection implements ClientConnection {
     if (!server.getSessionPermits().tryAcquire()) {
       throw new SqlException(SqlState.TOO_MANY_CONNECTIONS, "sorry, too many clients already");
     }
-    try (Session session = server.getFactory().openSession(this)) {
+    MemoryBudget.Account account = server.getMemoryBudget().openAccount(startupParameters.getOrDefault("user", ""));
+reader.setAccount(account); registry = new StatementRegistry(account); try (Session session = server.getFactory().openSession(this)) {
       synchronized (this) {
         closeDeadlineNanos = terminationReason == null ? NO_DEADLINE : closeDeadlineNanos;
       }
@@ -104,7 +103,7 @@ final class Connection implements ClientConnection {
           .processMessages(server.getOptions().messageByteLimit());
     } finally {
       server.getSessionPermits().release();
-      registry.closeAll();
+      getRegistry().closeAll(); reader.close(); account.close();
     }
   }
 
@@ -129,7 +128,7 @@ final class Connection implements ClientConnection {
 
   @Override
   public StatementRegistry getRegistry() {
-    return registry;
+    return Objects.requireNonNull(registry);
   }
 
   @Override

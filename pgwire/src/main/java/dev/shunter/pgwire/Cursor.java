@@ -90,7 +90,9 @@ public final class Cursor {
     return rows instanceof RowRange range && range.isBinary();
   }
 
-  void close() {
+  long estimateByteCount() { return source.estimateReaderByteCount(); }
+
+void close() {
     source.close();
   }
 

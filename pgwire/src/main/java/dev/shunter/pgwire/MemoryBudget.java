@@ -1,43 +1,73 @@
 package dev.shunter.pgwire;
 
+import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.Map;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
-import java.util.concurrent.atomic.AtomicLong;
-
 /**
- * The memory that all connections together may hold for large messages: while receiving them, and
- * in the statements and portals that they create. Small messages are free, so that they keep
- * working when the budget is exhausted. Thread-safe.
+ * The memory that all connections together hold in messages, statements, portals and unsent results.
+ * A user gets at most three quarters of what the other users leave. Thread-safe.
  */
 final class MemoryBudget {
-  private static final int FREE_BYTE_COUNT = 32 * 1024;
+  /** Objects of which a connection has only one are free up to this size, so look-ups take no lock. */
+  static final int FREE_BYTE_COUNT = 32 * 1024;
 
-  private final AtomicLong availableByteCount;
+  private final Map<String, Account> accounts = new HashMap<>();
+  private long availableByteCount;
 
-  MemoryBudget(long byteLimit) {
-    availableByteCount = new AtomicLong(byteLimit);
+  MemoryBudget(long byteLimit) { availableByteCount = byteLimit; }
+
+  /** Returns the charge for an object of {@code byteCount} bytes of which a connection has only one. */
+  static long waiveIfSmall(long byteCount) { return byteCount > FREE_BYTE_COUNT ? byteCount : 0; }
+
+  /** Returns the account of {@code user}, which each caller must close once. */
+  synchronized Account openAccount(String user) {
+    Account account = accounts.computeIfAbsent(user, Account::new);
+    account.connectionCount++;
+    return account;
   }
 
-  /** Reserves memory for an object of {@code byteCount} bytes, or throws SQLSTATE 53200. */
-  void reserve(int byteCount) {
-    replace(0, byteCount);
-  }
+  /** The memory of one user's connections. */
+  final class Account implements AutoCloseable {
+    private final String user;
+    private final Map<Object, Integer> referenceCounts = new IdentityHashMap<>();
+    private long usedByteCount;
+    private int connectionCount;
 
-  void release(int byteCount) {
-    replace(byteCount, 0);
-  }
+    private Account(String user) { this.user = user; }
 
-  /** Changes the size of a reservation, or throws SQLSTATE 53200 and keeps the old size. */
-  void replace(int oldByteCount, int newByteCount) {
-    long increase = getCharge(newByteCount) - getCharge(oldByteCount);
-    if (increase != 0 && availableByteCount.addAndGet(-increase) < 0 && increase > 0) {
-      availableByteCount.addAndGet(increase);
-      throw new SqlException(
-          SqlState.OUT_OF_MEMORY, "the server's memory for large messages is exhausted");
+    /** Reserves {@code byteCount} bytes or throws SQLSTATE 53200; a negative count releases them. */
+    void reserveBytes(long byteCount) {
+      if (byteCount == 0) { return; }
+      synchronized (MemoryBudget.this) {
+        long userLimit = (availableByteCount + usedByteCount) / 4 * 3;
+        if (byteCount > 0 && usedByteCount + byteCount > userLimit) {
+          throw new SqlException(SqlState.OUT_OF_MEMORY, "the messages, prepared statements and cursors of role \"%s\" exceed %d bytes".formatted(user, userLimit))
+            .withHint("Close cursors, deallocate statements or read pending results.");
+        }
+        usedByteCount += byteCount;
+        availableByteCount -= byteCount;
+      }
     }
-  }
 
-  private static long getCharge(int byteCount) {
-    return byteCount > FREE_BYTE_COUNT ? byteCount : 0;
+    /** Reserves the memory of a statement, and returns the action that releases it. */
+    Runnable reserveStatement(PreparedStatement.Footprint footprint) {
+      Object shared = footprint.sharedObject();
+      synchronized (MemoryBudget.this) {
+        reserveBytes(footprint.ownByteCount() + (referenceCounts.containsKey(shared) ? 0 : footprint.sharedByteCount()));
+        referenceCounts.merge(shared, 1, Integer::sum);
+      }
+      return () -> {
+        synchronized (MemoryBudget.this) {
+          boolean isLast = referenceCounts.computeIfPresent(shared, (_, count) -> count == 1 ? null : count - 1) == null;
+          reserveBytes(-footprint.ownByteCount() - (isLast ? footprint.sharedByteCount() : 0));
+        }
+      };
+    }
+
+    @Override public void close() {
+      synchronized (MemoryBudget.this) { if (--connectionCount == 0) { accounts.remove(user); } }
+    }
   }
 }

@@ -1,5 +1,6 @@
 package dev.shunter.pgwire;
 
+import org.jspecify.annotations.Nullable;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
 import java.io.EOFException;
@@ -15,7 +16,10 @@ final class MessageReader {
   private static final int INITIAL_CAPACITY = 4096;
   private static final int READ_AHEAD_BYTE_LIMIT = 64 * 1024;
 
-  private final MemoryBudget budget;
+  /** The decoded values and tokens of a message take several times its size. */
+private static final int DECODED_SIZE_FACTOR = 4;
+
+private MemoryBudget.@Nullable Account account;
   private ClientEncoding encoding = ClientEncoding.UTF8;
   private InputStream input = InputStream.nullInputStream();
   private byte[] buffer = new byte[INITIAL_CAPACITY];
@@ -28,9 +32,8 @@ final class MessageReader {
   private boolean isReadingAhead;
   private byte[] readAheadBytes = {};
 
-  MessageReader(MemoryBudget budget) {
-    this.budget = budget;
-  }
+  /** Charges large messages to {@code newAccount}; those before authentication are all small. */
+void setAccount(MemoryBudget.Account newAccount) { account = newAccount; }
 
   void setEncoding(ClientEncoding newEncoding) {
     encoding = newEncoding;
@@ -38,8 +41,9 @@ final class MessageReader {
 
   /** Returns the buffer's memory to the budget. No message may be read afterwards. */
   void close() {
-    budget.release(buffer.length);
-  }
+    reserveCapacity(0); }
+
+private void reserveCapacity(int capacity) { if (account != null) { account.reserveBytes(DECODED_SIZE_FACTOR * (MemoryBudget.waiveIfSmall(capacity) - MemoryBudget.waiveIfSmall(buffer.length))); } }
 
   void setInput(InputStream newInput) {
     input = newInput;
@@ -146,7 +150,7 @@ final class MessageReader {
   private void moveToBuffer(int capacity) {
     byte[] target = buffer;
     if (capacity != buffer.length) {
-      budget.replace(buffer.length, capacity);
+      reserveCapacity(capacity);
       target = new byte[capacity];
     }
     int byteCount = limit - position;

@@ -1,5 +1,6 @@
 package dev.shunter.pgwire;
 
+import java.util.LinkedHashSet;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
 import java.io.IOException;
@@ -21,10 +22,10 @@ import org.slf4j.LoggerFactory;
 public final class PgServer implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(PgServer.class);
   private static final int ACCEPT_BACKLOG = 4096;
-  private static final Duration SUPERVISION_INTERVAL = Duration.ofMillis(100);
+  private static final Duration SUPERVISION_INTERVAL = Duration.ofMillis(20);
 
   /** Sockets beyond the connection limit: for cancel requests, and to report the limit. */
-  private static final int EXTRA_SOCKET_COUNT = 1024;
+private static final int EXTRA_SOCKET_COUNT = 1024;
 
   private final PgServerOptions options;
   private final SessionFactory factory;
@@ -33,7 +34,12 @@ public final class PgServer implements AutoCloseable {
   private final MemoryBudget memoryBudget;
   private final SecureRandom random = new SecureRandom();
   private final Map<Integer, Connection> connections = new ConcurrentHashMap<>();
-  private final ScheduledExecutorService supervisor =
+  
+
+/** The connections that have not authenticated, oldest first. Guarded by itself. */
+private final LinkedHashSet<Connection> handshakes = new LinkedHashSet<>();
+
+private final ScheduledExecutorService supervisor =
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("pgwire-supervisor").daemon().factory());
 
@@ -41,7 +47,7 @@ public final class PgServer implements AutoCloseable {
     this.options = options;
     this.factory = factory;
     sessionPermits = new Semaphore(options.connectionLimit());
-    memoryBudget = new MemoryBudget(options.totalMessageByteLimit());
+    memoryBudget = new MemoryBudget(options.clientMemoryLimit());
     serverSocket =
         new ServerSocket(
             options.address().getPort(), ACCEPT_BACKLOG, options.address().getAddress());
@@ -109,7 +115,12 @@ public final class PgServer implements AutoCloseable {
     return sessionPermits;
   }
 
-  private void acceptConnections() {
+  void finishHandshake(Connection connection) { synchronized (handshakes) { handshakes.remove(connection); } }
+
+/** Refusing the new socket instead would let idle sockets block every login and cancel request. */
+private void closeOldestHandshake() { synchronized (handshakes) { if (!handshakes.isEmpty()) { handshakes.removeFirst().closeSocket(); } } }
+
+private void acceptConnections() {
     while (!serverSocket.isClosed()) {
       try {
         startConnection(serverSocket.accept());
@@ -122,17 +133,14 @@ public final class PgServer implements AutoCloseable {
     }
   }
 
-  private void startConnection(Socket socket) throws IOException {
-    if (connections.size() >= options.connectionLimit() + EXTRA_SOCKET_COUNT) {
-      socket.close();
-      return;
-    }
+  private void startConnection(Socket socket) {
+    if (connections.size() >= options.connectionLimit() + EXTRA_SOCKET_COUNT) { closeOldestHandshake(); }
     int processId;
     do {
       processId = random.nextInt(1, Integer.MAX_VALUE);
     } while (connections.containsKey(processId));
     Connection connection = new Connection(this, socket, processId, random.nextInt());
-    connections.put(processId, connection);
+    connections.put(processId, connection); synchronized (handshakes) { handshakes.add(connection); }
     Thread.ofVirtual()
         .name("connection-" + processId)
         .start(
@@ -140,7 +148,7 @@ public final class PgServer implements AutoCloseable {
               try {
                 connection.serveClient();
               } finally {
-                connections.remove(connection.getProcessId());
+                finishHandshake(connection); connections.remove(connection.getProcessId());
               }
             });
   }

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param connectionLimit the maximum number of authenticated connections
  * @param messageByteLimit the maximum size of a message from an authenticated client
- * @param totalMessageByteLimit the memory of all large messages, statements and portals together
+ * @param clientMemoryLimit the bytes of all messages, statements, portals and unsent results together
  * @param tlsContext if present, clients must use TLS
  */
 public record PgServerOptions(
@@ -18,7 +18,7 @@ public record PgServerOptions(
     int connectionLimit,
     Duration authenticationTimeout,
     int messageByteLimit,
-    long totalMessageByteLimit,
+    long clientMemoryLimit,
     @Nullable SSLContext tlsContext) {
   /** Creates options without TLS, for 5,000 connections and messages of up to 256 MiB. */
   public PgServerOptions(InetSocketAddress address) {

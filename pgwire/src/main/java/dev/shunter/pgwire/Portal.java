@@ -13,7 +13,7 @@ final class Portal {
   @Nullable Cursor cursor;
   String tag = "SELECT";
   boolean isStarted;
-  int reservedByteCount;
+  long reservedByteCount;
 
   Portal(
       @Nullable SharedStatement statement,

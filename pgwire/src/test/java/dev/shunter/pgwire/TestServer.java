@@ -35,7 +35,7 @@ final class TestServer implements SessionFactory, AutoCloseable {
                 connectionLimit,
                 timeout,
                 MESSAGE_BYTE_LIMIT,
-                3L * MESSAGE_BYTE_LIMIT,
+                8L * MESSAGE_BYTE_LIMIT,
                 null),
             this);
   }

@@ -10,7 +10,9 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A template with the literals of one text. Immutable. */
-public final class PreparedQuery {
+public final class PreparedQuery { private static final int LITERAL_BYTE_COUNT = 48;
+
+
   private final QueryTemplate template;
   private final StatementText text;
   private final List<LiteralSlot> slots;
@@ -34,7 +36,11 @@ public final class PreparedQuery {
     return rowLimit == null ? template : template.getLimitedVariant();
   }
 
-  public StatementText getText() {
+  /** Estimates the heap that the text and its literals retain, without the template. */
+public long estimateByteCount() { long byteCount = 2L * text.source().length();
+for (LiteralSlot slot : slots) { byteCount += LITERAL_BYTE_COUNT * (1L + slot.texts().size()); } return byteCount; }
+
+public StatementText getText() {
     return text;
   }
 

@@ -16,8 +16,7 @@ final class TemplateCache {
   private static final long MAXIMUM_WEIGHT = 64L << 20;
 
   private static final int ENTRY_WEIGHT = 500;
-  private static final int CHARACTER_WEIGHT = 20;
-  private static final int COLUMN_WEIGHT = 100;
+  
 
   private record Shape(String text, TemplateEnvironment environment, Laziness laziness) {}
 
@@ -62,13 +61,6 @@ final class TemplateCache {
   }
 
   private static int estimateWeight(Variant variant, QueryTemplate template) {
-    long characterCount =
-        variant.shape().text().length() + (long) variant.observations().toString().length();
-    return Math.clamp(
-        ENTRY_WEIGHT
-            + CHARACTER_WEIGHT * characterCount
-            + (long) COLUMN_WEIGHT * template.getColumnCount(),
-        0,
-        Integer.MAX_VALUE);
+    return Math.clamp(template.estimateByteCount() + variant.observations().toString().length(), 0, Integer.MAX_VALUE);
   }
 }

@@ -9,7 +9,10 @@ public interface BatchSource extends AutoCloseable {
   /** Starts a new pass over the batches. */
   Iterator<Batch> readBatches();
 
-  /** Releases the memory and files. */
+  /** Estimates the heap that an idle reader keeps in use even when the node is short of memory. */
+default long estimateReaderByteCount() { return 0; }
+
+/** Releases the memory and files. */
   @Override
   void close();
 }

@@ -75,7 +75,9 @@ public final class BatchBuffer implements BatchSource, Iterable<Batch> {
     return byteCount;
   }
 
-  public int getBatchCount() {
+  @Override public long estimateReaderByteCount() { return Math.min(getByteCount(), MAXIMUM_BATCH_BYTE_COUNT); }
+
+public int getBatchCount() {
     return entries.size();
   }
 

@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
  * nothing in any backend: every query takes its own snapshots, as in READ COMMITTED.
  */
 final class Transaction {
-  private record Savepoint(String name, SessionSettings.Snapshot settings) {}
+  /** {@code totalByteCount} is the memory of this savepoint and all earlier ones. */
+private record Savepoint(String name, SessionSettings.Snapshot settings, long totalByteCount) {}
 
   private static final int SAVEPOINT_LIMIT = 10_000;
 
@@ -150,7 +151,9 @@ final class Transaction {
           SqlState.PROGRAM_LIMIT_EXCEEDED,
           "a transaction can have at most " + SAVEPOINT_LIMIT + " savepoints");
     }
-    savepoints.add(new Savepoint(name, settings.getSnapshot()));
+    long totalByteCount = 2 * settings.getValues().estimateByteCount() + (savepoints.isEmpty() ? 0 : savepoints.getLast().totalByteCount());
+connection.getRegistry().setSessionByteCount(totalByteCount);
+savepoints.add(new Savepoint(name, settings.getSnapshot(), totalByteCount));
   }
 
   void releaseSavepoint(String name) {
@@ -182,7 +185,7 @@ final class Transaction {
       settings.restoreSnapshot(startSettings);
     }
     startSettings = null;
-    savepoints.clear();
+    connection.getRegistry().setSessionByteCount(0); savepoints.clear();
     isolationLevel = null;
     readBackends.clear();
     status = TransactionStatus.IDLE;

@@ -180,8 +180,7 @@ final class CommandProcessor {
       registry.closePortal(portalName);
     }
     registry.addPortal(
-        portalName,
-        new Portal(statement.retain(), parameters, resultFormats, false));
+        portalName, new Portal(statement.retain(), parameters, resultFormats, false));
     writer.begin('2').end();
   }
 
@@ -236,20 +235,30 @@ final class CommandProcessor {
     }
   }
 
-  private void startPortal(String name, Portal portal, SharedStatement statement, CancellationToken cancellation)
+  private void startPortal(
+      String name, Portal portal, SharedStatement statement, CancellationToken cancellation)
       throws IOException {
     portal.isStarted = true;
     StatementResult result = statement.get().execute(portal.parameters, cancellation);
     if (result instanceof StatementResult.Rows rows) {
       portal.cursor = new Cursor(rows.columns(), rows.rows(), false);
-      portal.tag = rows.tag(); registry.reserveResult(name, rows.rows());
+      portal.tag = rows.tag();
+      registry.reserveResult(name, rows.rows());
     } else {
-      sendResult(result, cancellation); } }
+      sendResult(result, cancellation);
+    }
+  }
 
-/** A client that does not read blocks this call, and keeps the result in memory. */
-private void sendResult(StatementResult result, CancellationToken cancellation) throws IOException {
-Runnable release = registry.reserveUnsentResult(result);
-try { resultWriter.writeResult(result, cancellation); } finally { release.run(); } }
+  /** A client that does not read blocks this call, and keeps the result in memory. */
+  private void sendResult(StatementResult result, CancellationToken cancellation)
+      throws IOException {
+    Runnable release = registry.reserveUnsentResult(result);
+    try {
+      resultWriter.writeResult(result, cancellation);
+    } finally {
+      release.run();
+    }
+  }
 
   private void processClose(Message message) {
     int kind = message.readByte();

@@ -1,6 +1,5 @@
 package dev.shunter.pgwire;
 
-import java.util.Objects;
 import dev.shunter.core.concurrent.CancellationToken;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
@@ -11,6 +10,7 @@ import java.net.Socket;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -60,7 +60,7 @@ final class Connection implements ClientConnection {
     this.socket = socket;
     this.processId = processId;
     this.secretKey = secretKey;
-    
+
     closeDeadlineNanos = System.nanoTime() + server.getOptions().authenticationTimeout().toNanos();
   }
 
@@ -71,7 +71,9 @@ final class Connection implements ClientConnection {
       socket.setKeepAlive(true);
       Map<String, String> parameters = new Handshake(server, socket, reader, writer).negotiate();
       if (parameters != null) {
-        startupParameters = parameters; server.finishHandshake(this); runSession();
+        startupParameters = parameters;
+        server.finishHandshake(this);
+        runSession();
       }
     } catch (SqlException exception) {
       sendFatalError(exception);
@@ -92,8 +94,11 @@ final class Connection implements ClientConnection {
     if (!server.getSessionPermits().tryAcquire()) {
       throw new SqlException(SqlState.TOO_MANY_CONNECTIONS, "sorry, too many clients already");
     }
-    MemoryBudget.Account account = server.getMemoryBudget().openAccount(startupParameters.getOrDefault("user", ""));
-reader.setAccount(account); registry = new StatementRegistry(account); try (Session session = server.getFactory().openSession(this)) {
+    MemoryBudget.Account account =
+        server.getMemoryBudget().openAccount(startupParameters.getOrDefault("user", ""));
+    reader.setAccount(account);
+    registry = new StatementRegistry(account);
+    try (Session session = server.getFactory().openSession(this)) {
       synchronized (this) {
         closeDeadlineNanos = terminationReason == null ? NO_DEADLINE : closeDeadlineNanos;
       }
@@ -103,7 +108,9 @@ reader.setAccount(account); registry = new StatementRegistry(account); try (Sess
           .processMessages(server.getOptions().messageByteLimit());
     } finally {
       server.getSessionPermits().release();
-      getRegistry().closeAll(); reader.close(); account.close();
+      getRegistry().closeAll();
+      reader.close();
+      account.close();
     }
   }
 

@@ -90,9 +90,11 @@ public final class Cursor {
     return rows instanceof RowRange range && range.isBinary();
   }
 
-  long estimateByteCount() { return source.estimateReaderByteCount(); }
+  long estimateByteCount() {
+    return source.estimateReaderByteCount();
+  }
 
-void close() {
+  void close() {
     source.close();
   }
 

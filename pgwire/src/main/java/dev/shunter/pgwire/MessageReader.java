@@ -1,6 +1,5 @@
 package dev.shunter.pgwire;
 
-import org.jspecify.annotations.Nullable;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
 import java.io.EOFException;
@@ -10,6 +9,7 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
+import org.jspecify.annotations.Nullable;
 
 /** Splits the input of a connection into messages. */
 final class MessageReader {
@@ -17,9 +17,9 @@ final class MessageReader {
   private static final int READ_AHEAD_BYTE_LIMIT = 64 * 1024;
 
   /** The decoded values and tokens of a message take several times its size. */
-private static final int DECODED_SIZE_FACTOR = 4;
+  private static final int DECODED_SIZE_FACTOR = 4;
 
-private MemoryBudget.@Nullable Account account;
+  private MemoryBudget.@Nullable Account account;
   private ClientEncoding encoding = ClientEncoding.UTF8;
   private InputStream input = InputStream.nullInputStream();
   private byte[] buffer = new byte[INITIAL_CAPACITY];
@@ -33,7 +33,9 @@ private MemoryBudget.@Nullable Account account;
   private byte[] readAheadBytes = {};
 
   /** Charges large messages to {@code newAccount}; those before authentication are all small. */
-void setAccount(MemoryBudget.Account newAccount) { account = newAccount; }
+  void setAccount(MemoryBudget.Account newAccount) {
+    account = newAccount;
+  }
 
   void setEncoding(ClientEncoding newEncoding) {
     encoding = newEncoding;
@@ -41,9 +43,16 @@ void setAccount(MemoryBudget.Account newAccount) { account = newAccount; }
 
   /** Returns the buffer's memory to the budget. No message may be read afterwards. */
   void close() {
-    reserveCapacity(0); }
+    reserveCapacity(0);
+  }
 
-private void reserveCapacity(int capacity) { if (account != null) { account.reserveBytes(DECODED_SIZE_FACTOR * (MemoryBudget.waiveIfSmall(capacity) - MemoryBudget.waiveIfSmall(buffer.length))); } }
+  private void reserveCapacity(int capacity) {
+    if (account != null) {
+      account.reserveBytes(
+          DECODED_SIZE_FACTOR
+              * (MemoryBudget.waiveIfSmall(capacity) - MemoryBudget.waiveIfSmall(buffer.length)));
+    }
+  }
 
   void setInput(InputStream newInput) {
     input = newInput;

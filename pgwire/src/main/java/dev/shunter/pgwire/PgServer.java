@@ -1,6 +1,5 @@
 package dev.shunter.pgwire;
 
-import java.util.LinkedHashSet;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
 import java.io.IOException;
@@ -8,6 +7,7 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
@@ -25,7 +25,7 @@ public final class PgServer implements AutoCloseable {
   private static final Duration SUPERVISION_INTERVAL = Duration.ofMillis(20);
 
   /** Sockets beyond the connection limit: for cancel requests, and to report the limit. */
-private static final int EXTRA_SOCKET_COUNT = 1024;
+  private static final int EXTRA_SOCKET_COUNT = 1024;
 
   private final PgServerOptions options;
   private final SessionFactory factory;
@@ -34,12 +34,11 @@ private static final int EXTRA_SOCKET_COUNT = 1024;
   private final MemoryBudget memoryBudget;
   private final SecureRandom random = new SecureRandom();
   private final Map<Integer, Connection> connections = new ConcurrentHashMap<>();
-  
 
-/** The connections that have not authenticated, oldest first. Guarded by itself. */
-private final LinkedHashSet<Connection> handshakes = new LinkedHashSet<>();
+  /** The connections that have not authenticated, oldest first. Guarded by itself. */
+  private final LinkedHashSet<Connection> handshakes = new LinkedHashSet<>();
 
-private final ScheduledExecutorService supervisor =
+  private final ScheduledExecutorService supervisor =
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("pgwire-supervisor").daemon().factory());
 
@@ -115,12 +114,24 @@ private final ScheduledExecutorService supervisor =
     return sessionPermits;
   }
 
-  void finishHandshake(Connection connection) { synchronized (handshakes) { handshakes.remove(connection); } }
+  void finishHandshake(Connection connection) {
+    synchronized (handshakes) {
+      handshakes.remove(connection);
+    }
+  }
 
-/** Refusing the new socket instead would let idle sockets block every login and cancel request. */
-private void closeOldestHandshake() { synchronized (handshakes) { if (!handshakes.isEmpty()) { handshakes.removeFirst().closeSocket(); } } }
+  /**
+   * Refusing the new socket instead would let idle sockets block every login and cancel request.
+   */
+  private void closeOldestHandshake() {
+    synchronized (handshakes) {
+      if (!handshakes.isEmpty()) {
+        handshakes.removeFirst().closeSocket();
+      }
+    }
+  }
 
-private void acceptConnections() {
+  private void acceptConnections() {
     while (!serverSocket.isClosed()) {
       try {
         startConnection(serverSocket.accept());
@@ -134,13 +145,18 @@ private void acceptConnections() {
   }
 
   private void startConnection(Socket socket) {
-    if (connections.size() >= options.connectionLimit() + EXTRA_SOCKET_COUNT) { closeOldestHandshake(); }
+    if (connections.size() >= options.connectionLimit() + EXTRA_SOCKET_COUNT) {
+      closeOldestHandshake();
+    }
     int processId;
     do {
       processId = random.nextInt(1, Integer.MAX_VALUE);
     } while (connections.containsKey(processId));
     Connection connection = new Connection(this, socket, processId, random.nextInt());
-    connections.put(processId, connection); synchronized (handshakes) { handshakes.add(connection); }
+    connections.put(processId, connection);
+    synchronized (handshakes) {
+      handshakes.add(connection);
+    }
     Thread.ofVirtual()
         .name("connection-" + processId)
         .start(
@@ -148,7 +164,8 @@ private void acceptConnections() {
               try {
                 connection.serveClient();
               } finally {
-                finishHandshake(connection); connections.remove(connection.getProcessId());
+                finishHandshake(connection);
+                connections.remove(connection.getProcessId());
               }
             });
   }

@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param connectionLimit the maximum number of authenticated connections
  * @param messageByteLimit the maximum size of a message from an authenticated client
- * @param clientMemoryLimit the bytes of all messages, statements, portals and unsent results together
+ * @param clientMemoryLimit the bytes of all messages, statements, portals and unsent results
+ *     together
  * @param tlsContext if present, clients must use TLS
  */
 public record PgServerOptions(

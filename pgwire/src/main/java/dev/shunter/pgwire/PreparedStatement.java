@@ -7,9 +7,8 @@ import org.jspecify.annotations.Nullable;
 
 /** An analyzed statement, which may be executed any number of times. */
 public interface PreparedStatement {
-/** The estimated memory of a statement; a user pays once for each {@code sharedObject}. */
-record Footprint(long ownByteCount, Object sharedObject, long sharedByteCount) {}
-
+  /** The estimated memory of a statement; a user pays once for each {@code sharedObject}. */
+  record Footprint(long ownByteCount, Object sharedObject, long sharedByteCount) {}
 
   /** Returns the resolved type of every parameter. */
   List<Type> getParameterTypes();
@@ -26,8 +25,10 @@ record Footprint(long ownByteCount, Object sharedObject, long sharedByteCount) {
   StatementResult execute(List<@Nullable Object> parameters, CancellationToken cancellation);
 
   /** Estimates the memory that the statement retains, given the size of its text. */
-default Footprint estimateFootprint(int textByteCount) { return new Footprint(textByteCount, this, 0); }
+  default Footprint estimateFootprint(int textByteCount) {
+    return new Footprint(textByteCount, this, 0);
+  }
 
-/** Releases the statement's resources, once neither a name nor a portal refers to it. */
+  /** Releases the statement's resources, once neither a name nor a portal refers to it. */
   default void close() {}
 }

@@ -1,9 +1,9 @@
 package dev.shunter.pgwire;
 
-import dev.shunter.core.vector.BatchSource;
-import dev.shunter.core.vector.ObjectVector;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
+import dev.shunter.core.vector.BatchSource;
+import dev.shunter.core.vector.ObjectVector;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -17,25 +17,34 @@ public final class StatementRegistry {
   static final int STATEMENT_LIMIT = 10_000;
   static final int PORTAL_LIMIT = 1_000;
 
-  private static final int PORTAL_BYTE_COUNT = 256; private static final int VALUE_BYTE_COUNT = 32;
+  private static final int PORTAL_BYTE_COUNT = 256;
+  private static final int VALUE_BYTE_COUNT = 32;
 
-private final MemoryBudget.Account account;
+  private final MemoryBudget.Account account;
   private final Map<String, SharedStatement> statements = new HashMap<>();
   private final Map<String, Portal> portals = new HashMap<>();
 
   private long sessionByteCount;
 
-StatementRegistry(MemoryBudget.Account account) { this.account = account; }
+  StatementRegistry(MemoryBudget.Account account) {
+    this.account = account;
+  }
 
-/** Sets the memory of the session's other state, or throws SQLSTATE 53200. */
-public void setSessionByteCount(long byteCount) { account.reserveBytes(byteCount - sessionByteCount); sessionByteCount = byteCount; }
+  /** Sets the memory of the session's other state, or throws SQLSTATE 53200. */
+  public void setSessionByteCount(long byteCount) {
+    account.reserveBytes(byteCount - sessionByteCount);
+    sessionByteCount = byteCount;
+  }
 
   /**
    * Takes ownership of {@code statement}, also if it is refused.
    *
    * @param byteCount the size of the statement's text
    */
-  public void addStatement(String name, PreparedStatement statement, int byteCount) { Runnable release; try { if (statements.containsKey(name)) {
+  public void addStatement(String name, PreparedStatement statement, int byteCount) {
+    Runnable release;
+    try {
+      if (statements.containsKey(name)) {
         throw new SqlException(
             SqlState.DUPLICATE_PREPARED_STATEMENT,
             "prepared statement \"" + name + "\" already exists");
@@ -44,8 +53,13 @@ public void setSessionByteCount(long byteCount) { account.reserveBytes(byteCount
         throw createLimitError(STATEMENT_LIMIT + " prepared statements");
       }
       PreparedStatement.Footprint footprint = statement.estimateFootprint(byteCount);
-boolean isFree = name.isEmpty() && MemoryBudget.waiveIfSmall(footprint.ownByteCount() + footprint.sharedByteCount()) == 0;
-release = isFree ? () -> {} : account.reserveStatement(footprint); } catch (SqlException refusal) { statement.close();
+      boolean isFree =
+          name.isEmpty()
+              && MemoryBudget.waiveIfSmall(footprint.ownByteCount() + footprint.sharedByteCount())
+                  == 0;
+      release = isFree ? () -> {} : account.reserveStatement(footprint);
+    } catch (SqlException refusal) {
+      statement.close();
       throw refusal;
     }
     statements.put(name, new SharedStatement(statement, release));
@@ -76,21 +90,47 @@ release = isFree ? () -> {} : account.reserveStatement(footprint); } catch (SqlE
         new Portal(null, List.of(), isBinary ? FormatCodes.BINARY : FormatCodes.TEXT, isHoldable);
     portal.cursor = new Cursor(result.columns(), result.rows(), isBinary);
     portal.isStarted = true;
-    addPortal(name, portal); }
+    addPortal(name, portal);
+  }
 
-/** Charges the result that the portal {@code name} has got, or closes the portal and throws. */
-void reserveResult(String name, BatchSource rows) {
-long byteCount = name.isEmpty() ? MemoryBudget.waiveIfSmall(rows.estimateReaderByteCount()) : rows.estimateReaderByteCount();
-try { account.reserveBytes(byteCount); } catch (SqlException refusal) { closePortal(name); throw refusal; }
-getPortal(name).reservedByteCount += byteCount; }
+  /** Charges the result that the portal {@code name} has got, or closes the portal and throws. */
+  void reserveResult(String name, BatchSource rows) {
+    long byteCount =
+        name.isEmpty()
+            ? MemoryBudget.waiveIfSmall(rows.estimateReaderByteCount())
+            : rows.estimateReaderByteCount();
+    try {
+      account.reserveBytes(byteCount);
+    } catch (SqlException refusal) {
+      closePortal(name);
+      throw refusal;
+    }
+    getPortal(name).reservedByteCount += byteCount;
+  }
 
-/** Charges a result that is about to be sent, or closes it and throws. Returns the action that ends the charge. */
-Runnable reserveUnsentResult(StatementResult result) {
-BatchSource rows = switch (result) { case StatementResult.Rows selected -> selected.rows(); case StatementResult.CopyOut copy -> copy.rows(); default -> null; };
-if (rows == null) { return () -> {}; }
-long byteCount = MemoryBudget.waiveIfSmall(rows.estimateReaderByteCount());
-try { account.reserveBytes(byteCount); } catch (SqlException refusal) { rows.close(); throw refusal; }
-return () -> account.reserveBytes(-byteCount); }
+  /**
+   * Charges a result that is about to be sent, or closes it and throws. Returns the action that
+   * ends the charge.
+   */
+  Runnable reserveUnsentResult(StatementResult result) {
+    BatchSource rows =
+        switch (result) {
+          case StatementResult.Rows selected -> selected.rows();
+          case StatementResult.CopyOut copy -> copy.rows();
+          default -> null;
+        };
+    if (rows == null) {
+      return () -> {};
+    }
+    long byteCount = MemoryBudget.waiveIfSmall(rows.estimateReaderByteCount());
+    try {
+      account.reserveBytes(byteCount);
+    } catch (SqlException refusal) {
+      rows.close();
+      throw refusal;
+    }
+    return () -> account.reserveBytes(-byteCount);
+  }
 
   /** Returns the cursor of a portal that has a result, or throws SQLSTATE 34000. */
   public Cursor getCursor(String name) {
@@ -146,10 +186,16 @@ return () -> account.reserveBytes(-byteCount); }
   }
 
   void addPortal(String name, Portal portal) {
-long byteCount = PORTAL_BYTE_COUNT + (portal.cursor == null ? 0 : portal.cursor.estimateByteCount());
-for (Object value : portal.parameters) { byteCount += VALUE_BYTE_COUNT + ObjectVector.estimateValueByteCount(value); }
-// A named portal can outlive an unnamed statement, which was free.
-byteCount = name.isEmpty() ? MemoryBudget.waiveIfSmall(byteCount) : byteCount + MemoryBudget.FREE_BYTE_COUNT;
+    long byteCount =
+        PORTAL_BYTE_COUNT + (portal.cursor == null ? 0 : portal.cursor.estimateByteCount());
+    for (Object value : portal.parameters) {
+      byteCount += VALUE_BYTE_COUNT + ObjectVector.estimateValueByteCount(value);
+    }
+    // A named portal can outlive an unnamed statement, which was free.
+    byteCount =
+        name.isEmpty()
+            ? MemoryBudget.waiveIfSmall(byteCount)
+            : byteCount + MemoryBudget.FREE_BYTE_COUNT;
     try {
       if (portals.containsKey(name)) {
         throw new SqlException(SqlState.DUPLICATE_CURSOR, "cursor \"" + name + "\" already exists");
@@ -178,7 +224,9 @@ byteCount = name.isEmpty() ? MemoryBudget.waiveIfSmall(byteCount) : byteCount + 
   void closeAll() {
     closePortalsIf(_ -> true);
     removeNamedStatements();
-    removeStatement(""); setSessionByteCount(0); }
+    removeStatement("");
+    setSessionByteCount(0);
+  }
 
   private void closePortalsIf(Predicate<Portal> condition) {
     portals

@@ -92,21 +92,28 @@ class ProtocolTest {
         .isEqualTo("1 1 Z");
     assertThat(client.exchange(encodeMessage('C', 'S', "a"), encodeParse("c", largeText), SYNC))
         .isEqualTo("3 1 Z");
-    assertThat(client.exchange(encodeParse("d", largeText), SYNC))
-        .isEqualTo("E53200 Z");
-try (java.sql.Connection other = server.connect("other", "", "preferQueryMode=simple")) { assertThat(other.createStatement().execute(largeText.substring(0, 100_000))).isTrue(); }
+    assertThat(client.exchange(encodeParse("d", largeText), SYNC)).isEqualTo("E53200 Z");
+    try (java.sql.Connection other = server.connect("other", "", "preferQueryMode=simple")) {
+      assertThat(other.createStatement().execute(largeText.substring(0, 100_000))).isTrue();
+    }
     assertThat(client.exchange(encodeMessage('Q', "series 1"))).isEqualTo("T D C Z");
   }
 
-  @Test void boundsTheMemoryOfSmallStatements() throws Exception {
-String text = "series 1" + " ".repeat(30_000);
-int statementCount = 0;
-while (client.exchange(encodeParse("s" + statementCount, text), SYNC).equals("1 Z")) { statementCount++; }
-assertThat(statementCount * text.length()).isBetween(5 * TestServer.MESSAGE_BYTE_LIMIT, 6 * TestServer.MESSAGE_BYTE_LIMIT);
-assertThat(client.exchange(encodeParse("last", text), SYNC)).isEqualTo("E53200 Z");
-assertThat(client.exchange(encodeMessage('C', 'S', "s0"), encodeParse("last", text), SYNC)).isEqualTo("3 1 Z"); }
+  @Test
+  void boundsTheMemoryOfSmallStatements() throws Exception {
+    String text = "series 1" + " ".repeat(30_000);
+    int statementCount = 0;
+    while (client.exchange(encodeParse("s" + statementCount, text), SYNC).equals("1 Z")) {
+      statementCount++;
+    }
+    assertThat(statementCount * text.length())
+        .isBetween(5 * TestServer.MESSAGE_BYTE_LIMIT, 6 * TestServer.MESSAGE_BYTE_LIMIT);
+    assertThat(client.exchange(encodeParse("last", text), SYNC)).isEqualTo("E53200 Z");
+    assertThat(client.exchange(encodeMessage('C', 'S', "s0"), encodeParse("last", text), SYNC))
+        .isEqualTo("3 1 Z");
+  }
 
-@Test
+  @Test
   void cancelsTheStatementOfADisconnectedClient() throws Exception {
     client.send(encodeMessage('Q', "block"));
     CompletableFuture<SqlException> cancellation = server.probe.blockedStatements.take();

@@ -10,8 +10,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A template with the literals of one text. Immutable. */
-public final class PreparedQuery { private static final int LITERAL_BYTE_COUNT = 48;
-
+public final class PreparedQuery {
+  private static final int LITERAL_BYTE_COUNT = 48;
 
   private final QueryTemplate template;
   private final StatementText text;
@@ -37,10 +37,15 @@ public final class PreparedQuery { private static final int LITERAL_BYTE_COUNT =
   }
 
   /** Estimates the heap that the text and its literals retain, without the template. */
-public long estimateByteCount() { long byteCount = 2L * text.source().length();
-for (LiteralSlot slot : slots) { byteCount += LITERAL_BYTE_COUNT * (1L + slot.texts().size()); } return byteCount; }
+  public long estimateByteCount() {
+    long byteCount = 2L * text.source().length();
+    for (LiteralSlot slot : slots) {
+      byteCount += LITERAL_BYTE_COUNT * (1L + slot.texts().size());
+    }
+    return byteCount;
+  }
 
-public StatementText getText() {
+  public StatementText getText() {
     return text;
   }
 

@@ -1,12 +1,12 @@
 package dev.shunter.sql;
 
-import dev.shunter.sql.algebra.PlanExpressions;
-import dev.shunter.sql.algebra.Predicates;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.expression.Column;
 import dev.shunter.core.expression.Expression.Parameter;
 import dev.shunter.core.plan.PlanNode;
 import dev.shunter.core.type.Type;
+import dev.shunter.sql.algebra.PlanExpressions;
+import dev.shunter.sql.algebra.Predicates;
 import dev.shunter.sql.parameter.ParameterProgram;
 import dev.shunter.sql.rewrite.LimitPushdown;
 import dev.shunter.sql.rewrite.ScanSharing;
@@ -17,8 +17,9 @@ import org.jspecify.annotations.Nullable;
  * The logical plan that all texts of one shape share. Immutable, cached and compared by identity.
  * The same text and context give the same column ids and parameter indexes on every node.
  */
-public final class QueryTemplate { private static final int FIXED_BYTE_COUNT = 1024; private static final int NODE_BYTE_COUNT = 48;
-
+public final class QueryTemplate {
+  private static final int FIXED_BYTE_COUNT = 1024;
+  private static final int NODE_BYTE_COUNT = 48;
 
   /** What a template has in common with its variant that has a row limit. */
   record Description(
@@ -33,7 +34,8 @@ public final class QueryTemplate { private static final int FIXED_BYTE_COUNT = 1
   private final PlanNode plan;
   private final long fingerprint;
   private final int parameterCount;
-  private final List<Type> outputTypes; private final long byteCount;
+  private final List<Type> outputTypes;
+  private final long byteCount;
   private @Nullable QueryTemplate limitedVariant;
 
   QueryTemplate(Description description, PlanNode plan, long fingerprint, int parameterCount) {
@@ -42,8 +44,14 @@ public final class QueryTemplate { private static final int FIXED_BYTE_COUNT = 1
     this.fingerprint = fingerprint;
     this.parameterCount = parameterCount;
     outputTypes = plan.columns().stream().map(Column::type).toList();
-long nodeCount = PlanExpressions.getAll(plan).stream().mapToLong(expression -> Predicates.countNodes(expression, Integer.MAX_VALUE)).sum();
-byteCount = FIXED_BYTE_COUNT + 2L * description.normalizedText().length() + NODE_BYTE_COUNT * (nodeCount + 2L * (description.columnCount() + parameterCount));
+    long nodeCount =
+        PlanExpressions.getAll(plan).stream()
+            .mapToLong(expression -> Predicates.countNodes(expression, Integer.MAX_VALUE))
+            .sum();
+    byteCount =
+        FIXED_BYTE_COUNT
+            + 2L * description.normalizedText().length()
+            + NODE_BYTE_COUNT * (nodeCount + 2L * (description.columnCount() + parameterCount));
   }
 
   /** Returns the normalized plan, whose columns are the output columns in order. */
@@ -95,9 +103,11 @@ byteCount = FIXED_BYTE_COUNT + 2L * description.normalizedText().length() + NODE
   }
 
   /** Estimates the heap that the template retains. */
-public long estimateByteCount() { return byteCount; }
+  public long estimateByteCount() {
+    return byteCount;
+  }
 
-ParameterProgram getParameters() {
+  ParameterProgram getParameters() {
     return description.parameters();
   }
 

@@ -16,7 +16,6 @@ final class TemplateCache {
   private static final long MAXIMUM_WEIGHT = 64L << 20;
 
   private static final int ENTRY_WEIGHT = 500;
-  
 
   private record Shape(String text, TemplateEnvironment environment, Laziness laziness) {}
 
@@ -61,6 +60,9 @@ final class TemplateCache {
   }
 
   private static int estimateWeight(Variant variant, QueryTemplate template) {
-    return Math.clamp(template.estimateByteCount() + variant.observations().toString().length(), 0, Integer.MAX_VALUE);
+    return Math.clamp(
+        template.estimateByteCount() + variant.observations().toString().length(),
+        0,
+        Integer.MAX_VALUE);
   }
 }

@@ -10,9 +10,11 @@ public interface BatchSource extends AutoCloseable {
   Iterator<Batch> readBatches();
 
   /** Estimates the heap that an idle reader keeps in use even when the node is short of memory. */
-default long estimateReaderByteCount() { return 0; }
+  default long estimateReaderByteCount() {
+    return 0;
+  }
 
-/** Releases the memory and files. */
+  /** Releases the memory and files. */
   @Override
   void close();
 }

@@ -75,9 +75,12 @@ public final class BatchBuffer implements BatchSource, Iterable<Batch> {
     return byteCount;
   }
 
-  @Override public long estimateReaderByteCount() { return Math.min(getByteCount(), MAXIMUM_BATCH_BYTE_COUNT); }
+  @Override
+  public long estimateReaderByteCount() {
+    return Math.min(getByteCount(), MAXIMUM_BATCH_BYTE_COUNT);
+  }
 
-public int getBatchCount() {
+  public int getBatchCount() {
     return entries.size();
   }
 

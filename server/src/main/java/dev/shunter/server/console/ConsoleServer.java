@@ -30,8 +30,11 @@ public final class ConsoleServer implements AutoCloseable {
 
   static {
     // The JDK's server reads its limits from system properties, and has none by default.
-    // It refuses new sockets at its limit, so silent ones are closed soon, for health checks to pass.
-System.setProperty("jdk.httpserver.maxConnections", "16384"); System.setProperty("sun.net.httpserver.maxReqTime", "3"); System.setProperty("sun.net.httpserver.clockTick", "500");
+    // It refuses new sockets at its limit, so silent ones are closed soon, for health checks to
+    // pass.
+    System.setProperty("jdk.httpserver.maxConnections", "16384");
+    System.setProperty("sun.net.httpserver.maxReqTime", "3");
+    System.setProperty("sun.net.httpserver.clockTick", "500");
     System.setProperty("sun.net.httpserver.maxRspTime", "60");
     System.setProperty("sun.net.httpserver.nodelay", "true");
   }

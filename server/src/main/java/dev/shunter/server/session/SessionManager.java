@@ -27,7 +27,8 @@ import org.jspecify.annotations.Nullable;
 public final class SessionManager implements SessionFactory, AutoCloseable {
   private static final int RESERVED_CONNECTION_COUNT = 8;
 
-private final NodeServices services; private final int nodeConnectionLimit;
+  private final NodeServices services;
+  private final int nodeConnectionLimit;
   private final Consumer<StatementOutcome> outcomeListener;
   private final Map<Integer, ClientSession> sessions = new ConcurrentHashMap<>();
   private final Map<String, Integer> sessionCountsByUser = new HashMap<>();
@@ -35,7 +36,8 @@ private final NodeServices services; private final int nodeConnectionLimit;
   private final PeriodicTask scheduler = new PeriodicTask("session-timeouts");
 
   public SessionManager(NodeServices services, Consumer<StatementOutcome> outcomeListener) {
-    this.services = services; nodeConnectionLimit = services.configuration().getConfiguration().listen().maxConnections();
+    this.services = services;
+    nodeConnectionLimit = services.configuration().getConfiguration().listen().maxConnections();
     this.outcomeListener = outcomeListener;
     clusterSessions = new ClusterSessions(services, sessions);
     services.configuration().addUserListener(this::applyUsers);
@@ -79,7 +81,8 @@ private final NodeServices services; private final int nodeConnectionLimit;
     if (user == null) {
       throw createRemovedUserError(userName);
     }
-    int sessionCount = sessionCountsByUser.getOrDefault(userName, 0); if (sessionCount >= computeConnectionLimit(user, sessions.size() - sessionCount)) {
+    int sessionCount = sessionCountsByUser.getOrDefault(userName, 0);
+    if (sessionCount >= computeConnectionLimit(user, sessions.size() - sessionCount)) {
       throw new SqlException(
           SqlState.TOO_MANY_CONNECTIONS, "too many connections for role \"" + userName + "\"");
     }
@@ -91,12 +94,19 @@ private final NodeServices services; private final int nodeConnectionLimit;
   }
 
   /** A user leaves a tenth of what the others have left, and the administrators' reserve. */
-private int computeConnectionLimit(User user, int otherSessionCount) {
-if (user.isAdministrator()) { return user.connectionLimit(); }
-int availableCount = nodeConnectionLimit - Math.min(RESERVED_CONNECTION_COUNT, nodeConnectionLimit / 4) - otherSessionCount;
-return Math.min(user.connectionLimit(), availableCount <= 1 ? availableCount : availableCount * 9 / 10); }
+  private int computeConnectionLimit(User user, int otherSessionCount) {
+    if (user.isAdministrator()) {
+      return user.connectionLimit();
+    }
+    int availableCount =
+        nodeConnectionLimit
+            - Math.min(RESERVED_CONNECTION_COUNT, nodeConnectionLimit / 4)
+            - otherSessionCount;
+    return Math.min(
+        user.connectionLimit(), availableCount <= 1 ? availableCount : availableCount * 9 / 10);
+  }
 
-synchronized void removeSession(ClientSession session) {
+  synchronized void removeSession(ClientSession session) {
     sessions.remove(session.getProcessId());
     sessionCountsByUser.computeIfPresent(
         session.getUser().name(), (_, count) -> count == 1 ? null : count - 1);

@@ -17,8 +17,8 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** An analyzed statement of one session. Runs queries, and dispatches the other commands. */
-final class SessionStatement implements PreparedStatement { private static final int FIXED_BYTE_COUNT = 512;
-
+final class SessionStatement implements PreparedStatement {
+  private static final int FIXED_BYTE_COUNT = 512;
 
   private final ClientSession session;
   private final StatementRegistry registry;
@@ -50,12 +50,20 @@ final class SessionStatement implements PreparedStatement { private static final
     return query != null || statement instanceof Statement.Execute;
   }
 
-  @Override public Footprint estimateFootprint(int textByteCount) {
-PreparedQuery prepared = statement instanceof Statement.Prepare prepare ? prepare.query() : findOwnQuery(statement);
-long byteCount = FIXED_BYTE_COUNT + 2L * textByteCount;
-return prepared == null ? new Footprint(byteCount, this, 0) : new Footprint(byteCount + prepared.estimateByteCount(), prepared.getTemplate(), prepared.getTemplate().estimateByteCount()); }
+  @Override
+  public Footprint estimateFootprint(int textByteCount) {
+    PreparedQuery prepared =
+        statement instanceof Statement.Prepare prepare ? prepare.query() : findOwnQuery(statement);
+    long byteCount = FIXED_BYTE_COUNT + 2L * textByteCount;
+    return prepared == null
+        ? new Footprint(byteCount, this, 0)
+        : new Footprint(
+            byteCount + prepared.estimateByteCount(),
+            prepared.getTemplate(),
+            prepared.getTemplate().estimateByteCount());
+  }
 
-@Override
+  @Override
   public List<Type> getParameterTypes() {
     return query == null ? declaredTypes : query.getParameterTypes();
   }

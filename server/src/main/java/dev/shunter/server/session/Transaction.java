@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Transaction {
   /** {@code totalByteCount} is the memory of this savepoint and all earlier ones. */
-private record Savepoint(String name, SessionSettings.Snapshot settings, long totalByteCount) {}
+  private record Savepoint(String name, SessionSettings.Snapshot settings, long totalByteCount) {}
 
   private static final int SAVEPOINT_LIMIT = 10_000;
 
@@ -151,9 +151,11 @@ private record Savepoint(String name, SessionSettings.Snapshot settings, long to
           SqlState.PROGRAM_LIMIT_EXCEEDED,
           "a transaction can have at most " + SAVEPOINT_LIMIT + " savepoints");
     }
-    long totalByteCount = 2 * settings.getValues().estimateByteCount() + (savepoints.isEmpty() ? 0 : savepoints.getLast().totalByteCount());
-connection.getRegistry().setSessionByteCount(totalByteCount);
-savepoints.add(new Savepoint(name, settings.getSnapshot(), totalByteCount));
+    long totalByteCount =
+        2 * settings.getValues().estimateByteCount()
+            + (savepoints.isEmpty() ? 0 : savepoints.getLast().totalByteCount());
+    connection.getRegistry().setSessionByteCount(totalByteCount);
+    savepoints.add(new Savepoint(name, settings.getSnapshot(), totalByteCount));
   }
 
   void releaseSavepoint(String name) {
@@ -185,7 +187,8 @@ savepoints.add(new Savepoint(name, settings.getSnapshot(), totalByteCount));
       settings.restoreSnapshot(startSettings);
     }
     startSettings = null;
-    connection.getRegistry().setSessionByteCount(0); savepoints.clear();
+    connection.getRegistry().setSessionByteCount(0);
+    savepoints.clear();
     isolationLevel = null;
     readBackends.clear();
     status = TransactionStatus.IDLE;

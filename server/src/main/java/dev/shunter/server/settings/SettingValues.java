@@ -23,7 +23,9 @@ import org.jspecify.annotations.Nullable;
 
 /** An immutable assignment of all parameters, with those that every query needs already parsed. */
 public final class SettingValues {
-  private static final int ASSIGNMENT_LIMIT = 256; private static final int BYTE_LIMIT = 64 * 1024; private static final int ASSIGNMENT_BYTE_COUNT = 64;
+  private static final int ASSIGNMENT_LIMIT = 256;
+  private static final int BYTE_LIMIT = 64 * 1024;
+  private static final int ASSIGNMENT_BYTE_COUNT = 64;
 
   /** Backends need a finite deadline, so this stands for a statement_timeout of 0. */
   private static final Duration LONGEST_TIMEOUT = Duration.ofDays(7);
@@ -41,7 +43,11 @@ public final class SettingValues {
     if (assignments.size() > ASSIGNMENT_LIMIT || estimateByteCount() > BYTE_LIMIT) {
       throw new SqlException(
           SqlState.PROGRAM_LIMIT_EXCEEDED,
-          "a session can set at most " + ASSIGNMENT_LIMIT + " parameters, of " + BYTE_LIMIT + " bytes together");
+          "a session can set at most "
+              + ASSIGNMENT_LIMIT
+              + " parameters, of "
+              + BYTE_LIMIT
+              + " bytes together");
     }
     timeZone = TimeZones.parse(getValue(TIME_ZONE));
     searchPath =
@@ -72,9 +78,14 @@ public final class SettingValues {
     return new SettingValues(newAssignments);
   }
 
-  public long estimateByteCount() { return assignments.entrySet().stream().mapToLong(entry -> ASSIGNMENT_BYTE_COUNT + entry.getKey().length() + entry.getValue().length()).sum(); }
+  public long estimateByteCount() {
+    return assignments.entrySet().stream()
+        .mapToLong(
+            entry -> ASSIGNMENT_BYTE_COUNT + entry.getKey().length() + entry.getValue().length())
+        .sum();
+  }
 
-public ZoneId getTimeZone() {
+  public ZoneId getTimeZone() {
     return timeZone;
   }
 

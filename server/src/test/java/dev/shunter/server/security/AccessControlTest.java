@@ -119,13 +119,21 @@ class AccessControlTest {
     assertThat(runSql(analyst, "SELECT random() FROM " + source + " WHERE id = 5")).isEmpty();
   }
 
-  @Test void leavesConnectionsForAdministrators(@TempDir Path directory) throws Exception {
-String configuration = TestNode.BASE_CONFIGURATION.replace("listen: {", "listen: {max_connections: 4, ");
-try (TestNode small = new TestNode(directory, configuration, new MemoryBackend()); Connection _ = small.connect("ana"); Connection _ = small.connect("ana")) {
-assertThat(catchState(() -> small.connect("ana"))).isEqualTo("53300");
-try (Connection connection = small.connect("admin")) { assertThat(runSql(connection, "SELECT 1")).containsExactly("1"); } } }
+  @Test
+  void leavesConnectionsForAdministrators(@TempDir Path directory) throws Exception {
+    String configuration =
+        TestNode.BASE_CONFIGURATION.replace("listen: {", "listen: {max_connections: 4, ");
+    try (TestNode small = new TestNode(directory, configuration, new MemoryBackend());
+        Connection _ = small.connect("ana");
+        Connection _ = small.connect("ana")) {
+      assertThat(catchState(() -> small.connect("ana"))).isEqualTo("53300");
+      try (Connection connection = small.connect("admin")) {
+        assertThat(runSql(connection, "SELECT 1")).containsExactly("1");
+      }
+    }
+  }
 
-@Test
+  @Test
   void reportsRoleMembership() throws SQLException {
     assertThat(
             runSql(

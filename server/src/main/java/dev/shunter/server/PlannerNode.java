@@ -44,10 +44,8 @@ public final class PlannerNode implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(PlannerNode.class);
   private static final int MESSAGE_BYTE_LIMIT = 64 << 20;
 
-  /**
-   * Large messages may take a sixteenth of the heap; their decoded values take several times that.
-   */
-  private static final int HEAP_SHARE_DIVISOR = 16;
+  /** Clients' messages, prepared statements and cursors may take a fifth of the heap. */
+  private static final int HEAP_SHARE_DIVISOR = 5;
 
   /** How long a starting node delays its SQL port, so that first clients do not see 57P03. */
   private static final Duration READINESS_TIMEOUT = Duration.ofSeconds(5);

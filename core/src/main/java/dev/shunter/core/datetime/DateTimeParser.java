@@ -260,7 +260,8 @@ public final class DateTimeParser {
       }
       default -> {
         if (!readMonthName(word) && findName(DateTimes.DAY_NAMES, word) < 0) {
-          if (word.contains("/")) {
+          boolean canHaveZone = type.kind() == TypeKind.TIME || (month != UNSET && day != UNSET);
+          if (word.contains("/") || (canHaveZone && input.startsWith("+", position))) {
             TimeZones.resolveName(word, zone, 0);
           }
           check(!hasZone && TimeZones.findByName(word, zone, 0) != null);

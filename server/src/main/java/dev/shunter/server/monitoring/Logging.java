@@ -27,6 +27,7 @@ public final class Logging extends ContextAwareBase implements Configurator {
     SLF4JBridgeHandler.install();
     context.getLogger(Logger.ROOT_LOGGER_NAME).setLevel(Level.WARN);
     context.getLogger("org.apache.ratis").setLevel(Level.ERROR);
+    context.getLogger("io.delta").setLevel(Level.ERROR);
     PatternLayoutEncoder encoder = new PatternLayoutEncoder();
     encoder.setPattern(TEXT_PATTERN);
     installEncoder(context, encoder);

@@ -4,9 +4,11 @@ import dev.shunter.connector.lake.parquet.ValueRange;
 import dev.shunter.connector.lake.snapshot.LakeSnapshot;
 import dev.shunter.connector.lake.snapshot.ListedObjects;
 import dev.shunter.connector.lake.snapshot.ListingKey;
+import dev.shunter.connector.lake.snapshot.ListingKey.Directory;
 import dev.shunter.connector.lake.store.ReadScope;
 import dev.shunter.connector.lake.table.DataFile;
 import dev.shunter.connector.lake.table.DataPaths;
+import dev.shunter.connector.lake.table.LogEntry;
 import dev.shunter.connector.lake.table.TableEntries;
 import dev.shunter.connector.lake.table.TableFiles;
 import dev.shunter.connector.lake.table.TableHandle;
@@ -18,6 +20,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** Finds the files that a fragment's predicate does not exclude by their paths. */
 final class FileFinder {
@@ -34,18 +37,35 @@ final class FileFinder {
     this.context = context;
   }
 
+  /** Returns the files in path order. */
+  List<DataFile> findFiles(LakeSnapshot snapshot, TableFiles tableFiles, ReadScope scope) {
+    TableHandle handle = fragment.getHandle();
+    Stream<DataFile> files =
+        handle.log() == null
+            ? walkDirectories(snapshot, tableFiles, scope).stream()
+            : snapshot
+                .pinListings(List.of(new ListingKey.Log(handle.prefix(), handle.log())))
+                .getFirst()
+                .getEntries(fragment.getTable(), tableFiles, scope)
+                .files()
+                .stream()
+                .filter(this::canMatch);
+    return files.sorted(Comparator.comparing(file -> file.object().path())).toList();
+  }
+
   /**
    * Descends level by level, and tests the names of the directories that exist. Constructing a name
    * from the predicate would miss other spellings, and files outside the usual layout.
    */
-  List<DataFile> findFiles(LakeSnapshot snapshot, TableFiles tableFiles, ReadScope scope) {
+  private List<DataFile> walkDirectories(
+      LakeSnapshot snapshot, TableFiles tableFiles, ReadScope scope) {
     List<DataFile> files = new ArrayList<>();
-    List<ListingKey> keys = List.of(createKey(fragment.getHandle().prefix(), Set.of(), snapshot));
+    List<Directory> keys = List.of(createKey(fragment.getHandle().prefix(), Set.of(), snapshot));
     while (!keys.isEmpty()) {
       List<ListedObjects> listings = snapshot.pinListings(keys);
-      List<ListingKey> nextKeys = new ArrayList<>();
+      List<Directory> nextKeys = new ArrayList<>();
       for (int index = 0; index < keys.size(); index++) {
-        ListingKey key = keys.get(index);
+        Directory key = keys.get(index);
         TableEntries entries =
             listings.get(index).getEntries(fragment.getTable(), tableFiles, scope);
         if (entries.hasNewColumn() && fragment.readsAllColumns()) {
@@ -53,25 +73,24 @@ final class FileFinder {
               SqlState.FDW_ERROR,
               "table " + fragment.getTable() + " has a new column; repeat the query");
         }
-        List<ListingKey> innerKeys = findInnerKeys(key, entries, snapshot);
+        List<Directory> innerKeys = findInnerKeys(key, entries, snapshot);
         nextKeys.addAll(innerKeys);
-        if (!innerKeys.contains(new ListingKey(key.prefix(), true))) {
+        if (!innerKeys.contains(new Directory(key.prefix(), true))) {
           entries.files().stream().filter(this::canMatch).forEach(files::add);
         }
       }
       keys = nextKeys;
     }
-    files.sort(Comparator.comparing(file -> file.object().path()));
     return files;
   }
 
   /** Returns the listings that cover the matching subdirectories which {@code key} omits. */
-  private List<ListingKey> findInnerKeys(
-      ListingKey key, TableEntries entries, LakeSnapshot snapshot) {
+  private List<Directory> findInnerKeys(
+      Directory key, TableEntries entries, LakeSnapshot snapshot) {
     if (key.isRecursive()) {
       return List.of();
     }
-    List<ListingKey> keys =
+    List<Directory> keys =
         entries.directories().stream()
             .filter(
                 directory ->
@@ -85,12 +104,12 @@ final class FileFinder {
     return keys.size()
             > Math.max(
                 DIRECTORIES_PER_REQUEST, entries.directories().size() / DIRECTORIES_PER_REQUEST)
-        ? List.of(new ListingKey(key.prefix(), true))
+        ? List.of(new Directory(key.prefix(), true))
         : keys;
   }
 
-  private ListingKey createKey(String prefix, Set<String> decidedNames, LakeSnapshot snapshot) {
-    ListingKey recursiveKey = new ListingKey(prefix, DataPaths.isDirectory(prefix));
+  private Directory createKey(String prefix, Set<String> decidedNames, LakeSnapshot snapshot) {
+    Directory recursiveKey = new Directory(prefix, DataPaths.isDirectory(prefix));
     TableHandle handle = fragment.getHandle();
     boolean canPrune =
         handle.isListedByPartition()
@@ -100,10 +119,13 @@ final class FileFinder {
                 .map(column -> fragment.getTableColumn(column).name())
                 .anyMatch(
                     name -> handle.partitionNames().contains(name) && !decidedNames.contains(name));
-    return canPrune ? new ListingKey(prefix, false) : recursiveKey;
+    return canPrune ? new Directory(prefix, false) : recursiveKey;
   }
 
   private boolean canMatch(DataFile file) {
+    if (file.logEntry() instanceof LogEntry entry) {
+      return zoneTest.canMatch(column -> entry.getRange(fragment.getTableColumn(column)));
+    }
     if (file.partitionValues().isEmpty()) {
       return true;
     }

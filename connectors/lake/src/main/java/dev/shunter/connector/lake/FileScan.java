@@ -10,6 +10,7 @@ import dev.shunter.connector.lake.store.ByteRange;
 import dev.shunter.connector.lake.store.RangeBuffers;
 import dev.shunter.connector.lake.store.ReadScope;
 import dev.shunter.connector.lake.table.DataFile;
+import dev.shunter.connector.lake.table.LogEntry;
 import dev.shunter.connector.lake.table.TypeWidening;
 import dev.shunter.core.catalog.TableColumn;
 import dev.shunter.core.error.SqlException;
@@ -80,12 +81,20 @@ final class FileScan {
       return List.of();
     }
     List<Selection> selections = new ArrayList<>();
+    BitSet deletedRows =
+        dataFile.logEntry() == null ? null : dataFile.logEntry().readDeletedRows(file, scope);
+    long endRow = 0;
     for (int index = 0; index < file.getRowGroupCount(); index++) {
+      long firstRow = endRow;
+      endRow += file.getRowCount(index);
       int rowGroupIndex = index;
       if (file.getRowCount(index) > 0
           && zoneTest.canMatch(column -> getSource(column).getRowGroupRange(rowGroupIndex))) {
         BitSet rows = new BitSet();
         rows.set(0, file.getRowCount(index));
+        if (deletedRows != null) {
+          rows.andNot(deletedRows.get(Math.toIntExact(firstRow), Math.toIntExact(endRow)));
+        }
         Selection selection = createSelection(index, rows);
         if (selection.byteCount() >= MINIMUM_INDEXED_BYTE_COUNT
             && !filterColumns.isEmpty()
@@ -118,16 +127,20 @@ final class FileScan {
       int runEnd = 0;
       while (nextRow >= 0) {
         scope.throwIfAborted();
-        runEnd = nextRow < runEnd ? runEnd : selection.rows().nextClearBit(nextRow);
-        int rowCount = Math.min(rows.length, runEnd - nextRow);
-        for (int index = 0; index < rowCount; index++) {
-          rows[index] = nextRow + index;
+        int rowCount = 0;
+        while (nextRow >= 0 && rowCount < rows.length) {
+          runEnd = nextRow < runEnd ? runEnd : selection.rows().nextClearBit(nextRow);
+          int runLength = Math.min(rows.length - rowCount, runEnd - nextRow);
+          for (int index = 0; index < runLength; index++) {
+            rows[rowCount + index] = nextRow + index;
+          }
+          rowCount += runLength;
+          nextRow = selection.rows().nextSetBit(nextRow + runLength);
         }
         Batch batch = readMatches(readers, rows, rowCount);
         if (batch != null && !consumer.test(batch)) {
           return;
         }
-        nextRow = selection.rows().nextSetBit(nextRow + rowCount);
       }
     }
   }
@@ -211,16 +224,26 @@ final class FileScan {
   private ColumnSource createSource(Column column) {
     TableColumn tableColumn = fragment.getTableColumn(column);
     Type tableType = tableColumn.type();
-    FileColumn stored = file.findColumn(tableColumn.name());
+    LogEntry entry = dataFile.logEntry();
+    FileColumn stored =
+        entry == null ? file.findColumn(tableColumn.name()) : entry.findField(tableColumn, file);
     if (stored == null
         || stored.getType().kind() == TypeKind.UNKNOWN
         || fragment.isPartitionValue(dataFile, column)) {
+      if (entry != null) {
+        return new ColumnSource.Constant(tableType, entry.getConstant(tableColumn));
+      }
       boolean isInPath = dataFile.partitionValues().containsKey(tableColumn.name());
       return new ColumnSource.Constant(
           tableType, isInPath ? dataFile.parsePartitionValue(tableColumn) : null);
     }
     stored.requireSupported();
-    if (stored.getType().equals(tableType)) {
+    // A log says that a column holds instants, where INT96 cannot.
+    boolean isInstant =
+        entry != null
+            && tableType.equals(Type.TIMESTAMPTZ)
+            && stored.getType().equals(Type.TIMESTAMP);
+    if (isInstant || stored.getType().equals(tableType)) {
       return new ColumnSource.Stored(stored, null);
     }
     if (!tableType.equals(TypeWidening.findCommonType(tableType, stored.getType()))) {

@@ -1,5 +1,7 @@
 package dev.shunter.connector.lake;
 
+import dev.shunter.connector.lake.iceberg.IcebergCatalog;
+import dev.shunter.connector.lake.store.S3Options;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -8,13 +10,20 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
+import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
+import software.amazon.awssdk.auth.credentials.AwsSessionCredentials;
+import software.amazon.awssdk.auth.credentials.DefaultCredentialsProvider;
+import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
 
 /**
  * The configuration of a lake backend.
  *
  * @param location a directory, or {@code s3://bucket/prefix}
  * @param endpoint the URL of an S3-compatible server; Amazon S3 in {@code region} if omitted
- * @param accessKey requests are anonymous if omitted; credentials come from no other source
+ * @param accessKey requests are anonymous without it or {@code awsCredentialChain}
+ * @param awsCredentialChain whether the AWS SDK finds the credentials; not the default, which would
+ *     send the machine's credentials to an endpoint that is configured as anonymous
  * @param authorityFile PEM certificates to trust instead of the JVM's
  * @param tables what Parquet files cannot declare, by table name
  */
@@ -25,7 +34,9 @@ public record LakeConfiguration(
     @Nullable String accessKey,
     @Nullable String secretKey,
     @Nullable String sessionToken,
+    boolean awsCredentialChain,
     @Nullable Path authorityFile,
+    IcebergCatalog.@Nullable Options icebergCatalog,
     Map<String, TableDeclaration> tables) {
   /**
    * What the configuration says about a table. The keys affect plans, never answers.
@@ -63,6 +74,10 @@ public record LakeConfiguration(
       throw new IllegalArgumentException(
           "two entries of tables have the same path; use a view for a second name");
     }
+    if (awsCredentialChain && (!isS3 || accessKey != null)) {
+      throw new IllegalArgumentException(
+          "aws_credential_chain needs an s3:// location and no access_key");
+    }
     if ((accessKey == null) != (secretKey == null)) {
       throw new IllegalArgumentException("access_key and secret_key must be set together");
     }
@@ -76,6 +91,24 @@ public record LakeConfiguration(
     Map<String, String> paths = new HashMap<>();
     tables.forEach((name, table) -> paths.compute(name, (_, _) -> table.path()));
     return paths;
+  }
+
+  S3Options createS3Options() {
+    AwsCredentialsProvider credentials = null;
+    if (awsCredentialChain) {
+      credentials = DefaultCredentialsProvider.builder().build();
+    } else if (accessKey != null) {
+      credentials =
+          StaticCredentialsProvider.create(
+              sessionToken == null
+                  ? AwsBasicCredentials.create(accessKey, secretKey)
+                  : AwsSessionCredentials.create(accessKey, secretKey, sessionToken));
+    }
+    String regionName = Objects.requireNonNullElse(region, "us-east-1");
+    URI endpointUri =
+        URI.create(
+            Objects.requireNonNullElse(endpoint, "https://s3." + regionName + ".amazonaws.com"));
+    return new S3Options(location, endpointUri, regionName, credentials, authorityFile);
   }
 
   boolean isS3() {

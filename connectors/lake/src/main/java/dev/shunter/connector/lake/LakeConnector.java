@@ -1,14 +1,17 @@
 package dev.shunter.connector.lake;
 
 import com.google.common.collect.Maps;
+import dev.shunter.connector.lake.iceberg.IcebergCatalog;
 import dev.shunter.connector.lake.parquet.FooterCache;
 import dev.shunter.connector.lake.snapshot.SharedListings;
 import dev.shunter.connector.lake.store.ObjectStore;
 import dev.shunter.connector.lake.table.FileSummaries;
 import dev.shunter.connector.lake.table.LakeLayout;
+import dev.shunter.connector.lake.table.MetadataFiles;
 import dev.shunter.connector.lake.table.TableDiscovery;
 import dev.shunter.connector.lake.table.TableFiles;
 import dev.shunter.connector.lake.table.TableSchemas;
+import dev.shunter.connector.lake.table.TableVersions;
 import dev.shunter.connector.lake.table.UnfinishedFiles;
 import dev.shunter.core.connector.BackendSession;
 import dev.shunter.core.connector.Connector;
@@ -26,6 +29,7 @@ final class LakeConnector implements Connector {
   private final ObjectStore store;
   private final LakeLayout layout;
   private final TableSchemas schemas;
+  private final @Nullable IcebergCatalog catalog;
   private final LakeResources resources;
 
   LakeConnector(String backendName, ObjectStore store, LakeConfiguration configuration) {
@@ -39,15 +43,28 @@ final class LakeConnector implements Connector {
     FooterCache footers = new FooterCache(backendName, store);
     TableFiles tableFiles =
         new TableFiles(
-            layout, new FileSummaries(footers), new UnfinishedFiles(backendName, store, footers));
+            layout,
+            new FileSummaries(footers),
+            new UnfinishedFiles(backendName, store, footers),
+            new TableVersions(new MetadataFiles(configuration.location(), store, footers)));
+    catalog =
+        configuration.icebergCatalog() == null
+            ? null
+            : new IcebergCatalog(backendName, configuration.icebergCatalog());
     resources = new LakeResources(backendName, footers, new SharedListings(store), tableFiles);
   }
 
   @Override
   public Discovery discoverRelations(RelationFilter filter) {
     return new TableDiscovery(
-            resources.backendName(), layout, resources.tableFiles(), schemas, filter)
-        .discoverRelations(store.listObjects("", true));
+            resources.backendName(),
+            layout,
+            resources.tableFiles(),
+            schemas,
+            store,
+            new SupportedFormats(catalog),
+            filter)
+        .discoverRelations();
   }
 
   @Override
@@ -68,5 +85,8 @@ final class LakeConnector implements Connector {
   @Override
   public void close() {
     store.close();
+    if (catalog != null) {
+      catalog.close();
+    }
   }
 }

@@ -23,7 +23,7 @@ public final class LakeConnectorFactory implements ConnectorFactory<LakeConfigur
   public Connector createConnector(String backendName, LakeConfiguration configuration) {
     ObjectStore store =
         configuration.isS3()
-            ? new S3Store(backendName, configuration)
+            ? new S3Store(backendName, configuration.createS3Options())
             : new DirectoryStore(backendName, Path.of(configuration.location()));
     return new LakeConnector(backendName, store, configuration);
   }

@@ -1,9 +1,12 @@
 package dev.shunter.connector.lake;
 
+import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.shunter.core.catalog.Table;
+import dev.shunter.core.catalog.UnservedRelation;
 import dev.shunter.core.connector.BackendSession;
 import dev.shunter.core.connector.Connector;
 import dev.shunter.core.connector.FragmentArguments;
+import dev.shunter.core.connector.RelationFilter;
 import dev.shunter.core.connector.SessionOptions;
 import dev.shunter.core.expression.Column;
 import dev.shunter.core.expression.ComparisonOperator;
@@ -27,6 +30,7 @@ import java.sql.Statement;
 import java.time.Duration;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Properties;
@@ -102,10 +106,21 @@ final class LakeFixture {
 
   static Connector openDirectory(
       Path directory, Map<String, LakeConfiguration.TableDeclaration> tables) {
+    return openLake(Map.of("location", directory.toUri(), "tables", tables));
+  }
+
+  /** Takes components of {@link LakeConfiguration} by name. */
+  static Connector openLake(Map<String, Object> components) {
+    Map<String, Object> values = new HashMap<>(components);
+    values.putIfAbsent("tables", Map.of());
     return new LakeConnectorFactory()
-        .createConnector(
-            "lake",
-            new LakeConfiguration(directory.toUri(), null, null, null, null, null, null, tables));
+        .createConnector("lake", new ObjectMapper().convertValue(values, LakeConfiguration.class));
+  }
+
+  /** Returns the reason of each relation that is not served, by name. */
+  static Map<String, String> findReasons(Connector connector) {
+    return connector.discoverRelations(RelationFilter.ALL).unservedRelations().stream()
+        .collect(Collectors.toMap(UnservedRelation::name, UnservedRelation::reason));
   }
 
   static Scan createScan(Connector connector, String tableName) {

@@ -2,6 +2,7 @@ package dev.shunter.connector.lake;
 
 import static dev.shunter.connector.lake.LakeFixture.compareColumn;
 import static dev.shunter.connector.lake.LakeFixture.createScan;
+import static dev.shunter.connector.lake.LakeFixture.findReasons;
 import static dev.shunter.connector.lake.LakeFixture.readRows;
 import static dev.shunter.connector.lake.LakeFixture.writeQuery;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -10,9 +11,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.collect.Maps;
 import dev.shunter.connector.lake.LakeConfiguration.TableDeclaration;
 import dev.shunter.core.catalog.Table;
-import dev.shunter.core.catalog.UnservedRelation;
 import dev.shunter.core.connector.Connector;
-import dev.shunter.core.connector.RelationFilter;
 import dev.shunter.core.expression.ComparisonOperator;
 import dev.shunter.core.plan.PlanNode.Filter;
 import dev.shunter.core.plan.PlanNode.Scan;
@@ -21,7 +20,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Collectors;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -49,7 +47,7 @@ final class LayoutTest {
         "t/_temporary/f.parquet");
     writeText("t/README.md");
     assertThat(readTable("t")).containsExactly("0", "1", "2", "3");
-    assertThat(findReasons()).containsOnlyKeys("t/*.md");
+    assertThat(findReasons(connector)).containsOnlyKeys("t/*.md");
     writeText("t/old.orc");
     assertThatThrownBy(() -> readTable("t")).hasMessageContainingAll("old.orc", "another format");
   }
@@ -69,7 +67,7 @@ final class LayoutTest {
     assertThat(readTable("finance_refunds")).containsExactly("1|2024");
     assertThat(readTable("events")).containsExactly("2", "3");
     assertThat(readTable("a_b")).containsExactly("5");
-    assertThat(findReasons()).containsOnlyKeys("a/b/");
+    assertThat(findReasons(connector)).containsOnlyKeys("a/b/");
   }
 
   @Test
@@ -77,7 +75,7 @@ final class LayoutTest {
     writeQuery(directory.resolve("shop/orders.parquet"), "SELECT 1 AS id, 2 AS total");
     writeQuery(directory.resolve("shop/customers.parquet"), "SELECT 3 AS id, 'x' AS name");
     assertThat(readTable("shop_orders")).containsExactly("1|2");
-    assertThat(findReasons()).containsOnlyKeys("shop");
+    assertThat(findReasons(connector)).containsOnlyKeys("shop");
   }
 
   @Test
@@ -86,12 +84,12 @@ final class LayoutTest {
     Scan outdatedScan = createScan(connector, "t");
     writeQuery(directory.resolve("t/extra/b.parquet"), "SELECT 1 AS v");
     assertThatThrownBy(() -> readRows(connector, outdatedScan)).hasMessageContaining("t/extra/");
-    assertThat(findReasons()).containsOnlyKeys("t");
+    assertThat(findReasons(connector)).containsOnlyKeys("t");
     assertThat(readTable("t_extra")).containsExactly("1");
 
     declarePaths(Map.of("whole", "./t/", "absent", "u"));
     assertThat(readTable("whole")).containsExactly("0", "1");
-    assertThat(findReasons()).containsOnlyKeys("absent");
+    assertThat(findReasons(connector)).containsOnlyKeys("absent");
     declarePaths(Map.of("extra", "t/extra/b.parquet"));
     assertThat(readTable("t")).containsExactly("0");
     assertThat(readTable("extra")).containsExactly("1");
@@ -123,9 +121,9 @@ final class LayoutTest {
     assertThatThrownBy(() -> readRows(connector, outdatedScan))
         .hasMessageContaining(expectedFormat);
     assertThat(connector.discoverTables()).extracting(Table::name).containsExactly("base_2024");
-    assertThat(findReasons().get("silver_rates")).contains(expectedFormat);
+    assertThat(findReasons(connector).get("silver_rates")).contains(expectedFormat);
     declarePaths(Map.of("outer", "silver"));
-    assertThat(findReasons().get("outer")).contains(expectedFormat);
+    assertThat(findReasons(connector).get("outer")).contains(expectedFormat);
   }
 
   @Test
@@ -170,7 +168,7 @@ final class LayoutTest {
   void keepsOtherTablesIfAnEntryIsUnreadable() throws Exception {
     writeFiles("t/1.parquet", "u/1.parquet");
     Files.createSymbolicLink(directory.resolve("t/2.parquet"), directory.resolve("absent"));
-    assertThat(findReasons().get("t")).contains("t/2.parquet");
+    assertThat(findReasons(connector).get("t")).contains("t/2.parquet");
     assertThat(readTable("u")).containsExactly("1");
   }
 
@@ -200,10 +198,5 @@ final class LayoutTest {
   private List<String> readMatches(Scan scan, String name, Object value) {
     return readRows(
         connector, new Filter(scan, compareColumn(scan, name, ComparisonOperator.EQUAL, value)));
-  }
-
-  private Map<String, String> findReasons() {
-    return connector.discoverRelations(RelationFilter.ALL).unservedRelations().stream()
-        .collect(Collectors.toMap(UnservedRelation::name, UnservedRelation::reason));
   }
 }

@@ -11,11 +11,11 @@ import dev.shunter.connector.lake.store.StoredObject;
 import dev.shunter.core.connector.Connector;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.net.URI;
 import java.net.URLEncoder;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -47,6 +47,8 @@ final class MockS3Server implements AutoCloseable {
 
   private final Queue<Integer> errorStatuses = new ConcurrentLinkedQueue<>();
 
+  private volatile String lastAuthorization;
+
   static {
     System.setProperty("sun.net.httpserver.nodelay", "true");
   }
@@ -61,18 +63,18 @@ final class MockS3Server implements AutoCloseable {
   }
 
   Connector openConnector() {
-    return new LakeConnectorFactory()
-        .createConnector(
-            "lake",
-            new LakeConfiguration(
-                URI.create("s3://bucket"),
-                "http://127.0.0.1:" + server.getAddress().getPort(),
-                null,
-                "access",
-                "secret",
-                null,
-                null,
-                Map.of()));
+    return openConnector(Map.of("accessKey", "access", "secretKey", "secret"));
+  }
+
+  Connector openConnector(Map<String, Object> components) {
+    Map<String, Object> values = new HashMap<>(components);
+    values.put("location", "s3://bucket");
+    values.put("endpoint", "http://127.0.0.1:" + server.getAddress().getPort());
+    return LakeFixture.openLake(values);
+  }
+
+  String getLastAuthorization() {
+    return lastAuthorization;
   }
 
   /** Returns the lengths of the range reads since the last call. */
@@ -106,6 +108,7 @@ final class MockS3Server implements AutoCloseable {
 
   private void handleRequest(HttpExchange exchange) throws IOException {
     try (exchange) {
+      lastAuthorization = exchange.getRequestHeaders().getFirst("Authorization");
       if (errorStatuses.poll() instanceof Integer status) {
         exchange.sendResponseHeaders(status, -1);
         return;
@@ -130,12 +133,12 @@ final class MockS3Server implements AutoCloseable {
   private byte[] readObject(HttpExchange exchange) {
     String[] bounds = exchange.getRequestHeaders().getFirst("Range").split("[=-]", -1);
     ByteRange range = new ByteRange(Long.parseLong(bounds[1]), Long.parseLong(bounds[2]) + 1);
+    String expectedVersion = exchange.getRequestHeaders().getFirst("If-Match");
     readLengths.add((long) range.length());
     return files
         .listObjects(exchange.getRequestURI().getPath().substring(BUCKET_PATH.length() + 1), false)
         .stream()
-        .filter(
-            object -> object.version().equals(exchange.getRequestHeaders().getFirst("If-Match")))
+        .filter(object -> expectedVersion == null || object.version().equals(expectedVersion))
         .findFirst()
         .map(object -> files.readRange(object, range, ReadScope.createWithoutDeadline()))
         .orElse(new byte[0]);

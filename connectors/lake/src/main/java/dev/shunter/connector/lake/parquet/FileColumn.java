@@ -24,6 +24,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
 
@@ -70,6 +71,25 @@ public final class FileColumn {
       throw file.createFailure(
           SqlState.FEATURE_NOT_SUPPORTED,
           "column \"" + field.name() + "\": " + defects.getFirst(),
+          null);
+    }
+  }
+
+  /**
+   * Throws 0A000 unless the structs within this field have exactly the members of a table's schema,
+   * since the keys of the jsonb value are the file's names.
+   */
+  public void requireMembers(List<String> names, Map<Integer, String> namesByFieldId) {
+    if (!NestedReader.streamMemberNames(field)
+            .sorted()
+            .toList()
+            .equals(names.stream().sorted().toList())
+        || !file.getNamesByFieldId().entrySet().containsAll(namesByFieldId.entrySet())) {
+      throw file.createFailure(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "column \""
+              + field.name()
+              + "\": schema evolution and column mapping within a struct are not supported",
           null);
     }
   }

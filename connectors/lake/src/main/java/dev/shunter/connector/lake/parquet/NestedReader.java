@@ -24,6 +24,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -91,6 +92,23 @@ final class NestedReader implements ColumnReader {
     }
     Type elementType = decoders.getFirst().type();
     return Type.createArray(elementType.kind() == TypeKind.UNKNOWN ? Type.TEXT : elementType);
+  }
+
+  /** Returns the names of all struct members within {@code node}. */
+  static Stream<String> streamMemberNames(SchemaNode node) {
+    if (!(node instanceof GroupNode group)) {
+      return Stream.empty();
+    }
+    boolean isStruct = !group.isList() && !group.isMap();
+    List<SchemaNode> children =
+        !isStruct
+                && group.children().getFirst() instanceof GroupNode wrapper
+                && (group.isMap() || isElementWrapper(group, wrapper))
+            ? wrapper.children()
+            : group.children();
+    return Stream.concat(
+        isStruct ? children.stream().map(SchemaNode::name) : Stream.empty(),
+        children.stream().flatMap(NestedReader::streamMemberNames));
   }
 
   @Override

@@ -25,6 +25,7 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -55,6 +56,7 @@ public final class ParquetFile {
   private final FileSchema schema;
   private final Map<String, FileColumn> columns = new LinkedHashMap<>();
   private final List<ByteRange> indexRanges = new ArrayList<>();
+  private final Map<Integer, String> namesByFieldId = new HashMap<>();
   private final int footerLength;
   private volatile @Nullable RangeBuffers indexBuffers;
 
@@ -71,6 +73,11 @@ public final class ParquetFile {
               metadata.schema().stream().map(ParquetFile::repairInterval).toList());
       for (SchemaNode field : schema.getRootNode().children()) {
         columns.put(field.name(), new FileColumn(this, field, columns.containsKey(field.name())));
+      }
+      for (SchemaElement element : metadata.schema().subList(1, metadata.schema().size())) {
+        if (element.fieldId() != null && element.fieldId() >= 0) {
+          namesByFieldId.put(element.fieldId(), element.name());
+        }
       }
       for (RowGroup rowGroup : metadata.rowGroups()) {
         for (ColumnChunk chunk : rowGroup.columns()) {
@@ -93,6 +100,19 @@ public final class ParquetFile {
 
   public @Nullable FileColumn findColumn(String name) {
     return columns.get(name);
+  }
+
+  /** Finds a top-level field by the id that a table format gave it. */
+  public @Nullable FileColumn findColumn(int fieldId) {
+    return columns.get(namesByFieldId.get(fieldId));
+  }
+
+  public boolean hasFieldIds() {
+    return !namesByFieldId.isEmpty();
+  }
+
+  Map<Integer, String> getNamesByFieldId() {
+    return namesByFieldId;
   }
 
   public boolean hasProperty(String key) {

@@ -43,7 +43,7 @@ public final class LakeSnapshot {
   }
 
   /** Returns the objects of each key. They agree with earlier results unless {@link #isBroken}. */
-  public List<ListedObjects> pinListings(List<ListingKey> keys) {
+  public List<ListedObjects> pinListings(List<? extends ListingKey> keys) {
     Set<ListingKey> missingKeys = new HashSet<>(keys);
     missingKeys.addAll(expectedKeys);
     missingKeys.removeIf(pinnedListings::containsKey);

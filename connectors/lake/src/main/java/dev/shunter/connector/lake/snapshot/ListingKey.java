@@ -1,4 +1,33 @@
 package dev.shunter.connector.lake.snapshot;
 
-/** The arguments of {@code ObjectStore.listObjects}. */
-public record ListingKey(String prefix, boolean isRecursive) {}
+import dev.shunter.connector.lake.store.ObjectStore;
+import dev.shunter.connector.lake.store.StoredObject;
+import dev.shunter.connector.lake.table.TableFiles;
+import dev.shunter.connector.lake.table.TableLog;
+import java.util.List;
+
+/** A part of the lake whose objects can be listed. */
+public sealed interface ListingKey {
+  String prefix();
+
+  /** Returns the objects that can affect an answer. */
+  List<StoredObject> listObjects(ObjectStore store);
+
+  /** A directory or a file of a plain Parquet table. */
+  record Directory(String prefix, boolean isRecursive) implements ListingKey {
+    @Override
+    public List<StoredObject> listObjects(ObjectStore store) {
+      return store.listObjects(prefix, isRecursive).stream()
+          .filter(object -> TableFiles.isSignificant(object, prefix))
+          .toList();
+    }
+  }
+
+  /** The log of a table format. */
+  record Log(String prefix, TableLog log) implements ListingKey {
+    @Override
+    public List<StoredObject> listObjects(ObjectStore store) {
+      return log.listObjects(store);
+    }
+  }
+}

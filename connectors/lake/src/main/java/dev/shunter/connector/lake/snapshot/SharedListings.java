@@ -4,7 +4,6 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.shunter.connector.lake.store.ObjectStore;
 import dev.shunter.connector.lake.store.StoredObject;
-import dev.shunter.connector.lake.table.TableFiles;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -77,10 +76,7 @@ public final class SharedListings {
 
   private Listing listObjects(ListingKey key) {
     long startNanos = System.nanoTime() - originNanos;
-    List<StoredObject> objects =
-        store.listObjects(key.prefix(), key.isRecursive()).stream()
-            .filter(object -> TableFiles.isSignificant(object, key.prefix()))
-            .toList();
+    List<StoredObject> objects = key.listObjects(store);
     long endNanos = System.nanoTime() - originNanos;
     Listing previous = previousListings.getIfPresent(key);
     if (previous == null || !previous.objects().getObjects().equals(objects)) {

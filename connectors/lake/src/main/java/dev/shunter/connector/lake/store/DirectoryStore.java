@@ -1,7 +1,6 @@
 package dev.shunter.connector.lake.store;
 
 import dev.shunter.core.connector.BackendUnavailableException;
-import dev.shunter.core.connector.SnapshotChangedException;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
 import java.io.IOException;
@@ -92,13 +91,14 @@ public final class DirectoryStore implements ObjectStore {
       }
       // The check follows the read, so that it also detects a write during the read.
       if (buffer.hasRemaining()
-          || !describeFile(file, Files.readAttributes(file, BasicFileAttributes.class))
-              .equals(object)) {
-        throw new SnapshotChangedException(backendName);
+          || (!object.isImmutable()
+              && !describeFile(file, Files.readAttributes(file, BasicFileAttributes.class))
+                  .equals(object))) {
+        throw object.createMissingError(backendName);
       }
       return buffer.array();
     } catch (NoSuchFileException _) {
-      throw new SnapshotChangedException(backendName);
+      throw object.createMissingError(backendName);
     } catch (AccessDeniedException e) {
       throw new SqlException(
           SqlState.INSUFFICIENT_PRIVILEGE,

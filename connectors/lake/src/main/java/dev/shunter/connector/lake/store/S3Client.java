@@ -2,7 +2,6 @@ package dev.shunter.connector.lake.store;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import dev.shunter.connector.lake.LakeConfiguration;
 import dev.shunter.core.connector.BackendUnavailableException;
 import dev.shunter.core.connector.TlsTrust;
 import java.io.EOFException;
@@ -14,7 +13,6 @@ import java.net.URI;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
@@ -35,18 +33,17 @@ import org.apache.hc.core5.io.CloseMode;
 import org.apache.hc.core5.util.TimeValue;
 import org.apache.hc.core5.util.Timeout;
 import org.jspecify.annotations.Nullable;
+import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
+import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.http.SdkHttpMethod;
 import software.amazon.awssdk.http.SdkHttpRequest;
 import software.amazon.awssdk.http.auth.aws.signer.AwsV4FamilyHttpSigner;
 import software.amazon.awssdk.http.auth.aws.signer.AwsV4HttpSigner;
 import software.amazon.awssdk.identity.spi.AwsCredentialsIdentity;
-import software.amazon.awssdk.identity.spi.AwsSessionCredentialsIdentity;
+import software.amazon.awssdk.utils.IoUtils;
 import software.amazon.awssdk.utils.http.SdkHttpUtils;
 
-/**
- * Sends signed, path-style GET requests to one bucket. It contacts only the configured endpoint: it
- * follows no redirect and has no credential discovery.
- */
+/** Sends signed, path-style GET requests to one bucket. It follows no redirect. */
 final class S3Client implements AutoCloseable {
   private static final int MAXIMUM_ATTEMPT_COUNT = 3;
   private static final Duration RETRY_DELAY = Duration.ofMillis(50);
@@ -56,7 +53,8 @@ final class S3Client implements AutoCloseable {
 
   record Response(int status, @Nullable String entityTag, byte[] body) {}
 
-  private record Resource(String key, Map<String, String> parameters) {}
+  private record Resource(
+      String key, Map<String, String> parameters, @Nullable AwsCredentialsIdentity identity) {}
 
   private record SignedRequest(URI uri, Map<String, List<String>> headers) {}
 
@@ -71,24 +69,20 @@ final class S3Client implements AutoCloseable {
   private final String backendName;
   private final String region;
   private final SdkHttpRequest bucketRequest;
-  private final @Nullable AwsCredentialsIdentity credentials;
+  private final @Nullable AwsCredentialsProvider credentials;
   private final PoolingHttpClientConnectionManager connections;
   private final CloseableHttpClient client;
   private final IdleConnectionEvictor evictor;
 
-  S3Client(String backendName, String bucket, LakeConfiguration configuration) {
+  S3Client(String backendName, S3Options options) {
     this.backendName = backendName;
-    region = Objects.requireNonNullElse(configuration.region(), "us-east-1");
-    URI endpoint =
-        URI.create(
-            Objects.requireNonNullElse(
-                configuration.endpoint(), "https://s3." + region + ".amazonaws.com"));
+    region = options.region();
     bucketRequest =
         SdkHttpRequest.builder()
             .method(SdkHttpMethod.GET)
-            .uri(endpoint.resolve("/" + bucket))
+            .uri(options.endpoint().resolve("/" + options.location().getAuthority()))
             .build();
-    credentials = createCredentials(configuration);
+    credentials = options.credentials();
     PoolingHttpClientConnectionManagerBuilder pool =
         PoolingHttpClientConnectionManagerBuilder.create()
             .setMaxConnPerRoute(Integer.MAX_VALUE)
@@ -98,9 +92,9 @@ final class S3Client implements AutoCloseable {
                     .setConnectTimeout(CONNECT_TIMEOUT)
                     .setValidateAfterInactivity(TimeValue.NEG_ONE_MILLISECOND)
                     .build());
-    if (configuration.authorityFile() != null) {
+    if (options.authorityFile() != null) {
       pool.setTlsSocketStrategy(
-          new DefaultClientTlsStrategy(TlsTrust.createContext(configuration.authorityFile())));
+          new DefaultClientTlsStrategy(TlsTrust.createContext(options.authorityFile())));
     }
     connections = pool.build();
     // The minimal client has no retries, redirects, cookies or compression.
@@ -115,7 +109,8 @@ final class S3Client implements AutoCloseable {
   Response sendGet(
       String key, Map<String, String> parameters, Map<String, String> headers, ReadScope scope) {
     SignedRequest signedRequest =
-        signedRequests.get(new Resource(key, Map.copyOf(parameters)), this::signRequest);
+        signedRequests.get(
+            new Resource(key, Map.copyOf(parameters), resolveIdentity()), this::signRequest);
     for (int attempt = 1; ; attempt++) {
       HttpGet request = new HttpGet(signedRequest.uri());
       signedRequest.headers().forEach((name, values) -> request.setHeader(name, values.getFirst()));
@@ -146,6 +141,7 @@ final class S3Client implements AutoCloseable {
 
   @Override
   public void close() {
+    IoUtils.closeIfCloseable(credentials, null);
     evictor.shutdown();
     client.close(CloseMode.IMMEDIATE);
   }
@@ -184,7 +180,7 @@ final class S3Client implements AutoCloseable {
     }
     new TreeMap<>(resource.parameters()).forEach(builder::putRawQueryParameter);
     SdkHttpRequest request = builder.build();
-    AwsCredentialsIdentity identity = credentials;
+    AwsCredentialsIdentity identity = resource.identity();
     SdkHttpRequest signed =
         identity == null
             ? request
@@ -202,14 +198,13 @@ final class S3Client implements AutoCloseable {
     return new SignedRequest(signed.getUri(), signed.headers());
   }
 
-  private static @Nullable AwsCredentialsIdentity createCredentials(
-      LakeConfiguration configuration) {
-    if (configuration.accessKey() == null) {
-      return null;
+  /** The provider caches credentials, and renews them before they expire. */
+  private @Nullable AwsCredentialsIdentity resolveIdentity() {
+    try {
+      return credentials == null ? null : credentials.resolveCredentials();
+    } catch (SdkException e) {
+      throw new BackendUnavailableException(
+          backendName, "no AWS credentials: " + e.getMessage(), e);
     }
-    return configuration.sessionToken() == null
-        ? AwsCredentialsIdentity.create(configuration.accessKey(), configuration.secretKey())
-        : AwsSessionCredentialsIdentity.create(
-            configuration.accessKey(), configuration.secretKey(), configuration.sessionToken());
   }
 }

@@ -4,17 +4,16 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import dev.shunter.connector.lake.LakeConfiguration;
 import dev.shunter.core.connector.BackendOverloadedException;
 import dev.shunter.core.connector.BackendUnavailableException;
 import dev.shunter.core.connector.Connector;
-import dev.shunter.core.connector.SnapshotChangedException;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
 import java.nio.ByteBuffer;
 import java.time.DateTimeException;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -39,11 +38,11 @@ public final class S3Store implements ObjectStore {
           .executor(Runnable::run)
           .build();
 
-  public S3Store(String backendName, LakeConfiguration configuration) {
+  public S3Store(String backendName, S3Options options) {
     this.backendName = backendName;
-    String prefix = configuration.location().getPath().replaceFirst("^/", "");
+    String prefix = options.location().getPath().replaceFirst("^/", "");
     keyPrefix = prefix.isEmpty() || prefix.endsWith("/") ? prefix : prefix + "/";
-    client = new S3Client(backendName, configuration.location().getAuthority(), configuration);
+    client = new S3Client(backendName, options);
   }
 
   @Override
@@ -70,16 +69,13 @@ public final class S3Store implements ObjectStore {
   @Override
   public byte[] readRange(StoredObject object, ByteRange range, ReadScope scope) {
     long startNanos = System.nanoTime();
+    Map<String, String> headers = new HashMap<>();
+    headers.put("Range", "bytes=" + range.start() + "-" + (range.end() - 1));
+    if (!object.isImmutable()) {
+      headers.put("If-Match", object.version());
+    }
     S3Client.Response response =
-        client.sendGet(
-            keyPrefix + object.path(),
-            Map.of(),
-            Map.of(
-                "Range",
-                "bytes=" + range.start() + "-" + (range.end() - 1),
-                "If-Match",
-                object.version()),
-            scope);
+        client.sendGet(keyPrefix + object.path(), Map.of(), headers, scope);
     int status = response.status();
     boolean isSuccess = status == 200 || status == 206;
     // The ETag comparison covers servers that ignore If-Match.
@@ -87,7 +83,7 @@ public final class S3Store implements ObjectStore {
         || status == 412
         || status == 416
         || (isSuccess && !isSameVersion(response.entityTag(), object))) {
-      throw new SnapshotChangedException(backendName);
+      throw object.createMissingError(backendName);
     }
     if (!isSuccess || response.body().length != range.length()) {
       String action = "reading \"" + object.path() + "\"";
@@ -154,6 +150,7 @@ public final class S3Store implements ObjectStore {
 
   private static boolean isSameVersion(@Nullable String entityTag, StoredObject object) {
     return entityTag == null
+        || object.isImmutable()
         || entityTag.replace("\"", "").equals(object.version().replace("\"", ""));
   }
 

@@ -1,5 +1,9 @@
 package dev.shunter.connector.lake.store;
 
+import dev.shunter.core.connector.SnapshotChangedException;
+import dev.shunter.core.error.SqlException;
+import dev.shunter.core.error.SqlState;
+
 /**
  * One version of a file, or a directory.
  *
@@ -9,8 +13,29 @@ package dev.shunter.connector.lake.store;
  * @param modifiedMillis distinguishes two objects of equal content
  */
 public record StoredObject(String path, long size, String version, long modifiedMillis) {
+  private static final String IMMUTABLE_PREFIX = "immutable:";
+
+  /** Describes a file that the log of the table {@code tableId} lists, and so never changes. */
+  public static StoredObject createImmutable(String path, long size, String tableId) {
+    return new StoredObject(path, size, IMMUTABLE_PREFIX + tableId, 0);
+  }
+
   public static StoredObject createDirectory(String path) {
     return new StoredObject(path, 0, "", 0);
+  }
+
+  boolean isImmutable() {
+    return version.startsWith(IMMUTABLE_PREFIX);
+  }
+
+  /** Returns the error for a read that does not find this version. */
+  SqlException createMissingError(String backendName) {
+    return isImmutable()
+        ? new SqlException(
+            SqlState.IO_ERROR,
+            "file \"%s\" of backend \"%s\" is in its table's log, but is missing or too short"
+                .formatted(path, backendName))
+        : new SnapshotChangedException(backendName);
   }
 
   public boolean isDirectory() {

@@ -22,8 +22,10 @@ import org.jspecify.annotations.Nullable;
  * A Parquet file or a directory of a table.
  *
  * @param partitionValues the decoded {@code name=value} directories of its path, outermost first
+ * @param logEntry null unless the file belongs to a table format
  */
-public record DataFile(StoredObject object, Map<String, String> partitionValues) {
+public record DataFile(
+    StoredObject object, Map<String, String> partitionValues, @Nullable LogEntry logEntry) {
   private static final Pattern ESCAPED_BYTES = Pattern.compile("(%\\p{XDigit}{2})+");
   private static final String HIVE_NULL = "__HIVE_DEFAULT_PARTITION__";
 
@@ -37,7 +39,7 @@ public record DataFile(StoredObject object, Map<String, String> partitionValues)
         values.put(decodeEscapes(pair[0]), decodeEscapes(pair[1]));
       }
     }
-    return new DataFile(object, values);
+    return new DataFile(object, values, null);
   }
 
   /** Tests whether a partition value denotes NULL in a column of {@code type}. */
@@ -65,7 +67,7 @@ public record DataFile(StoredObject object, Map<String, String> partitionValues)
     }
   }
 
-  private static String decodeEscapes(String text) {
+  public static String decodeEscapes(String text) {
     return text.indexOf('%') < 0
         ? text
         : ESCAPED_BYTES

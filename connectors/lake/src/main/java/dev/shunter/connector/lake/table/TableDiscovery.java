@@ -2,13 +2,18 @@ package dev.shunter.connector.lake.table;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.shunter.connector.lake.store.ObjectStore;
 import dev.shunter.connector.lake.store.ReadScope;
 import dev.shunter.connector.lake.store.StoredObject;
 import dev.shunter.connector.lake.table.FileSummaries.Summary;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.catalog.UnservedRelation;
+import dev.shunter.core.connector.BackendOverloadedException;
+import dev.shunter.core.connector.BackendUnavailableException;
 import dev.shunter.core.connector.Discovery;
 import dev.shunter.core.connector.RelationFilter;
+import dev.shunter.core.connector.SnapshotChangedException;
+import dev.shunter.core.error.SqlException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -19,6 +24,7 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +34,8 @@ public final class TableDiscovery {
   private final TableFiles tableFiles;
   private final TableSchemas schemas;
   private final String backendName;
+  private final ObjectStore store;
+  private final TableLogs logs;
   private final RelationFilter filter;
   private final NavigableMap<String, StoredObject> objects = new TreeMap<>();
   private final Map<String, TableFormat> formatsByPrefix = new HashMap<>();
@@ -40,7 +48,11 @@ public final class TableDiscovery {
       LakeLayout layout,
       TableFiles tableFiles,
       TableSchemas schemas,
+      ObjectStore store,
+      TableLogs logs,
       RelationFilter filter) {
+    this.store = store;
+    this.logs = logs;
     this.backendName = backendName;
     this.layout = layout;
     this.tableFiles = tableFiles;
@@ -48,14 +60,18 @@ public final class TableDiscovery {
     this.filter = filter;
   }
 
-  public Discovery discoverRelations(List<StoredObject> listing) {
-    for (StoredObject object : listing) {
+  public Discovery discoverRelations() {
+    logs.listCatalogTables()
+        .forEach(
+            (path, log) ->
+                addRelation(path.replace('/', '_'), path, name -> addLoggedTable(name, path, log)));
+    for (StoredObject object : store.listObjects("", true)) {
       objects.put(object.path(), object);
       if (TableFormat.findRoot(object.path()) instanceof TableFormat.Root root) {
         formatsByPrefix.putIfAbsent(root.prefix(), root.format());
       }
     }
-    findTablePrefixes().forEach(this::addRelation);
+    findTablePrefixes().forEach(this::addStoredRelation);
     for (String name : layout.getDeclaredNames()) {
       if (!prefixesByName.containsKey(name)) {
         addUnserved(name, "its declared path holds no Parquet file");
@@ -102,34 +118,67 @@ public final class TableDiscovery {
     return null;
   }
 
-  private void addRelation(String prefix) {
-    String name = layout.getTableName(prefix).isEmpty() ? backendName : layout.getTableName(prefix);
+  private void addStoredRelation(String prefix) {
+    String root = findFormatRoot(prefix);
+    addRelation(
+        layout.getTableName(prefix).isEmpty() ? backendName : layout.getTableName(prefix),
+        prefix,
+        name -> {
+          if (root == null) {
+            addParquetTable(name, prefix);
+            return;
+          }
+          TableFormat format = requireNonNull(formatsByPrefix.get(root));
+          if (!root.equals(prefix)) {
+            throw new UnservedTableException(format.describeRefusal());
+          } else if (logs.openLog(new TableFormat.Root(root, format)) instanceof TableLog log) {
+            addLoggedTable(name, prefix, log);
+          }
+        });
+  }
+
+  /** Runs {@code adder} if the name is included and free, and reports its refusal. */
+  private void addRelation(String name, String prefix, Consumer<String> adder) {
     if (!filter.isIncluded(backendName, name)) {
       return;
     }
-    List<StoredObject> covered =
-        objects.tailMap(prefix).values().stream()
-            .takeWhile(object -> DataPaths.isCovered(object.path(), prefix))
-            .toList();
     if (prefixesByName.putIfAbsent(name, prefix) instanceof String owner) {
-      addUnserved(
-          prefix,
-          "\"%s\" has the name %s; declare this path under tables with another name"
-              .formatted(owner, name));
+      // A catalog usually keeps a table in the directory of its qualified name.
+      if (!(prefix.equals(owner + "/") && formatsByPrefix.get(prefix) == TableFormat.ICEBERG)) {
+        addUnserved(
+            prefix,
+            "\"%s\" has the name %s; declare this path under tables with another name"
+                .formatted(owner, name));
+      }
       return;
     }
     try {
-      if (findFormatRoot(prefix) instanceof String root) {
-        throw new UnservedTableException(
-            requireNonNull(formatsByPrefix.get(root)).describeRefusal());
-      }
-      addParquetTable(name, prefix, covered);
-    } catch (UnservedTableException e) {
+      adder.accept(name);
+    } catch (BackendUnavailableException
+        | BackendOverloadedException
+        | SnapshotChangedException e) {
+      throw e;
+    } catch (SqlException e) {
       addUnserved(name, requireNonNull(e.getMessage()));
     }
   }
 
-  private void addParquetTable(String name, String prefix, List<StoredObject> covered) {
+  private void addLoggedTable(String name, String prefix, TableLog log) {
+    TableVersion version =
+        tableFiles
+            .getVersions()
+            .getVersion(log, log.listObjects(store), ReadScope.createWithoutDeadline());
+    TableHandle handle =
+        new TableHandle(
+            prefix, new LinkedHashSet<>(version.partitionNames()), Map.of(), false, log);
+    tables.add(schemas.createTable(name, version.columns(), handle));
+  }
+
+  private void addParquetTable(String name, String prefix) {
+    List<StoredObject> covered =
+        objects.tailMap(prefix).values().stream()
+            .takeWhile(object -> DataPaths.isCovered(object.path(), prefix))
+            .toList();
     Set<StoredObject> unusedObjects =
         covered.stream()
             .filter(
@@ -157,7 +206,7 @@ public final class TableDiscovery {
           "it is not Parquet, so it is no part of table " + name);
     }
     if (tableFiles.hasFilePerTable(prefix, files)) {
-      files.keySet().forEach(file -> addRelation(file.object().path()));
+      files.keySet().forEach(file -> addStoredRelation(file.object().path()));
     }
     tableFiles.rejectSeparateTables(prefix, files);
     tables.add(schemas.createTable(name, prefix, files));

@@ -32,9 +32,15 @@ public final class TableFiles {
 
   private final LakeLayout layout;
   private final FileSummaries summaries;
+  private final TableVersions versions;
   private final UnfinishedFiles unfinishedFiles;
 
-  public TableFiles(LakeLayout layout, FileSummaries summaries, UnfinishedFiles unfinishedFiles) {
+  public TableFiles(
+      LakeLayout layout,
+      FileSummaries summaries,
+      UnfinishedFiles unfinishedFiles,
+      TableVersions versions) {
+    this.versions = versions;
     this.layout = layout;
     this.summaries = summaries;
     this.unfinishedFiles = unfinishedFiles;
@@ -56,14 +62,29 @@ public final class TableFiles {
    */
   public TableEntries selectEntries(Table table, List<StoredObject> objects, ReadScope scope) {
     TableHandle handle = (TableHandle) requireNonNull(table.handle());
-    Map<DataFile, Summary> files;
     try {
-      files = selectFiles(handle.prefix(), objects, scope);
-      rejectSeparateTables(handle.prefix(), files);
+      if (handle.log() == null) {
+        return selectPlainEntries(table, handle, objects, scope);
+      }
+      TableVersion version = versions.getVersion(handle.log(), objects, scope);
+      if (!version.columns().equals(table.columns())) {
+        throw new UnservedTableException("its schema has changed; repeat the query");
+      }
+      return new TableEntries(version.files(), List.of(), false);
     } catch (UnservedTableException e) {
       throw new SqlException(
           SqlState.FDW_ERROR, "cannot read table " + table + ": " + e.getMessage(), e);
     }
+  }
+
+  TableVersions getVersions() {
+    return versions;
+  }
+
+  private TableEntries selectPlainEntries(
+      Table table, TableHandle handle, List<StoredObject> objects, ReadScope scope) {
+    Map<DataFile, Summary> files = selectFiles(handle.prefix(), objects, scope);
+    rejectSeparateTables(handle.prefix(), files);
     for (StoredObject object : objects) {
       if (object.size() == 0
           && !object.isDirectory()
@@ -99,7 +120,7 @@ public final class TableFiles {
                 directory ->
                     fitsPartitionTypes(directory, table)
                         ? directory
-                        : new DataFile(directory.object(), Map.of()))
+                        : new DataFile(directory.object(), Map.of(), null))
             .toList();
     return new TableEntries(List.copyOf(files.keySet()), directories, !newNames.isEmpty());
   }

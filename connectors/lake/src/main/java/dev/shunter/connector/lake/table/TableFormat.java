@@ -44,7 +44,7 @@ public enum TableFormat {
     return null;
   }
 
-  String describeRefusal() {
+  public String describeRefusal() {
     return "its files belong to a table in the %s format, and may include deleted or uncommitted rows"
         .formatted(title);
   }

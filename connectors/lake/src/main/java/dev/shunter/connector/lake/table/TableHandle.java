@@ -3,6 +3,7 @@ package dev.shunter.connector.lake.table;
 import dev.shunter.core.type.Type;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The physical description of a table.
@@ -11,9 +12,11 @@ import java.util.Set;
  * @param partitionNames the columns whose directories state their values, so that no file differs
  * @param inferredTypes the types of the partition columns that no file stores
  * @param isListedByPartition whether to list only the directories that a predicate selects
+ * @param log null for plain Parquet files
  */
 public record TableHandle(
     String prefix,
     Set<String> partitionNames,
     Map<String, Type> inferredTypes,
-    boolean isListedByPartition) {}
+    boolean isListedByPartition,
+    @Nullable TableLog log) {}

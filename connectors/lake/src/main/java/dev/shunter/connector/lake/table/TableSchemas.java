@@ -92,7 +92,8 @@ public final class TableSchemas {
             prefix,
             Collections.unmodifiableSet(partitionNames),
             Map.copyOf(inferredTypes),
-            isLarge));
+            isLarge,
+            null));
   }
 
   /** A declared key is only an access path, because nothing enforces its uniqueness. */

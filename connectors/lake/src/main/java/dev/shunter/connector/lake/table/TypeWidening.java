@@ -46,6 +46,13 @@ public final class TypeWidening {
     };
   }
 
+  /** Returns the type of a Parquet list, as the reader gives it. */
+  public static Type createListType(Type elementType) {
+    return elementType.kind() == TypeKind.ARRAY || elementType.kind() == TypeKind.JSONB
+        ? Type.JSONB
+        : Type.createArray(elementType);
+  }
+
   private static int countIntegerDigits(Type type) {
     return switch (type.kind()) {
       case SMALLINT -> 5;

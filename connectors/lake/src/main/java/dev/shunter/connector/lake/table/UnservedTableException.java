@@ -1,8 +1,11 @@
 package dev.shunter.connector.lake.table;
 
-/** The files under a prefix do not form a table. The message is the reason. */
-final class UnservedTableException extends RuntimeException {
-  UnservedTableException(String reason) {
-    super(reason);
+import dev.shunter.core.error.SqlException;
+import dev.shunter.core.error.SqlState;
+
+/** Some files do not form a table that can be read exactly. The message is the reason. */
+public final class UnservedTableException extends SqlException {
+  public UnservedTableException(String reason) {
+    super(SqlState.FDW_ERROR, reason);
   }
 }

@@ -1,0 +1,176 @@
+package dev.shunter.connector.lake.delta;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.google.common.base.Suppliers;
+import dev.shunter.connector.lake.parquet.FileColumn;
+import dev.shunter.connector.lake.parquet.ParquetFile;
+import dev.shunter.connector.lake.parquet.ValueRange;
+import dev.shunter.connector.lake.store.ReadScope;
+import dev.shunter.connector.lake.store.StoredObject;
+import dev.shunter.connector.lake.table.DataFile;
+import dev.shunter.connector.lake.table.LogEntry;
+import dev.shunter.connector.lake.table.MetadataFiles;
+import dev.shunter.core.catalog.TableColumn;
+import dev.shunter.core.error.SqlException;
+import dev.shunter.core.type.TextCodec;
+import dev.shunter.core.type.Type;
+import io.delta.kernel.Snapshot;
+import io.delta.kernel.data.Row;
+import io.delta.kernel.internal.InternalScanFileUtils;
+import io.delta.kernel.internal.actions.AddFile;
+import io.delta.kernel.internal.actions.DeletionVectorDescriptor;
+import io.delta.kernel.internal.deletionvectors.DeletionVectorUtils;
+import io.delta.kernel.internal.util.ColumnMapping;
+import io.delta.kernel.internal.util.ColumnMapping.ColumnMappingMode;
+import io.delta.kernel.types.ArrayType;
+import io.delta.kernel.types.DataType;
+import io.delta.kernel.types.MapType;
+import io.delta.kernel.types.StructField;
+import io.delta.kernel.types.StructType;
+import java.time.ZoneOffset;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The {@code add} action of a data file. */
+final class DeltaEntry implements LogEntry {
+  private static final ObjectMapper JSON = new ObjectMapper();
+
+  private final DeltaEngine engine;
+  private final StructType schema;
+  private final ColumnMappingMode mappingMode;
+  private final Map<String, @Nullable String> partitionValues;
+  private final String statistics;
+  private final @Nullable DeletionVectorDescriptor deletionVector;
+  private final Map<String, ValueRange> ranges = new ConcurrentHashMap<>();
+  private final Supplier<BitSet> deletedRows = Suppliers.memoize(this::loadDeletedRows);
+
+  private DeltaEntry(Row scanFile, AddFile action, Snapshot snapshot, DeltaEngine engine) {
+    this.engine = engine;
+    schema = snapshot.getSchema();
+    mappingMode = ColumnMapping.getColumnMappingMode(snapshot.getTableProperties());
+    partitionValues = InternalScanFileUtils.getPartitionValues(scanFile);
+    statistics = action.getStatsJson().orElse("{}");
+    deletionVector = InternalScanFileUtils.getDeletionVectorDescriptorFromRow(scanFile);
+  }
+
+  static DataFile createDataFile(Row scanFile, Snapshot snapshot, DeltaEngine engine) {
+    AddFile action = new AddFile(scanFile.getStruct(InternalScanFileUtils.ADD_FILE_ORDINAL));
+    String path = DataFile.decodeEscapes(action.getPath());
+    String location = path.matches("(\\w+:)?/.*") ? path : DeltaFiles.TABLE_LOCATION + "/" + path;
+    return new DataFile(
+        StoredObject.createImmutable(
+            engine.files().resolveStorePath(location),
+            action.getSize(),
+            snapshot.getMetadata().getId() + action.getModificationTime()),
+        Map.of(),
+        new DeltaEntry(scanFile, action, snapshot, engine));
+  }
+
+  @Override
+  public ValueRange getRange(TableColumn column) {
+    return ranges.computeIfAbsent(column.name(), _ -> parseRange(column));
+  }
+
+  @Override
+  public @Nullable FileColumn findField(TableColumn column, ParquetFile file) {
+    if (partitionValues.containsKey(getPhysicalName(column))) {
+      return null;
+    }
+    StructField definition = schema.get(column.name());
+    FileColumn field =
+        mappingMode == ColumnMappingMode.ID && file.hasFieldIds()
+            ? file.findColumn(ColumnMapping.getColumnId(definition))
+            : file.findColumn(getPhysicalName(column));
+    if (field != null) {
+      field.requireMembers(streamMemberNames(definition.getDataType()).toList(), Map.of());
+    }
+    return field;
+  }
+
+  @Override
+  public @Nullable Object getConstant(TableColumn column) {
+    String text = partitionValues.get(getPhysicalName(column));
+    if (text == null || text.isEmpty()) {
+      return null;
+    }
+    return column.type().equals(Type.BYTEA)
+        ? text.getBytes(UTF_8)
+        : TextCodec.parse(column.type(), text, ZoneOffset.UTC);
+  }
+
+  @Override
+  public BitSet readDeletedRows(ParquetFile file, ReadScope scope) {
+    return deletedRows.get();
+  }
+
+  private BitSet loadDeletedRows() {
+    BitSet rows = new BitSet(0);
+    if (deletionVector != null) {
+      try {
+        for (long position :
+            DeletionVectorUtils.loadNewDvAndBitmap(
+                    engine, DeltaFiles.TABLE_LOCATION, deletionVector)
+                ._2
+                .toArray()) {
+          rows.set(Math.toIntExact(position));
+        }
+      } catch (RuntimeException e) {
+        throw MetadataFiles.translateFailure(e);
+      }
+    }
+    return rows;
+  }
+
+  /** Writers round the bounds of other types than integers and dates, so those are not used. */
+  private ValueRange parseRange(TableColumn column) {
+    String name = getPhysicalName(column);
+    if (partitionValues.containsKey(name)) {
+      return ValueRange.createConstant(getConstant(column));
+    }
+    if (!List.of(Type.SMALLINT, Type.INTEGER, Type.BIGINT, Type.DATE).contains(column.type())) {
+      return ValueRange.UNKNOWN;
+    }
+    try {
+      JsonNode root = JSON.readTree(statistics);
+      return new ValueRange(
+          TextCodec.parse(
+              column.type(), root.path("minValues").path(name).asText(), ZoneOffset.UTC),
+          TextCodec.parse(
+              column.type(), root.path("maxValues").path(name).asText(), ZoneOffset.UTC),
+          true,
+          true);
+    } catch (JsonProcessingException | SqlException _) {
+      return ValueRange.UNKNOWN;
+    }
+  }
+
+  private String getPhysicalName(TableColumn column) {
+    return mappingMode == ColumnMappingMode.NONE
+        ? column.name()
+        : ColumnMapping.getPhysicalName(schema.get(column.name()));
+  }
+
+  private static Stream<String> streamMemberNames(DataType type) {
+    return switch (type) {
+      case StructType struct ->
+          struct.fields().stream()
+              .flatMap(
+                  field ->
+                      Stream.concat(
+                          Stream.of(field.getName()), streamMemberNames(field.getDataType())));
+      case ArrayType array -> streamMemberNames(array.getElementType());
+      case MapType map ->
+          Stream.concat(streamMemberNames(map.getKeyType()), streamMemberNames(map.getValueType()));
+      default -> Stream.empty();
+    };
+  }
+}

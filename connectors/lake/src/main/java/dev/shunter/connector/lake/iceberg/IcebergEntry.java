@@ -1,0 +1,131 @@
+package dev.shunter.connector.lake.iceberg;
+
+import dev.shunter.connector.lake.parquet.FileColumn;
+import dev.shunter.connector.lake.parquet.ParquetFile;
+import dev.shunter.connector.lake.parquet.ValueRange;
+import dev.shunter.connector.lake.store.ReadScope;
+import dev.shunter.connector.lake.table.LogEntry;
+import dev.shunter.core.catalog.TableColumn;
+import dev.shunter.core.type.Type;
+import dev.shunter.core.type.TypeKind;
+import java.nio.ByteBuffer;
+import java.util.BitSet;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.apache.iceberg.FileScanTask;
+import org.apache.iceberg.types.Conversions;
+import org.apache.iceberg.types.Types.NestedField;
+import org.apache.iceberg.util.PartitionUtil;
+import org.jspecify.annotations.Nullable;
+
+/** The manifest entry of a data file, with the delete files that apply to it. */
+final class IcebergEntry implements LogEntry {
+  /** Bounds of floats omit NaN, and those of UUIDs follow several orders. */
+  private static final Set<TypeKind> BOUNDED_KINDS =
+      EnumSet.of(
+          TypeKind.INTEGER,
+          TypeKind.BIGINT,
+          TypeKind.NUMERIC,
+          TypeKind.TEXT,
+          TypeKind.DATE,
+          TypeKind.TIMESTAMP,
+          TypeKind.TIMESTAMPTZ);
+
+  private final IcebergTable table;
+  private final FileScanTask task;
+  private final IcebergDeletes deletes;
+  private final Map<Integer, ?> partitionValues;
+  private volatile @Nullable BitSet deletedRows;
+
+  IcebergEntry(IcebergTable table, FileScanTask task, IcebergDeletes deletes) {
+    this.table = table;
+    this.task = task;
+    this.deletes = deletes;
+    partitionValues = PartitionUtil.constantsMap(task);
+  }
+
+  @Override
+  public ValueRange getRange(TableColumn column) {
+    NestedField definition = getDefinition(column);
+    if (partitionValues.containsKey(definition.fieldId())) {
+      return ValueRange.createConstant(getConstant(column));
+    }
+    return BOUNDED_KINDS.contains(column.type().kind())
+        ? new ValueRange(
+            decodeBound(task.file().lowerBounds(), definition),
+            decodeBound(task.file().upperBounds(), definition),
+            true,
+            true)
+        : ValueRange.UNKNOWN;
+  }
+
+  @Override
+  public @Nullable FileColumn findField(TableColumn column, ParquetFile file) {
+    NestedField definition = getDefinition(column);
+    FileColumn field =
+        partitionValues.containsKey(definition.fieldId())
+            ? null
+            : table.findField(definition.fieldId(), file);
+    if (field != null) {
+      List<NestedField> members = streamMembers(definition).toList();
+      field.requireMembers(
+          members.stream().map(NestedField::name).toList(),
+          file.hasFieldIds()
+              ? members.stream().collect(Collectors.toMap(NestedField::fieldId, NestedField::name))
+              : Map.of());
+    }
+    return field;
+  }
+
+  @Override
+  public @Nullable Object getConstant(TableColumn column) {
+    NestedField definition = getDefinition(column);
+    return IcebergTypes.convertValue(
+        definition.type(),
+        partitionValues.containsKey(definition.fieldId())
+            ? partitionValues.get(definition.fieldId())
+            : definition.initialDefault());
+  }
+
+  @Override
+  public BitSet readDeletedRows(ParquetFile file, ReadScope scope) {
+    BitSet rows = deletedRows;
+    if (rows == null) {
+      rows = deletes.findDeletedRows(task, file, scope);
+      deletedRows = rows;
+    }
+    return rows;
+  }
+
+  private NestedField getDefinition(TableColumn column) {
+    return table.getSchema().asStruct().field(column.name());
+  }
+
+  private static @Nullable Object decodeBound(
+      @Nullable Map<Integer, ByteBuffer> bounds, NestedField definition) {
+    ByteBuffer bytes = bounds == null ? null : bounds.get(definition.fieldId());
+    // The bound of a date that was promoted to a timestamp keeps its four bytes.
+    if (bytes == null
+        || (bytes.remaining() == Integer.BYTES
+            && IcebergTypes.convertType(definition.type()).equals(Type.TIMESTAMP))) {
+      return null;
+    }
+    return IcebergTypes.convertValue(
+        definition.type(), Conversions.fromByteBuffer(definition.type(), bytes));
+  }
+
+  private static Stream<NestedField> streamMembers(NestedField parent) {
+    return parent.type().isNestedType()
+        ? parent.type().asNestedType().fields().stream()
+            .flatMap(
+                child ->
+                    parent.type().isStructType()
+                        ? Stream.concat(Stream.of(child), streamMembers(child))
+                        : streamMembers(child))
+        : Stream.empty();
+  }
+}

@@ -1,0 +1,185 @@
+package dev.shunter.connector.lake.iceberg;
+
+import dev.shunter.connector.lake.parquet.FileColumn;
+import dev.shunter.connector.lake.parquet.ParquetFile;
+import dev.shunter.connector.lake.store.StoredObject;
+import dev.shunter.connector.lake.table.DataFile;
+import dev.shunter.connector.lake.table.MetadataFiles;
+import dev.shunter.connector.lake.table.TableVersion;
+import dev.shunter.connector.lake.table.UnservedTableException;
+import dev.shunter.core.catalog.TableColumn;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.ReadOnlyFileSystemException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import org.apache.iceberg.BaseTable;
+import org.apache.iceberg.ContentFile;
+import org.apache.iceberg.DeleteFile;
+import org.apache.iceberg.FileContent;
+import org.apache.iceberg.FileFormat;
+import org.apache.iceberg.FileScanTask;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.StaticTableOperations;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.TableMetadataParser;
+import org.apache.iceberg.TableProperties;
+import org.apache.iceberg.inmemory.InMemoryInputFile;
+import org.apache.iceberg.io.CloseableIterable;
+import org.apache.iceberg.io.FileIO;
+import org.apache.iceberg.io.InputFile;
+import org.apache.iceberg.io.OutputFile;
+import org.apache.iceberg.mapping.MappedField;
+import org.apache.iceberg.mapping.NameMapping;
+import org.apache.iceberg.mapping.NameMappingParser;
+import org.apache.iceberg.types.Types.NestedField;
+import org.jspecify.annotations.Nullable;
+
+/** One metadata file of an Iceberg table, whose manifests the library reads through the store. */
+final class IcebergTable implements FileIO {
+  /** The keys of equality deletes are held in memory. */
+  private static final int MAXIMUM_DELETED_KEY_COUNT = 1_000_000;
+
+  private final MetadataFiles files;
+  private final TableMetadata metadata;
+  private final String prefix;
+  private final @Nullable NameMapping nameMapping;
+
+  /** A {@code prefix} replaces the location in the metadata, so that a copied table is readable. */
+  IcebergTable(StoredObject metadataFile, @Nullable String prefix, MetadataFiles files) {
+    this.files = files;
+    metadata =
+        TableMetadataParser.read(
+            new InMemoryInputFile(metadataFile.path(), files.readBytes(metadataFile)));
+    this.prefix =
+        prefix != null ? prefix : files.resolvePath(metadata.location().replaceFirst("/?$", "/"));
+    String mapping = metadata.properties().get(TableProperties.DEFAULT_NAME_MAPPING);
+    nameMapping = mapping == null ? null : NameMappingParser.fromJson(mapping);
+  }
+
+  TableVersion readVersion() {
+    if (metadata.properties().containsKey(TableProperties.ENCRYPTION_TABLE_KEY)) {
+      throw new UnservedTableException("the Iceberg feature encryption is not supported");
+    }
+    List<TableColumn> columns =
+        getSchema().columns().stream()
+            .map(
+                field ->
+                    new TableColumn(field.name(), IcebergTypes.convertType(field.type()), true))
+            .toList();
+    List<String> partitionNames =
+        metadata.spec().fields().stream()
+            .map(field -> getSchema().asStruct().field(field.sourceId()))
+            .filter(Objects::nonNull)
+            .map(field -> field.name())
+            .toList();
+    List<DataFile> dataFiles = new ArrayList<>();
+    IcebergDeletes deletes = new IcebergDeletes(this, files);
+    BaseTable table = new BaseTable(new StaticTableOperations(metadata, this), prefix, _ -> {});
+    try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
+        CloseableIterable<FileScanTask> tasks =
+            table.newScan().includeColumnStats().planWith(executor).planFiles()) {
+      for (FileScanTask task : tasks) {
+        task.deletes().forEach(this::requireSupportedDeletes);
+        requireSupportedFormat(task.file());
+        if (task.deletes().stream()
+                .filter(file -> file.content() == FileContent.EQUALITY_DELETES)
+                .mapToLong(DeleteFile::recordCount)
+                .sum()
+            > MAXIMUM_DELETED_KEY_COUNT) {
+          throw new UnservedTableException(
+              "more than "
+                  + MAXIMUM_DELETED_KEY_COUNT
+                  + " equality deletes apply to one file; compact the table");
+        }
+        dataFiles.add(
+            new DataFile(
+                describeFile(task.file()), Map.of(), new IcebergEntry(this, task, deletes)));
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return new TableVersion(columns, partitionNames, dataFiles);
+  }
+
+  Schema getSchema() {
+    return metadata.schema();
+  }
+
+  StoredObject describeFile(ContentFile<?> file) {
+    return describeFile(file.location(), file.fileSizeInBytes());
+  }
+
+  private StoredObject describeFile(String location, long size) {
+    return StoredObject.createImmutable(
+        files.resolvePath(location, metadata.location(), prefix),
+        size,
+        String.valueOf(metadata.uuid()));
+  }
+
+  /** Finds a top-level field by its id, or by the name mapping in an imported file. */
+  @Nullable FileColumn findField(int fieldId, ParquetFile file) {
+    if (file.hasFieldIds()) {
+      return file.findColumn(fieldId);
+    }
+    if (nameMapping == null) {
+      throw new UnservedTableException(
+          "a file in \""
+              + prefix
+              + "\" has no field ids, and its Iceberg table has no name mapping");
+    }
+    MappedField field = nameMapping.find(fieldId);
+    return field == null
+        ? null
+        : field.names().stream()
+            .map(file::findColumn)
+            .filter(Objects::nonNull)
+            .findFirst()
+            .orElse(null);
+  }
+
+  @Override
+  public InputFile newInputFile(String location) {
+    return new InMemoryInputFile(
+        location,
+        files.readBytes(
+            files.describeFile(files.resolvePath(location, metadata.location(), prefix))));
+  }
+
+  @Override
+  public InputFile newInputFile(String location, long size) {
+    return new InMemoryInputFile(location, files.readBytes(describeFile(location, size)));
+  }
+
+  @Override
+  public OutputFile newOutputFile(String location) {
+    throw new ReadOnlyFileSystemException();
+  }
+
+  @Override
+  public void deleteFile(String location) {
+    throw new ReadOnlyFileSystemException();
+  }
+
+  private void requireSupportedDeletes(DeleteFile file) {
+    requireSupportedFormat(file);
+    for (int fieldId : Objects.requireNonNullElse(file.equalityFieldIds(), List.<Integer>of())) {
+      NestedField column = getSchema().asStruct().field(fieldId);
+      if (column == null || column.initialDefault() != null) {
+        throw new UnservedTableException(
+            "Iceberg equality deletes on a nested, dropped or defaulted column are not supported");
+      }
+    }
+  }
+
+  private static void requireSupportedFormat(ContentFile<?> file) {
+    if (file.format() != FileFormat.PARQUET && file.format() != FileFormat.PUFFIN) {
+      throw new UnservedTableException(
+          "Iceberg files in the format " + file.format() + " are not supported");
+    }
+  }
+}

@@ -1,0 +1,24 @@
+package dev.shunter.connector.lake.table;
+
+import dev.shunter.connector.lake.parquet.FileColumn;
+import dev.shunter.connector.lake.parquet.ParquetFile;
+import dev.shunter.connector.lake.parquet.ValueRange;
+import dev.shunter.connector.lake.store.ReadScope;
+import dev.shunter.core.catalog.TableColumn;
+import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
+
+/** What a {@link TableLog} says about a data file. Columns are those of the table. Thread-safe. */
+public interface LogEntry {
+  /** Returns the column's statistics, without I/O. */
+  ValueRange getRange(TableColumn column);
+
+  /** Returns the field that stores the column, or null if all rows have {@link #getConstant}. */
+  @Nullable FileColumn findField(TableColumn column, ParquetFile file);
+
+  /** Returns the partition value or the default of a column that is not read from the file. */
+  @Nullable Object getConstant(TableColumn column);
+
+  /** Returns the positions in the file of its deleted rows. */
+  BitSet readDeletedRows(ParquetFile file, ReadScope scope);
+}

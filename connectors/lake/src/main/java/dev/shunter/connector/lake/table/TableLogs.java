@@ -1,0 +1,15 @@
+package dev.shunter.connector.lake.table;
+
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the logs of the table formats that are supported. */
+public interface TableLogs {
+  /**
+   * Returns null if only the catalog may serve the table, or throws {@link UnservedTableException}.
+   */
+  @Nullable TableLog openLog(TableFormat.Root root);
+
+  /** Returns the tables of the configured catalog, by their qualified names with slashes. */
+  Map<String, TableLog> listCatalogTables();
+}

@@ -33,6 +33,17 @@ public record Table(
     InheritanceMember withoutChildren();
   }
 
+  /**
+   * A handle of an engine that accepts duplicates of the primary key, which then only guides
+   * estimates.
+   */
+  public interface UnenforcedKey {}
+
+  /** Returns the primary key if results may rely on it, and otherwise no columns. */
+  public List<Integer> getEnforcedKey() {
+    return handle instanceof UnenforcedKey ? List.of() : primaryKey;
+  }
+
   public String getQualifiedName() {
     return schema + "." + name;
   }

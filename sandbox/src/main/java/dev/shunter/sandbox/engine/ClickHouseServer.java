@@ -1,6 +1,7 @@
 package dev.shunter.sandbox.engine;
 
 import dev.shunter.sandbox.data.ColumnDefinition;
+import dev.shunter.sandbox.data.ColumnType;
 import dev.shunter.sandbox.data.Dataset;
 import dev.shunter.sandbox.data.DatasetSchema;
 import dev.shunter.sandbox.data.DuckDb;
@@ -115,7 +116,18 @@ public final class ClickHouseServer extends BackendServer {
         "database",
         address.name(),
         "primary_keys",
-        primaryKeys);
+        primaryKeys,
+        "timestamp_columns",
+        schema.tables().stream()
+            .collect(
+                Collectors.toMap(TableDefinition::name, ClickHouseServer::listTimestampColumns)));
+  }
+
+  private static List<String> listTimestampColumns(TableDefinition table) {
+    return table.columns().stream()
+        .filter(column -> column.type() == ColumnType.TIMESTAMP)
+        .map(ColumnDefinition::name)
+        .toList();
   }
 
   /** Runs a statement as the default user, which may write, and returns its output. */

@@ -51,6 +51,18 @@ final class ClientSession implements Session, SessionContext {
   final Transaction transaction;
   final ActivityTracker activity;
   final SessionProfile profile = new SessionProfile();
+
+  /** The errors that a new table, column, column type or enum label causes until its discovery. */
+  private static final Set<SqlState> STALE_CATALOG_STATES =
+      Set.of(
+          SqlState.UNDEFINED_TABLE,
+          SqlState.UNDEFINED_COLUMN,
+          SqlState.UNDEFINED_FUNCTION,
+          SqlState.UNDEFINED_OBJECT,
+          SqlState.DATATYPE_MISMATCH,
+          SqlState.CANNOT_COERCE,
+          SqlState.INVALID_TEXT_REPRESENTATION);
+
   private final SessionManager manager;
   private final NodeServices services;
   private volatile User user;
@@ -117,8 +129,7 @@ final class ClientSession implements Session, SessionContext {
       try {
         return services.analyzer().analyze(text, context);
       } catch (SqlException error) {
-        if ((error.getState() != SqlState.UNDEFINED_TABLE
-                && error.getState() != SqlState.UNDEFINED_COLUMN)
+        if (!STALE_CATALOG_STATES.contains(error.getState())
             || !errorMessages.add(String.valueOf(error.getMessage()))) {
           throw error;
         }

@@ -145,6 +145,7 @@ abstract class GeneratedSchemaSuite {
         Connection shunter = SharedFixtures.openConnection(sandbox, 0)) {
       for (Connection connection : List.of(reference, shunter)) {
         Sql.executeStatement(connection, "SET TIME ZONE " + Sql.quoteLiteral(timeZone));
+        Sql.executeStatement(connection, "SET search_path = " + BACKEND + ", public");
       }
       copyTables(tables, reference);
       Map<FixedQuery, Outcome> earlierOutcomes = checkTables(tables, random, reference, shunter);

@@ -1,5 +1,6 @@
 package dev.shunter.connector.clickhouse;
 
+import dev.shunter.connector.clickhouse.catalog.Declarations;
 import dev.shunter.connector.sql.network.Endpoint;
 import dev.shunter.connector.sql.network.TlsConfiguration;
 import java.util.List;
@@ -11,9 +12,11 @@ import org.jspecify.annotations.Nullable;
  *
  * @param port of the HTTP interface; omitted: 8123
  * @param user omitted: {@code default}
- * @param primaryKeys by table, the columns that the user declares unique; ClickHouse enforces none
+ * @param primaryKeys by table, the columns that are expected to be unique
  * @param versionColumns by table, an integer or timestamp column that gives snapshots of an
  *     append-only table: every insert is atomic, and its values exceed those of all earlier inserts
+ * @param timestampColumns by table, the DateTime columns that hold local times as if they were UTC
+ * @param externalTables the relations that are outside the backend's snapshot
  */
 public record ClickHouseConfiguration(
     String host,
@@ -23,11 +26,18 @@ public record ClickHouseConfiguration(
     @Nullable String password,
     @Nullable TlsConfiguration tls,
     Map<String, List<String>> primaryKeys,
-    Map<String, String> versionColumns) {
+    Map<String, String> versionColumns,
+    Map<String, List<String>> timestampColumns,
+    List<String> externalTables) {
   private static final int DEFAULT_PORT = 8123;
 
   public ClickHouseConfiguration {
     new Endpoint(host, port == null ? DEFAULT_PORT : port, tls);
+  }
+
+  Declarations getDeclarations() {
+    return new Declarations(
+        database, primaryKeys, versionColumns, timestampColumns, externalTables);
   }
 
   Endpoint createEndpoint() {

@@ -1,62 +1,71 @@
 package dev.shunter.connector.clickhouse;
 
+import dev.shunter.connector.clickhouse.catalog.ClickHouseCatalog;
 import dev.shunter.connector.clickhouse.dialect.ClickHouseDialect;
-import dev.shunter.connector.clickhouse.dialect.ScanRestrictions;
+import dev.shunter.connector.clickhouse.dialect.ScanTranslator;
 import dev.shunter.connector.clickhouse.http.ClickHouseClient;
+import dev.shunter.connector.clickhouse.http.ServerSettings;
+import dev.shunter.connector.clickhouse.snapshot.TokenReader;
 import dev.shunter.connector.sql.SqlStatement;
 import dev.shunter.connector.sql.StatementGenerator;
-import dev.shunter.core.catalog.Table;
 import dev.shunter.core.connector.BackendSession;
 import dev.shunter.core.connector.Connector;
+import dev.shunter.core.connector.Discovery;
 import dev.shunter.core.connector.MaintenanceTask;
 import dev.shunter.core.connector.PreparedFragment;
+import dev.shunter.core.connector.RelationFilter;
 import dev.shunter.core.connector.SessionOptions;
 import dev.shunter.core.plan.PlanNode;
-import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Access to one database of a ClickHouse server, through its HTTP interface. */
 final class ClickHouseConnector implements Connector {
-  private final ClickHouseConfiguration configuration;
+
   private final ClickHouseClient client;
-  private final ClickHouseSession.Resources resources;
+  private final ClickHouseCatalog catalog;
+  private final TokenReader tokenReader = new TokenReader();
+  private final ZoneMapCache zoneMaps;
 
   ClickHouseConnector(String backendName, ClickHouseConfiguration configuration) {
-    this.configuration = configuration;
+
     client =
         new ClickHouseClient(
             backendName,
             configuration.createEndpoint(),
             Objects.requireNonNullElse(configuration.user(), "default"),
             Objects.requireNonNullElse(configuration.password(), ""));
-    ChangeTracker changeTracker = new ChangeTracker(configuration.database());
-    resources =
-        new ClickHouseSession.Resources(
-            client,
-            configuration.database(),
-            changeTracker,
-            new ZoneMapCache(client, changeTracker),
-            configuration.versionColumns());
+    catalog = new ClickHouseCatalog(client, configuration.getDeclarations());
+    zoneMaps = new ZoneMapCache(client, tokenReader);
   }
 
   @Override
-  public List<Table> discoverTables() {
+  public Discovery discoverRelations(RelationFilter filter) {
     client.loadSettings();
-    return new ClickHouseCatalog(client, configuration).readTables();
+    return catalog.readRelations(filter);
   }
 
   @Override
   public @Nullable PreparedFragment prepareFragment(PlanNode fragment) {
+    ServerSettings settings = client.getSettings();
+    if (!settings.allowsPushdown() && !(fragment instanceof PlanNode.Scan)) {
+      return null;
+    }
     SqlStatement statement =
         StatementGenerator.tryGenerate(
-            fragment, new ClickHouseDialect(null, new ScanRestrictions()));
+            fragment, new ClickHouseDialect(null, new ScanTranslator(settings, Map.of())));
     return statement == null ? null : new ClickHouseFragment(fragment, statement.text());
   }
 
   @Override
   public BackendSession openSession(SessionOptions options) {
-    return new ClickHouseSession(resources, options);
+    return new ClickHouseSession(client, tokenReader, zoneMaps, options);
+  }
+
+  @Override
+  public void closeIdleConnections(int retainedCount) {
+    client.closeIdleConnections(retainedCount);
   }
 
   @Override
@@ -66,7 +75,7 @@ final class ClickHouseConnector implements Connector {
 
   @Override
   public @Nullable MaintenanceTask findMaintenanceTask() {
-    return resources.zoneMaps().findPendingBuild();
+    return zoneMaps.findPendingBuild();
   }
 
   @Override

@@ -2,10 +2,6 @@ package dev.shunter.connector.clickhouse;
 
 import dev.shunter.core.connector.PreparedFragment;
 import dev.shunter.core.plan.PlanNode;
-import dev.shunter.core.plan.PlanNode.Scan;
-import dev.shunter.core.plan.Plans;
-import java.util.ArrayList;
-import java.util.List;
 
 /**
  * A fragment that ClickHouse can evaluate. ClickHouse has no prepared statements, so each execution
@@ -21,17 +17,5 @@ record ClickHouseFragment(PlanNode plan, String text) implements PreparedFragmen
   @Override
   public boolean isSplittable() {
     return true;
-  }
-
-  List<Scan> listScans() {
-    List<Scan> scans = new ArrayList<>(2);
-    Plans.visitAll(
-        plan,
-        node -> {
-          if (node instanceof Scan scan) {
-            scans.add(scan);
-          }
-        });
-    return scans;
   }
 }

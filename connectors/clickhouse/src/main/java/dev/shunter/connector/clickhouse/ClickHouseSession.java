@@ -1,20 +1,32 @@
 package dev.shunter.connector.clickhouse;
 
-import dev.shunter.connector.clickhouse.ChangeTracker.Tokens;
+import static java.util.Objects.requireNonNull;
+
 import dev.shunter.connector.clickhouse.ZoneMapCache.ValidMap;
+import dev.shunter.connector.clickhouse.catalog.ClickHouseTable;
 import dev.shunter.connector.clickhouse.dialect.ClickHouseDialect;
 import dev.shunter.connector.clickhouse.dialect.KeyRange;
-import dev.shunter.connector.clickhouse.dialect.ScanRestrictions;
+import dev.shunter.connector.clickhouse.dialect.ScanTranslator;
 import dev.shunter.connector.clickhouse.http.ClickHouseClient;
+import dev.shunter.connector.clickhouse.http.PartReplacedException;
 import dev.shunter.connector.clickhouse.http.Query;
 import dev.shunter.connector.clickhouse.http.QueryRunner;
+import dev.shunter.connector.clickhouse.http.ServerSettings;
+import dev.shunter.connector.clickhouse.snapshot.ChangeToken;
+import dev.shunter.connector.clickhouse.snapshot.Pin;
+import dev.shunter.connector.clickhouse.snapshot.SessionSnapshot;
+import dev.shunter.connector.clickhouse.snapshot.SessionSnapshot.Read;
+import dev.shunter.connector.clickhouse.snapshot.Source;
+import dev.shunter.connector.clickhouse.snapshot.SourceAccess;
+import dev.shunter.connector.clickhouse.snapshot.TokenReader;
 import dev.shunter.connector.sql.SqlStatement;
 import dev.shunter.connector.sql.StatementGenerator;
 import dev.shunter.core.connector.BackendSession;
 import dev.shunter.core.connector.FragmentArguments;
 import dev.shunter.core.connector.PreparedFragment;
+import dev.shunter.core.connector.PushdownRejectedException;
 import dev.shunter.core.connector.SessionOptions;
-import dev.shunter.core.connector.SnapshotChangedException;
+import dev.shunter.core.plan.PlanNode;
 import dev.shunter.core.plan.PlanNode.Scan;
 import dev.shunter.core.vector.BatchSink;
 import java.time.Duration;
@@ -22,116 +34,93 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
 
 /** The statements of one attempt in ClickHouse. */
 final class ClickHouseSession implements BackendSession {
   /** After a cancellation, nothing else ends the verification. */
   private static final long VERIFICATION_TIMEOUT_NANOS = Duration.ofSeconds(2).toNanos();
 
-  /** What a connector shares with its sessions. */
-  record Resources(
-      ClickHouseClient client,
-      String database,
-      ChangeTracker changeTracker,
-      ZoneMapCache zoneMaps,
-      Map<String, String> versionColumns) {}
+  /** A statement notices a replaced part before it reads rows, so a repetition costs little. */
+  private static final int MAXIMUM_EXECUTION_COUNT = 20;
 
-  /** A look-up that a zone map restricted, which is complete under {@code tokens}. */
-  private record MappedLookup(KeyLookup lookup, Tokens tokens, int valueCount) {}
-
-  private final Resources resources;
-  private final String backendName;
+  private final ClickHouseClient client;
+  private final TokenReader tokenReader;
+  private final ZoneMapCache zoneMaps;
+  private final ServerSettings settings;
   private final boolean isMultiStatement;
   private final QueryRunner runner;
   private final SessionSnapshot snapshot;
+  private final List<ValidMap> usedMaps = new CopyOnWriteArrayList<>();
 
-  ClickHouseSession(Resources resources, SessionOptions options) {
-    this.resources = resources;
-    backendName = resources.client().getBackendName();
+  ClickHouseSession(
+      ClickHouseClient client,
+      TokenReader tokenReader,
+      ZoneMapCache zoneMaps,
+      SessionOptions options) {
+    this.client = client;
+    this.tokenReader = tokenReader;
+    this.zoneMaps = zoneMaps;
+    settings = client.getSettings();
     isMultiStatement = options.isMultiStatement();
-    runner =
-        new QueryRunner(resources.client(), options.connectionCount(), options.deadlineNanos());
-    snapshot = new SessionSnapshot(resources, runner);
+    runner = new QueryRunner(client, options.connectionCount(), options.deadlineNanos());
+    snapshot = new SessionSnapshot(client.getBackendName(), tokenReader);
+    options.plannedFragments().forEach(fragment -> expectSources(FilteredScan.listScans(fragment)));
   }
 
   @Override
   public void executeFragment(
       PreparedFragment prepared, FragmentArguments arguments, BatchSink sink) {
-    ClickHouseFragment fragment = (ClickHouseFragment) prepared;
-    ScanRestrictions restrictions = new ScanRestrictions();
-    List<Scan> scans = fragment.listScans();
-    long tableCount = scans.stream().map(Scan::table).distinct().count();
-    boolean isAtomic = resources.client().isStorageSnapshotShared() || tableCount == scans.size();
-    boolean needsSnapshot =
-        isMultiStatement
-            || !isAtomic
-            || (tableCount > 1
-                && scans.stream().map(Scan::table).noneMatch(snapshot::isUnobservable));
-    if (needsSnapshot) {
-      snapshot.registerScans(scans, isAtomic, restrictions);
+    PlanNode plan = ((ClickHouseFragment) prepared).plan();
+    if (!settings.allowsPushdown() && !(plan instanceof Scan)) {
+      throw new PushdownRejectedException(
+          client.getBackendName(), "the user's settings change the semantics of SQL");
     }
-    List<KeyLookup> unmappedLookups = new ArrayList<>(0);
-    List<MappedLookup> mappedLookups = new ArrayList<>(0);
-    for (KeyLookup lookup : KeyLookup.findLookups(fragment.plan())) {
-      ValidMap validMap = resources.zoneMaps().findMap(lookup);
-      if (validMap == null) {
-        unmappedLookups.add(lookup);
-      } else if (Collections.frequency(scans, lookup.scan()) == 1) {
-        long[] values = lookup.readValues(arguments.context());
-        List<KeyRange> ranges = validMap.map().findKeyRanges(values);
-        if (ranges != null) {
-          restrictions.addKeyRanges(lookup.scan(), lookup.getKeyIndex(), ranges);
-          mappedLookups.add(new MappedLookup(lookup, validMap.tokens(), values.length));
-        }
-      }
+    List<FilteredScan> scans = FilteredScan.listScans(plan);
+    expectSources(scans);
+    List<Read> reads = listReads(scans);
+    if (!isMultiStatement
+        && reads.size() <= 1
+        && reads.stream().allMatch(read -> read.source().isAtomic())) {
+      runStatement(plan, scans, Map.of(), arguments, sink);
+      return;
     }
-    ClickHouseDialect dialect = new ClickHouseDialect(arguments, restrictions);
-    SqlStatement statement =
-        StatementGenerator.generateOrReject(fragment.plan(), dialect, backendName);
-    Query query =
-        new Query(
-            statement.text(),
-            dialect.getExternalTables(),
-            statement.resultTypes(),
-            arguments.splitCount(),
-            !(fragment.plan() instanceof Scan));
-    long startNanos = System.nanoTime();
-    AtomicLong rowCount = new AtomicLong();
-    BatchSink countingSink =
-        statement.adaptSink(
+    AtomicBoolean hasRows = new AtomicBoolean();
+    for (int executionCount = 1; ; executionCount++) {
+      try {
+        runStatement(
+            plan,
+            scans,
+            snapshot.registerReads(reads, runner),
+            arguments,
             batch -> {
-              rowCount.addAndGet(batch.rowCount());
+              hasRows.set(true);
               sink.accept(batch);
             });
-    try {
-      if (needsSnapshot) {
-        snapshot.runQuery(query, scans, countingSink);
-      } else {
-        runner.runQuery(query, countingSink);
-      }
-    } finally {
-      for (MappedLookup mapped : mappedLookups) {
-        // An outdated map can only hide rows, so a result with every key needs no change token.
-        if (rowCount.get() != mapped.valueCount
-            || !mapped.lookup.returnsOneRowPerValue(fragment.plan())) {
-          snapshot.assumeUnchanged(mapped.lookup.getTable(), mapped.tokens);
+        return;
+      } catch (PartReplacedException _) {
+        if (hasRows.get() || executionCount == MAXIMUM_EXECUTION_COUNT) {
+          throw snapshot.createConflict();
         }
+        snapshot.renewPins(reads, runner);
       }
     }
-    long elapsedNanos = System.nanoTime() - startNanos;
-    unmappedLookups.forEach(lookup -> resources.zoneMaps().recordScan(lookup, elapsedNanos));
   }
 
   @Override
   public void verifySnapshot() {
     QueryRunner verifier =
         runner.isCancelled()
-            ? QueryRunner.createUnattended(
-                resources.client(), System.nanoTime() + VERIFICATION_TIMEOUT_NANOS)
+            ? QueryRunner.createUnattended(client, System.nanoTime() + VERIFICATION_TIMEOUT_NANOS)
             : runner;
-    if (!snapshot.isConsistent(verifier)) {
-      throw new SnapshotChangedException(backendName);
+    snapshot.verifyReads(verifier);
+    Map<Source.Tracked, ChangeToken> tokens =
+        tokenReader.readTokens(usedMaps.stream().map(ValidMap::source).toList(), verifier);
+    if (!usedMaps.stream()
+        .allMatch(map -> requireNonNull(tokens.get(map.source())).hasSameRows(map.token()))) {
+      throw snapshot.createConflict();
     }
   }
 
@@ -143,5 +132,74 @@ final class ClickHouseSession implements BackendSession {
   @Override
   public void close() {
     runner.cancel();
+  }
+
+  private void expectSources(List<FilteredScan> scans) {
+    streamSources(scans).forEach(access -> snapshot.expectSource(access.source()));
+  }
+
+  private List<Read> listReads(List<FilteredScan> scans) {
+    Stream<SourceAccess> accesses =
+        streamSources(scans).filter(access -> !(access.source() instanceof Source.Definition));
+    if (settings.isStorageSnapshotShared()) {
+      return accesses.map(this::createRead).distinct().toList();
+    }
+    // Each scan then sees its own state, and a view can scan a table several times.
+    return accesses
+        .flatMap(
+            access ->
+                Collections.nCopies(
+                    access.route() == SourceAccess.Route.DIRECT ? 1 : 2, createRead(access))
+                    .stream())
+        .toList();
+  }
+
+  private Read createRead(SourceAccess access) {
+    return new Read(access.source(), ScanTranslator.isPinnable(access, settings));
+  }
+
+  private static Stream<SourceAccess> streamSources(List<FilteredScan> scans) {
+    return scans.stream()
+        .flatMap(scan -> ClickHouseTable.getHandle(scan.scan().table()).sources().stream());
+  }
+
+  private void runStatement(
+      PlanNode plan,
+      List<FilteredScan> scans,
+      Map<Source, Pin> pins,
+      FragmentArguments arguments,
+      BatchSink sink) {
+    ScanTranslator translator = new ScanTranslator(settings, pins);
+    List<KeyLookup> unmappedLookups = new ArrayList<>(0);
+    for (FilteredScan scan : scans) {
+      if (scans.stream().filter(other -> other.scan().equals(scan.scan())).count() > 1) {
+        continue;
+      }
+      scan.addKeyOperandRanges(arguments.context(), translator);
+      if (KeyLookup.findLookup(scan) instanceof KeyLookup lookup) {
+        ValidMap validMap = zoneMaps.findMap(lookup);
+        if (validMap == null) {
+          unmappedLookups.add(lookup);
+        } else if (validMap.map().findKeyRanges(lookup.readValues(arguments.context()))
+            instanceof List<KeyRange> ranges) {
+          translator.addKeyRanges(lookup.scan(), lookup.getKeyIndex(), ranges);
+          usedMaps.add(validMap);
+        }
+      }
+    }
+    ClickHouseDialect dialect = new ClickHouseDialect(arguments, translator);
+    SqlStatement statement =
+        StatementGenerator.generateOrReject(plan, dialect, client.getBackendName());
+    long startNanos = System.nanoTime();
+    runner.runQuery(
+        new Query(
+            statement.text() + translator.formatSettingsClause(),
+            dialect.getExternalTables(),
+            statement.resultTypes(),
+            arguments.splitCount(),
+            !(plan instanceof Scan)),
+        statement.adaptSink(sink));
+    long elapsedNanos = System.nanoTime() - startNanos;
+    unmappedLookups.forEach(lookup -> zoneMaps.recordScan(lookup, elapsedNanos));
   }
 }

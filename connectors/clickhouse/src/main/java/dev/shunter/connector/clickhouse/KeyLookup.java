@@ -1,6 +1,8 @@
 package dev.shunter.connector.clickhouse;
 
+import dev.shunter.connector.clickhouse.catalog.ClickHouseTable;
 import dev.shunter.connector.clickhouse.format.NativeType;
+import dev.shunter.connector.clickhouse.snapshot.Source;
 import dev.shunter.connector.sql.SqlTable;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.expression.Column;
@@ -12,13 +14,8 @@ import dev.shunter.core.expression.Expression.Comparison;
 import dev.shunter.core.expression.ExpressionCompiler;
 import dev.shunter.core.expression.Expressions;
 import dev.shunter.core.function.EvaluationContext;
-import dev.shunter.core.plan.PlanNode;
-import dev.shunter.core.plan.PlanNode.Filter;
-import dev.shunter.core.plan.PlanNode.Project;
 import dev.shunter.core.plan.PlanNode.Scan;
-import dev.shunter.core.plan.Plans;
 import dev.shunter.core.type.Types;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -30,22 +27,26 @@ import org.jspecify.annotations.Nullable;
  * @param values a constant, or a constant array
  */
 record KeyLookup(Scan scan, int columnIndex, Expression values) {
-  static List<KeyLookup> findLookups(PlanNode fragment) {
-    List<KeyLookup> lookups = new ArrayList<>(0);
-    Plans.visitAll(
-        fragment,
-        node -> {
-          List<Expression> conjuncts = new ArrayList<>();
-          PlanNode input = node;
-          while (input instanceof Filter filter) {
-            conjuncts.addAll(Expressions.splitConjuncts(filter.predicate()));
-            input = filter.input();
-          }
-          if (input instanceof Scan scan && hasUsableSortKey(scan.table())) {
-            addLookup(scan, conjuncts, lookups);
-          }
-        });
-    return lookups;
+  static @Nullable KeyLookup findLookup(FilteredScan filtered) {
+    Scan scan = filtered.scan();
+    if (!hasUsableSortKey(scan.table())) {
+      return null;
+    }
+    int keyPosition = scan.columnIndexes().indexOf(getKeyIndex(scan.table()));
+    if (keyPosition >= 0
+        && Expressions.collectColumns(Expressions.combineConjuncts(filtered.conjuncts()))
+            .contains(scan.columns().get(keyPosition))) {
+      return null;
+    }
+    return filtered.conjuncts().stream()
+        .map(conjunct -> matchConjunct(scan, conjunct))
+        .filter(Objects::nonNull)
+        .findFirst()
+        .orElse(null);
+  }
+
+  Source.Tracked getSource() {
+    return (Source.Tracked) ClickHouseTable.getHandle(getTable()).sources().getFirst().source();
   }
 
   Table getTable() {
@@ -57,18 +58,6 @@ record KeyLookup(Scan scan, int columnIndex, Expression values) {
     return getKeyIndex(scan.table());
   }
 
-  /**
-   * Tests whether {@code fragment} returns at most one row per value, and only if the table has it.
-   */
-  boolean returnsOneRowPerValue(PlanNode fragment) {
-    return switch (fragment) {
-      case Filter filter -> returnsOneRowPerValue(filter.input());
-      case PlanNode.Sort sort -> returnsOneRowPerValue(sort.input());
-      case Project project -> returnsOneRowPerValue(project.input());
-      default -> fragment.equals(scan) && getTable().primaryKey().equals(List.of(columnIndex));
-    };
-  }
-
   /** Returns the selected values, without NULL. */
   long[] readValues(EvaluationContext context) {
     return switch (ExpressionCompiler.evaluateConstant(values, context)) {
@@ -77,21 +66,6 @@ record KeyLookup(Scan scan, int columnIndex, Expression values) {
           list.stream().filter(Objects::nonNull).mapToLong(Long.class::cast).toArray();
       case null, default -> new long[0];
     };
-  }
-
-  private static void addLookup(Scan scan, List<Expression> conjuncts, List<KeyLookup> lookups) {
-    int keyPosition = scan.columnIndexes().indexOf(getKeyIndex(scan.table()));
-    boolean isKeyRestricted =
-        keyPosition >= 0
-            && Expressions.collectColumns(Expressions.combineConjuncts(conjuncts))
-                .contains(scan.columns().get(keyPosition));
-    if (!isKeyRestricted && lookups.stream().noneMatch(lookup -> lookup.scan.equals(scan))) {
-      conjuncts.stream()
-          .map(conjunct -> matchConjunct(scan, conjunct))
-          .filter(Objects::nonNull)
-          .findFirst()
-          .ifPresent(lookups::add);
-    }
   }
 
   private static @Nullable KeyLookup matchConjunct(Scan scan, Expression conjunct) {
@@ -111,7 +85,7 @@ record KeyLookup(Scan scan, int columnIndex, Expression values) {
   private static @Nullable KeyLookup matchOperands(Scan scan, Expression value, Expression values) {
     if (!(value instanceof ColumnReference(Column column))
         || !Types.isInteger(column.type())
-        || !(values instanceof Expression.Parameter || values instanceof Expression.Literal)) {
+        || !FilteredScan.isConstant(values)) {
       return null;
     }
     int columnIndex = scan.columnIndexes().get(scan.columns().indexOf(column));
@@ -121,8 +95,11 @@ record KeyLookup(Scan scan, int columnIndex, Expression values) {
   }
 
   private static boolean hasUsableSortKey(Table table) {
-    if (!(table.handle() instanceof SqlTable handle)
-        || !ChangeTracker.isTracked(table)
+    SqlTable handle = ClickHouseTable.getSqlTable(table);
+    if (ClickHouseTable.getHandle(table).isFinal()
+        || !handle.kind().endsWith("MergeTree")
+        || !(ClickHouseTable.getHandle(table).sources().getFirst().source()
+            instanceof Source.ListedParts)
         || table.accessPaths().isEmpty()) {
       return false;
     }

@@ -1,15 +1,19 @@
 package dev.shunter.connector.clickhouse;
 
+import static dev.shunter.connector.clickhouse.format.Quoting.quoteName;
 import static java.util.Objects.requireNonNull;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import dev.shunter.connector.clickhouse.ChangeTracker.Tokens;
 import dev.shunter.connector.clickhouse.ZoneMap.Zone;
-import dev.shunter.connector.clickhouse.dialect.ClickHouseDialect;
+import dev.shunter.connector.clickhouse.catalog.ClickHouseTable;
 import dev.shunter.connector.clickhouse.http.ClickHouseClient;
 import dev.shunter.connector.clickhouse.http.QueryRunner;
-import dev.shunter.connector.sql.SqlTable;
+import dev.shunter.connector.clickhouse.snapshot.ChangeToken;
+import dev.shunter.connector.clickhouse.snapshot.Part;
+import dev.shunter.connector.clickhouse.snapshot.Source;
+import dev.shunter.connector.clickhouse.snapshot.TokenReader;
+import dev.shunter.connector.sql.RowCollector.Row;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.catalog.TableColumn;
 import dev.shunter.core.connector.MaintenanceTask;
@@ -43,12 +47,12 @@ final class ZoneMapCache {
 
   private static final String ZONE_QUERY =
       """
-      SELECT min(%2$s), max(%2$s), min(%3$s), max(%3$s) FROM %1$s WHERE %3$s IS NOT NULL
+      SELECT min(%2$s), max(%2$s), ifNull(min(%3$s), 0), ifNull(max(%3$s), 0), toInt64(count()) FROM %1$s
       GROUP BY _part, intDiv(_part_offset, (SELECT greatest(%4$d, intDiv(count(), %5$d)) FROM %1$s))
       """;
 
   /** A map, and the tokens under which it is complete. */
-  record ValidMap(ZoneMap map, Tokens tokens) {}
+  record ValidMap(ZoneMap map, Source.Tracked source, ChangeToken token) {}
 
   private record ColumnKey(Table table, int columnIndex) {}
 
@@ -60,21 +64,23 @@ final class ZoneMapCache {
   }
 
   private final ClickHouseClient client;
-  private final ChangeTracker changeTracker;
+  private final TokenReader tokenReader;
   private final AtomicReference<@Nullable MaintenanceTask> pendingBuild = new AtomicReference<>();
   private final Cache<ColumnKey, Entry> entries =
       Caffeine.newBuilder().maximumSize(MAXIMUM_MAP_COUNT).build();
 
-  ZoneMapCache(ClickHouseClient client, ChangeTracker changeTracker) {
+  ZoneMapCache(ClickHouseClient client, TokenReader tokenReader) {
     this.client = client;
-    this.changeTracker = changeTracker;
+    this.tokenReader = tokenReader;
   }
 
   /** Returns the map of a look-up's column, unless there is none or its table has changed. */
   @Nullable ValidMap findMap(KeyLookup lookup) {
     Entry entry = getEntry(lookup);
     ValidMap validMap = entry.validMap;
-    if (validMap != null && !changeTracker.isLatest(lookup.getTable(), validMap.tokens())) {
+    if (validMap != null
+        && tokenReader.getLatestTokens(List.of(validMap.source)).values().stream()
+            .anyMatch(token -> !token.hasSameRows(validMap.token))) {
       entry.validMap = null;
       return null;
     }
@@ -113,13 +119,28 @@ final class ZoneMapCache {
     Table table = lookup.getTable();
     try {
       QueryRunner runner = QueryRunner.createUnattended(client, deadlineNanos);
-      Tokens tokens = changeTracker.readCurrentTokens(runner);
-      // Each use of a map that a write has just invalidated would cost its query a retry.
-      if (changeTracker.isSettled(table)) {
-        List<Zone> zones = readZones(lookup, runner);
-        if (changeTracker.readCurrentTokens(runner).isUnchanged(table.name(), tokens)) {
-          entry.validMap = new ValidMap(new ZoneMap(zones), tokens);
-        }
+      Source.Tracked source = lookup.getSource();
+      ChangeToken token =
+          requireNonNull(tokenReader.readTokens(List.of(source), runner).get(source));
+      List<Row> rows = readZones(lookup, runner);
+      // A row policy can hide rows from the map, and reveal them later.
+      boolean isComplete =
+          rows.stream().mapToLong(row -> row.getLong(4)).sum()
+              == token.parts().stream().mapToLong(Part::rowCount).sum();
+      if (isComplete
+          && requireNonNull(tokenReader.readTokens(List.of(source), runner).get(source))
+              .hasSameRows(token)) {
+        entry.validMap =
+            new ValidMap(
+                new ZoneMap(
+                    rows.stream()
+                        .map(
+                            row ->
+                                new Zone(
+                                    row.getLong(0), row.getLong(1), row.getLong(2), row.getLong(3)))
+                        .toList()),
+                source,
+                token);
       }
     } catch (SqlException exception) {
       LOGGER.info("Could not build a zone map of {}: {}", table, exception.getMessage());
@@ -131,19 +152,17 @@ final class ZoneMapCache {
     }
   }
 
-  private static List<Zone> readZones(KeyLookup lookup, QueryRunner runner) {
+  private static List<Row> readZones(KeyLookup lookup, QueryRunner runner) {
     Table table = lookup.getTable();
     TableColumn key = table.columns().get(lookup.getKeyIndex());
     String query =
         ZONE_QUERY.formatted(
-            ((SqlTable) requireNonNull(table.handle())).sqlName(),
-            ClickHouseDialect.quoteName(key.name()),
-            ClickHouseDialect.quoteName(table.columns().get(lookup.columnIndex()).name()),
+            ClickHouseTable.getSqlTable(table).sqlName(),
+            quoteName(key.name()),
+            quoteName(table.columns().get(lookup.columnIndex()).name()),
             MINIMUM_ZONE_ROW_COUNT,
             TARGET_ZONE_COUNT);
-    return runner.queryRows(query, key.type(), key.type(), Type.BIGINT, Type.BIGINT).stream()
-        .map(row -> new Zone(row.getLong(0), row.getLong(1), row.getLong(2), row.getLong(3)))
-        .toList();
+    return runner.queryRows(query, key.type(), key.type(), Type.BIGINT, Type.BIGINT, Type.BIGINT);
   }
 
   private Entry getEntry(KeyLookup lookup) {

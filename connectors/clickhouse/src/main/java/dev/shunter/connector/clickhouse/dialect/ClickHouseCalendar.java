@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * it is exact, because only that form prunes.
  */
 final class ClickHouseCalendar implements CalendarSyntax {
+  private static final int MICROSECOND_PRECISION = 6;
   private static final String DATE32 = "Date32";
   private static final long FIRST_DATE32_DAY = LocalDate.of(1900, 1, 1).toEpochDay();
   private static final long LAST_DATE32_DAY = LocalDate.of(2299, 12, 31).toEpochDay();
@@ -34,6 +35,12 @@ final class ClickHouseCalendar implements CalendarSyntax {
     String canonical;
     if (type.kind() == TypeKind.DATE) {
       canonical = "toInt32(" + text + ")";
+    } else if (unit == 0) {
+      // toUnixTimestamp64Micro would round a time before 1970 up.
+      canonical =
+          formatFloorQuotient(
+              "reinterpretAsInt64(" + text + ")",
+              Math.powExact(10L, nativeType.getIntegerArgument(0) - MICROSECOND_PRECISION));
     } else if (nativeType.name().equals("DateTime64")) {
       canonical = "toUnixTimestamp64Micro(" + text + ")";
     } else {
@@ -50,17 +57,36 @@ final class ClickHouseCalendar implements CalendarSyntax {
     long microseconds = toMicroseconds(value, constant);
     long remainder = Math.floorMod(microseconds, nativeType.getUnitMicroseconds());
     String literal = formatStoredLiteral(nativeType, microseconds - remainder);
-    String symbol =
-        remainder == 0
-            ? operator.getSymbol()
-            : switch (operator) {
-              case LESS, LESS_OR_EQUAL -> "<=";
-              case GREATER, GREATER_OR_EQUAL -> ">";
-              default -> null;
-            };
-    return literal == null || symbol == null
+    ComparisonOperator storedOperator =
+        remainder == 0 ? operator : ClickHouseComparisons.findFloorOperator(operator);
+    return literal == null || storedOperator == null
         ? null
-        : "(" + value.getStoredText() + " " + symbol + " " + literal + ")";
+        : "("
+            + formatComparisonOperand(operator, value)
+            + " "
+            + storedOperator.getSymbol()
+            + " "
+            + literal
+            + ")";
+  }
+
+  /**
+   * ClickHouse prunes by a key such as {@code toDate(column)} as if it were monotonic, although it
+   * wraps around before 1970 and after 2149. It does not match that key with a function of the
+   * column, but still prunes by the column's own bounds.
+   */
+  private static String formatComparisonOperand(ComparisonOperator operator, SqlExpression value) {
+    if (operator == ComparisonOperator.EQUAL
+        || !NativeType.isKeyOperand(Objects.requireNonNull(value.stored()).storageType())) {
+      return value.getStoredText();
+    }
+    return (getStoredType(value).isDate() ? "toDate32(%s)" : "toTimeZone(%s, 'UTC')")
+        .formatted(value.getStoredText());
+  }
+
+  private static String formatFloorQuotient(String dividend, long divisor) {
+    return "intDiv(%1$s - positiveModulo(%1$s, toInt64(%2$d)), toInt64(%2$d))"
+        .formatted(dividend, divisor);
   }
 
   /** Formats a constant in the stored type of {@code value}, if that type holds it. */
@@ -97,11 +123,11 @@ final class ClickHouseCalendar implements CalendarSyntax {
     if (value.stored() != null && getStoredType(value).isDate()) {
       return readColumn(value.stored().text(), value.stored().storageType(), type);
     }
-    String template =
+    return new SqlExpression(
         type.kind() == TypeKind.DATE
-            ? "intDiv(%1$s - positiveModulo(%1$s, toInt64(%2$d)), toInt64(%2$d))"
-            : "(toInt64(%1$s) * %2$d)";
-    return new SqlExpression(template.formatted(value.text(), MICROSECONDS_PER_DAY), type);
+            ? formatFloorQuotient(value.text(), MICROSECONDS_PER_DAY)
+            : "(toInt64(" + value.text() + ") * " + MICROSECONDS_PER_DAY + ")",
+        type);
   }
 
   @Override
@@ -115,7 +141,7 @@ final class ClickHouseCalendar implements CalendarSyntax {
           case "week" -> "toISOWeek(%s)";
           case "day" -> "toDayOfMonth(%s)";
           // toDayOfYear is off by one on the last day of Date32.
-          case "doy" -> "(toInt32(%1$s) - toInt32(toStartOfYear(%1$s)) + 1)";
+          case "doy" -> "(toInt32(%1$s) - toInt32(makeDate32(toYear(%1$s), 1, 1)) + 1)";
           case "dow" -> "toDayOfWeek(%s, 2)";
           case "isodow" -> "toDayOfWeek(%s)";
           default -> throw new IllegalArgumentException(field);
@@ -125,15 +151,16 @@ final class ClickHouseCalendar implements CalendarSyntax {
 
   @Override
   public SqlExpression truncateDate(String unit, SqlExpression date) {
-    String function =
+    // toStartOfMonth and its relatives wrap around outside the years of Date.
+    String template =
         switch (unit) {
-          case "year" -> "toStartOfYear";
-          case "quarter" -> "toStartOfQuarter";
-          case "month" -> "toStartOfMonth";
-          case "week" -> "toMonday";
+          case "year" -> "makeDate32(toYear(%1$s), 1, 1)";
+          case "quarter" -> "makeDate32(toYear(%1$s), toQuarter(%1$s) * 3 - 2, 1)";
+          case "month" -> "addDays(%1$s, 1 - toDayOfMonth(%1$s))";
+          case "week" -> "subtractDays(%1$s, toDayOfWeek(%1$s, 1))";
           default -> throw new IllegalArgumentException(unit);
         };
-    return readColumn(function + "(" + formatDate32(date) + ")", DATE32, Type.DATE);
+    return readColumn(template.formatted(formatDate32(date)), DATE32, Type.DATE);
   }
 
   @Override

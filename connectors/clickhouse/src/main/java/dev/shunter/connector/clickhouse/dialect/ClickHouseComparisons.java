@@ -1,9 +1,15 @@
 package dev.shunter.connector.clickhouse.dialect;
 
+import static dev.shunter.connector.sql.UnsupportedPushdownException.requireSupport;
+
+import dev.shunter.connector.clickhouse.format.NativeType;
 import dev.shunter.connector.sql.SqlExpression;
 import dev.shunter.core.expression.ComparisonOperator;
+import dev.shunter.core.type.Type;
 import dev.shunter.core.type.TypeKind;
 import dev.shunter.core.type.Types;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
 import org.jspecify.annotations.Nullable;
 
 /** PostgreSQL's comparisons in ClickHouse, where NaN is unordered and UUIDs sort differently. */
@@ -30,6 +36,16 @@ final class ClickHouseComparisons {
     if (stored != null) {
       return stored;
     }
+    if (left.getKind() == TypeKind.NUMERIC
+        && left.type().scale() != right.type().scale()
+        && !(right.constant() != null && right.constant().value() == null)) {
+      return formatDecimalComparison(operator, left, right);
+    }
+    requireSupport(
+        !ClickHouseValues.isOrderedByStoredForm(left.type())
+            || operator == ComparisonOperator.EQUAL
+            || operator == ComparisonOperator.NOT_EQUAL,
+        "the order of computed enums or addresses");
     return left.getKind() == TypeKind.UUID && operator != ComparisonOperator.EQUAL
         ? joinOperands("toString(" + left.text() + ")", operator, "toString(" + right.text() + ")")
         : joinOperands(left.text(), operator, right.text());
@@ -41,7 +57,8 @@ final class ClickHouseComparisons {
       return null;
     }
     if (right.stored() != null
-        && right.stored().storageType().equals(left.stored().storageType())) {
+        && NativeType.unmarkKeyOperand(right.stored().storageType())
+            .equals(NativeType.unmarkKeyOperand(left.stored().storageType()))) {
       return joinOperands(left.stored().text(), operator, right.stored().text());
     }
     if (right.constant() == null) {
@@ -56,6 +73,42 @@ final class ClickHouseComparisons {
         String key = ClickHouseValues.formatStoredKey(left, constant);
         yield key == null ? null : joinOperands(left.stored().text(), operator, key);
       }
+    };
+  }
+
+  /** ClickHouse aligns the scales in the width of the operands, and ignores an overflow. */
+  private static String formatDecimalComparison(
+      ComparisonOperator operator, SqlExpression left, SqlExpression right) {
+    if (right.constant() != null && right.constant().value() instanceof BigDecimal constant) {
+      BigDecimal floor = constant.setScale(left.type().scale(), RoundingMode.FLOOR);
+      ComparisonOperator floorOperator =
+          floor.compareTo(constant) == 0 ? operator : findFloorOperator(operator);
+      if (floorOperator != null && floor.precision() <= left.type().precision()) {
+        return joinOperands(
+            left.text(), floorOperator, ClickHouseValues.formatLiteral(floor, left.type()));
+      }
+    }
+    int scale = Math.max(left.type().scale(), right.type().scale());
+    int precision =
+        scale
+            + Math.max(
+                left.type().precision() - left.type().scale(),
+                right.type().precision() - right.type().scale());
+    requireSupport(
+        precision <= ClickHouseValues.MAXIMUM_PRECISION, "a numeric of more than 76 digits");
+    Type type = Type.createNumeric(precision, scale);
+    return joinOperands(
+        ClickHouseValues.formatDecimal(left.text(), type),
+        operator,
+        ClickHouseValues.formatDecimal(right.text(), type));
+  }
+
+  /** Returns the operator that is equivalent after a constant was rounded down, if there is one. */
+  static @Nullable ComparisonOperator findFloorOperator(ComparisonOperator operator) {
+    return switch (operator) {
+      case LESS, LESS_OR_EQUAL -> ComparisonOperator.LESS_OR_EQUAL;
+      case GREATER, GREATER_OR_EQUAL -> ComparisonOperator.GREATER;
+      default -> null;
     };
   }
 

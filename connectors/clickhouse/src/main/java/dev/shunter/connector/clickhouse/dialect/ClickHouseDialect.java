@@ -1,15 +1,20 @@
 package dev.shunter.connector.clickhouse.dialect;
 
+import static dev.shunter.connector.clickhouse.format.Quoting.quoteName;
 import static dev.shunter.connector.sql.UnsupportedPushdownException.requireSupport;
 import static java.util.Map.entry;
 import static java.util.stream.Collectors.joining;
 
+import dev.shunter.connector.clickhouse.catalog.ClickHouseTable;
 import dev.shunter.connector.clickhouse.format.ExternalTable;
+import dev.shunter.connector.sql.Aggregation;
+import dev.shunter.connector.sql.SqlDialect.Relation;
 import dev.shunter.connector.sql.SqlExpression;
 import dev.shunter.connector.sql.SqlExpression.Constant;
-import dev.shunter.connector.sql.SqlText;
+import dev.shunter.connector.sql.SqlTable;
 import dev.shunter.connector.sql.compensation.CalendarSyntax;
 import dev.shunter.connector.sql.compensation.CompensatingDialect;
+import dev.shunter.core.catalog.Table;
 import dev.shunter.core.connector.FragmentArguments;
 import dev.shunter.core.expression.ComparisonOperator;
 import dev.shunter.core.plan.PlanNode.Scan;
@@ -22,14 +27,15 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BinaryOperator;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
- * ClickHouse's SQL, under the settings that the client enforces. Analysis costs ClickHouse time for
- * every function in a statement, so an integer stays in whichever type holds it.
+ * ClickHouse's SQL, under its default settings. Analysis costs ClickHouse time for every function
+ * in a statement, so an integer stays in whichever type holds it.
  */
 public final class ClickHouseDialect extends CompensatingDialect {
-  private static final int MAXIMUM_PRECISION = 76;
+  private static final Pattern INTEGER_LITERAL = Pattern.compile("\\(*-?\\d+\\)*|true|false|FALSE");
 
   /** The cheapest form of a key list depends on its length (journal/clickhouse-statements.md). */
   private static final int MAXIMUM_TUPLE_KEY_COUNT = 200;
@@ -44,8 +50,12 @@ public final class ClickHouseDialect extends CompensatingDialect {
           entry("length(text)", "toInt32(lengthUTF8(#0))"),
           entry("char_length(text)", "toInt32(lengthUTF8(#0))"),
           entry("octet_length(text)", "toInt32(length(#0))"),
-          entry("lower(text)", "lower(#0)"),
-          entry("upper(text)", "upper(#0)"),
+          // ClickHouse applies Unicode's full case mapping, which differs from the simple one for
+          // these two letters in lower case, and where it adds letters in upper case.
+          entry("lower(text)", "lowerUTF8(replaceAll(replaceAll(#0, 'İ', 'i'), 'Σ', 'σ'))"),
+          entry(
+              "upper(text)",
+              "substring(upperUTF8(#0), 1 + throwIf(lengthUTF8(upperUTF8(#0)) <> lengthUTF8(#0)))"),
           entry("btrim(text)", "trimBoth(#0)"),
           entry("ltrim(text)", "trimLeft(#0)"),
           entry("rtrim(text)", "trimRight(#0)"),
@@ -58,20 +68,12 @@ public final class ClickHouseDialect extends CompensatingDialect {
           entry("substring_in_range(text,int)", "substringUTF8(#0, #1)"),
           entry("substring_in_range(text,int,int)", "substringUTF8(#0, #1, #2)"));
 
-  private final ScanRestrictions restrictions;
+  private final ScanTranslator scans;
   private final List<ExternalTable> externalTables = new ArrayList<>();
 
-  public ClickHouseDialect(@Nullable FragmentArguments arguments, ScanRestrictions restrictions) {
+  public ClickHouseDialect(@Nullable FragmentArguments arguments, ScanTranslator scans) {
     super(arguments, TEMPLATES, CALENDAR);
-    this.restrictions = restrictions;
-  }
-
-  public static String quoteName(String name) {
-    return SqlText.quoteWithBackslashes(name, '`');
-  }
-
-  public static String quoteText(String text) {
-    return SqlText.quoteWithBackslashes(text, '\'');
+    this.scans = scans;
   }
 
   /** Returns the tables that the generated statement reads from its request. */
@@ -193,7 +195,15 @@ public final class ClickHouseDialect extends CompensatingDialect {
   @Override
   protected SqlExpression prepareGroupKey(SqlExpression key) {
     checkJoinKey(key);
-    return super.prepareGroupKey(key);
+    super.prepareGroupKey(key);
+    return key.stored() != null
+        ? key
+        : new SqlExpression(avoidPosition(key.text()), key.type(), null, key.constant(), null);
+  }
+
+  /** ClickHouse reads an integer literal in GROUP BY or ORDER BY as a position. */
+  private static String avoidPosition(String key) {
+    return INTEGER_LITERAL.matcher(key).matches() ? "assumeNotNull(" + key + ")" : key;
   }
 
   @Override
@@ -201,13 +211,50 @@ public final class ClickHouseDialect extends CompensatingDialect {
     requireSupport(!Types.isFloat(key.type()), "hashing a floating-point value");
   }
 
-  /** ClickHouse's structured types cannot be NULL; it pads with an empty value. */
+  /** ClickHouse pads with a type's default value, and its arrays cannot be NULL. */
   @Override
   protected SqlExpression prepareNullPadding(SqlExpression value) {
+    requireSupport(value.getKind() != TypeKind.ARRAY, "an outer join of an array");
+    String text = "toNullable(" + value.getStoredText() + ")";
+    return value.stored() == null
+        ? new SqlExpression(text, value.type()).withDisplayScale(value.displayScale())
+        : readColumn(text, value.stored().storageType(), value.type());
+  }
+
+  @Override
+  protected boolean isScalar(Type type) {
+    return super.isScalar(type) || ClickHouseValues.isOrderedByStoredForm(type);
+  }
+
+  private static void requireOrder(SqlExpression value) {
     requireSupport(
-        value.getKind() != TypeKind.ARRAY && value.getKind() != TypeKind.JSON,
-        "an outer join of a structured value");
-    return value;
+        value.stored() != null || !ClickHouseValues.isOrderedByStoredForm(value.type()),
+        "the order of computed enums or addresses");
+  }
+
+  @Override
+  protected SqlExpression translateAggregation(Aggregation call) {
+    if (!scans.getSettings().rewritesConditionalAggregates()) {
+      return super.translateAggregation(call);
+    }
+    List<SqlExpression> arguments =
+        call.arguments().stream()
+            .map(
+                argument ->
+                    argument.text().startsWith("(CASE")
+                        ? new SqlExpression("identity" + argument.text(), argument.type())
+                            .withDisplayScale(argument.displayScale())
+                        : argument)
+            .toList();
+    return super.translateAggregation(
+        new Aggregation(
+            call.name(),
+            arguments,
+            call.isDistinct(),
+            call.filter(),
+            call.ordering(),
+            call.overClause(),
+            call.type()));
   }
 
   @Override
@@ -224,6 +271,7 @@ public final class ClickHouseDialect extends CompensatingDialect {
     if (key.getKind() != TypeKind.INTERVAL) {
       requireScalar(key.type());
     }
+    requireOrder(key);
     if (Types.isFloat(key.type()) && isDescending != isNullsFirst) {
       return formatOrdering("(" + key.text() + " IS NULL)", isNullsFirst, false)
           + ", "
@@ -231,13 +279,14 @@ public final class ClickHouseDialect extends CompensatingDialect {
     }
     String text =
         key.getKind() == TypeKind.UUID ? "toString(" + key.text() + ")" : key.getStoredText();
-    return formatOrdering(text, isDescending, isNullsFirst);
+    return formatOrdering(avoidPosition(text), isDescending, isNullsFirst);
   }
 
   @Override
   protected SqlExpression translateExtremum(
       String name, SqlExpression argument, BinaryOperator<String> aggregator) {
     requireSupport(argument.getKind() != TypeKind.UUID, "the order of UUIDs");
+    requireOrder(argument);
     String value = argument.getStoredText();
     if (argument.stored() != null) {
       return readColumn(
@@ -255,12 +304,22 @@ public final class ClickHouseDialect extends CompensatingDialect {
   @Override
   protected String formatOutput(SqlExpression value) {
     requireDeliverable(value);
-    return value.getStoredText();
+    return ClickHouseValues.formatOutput(value);
+  }
+
+  @Override
+  protected SqlTable getSqlTable(Table table) {
+    return ClickHouseTable.getSqlTable(table);
+  }
+
+  @Override
+  protected String formatScan(Scan scan, SqlTable table, String alias) {
+    return scans.formatFromItem(scan, alias);
   }
 
   @Override
   protected List<String> getScanConditions(Scan scan, String alias) {
-    return restrictions.formatConditions(scan, alias);
+    return getArguments() == null ? List.of() : scans.getOuterConditions(alias);
   }
 
   @Override
@@ -286,7 +345,8 @@ public final class ClickHouseDialect extends CompensatingDialect {
   /** ClickHouse does not detect the overflow of its wide decimals. */
   @Override
   protected int limitPrecision(int precision) {
-    requireSupport(precision <= MAXIMUM_PRECISION, "a numeric of more than 76 digits");
+    requireSupport(
+        precision <= ClickHouseValues.MAXIMUM_PRECISION, "a numeric of more than 76 digits");
     return precision;
   }
 

@@ -1,5 +1,8 @@
 package dev.shunter.connector.clickhouse.dialect;
 
+import static dev.shunter.connector.clickhouse.format.Quoting.quoteText;
+import static java.util.Objects.requireNonNull;
+
 import dev.shunter.connector.clickhouse.format.ExternalTable;
 import dev.shunter.connector.clickhouse.format.NativeReader;
 import dev.shunter.connector.clickhouse.format.NativeType;
@@ -12,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The canonical forms of ClickHouse's columns and of constants. */
 final class ClickHouseValues {
+  static final int MAXIMUM_PRECISION = 76;
   private static final String UNSIGNED_LONG = "UInt64";
 
   private ClickHouseValues() {}
@@ -24,20 +28,43 @@ final class ClickHouseValues {
     if (nativeType.name().equals(UNSIGNED_LONG)) {
       return new SqlExpression(formatDecimal(text, type), type).withStored(text, UNSIGNED_LONG);
     }
+    if (nativeType.name().endsWith("Int256")) {
+      // No Decimal holds 78 digits, so the value travels as text, on which nothing is pushed.
+      return new SqlExpression("toString(" + text + ")", Type.createOpaque(nativeType.name()));
+    }
+    if (isOrderedByStoredForm(type)) {
+      return new SqlExpression("toString(" + text + ")", type).withStored(text, storageType);
+    }
     String canonical =
         switch (type.kind()) {
           case NUMERIC -> nativeType.name().equals("Decimal") ? text : formatDecimal(text, type);
           case TEXT -> nativeType.name().equals("String") ? text : "toString(" + text + ")";
-          case JSON -> "toJSONString(" + text + ")";
+          case OPAQUE ->
+              nativeType.isNullable()
+                  ? "if(%1$s IS NULL, NULL, toString(%1$s))".formatted(text)
+                  : "toString(" + text + ")";
+          case REAL -> nativeType.name().equals("BFloat16") ? "toFloat32(" + text + ")" : text;
+          case JSON -> ClickHouseJson.formatJson(text, storageType, 0);
           case ARRAY -> {
             String element =
-                readColumn("_element", nativeType.arguments().getFirst(), type.getElementType())
-                    .getStoredText();
+                formatOutput(
+                    readColumn(
+                        "_element", nativeType.arguments().getFirst(), type.getElementType()));
             yield "arrayMap(_element -> " + element + ", " + text + ")";
           }
           default -> text;
         };
     return new SqlExpression(canonical, type);
+  }
+
+  /** Tests whether the canonical form of {@code type} is its text, which only equality can use. */
+  static boolean isOrderedByStoredForm(Type type) {
+    return type.kind() == TypeKind.ENUM || type.kind() == TypeKind.INET;
+  }
+
+  /** Returns the form of {@code value} that the reader of results decodes. */
+  static String formatOutput(SqlExpression value) {
+    return isOrderedByStoredForm(value.type()) ? value.text() : value.getStoredText();
   }
 
   static String formatLiteral(@Nullable Object value, Type type) {
@@ -51,13 +78,21 @@ final class ClickHouseValues {
       case Double number -> "(" + number + ")";
       case BigDecimal decimal -> formatDecimal("'" + decimal.toPlainString() + "'", type);
       case UUID uuid -> "toUUID('" + uuid + "')";
-      case String text -> ClickHouseDialect.quoteText(text);
+      case String text -> quoteText(text);
       default -> value.toString();
     };
   }
 
   /** Formats a constant in the stored type of {@code value}, or returns null if that is inexact. */
   static @Nullable String formatStoredKey(SqlExpression value, Object constant) {
+    if (constant instanceof String text) {
+      boolean isExact =
+          value.getKind() == TypeKind.ENUM
+              || (!text.contains("/")
+                  && text.contains(":")
+                      == requireNonNull(value.stored()).storageType().contains("IPv6"));
+      return isExact ? quoteText(text) : null;
+    }
     if (constant instanceof BigDecimal decimal) {
       boolean isExact =
           decimal.signum() >= 0

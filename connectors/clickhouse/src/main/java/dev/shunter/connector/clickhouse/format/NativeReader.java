@@ -23,6 +23,7 @@ import java.net.ProtocolException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.UUID;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +32,9 @@ import org.jspecify.annotations.Nullable;
 public final class NativeReader {
   /** Far above ClickHouse's block size; a larger count is garbled data. */
   private static final int MAXIMUM_ROW_COUNT = 1 << 27;
+
+  private static final Set<TypeKind> TEXTUAL_KINDS =
+      Set.of(TypeKind.JSON, TypeKind.ENUM, TypeKind.INET, TypeKind.OPAQUE);
 
   private final NativeInput input;
   private final List<Type> types;
@@ -94,7 +98,10 @@ public final class NativeReader {
       }
       case "Float32", "Float64" -> readDoubles(nativeType, type, rowCount, nulls);
       case "Decimal", "UInt64" -> readDecimals(nativeType, type, rowCount, nulls);
-      case "String", "UUID" -> readObjects(nativeType, type, rowCount, nulls);
+      case "String", "UUID" ->
+          type.kind() == TypeKind.NUMERIC
+              ? readWideIntegers(type, rowCount, nulls)
+              : readObjects(nativeType, type, rowCount, nulls);
       case "Array" -> readArrays(nativeType, type, rowCount);
       default -> readLongs(nativeType, type, rowCount, nulls);
     };
@@ -185,6 +192,16 @@ public final class NativeReader {
     return builder.build();
   }
 
+  private Vector readWideIntegers(Type type, int rowCount, boolean @Nullable [] nulls)
+      throws IOException {
+    VectorBuilder builder = new VectorBuilder(type, rowCount);
+    for (int row = 0; row < rowCount; row++) {
+      String digits = readText();
+      builder.appendValue(nulls != null && nulls[row] ? null : new BigDecimal(digits));
+    }
+    return builder.build();
+  }
+
   /** Returns the bytes that ClickHouse stores for a decimal of this precision. */
   public static int getDecimalWidth(int precision) {
     return precision <= 9 ? 4 : precision <= 18 ? 8 : precision <= 38 ? 16 : 32;
@@ -197,7 +214,7 @@ public final class NativeReader {
     requireType(
         isUuid
             ? type.kind() == TypeKind.UUID
-            : Types.isString(type) || type.kind() == TypeKind.JSON,
+            : Types.isString(type) || TEXTUAL_KINDS.contains(type.kind()),
         nativeType,
         type);
     @Nullable Object[] values = new Object[rowCount];

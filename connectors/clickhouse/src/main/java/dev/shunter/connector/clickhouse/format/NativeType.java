@@ -4,7 +4,8 @@ import dev.shunter.core.type.Type;
 import dev.shunter.core.type.TypeKind;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
+import java.util.Locale;
+import java.util.regex.Pattern;
 
 /**
  * A parsed ClickHouse type name, without the wrappers that do not change the values.
@@ -15,7 +16,8 @@ import java.util.Set;
 public record NativeType(
     String name, List<String> arguments, boolean isNullable, boolean isLowCardinality) {
   private static final int MICROSECOND_PRECISION = 6;
-  private static final Set<String> UTC_ZONES = Set.of("UTC", "Etc/UTC", "Universal", "Zulu");
+  private static final String KEY_OPERAND_PREFIX = "KeyOperand(";
+  private static final Pattern STRING_LITERAL = Pattern.compile("'((?:[^'\\\\]++|\\\\.)*+)'");
 
   public static NativeType parse(String text) {
     int open = text.indexOf('(');
@@ -27,9 +29,34 @@ public record NativeType(
     return switch (name) {
       case "Nullable" -> parse(arguments.getFirst()).wrapType(true, false);
       case "LowCardinality" -> parse(arguments.getFirst()).wrapType(false, true);
-      case "SimpleAggregateFunction" -> parse(arguments.getLast());
-      default -> new NativeType(name, arguments, name.equals("Variant"), false);
+      case "SimpleAggregateFunction", "KeyOperand" -> parse(arguments.getLast());
+      default ->
+          new NativeType(name, arguments, name.equals("Variant") || name.equals("Dynamic"), false);
     };
+  }
+
+  /** Marks the type of a column that may be the operand of a key expression that wraps around. */
+  public static String markKeyOperand(String typeName) {
+    return KEY_OPERAND_PREFIX + typeName + ")";
+  }
+
+  public static boolean isKeyOperand(String storageType) {
+    return storageType.startsWith(KEY_OPERAND_PREFIX);
+  }
+
+  public static String unmarkKeyOperand(String storageType) {
+    return isKeyOperand(storageType)
+        ? storageType.substring(KEY_OPERAND_PREFIX.length(), storageType.length() - 1)
+        : storageType;
+  }
+
+  /** Returns the values of the string literals in {@code text}. */
+  public static List<String> listStringLiterals(String text) {
+    return STRING_LITERAL
+        .matcher(text)
+        .results()
+        .map(literal -> literal.group(1).translateEscapes())
+        .toList();
   }
 
   /** Splits at the commas outside parentheses and quotes. */
@@ -85,11 +112,11 @@ public record NativeType(
 
   /**
    * Returns the type under which clients see a column. What has no counterpart is JSON if it is
-   * structured, and otherwise text.
+   * structured, and otherwise opaque.
    *
-   * @param serverTimeZone the zone of a timestamp column that names none
+   * @param isLocalTime whether a DateTime holds a local time as if it were UTC, and not an instant
    */
-  public Type toSqlType(String serverTimeZone) {
+  public Type toSqlType(boolean isLocalTime) {
     return switch (name) {
       case "Bool" -> Type.BOOLEAN;
       case "Int8", "UInt8", "Int16" -> Type.SMALLINT;
@@ -97,24 +124,27 @@ public record NativeType(
       case "UInt32", "Int64" -> Type.BIGINT;
       case "UInt64" -> Type.createNumeric(20, 0);
       case "Int128", "UInt128" -> Type.createNumeric(39, 0);
-      case "Float32" -> Type.REAL;
+      case "Int256", "UInt256" -> Type.createNumeric(78, 0);
+      case "Float32", "BFloat16" -> Type.REAL;
       case "Float64" -> Type.DOUBLE;
       case "Decimal" -> Type.createNumeric(getIntegerArgument(0), getIntegerArgument(1));
       case "Date", "Date32" -> Type.DATE;
-      case "DateTime", "DateTime64" -> {
-        boolean hasZone = !arguments.isEmpty() && arguments.getLast().startsWith("'");
-        String zone = hasZone ? arguments.getLast().replace("'", "") : serverTimeZone;
-        yield UTC_ZONES.contains(zone) ? Type.TIMESTAMP : Type.TIMESTAMPTZ;
-      }
+      case "DateTime", "DateTime64" -> isLocalTime ? Type.TIMESTAMP : Type.TIMESTAMPTZ;
+      case "String", "FixedString", "Nothing" -> Type.TEXT;
+      case "IPv4", "IPv6" -> Type.INET;
+      // ClickHouse lists the labels in the order of their numbers.
+      case "Enum8", "Enum16" ->
+          Type.createEnum(
+              name.toLowerCase(Locale.ROOT), listStringLiterals(String.join(",", arguments)));
       case "UUID" -> Type.UUID;
       case "Array" -> {
-        Type element = getElementType().toSqlType(serverTimeZone);
+        Type element = getElementType().toSqlType(isLocalTime);
         boolean isNested = element.kind() == TypeKind.ARRAY || element.kind() == TypeKind.JSON;
         yield isNested ? Type.JSON : Type.createArray(element);
       }
       case "Map", "Tuple", "Nested", "JSON", "Point", "Ring", "Polygon" -> Type.JSON;
       case "MultiPolygon", "LineString", "MultiLineString" -> Type.JSON;
-      default -> Type.TEXT;
+      default -> Type.createOpaque(name.toLowerCase(Locale.ROOT));
     };
   }
 

@@ -8,15 +8,16 @@ import dev.shunter.connector.sql.network.Endpoint;
 import dev.shunter.core.connector.BackendUnavailableException;
 import dev.shunter.core.connector.Connector;
 import dev.shunter.core.error.SqlException;
-import dev.shunter.core.error.SqlState;
 import dev.shunter.core.type.Type;
 import java.time.Duration;
 import java.util.Base64;
-import java.util.HashMap;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /** The connections to one ClickHouse server, and the settings that it needs. Thread-safe. */
 public final class ClickHouseClient implements AutoCloseable {
@@ -25,17 +26,12 @@ public final class ClickHouseClient implements AutoCloseable {
 
   private static final int CATALOG_TIMEOUT_MILLIS = 30_000;
 
-  /** Lets a join skip granules by the other input's keys (journal/clickhouse-statements.md). */
-  private static final String JOIN_PRUNING = "enable_join_runtime_filters_index_analysis=1";
-
   private final String backendName;
   private final Endpoint endpoint;
   private final ConnectionPool<HttpConnection> pool;
   private final String queryIdPrefix = "shunter-" + UUID.randomUUID() + "-";
   private final AtomicLong queryCount = new AtomicLong();
-  private volatile String settingOverrides = "";
-  private volatile boolean isStorageSnapshotShared;
-  private volatile boolean isFinalImplied;
+  private volatile ServerSettings settings = ServerSettings.UNKNOWN;
 
   public ClickHouseClient(String backendName, Endpoint endpoint, String user, String password) {
     this.backendName = backendName;
@@ -49,39 +45,52 @@ public final class ClickHouseClient implements AutoCloseable {
     return backendName;
   }
 
-  /** Tests whether all scans of one table in a statement see the same rows. */
-  public boolean isStorageSnapshotShared() {
-    return isStorageSnapshotShared;
+  public ServerSettings getSettings() {
+    return settings;
   }
 
-  /** Tests whether the user's profile reads every table with FINAL. */
-  public boolean isFinalImplied() {
-    return isFinalImplied;
-  }
-
-  /** Finds out which settings every statement must override. */
+  /** Reads the user's profile, which decides the settings of all later statements. */
   public void loadSettings() {
-    Map<String, String> values = new HashMap<>();
-    for (Row row : queryCatalog(RequiredSettings.QUERY, Type.TEXT, Type.TEXT)) {
-      values.put(row.getString(0), row.getString(1));
+    Map<String, ServerSettings.Setting> profile =
+        ServerSettings.parseProfile(
+            queryTexts(ServerSettings.formatProfileQuery(), 5, ServerSettings.BASE_PARAMETERS));
+    try {
+      queryTexts(
+          "SELECT '' SETTINGS " + ServerSettings.JOIN_PRUNING + " = 1",
+          1,
+          ServerSettings.BASE_PARAMETERS);
+    } catch (SqlException _) {
+      // A server can forbid experimental settings without showing that in the profile.
+      profile.remove(ServerSettings.JOIN_PRUNING);
     }
-    settingOverrides =
-        RequiredSettings.formatOverrides(values)
-            + (isJoinPruningAllowed() ? "&" + JOIN_PRUNING : "");
-    isStorageSnapshotShared = values.containsKey(RequiredSettings.SHARED_SNAPSHOT);
-    isFinalImplied = "1".equals(values.get("final"));
+    settings = new ServerSettings(profile);
   }
 
-  /** Runs a query outside any session, with the user's own settings. */
-  public List<Row> queryCatalog(String text, Type... resultTypes) {
-    return QueryRunner.createAdministrative(this, CATALOG_TIMEOUT_MILLIS)
-        .queryRows(text, resultTypes);
+  /** Runs a query of {@code columnCount} text columns outside any session. */
+  public List<Row> queryTexts(String query, int columnCount) {
+    return queryTexts(query, columnCount, settings.getParameters());
+  }
+
+  private List<Row> queryTexts(String query, int columnCount, String parameters) {
+    return QueryRunner.createAdministrative(this, CATALOG_TIMEOUT_MILLIS, parameters)
+        .queryRows(query, Collections.nCopies(columnCount, Type.TEXT).toArray(Type[]::new));
+  }
+
+  /** Like {@link #queryTexts}, but returns no rows if the user lacks a grant. */
+  public List<Row> queryTextsIfGranted(String query, int columnCount) {
+    return Objects.requireNonNullElse(
+        queryUnlessRefused(query, columnCount, "ACCESS_DENIED"), List.of());
+  }
+
+  /** Runs a query of one text column, and returns false if it fails with {@code errorName}. */
+  public boolean isAccepted(String query, String errorName) {
+    return queryUnlessRefused(query, 1, errorName) != null;
   }
 
   /** Throws {@link BackendUnavailableException} unless the server responds. */
   public void checkHealth() {
     try {
-      QueryRunner.createAdministrative(this, (int) Connector.HEALTH_TIMEOUT.toMillis())
+      QueryRunner.createAdministrative(this, (int) Connector.HEALTH_TIMEOUT.toMillis(), "")
           .queryRows("SELECT 1", Type.INTEGER);
     } catch (SqlException exception) {
       // Any other error, such as too many queries, is the response of a live server.
@@ -89,6 +98,10 @@ public final class ClickHouseClient implements AutoCloseable {
         throw exception;
       }
     }
+  }
+
+  public void closeIdleConnections(int retainedCount) {
+    pool.closeIdleConnections(retainedCount);
   }
 
   @Override
@@ -104,24 +117,18 @@ public final class ClickHouseClient implements AutoCloseable {
     return pool;
   }
 
-  String getSettingOverrides() {
-    return settingOverrides;
-  }
-
   String createQueryId() {
     return queryIdPrefix + queryCount.incrementAndGet();
   }
 
-  /** Older servers lack the setting, and others forbid it because it is marked experimental. */
-  private boolean isJoinPruningAllowed() {
+  private @Nullable List<Row> queryUnlessRefused(String query, int columnCount, String errorName) {
     try {
-      queryCatalog("SELECT 1 SETTINGS " + JOIN_PRUNING, Type.INTEGER);
-      return true;
+      return queryTexts(query, columnCount);
     } catch (SqlException exception) {
-      if (exception.getState() != SqlState.FDW_ERROR) {
-        throw exception;
+      if (String.valueOf(exception.getMessage()).contains(errorName + ": ")) {
+        return null;
       }
-      return false;
+      throw exception;
     }
   }
 }

@@ -10,7 +10,6 @@ import dev.shunter.connector.sql.RowCollector;
 import dev.shunter.connector.sql.RowCollector.Row;
 import dev.shunter.connector.sql.network.Endpoint;
 import dev.shunter.core.connector.BackendUnavailableException;
-import dev.shunter.core.connector.SnapshotChangedException;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
 import dev.shunter.core.type.Type;
@@ -48,8 +47,8 @@ public final class QueryRunner {
   /** 0 for a session, which is cancelled when its backend stops responding. */
   private int readTimeoutMillis;
 
-  /** Whether the queries run with the user's own settings, and without a deadline. */
-  private boolean isAdministrative;
+  /** The URL parameters of queries without a deadline; null for a session. */
+  private @Nullable String administrativeParameters;
 
   public QueryRunner(ClickHouseClient client, int connectionCount, long deadlineNanos) {
     this.client = client;
@@ -64,10 +63,11 @@ public final class QueryRunner {
     return runner;
   }
 
-  static QueryRunner createAdministrative(ClickHouseClient client, int readTimeoutMillis) {
+  static QueryRunner createAdministrative(
+      ClickHouseClient client, int readTimeoutMillis, String parameters) {
     QueryRunner runner = new QueryRunner(client, 1, 0);
     runner.readTimeoutMillis = readTimeoutMillis;
-    runner.isAdministrative = true;
+    runner.administrativeParameters = parameters;
     return runner;
   }
 
@@ -167,16 +167,17 @@ public final class QueryRunner {
 
   private String formatParameters(Query query, String queryId) {
     String parameters = "default_format=Native&query_id=" + queryId;
-    if (isAdministrative) {
-      return parameters;
+    if (administrativeParameters != null) {
+      return parameters + administrativeParameters;
     }
+    ServerSettings settings = client.getSettings();
     return parameters
-        + "&max_execution_time="
-        + BigDecimal.valueOf(getRemainingMillis(), 3)
+        + settings.formatParameter(
+            "max_execution_time", BigDecimal.valueOf(getRemainingMillis(), 3).toString())
         + (query.threadCount() < UNLIMITED_THREAD_COUNT
-            ? "&max_threads=" + query.threadCount()
+            ? settings.formatParameter("max_threads", Integer.toString(query.threadCount()))
             : "")
-        + client.getSettingOverrides();
+        + settings.getParameters();
   }
 
   private int getRemainingMillis() {
@@ -188,7 +189,9 @@ public final class QueryRunner {
     String backendName = client.getBackendName();
     return switch (exception) {
       case ServerErrorException error -> error.translateError(backendName, query.isRejectable());
-      case ResultTypeException _ -> new SnapshotChangedException(backendName);
+      case ResultTypeException _ ->
+          ServerErrorException.createSchemaChange(
+              backendName, String.valueOf(exception.getMessage()));
       default ->
           new BackendUnavailableException(
               backendName, client.getEndpoint() + ": " + exception.getMessage(), exception);
@@ -198,13 +201,13 @@ public final class QueryRunner {
   /** ClickHouse notices a closed connection only while it reads or writes, so KILL follows. */
   private void killQuery(HttpConnection connection, String queryId) {
     connection.close();
-    if (isAdministrative) {
+    if (administrativeParameters != null) {
       return;
     }
     Thread.startVirtualThread(
         () -> {
           try {
-            createAdministrative(client, Endpoint.RESPONSE_TIMEOUT_MILLIS)
+            createAdministrative(client, Endpoint.RESPONSE_TIMEOUT_MILLIS, "")
                 .queryRows("KILL QUERY WHERE query_id = '" + queryId + "' ASYNC FORMAT Null");
           } catch (SqlException exception) {
             LOGGER.debug("Could not cancel in backend {}", client.getBackendName(), exception);

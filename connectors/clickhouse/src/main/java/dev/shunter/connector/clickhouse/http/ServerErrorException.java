@@ -3,10 +3,8 @@ package dev.shunter.connector.clickhouse.http;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.shunter.connector.clickhouse.dialect.ScanRestrictions;
 import dev.shunter.core.connector.BackendUnavailableException;
 import dev.shunter.core.connector.PushdownRejectedException;
-import dev.shunter.core.connector.SnapshotChangedException;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
 import java.io.IOException;
@@ -15,7 +13,10 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** An error that ClickHouse reported, before or in the middle of a result. */
-final class ServerErrorException extends IOException {
+public final class ServerErrorException extends IOException {
+  /** A statement parses this text as a number if a column does not have its expected type. */
+  public static final String TYPE_CHECK_TEXT = "changed column type";
+
   private static final Pattern ERROR =
       Pattern.compile(
           "Code: \\d+\\. DB::\\w+: (.*?) \\(([A-Z0-9_]+)\\)(?: \\(version|$)",
@@ -37,17 +38,31 @@ final class ServerErrorException extends IOException {
             match.group(2), new String(match.group(1).getBytes(ISO_8859_1), UTF_8));
   }
 
+  /** Creates the error after which the server reads the catalog and binds the query again. */
+  public static SqlException createSchemaChange(String backendName, String cause) {
+    return new SqlException(
+        SqlState.SERIALIZATION_FAILURE,
+        "the schema of backend \"" + backendName + "\" has changed: " + cause);
+  }
+
   SqlException translateError(String backendName, boolean isRejectable) {
     String message = errorName + ": " + getMessage();
     String qualifiedMessage = "backend \"" + backendName + "\" failed: " + message;
-    if (String.valueOf(getMessage()).startsWith(ScanRestrictions.MIXED_PART_MESSAGE)) {
-      return new SnapshotChangedException(backendName);
+    if (String.valueOf(getMessage()).startsWith(PartReplacedException.MESSAGE)) {
+      return new PartReplacedException();
+    }
+    if (message.contains("Cannot parse string '" + TYPE_CHECK_TEXT)) {
+      return createSchemaChange(backendName, TYPE_CHECK_TEXT);
     }
     return switch (errorName) {
       case "TIMEOUT_EXCEEDED", "TOO_SLOW", "QUERY_WAS_CANCELLED" ->
           new SqlException(SqlState.QUERY_CANCELED, qualifiedMessage);
-      case "UNKNOWN_TABLE", "UNKNOWN_DATABASE", "UNKNOWN_IDENTIFIER", "TABLE_IS_DROPPED" ->
-          new SnapshotChangedException(backendName);
+      case "UNKNOWN_TABLE",
+          "UNKNOWN_DATABASE",
+          "UNKNOWN_IDENTIFIER",
+          "TABLE_IS_DROPPED",
+          "ILLEGAL_FINAL" ->
+          createSchemaChange(backendName, message);
       case "TOO_MANY_SIMULTANEOUS_QUERIES", "QUOTA_EXCEEDED", "SERVER_OVERLOADED" ->
           new SqlException(SqlState.INSUFFICIENT_RESOURCES, qualifiedMessage);
       case "ACCESS_DENIED" -> new SqlException(SqlState.INSUFFICIENT_PRIVILEGE, qualifiedMessage);
@@ -56,8 +71,7 @@ final class ServerErrorException extends IOException {
       case "NETWORK_ERROR", "SOCKET_TIMEOUT", "ALL_CONNECTION_TRIES_FAILED", "ABORTED" ->
           new BackendUnavailableException(backendName, message, this);
       case "READONLY", "SETTING_CONSTRAINT_VIOLATION" ->
-          new SqlException(SqlState.FDW_ERROR, qualifiedMessage)
-              .withHint("The ClickHouse user must be able to change settings: use readonly = 2.");
+          new SqlException(SqlState.FDW_ERROR, qualifiedMessage);
       default ->
           isRejectable
               ? new PushdownRejectedException(backendName, message)

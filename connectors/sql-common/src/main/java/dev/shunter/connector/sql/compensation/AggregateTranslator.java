@@ -32,7 +32,7 @@ record AggregateTranslator(CompensatingDialect dialect) {
     }
     requireSupport(call.arguments().size() == 1, name);
     SqlExpression argument = call.arguments().getFirst();
-    CompensatingDialect.requireScalar(argument.type());
+    dialect.requireScalar(argument.type());
     if (call.isDistinct()) {
       dialect.prepareGroupKey(name.equals("count") ? argument.withDisplayScale(null) : argument);
     }

@@ -8,6 +8,7 @@ import dev.shunter.connector.sql.SqlText;
 import dev.shunter.connector.sql.UnsupportedPushdownException;
 import dev.shunter.core.type.Type;
 import dev.shunter.core.type.TypeKind;
+import dev.shunter.core.type.Types;
 
 /** The casts that a compensating dialect evaluates exactly. None parses text. */
 record CastTranslator(CompensatingDialect dialect) {
@@ -17,6 +18,10 @@ record CastTranslator(CompensatingDialect dialect) {
   SqlExpression translateCast(SqlExpression operand, Type type) {
     requireSupport(
         type.precision() == Type.UNCONSTRAINED || type.kind() == TypeKind.NUMERIC, "a modifier");
+    if (Types.isString(type)
+        && (operand.getKind() == TypeKind.ENUM || operand.getKind() == TypeKind.OPAQUE)) {
+      return new SqlExpression(operand.text(), type);
+    }
     Decimals decimals = dialect.getDecimals();
     String conversion = SqlText.getFamilyName(operand.type()) + ">" + SqlText.getFamilyName(type);
     return switch (conversion) {

@@ -21,6 +21,7 @@ import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.function.BinaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -225,6 +226,7 @@ public abstract class CompensatingDialect extends SqlDialect {
   @Override
   protected final List<SqlExpression> unifyValues(List<SqlExpression> values, Type type) {
     requireScalar(type);
+    values.forEach(value -> requireScalar(value.type()));
     return type.kind() == TypeKind.NUMERIC
         ? getDecimals().unifyValues(values)
         : values.stream().map(value -> new SqlExpression(value.text(), type)).toList();
@@ -280,12 +282,18 @@ public abstract class CompensatingDialect extends SqlDialect {
   }
 
   /** Throws unless both engines compare, group and compute values of {@code type}. */
-  protected static void requireScalar(Type type) {
-    switch (type.kind()) {
-      case BOOLEAN, SMALLINT, INTEGER, BIGINT, REAL, DOUBLE, NUMERIC, TEXT, VARCHAR -> {}
-      case DATE, TIMESTAMP, TIMESTAMPTZ, UUID -> {}
-      default -> throw new UnsupportedPushdownException("type " + type);
+  protected final void requireScalar(Type type) {
+    if (!isScalar(type)) {
+      throw new UnsupportedPushdownException("type " + type);
     }
+  }
+
+  protected boolean isScalar(Type type) {
+    return switch (type.kind()) {
+      case BOOLEAN, SMALLINT, INTEGER, BIGINT, REAL, DOUBLE, NUMERIC, TEXT, VARCHAR -> true;
+      case DATE, TIMESTAMP, TIMESTAMPTZ, UUID -> true;
+      default -> false;
+    };
   }
 
   static Constant requireConstant(SqlExpression operand) {

@@ -1,0 +1,156 @@
+package dev.shunter.connector.clickhouse.catalog;
+
+import static dev.shunter.connector.clickhouse.format.Quoting.quoteText;
+
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.LoadingCache;
+import dev.shunter.connector.clickhouse.format.NativeType;
+import dev.shunter.connector.clickhouse.http.ClickHouseClient;
+import dev.shunter.connector.sql.RowCollector.Row;
+import dev.shunter.connector.sql.TableBuilder;
+import dev.shunter.core.catalog.Table;
+import dev.shunter.core.catalog.UnservedRelation;
+import dev.shunter.core.connector.Discovery;
+import dev.shunter.core.connector.RelationFilter;
+import dev.shunter.core.error.SqlException;
+import dev.shunter.core.error.SqlState;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+
+/** Reads the tables of a database, with their sort keys, partition keys and skipping indexes. */
+public final class ClickHouseCatalog {
+  /** An ephemeral column cannot be selected, and an aggregation state has no value. */
+  private static final String COLUMN_QUERY =
+      """
+      SELECT table, name, type FROM system.columns
+      WHERE database = %s AND default_kind <> 'EPHEMERAL' AND NOT match(type, '\\\\bAggregateFunction\\\\(')
+      ORDER BY table, position
+      """;
+
+  private static final String INDEX_QUERY =
+      "SELECT table, expr FROM system.data_skipping_indices WHERE database = %s";
+
+  /** The key expressions that keep the order of all values of a date or time column. */
+  private static final Pattern ORDER_PRESERVING_KEY =
+      Pattern.compile("\\w+|`[^`]*`|to(YYYYMM|YYYYMMDD|Year)\\([^()]*\\)");
+
+  private static final int MAXIMUM_PARSED_QUERY_COUNT = 10_000;
+
+  private final ClickHouseClient client;
+  private final Declarations declarations;
+  private final LoadingCache<String, QueryReferences> referencesByQuery;
+
+  public ClickHouseCatalog(ClickHouseClient client, Declarations declarations) {
+    this.client = client;
+    this.declarations = declarations;
+    referencesByQuery =
+        Caffeine.newBuilder()
+            .maximumSize(MAXIMUM_PARSED_QUERY_COUNT)
+            .build(query -> QueryReferences.parseQuery(client, query));
+  }
+
+  public Discovery readRelations(RelationFilter filter) {
+    String schema = client.getBackendName();
+    String database = declarations.database();
+    SourceResolver resolver = new SourceResolver(client, declarations, referencesByQuery::get);
+    if (!resolver.hasDatabase(database)) {
+      throw new SqlException(
+          SqlState.FDW_ERROR,
+          "database \"" + database + "\" does not exist, or the user has no grant on it");
+    }
+    Collection<TableDefinition> definitions = resolver.readDefinitions(database).values();
+    Map<String, List<Row>> columnsByTable =
+        groupByTable(client.queryTexts(COLUMN_QUERY.formatted(quoteText(database)), 3));
+    Map<String, List<Row>> indexesByTable =
+        groupByTable(client.queryTextsIfGranted(INDEX_QUERY.formatted(quoteText(database)), 2));
+    List<Table> tables = new ArrayList<>();
+    List<UnservedRelation> unservedRelations = new ArrayList<>();
+    for (TableDefinition definition : definitions) {
+      String name = definition.name().table();
+      if (!filter.isIncluded(schema, name)
+          || name.startsWith(".inner")
+          || name.startsWith(".tmp")) {
+        continue;
+      }
+      List<Row> columns = columnsByTable.get(name);
+      if (columns == null) {
+        unservedRelations.add(
+            new UnservedRelation(
+                schema, name, "it has no readable column, or is a view with parameters"));
+        continue;
+      }
+      try {
+        tables.add(
+            createTable(
+                definition, columns, indexesByTable.getOrDefault(name, List.of()), resolver));
+      } catch (SqlException exception) {
+        client.checkHealth();
+        unservedRelations.add(
+            new UnservedRelation(schema, name, String.valueOf(exception.getMessage())));
+      }
+    }
+    return new Discovery(tables, unservedRelations);
+  }
+
+  private Table createTable(
+      TableDefinition definition, List<Row> columns, List<Row> indexes, SourceResolver resolver) {
+    String name = definition.name().table();
+    TableBuilder table =
+        new TableBuilder(
+            client.getBackendName(),
+            client.getBackendName(),
+            name,
+            definition.name().formatSql(),
+            definition.engine());
+    Set<String> inexactKeyColumns = new HashSet<>();
+    for (Row row : columns) {
+      String column = row.getString(1);
+      NativeType type = NativeType.parse(row.getString(2));
+      List<String> keys = definition.listKeyExpressions(column);
+      boolean keysPreserveOrder =
+          definition.isMergeTree()
+              && keys.stream().allMatch(ORDER_PRESERVING_KEY.asMatchPredicate());
+      if (!keysPreserveOrder
+          || (!keys.isEmpty() && (type.isNullable() || type.name().contains("Float")))) {
+        inexactKeyColumns.add(column);
+      }
+      boolean isLocalTime =
+          declarations.timestampColumns().getOrDefault(name, List.of()).contains(column);
+      table.addColumn(
+          column,
+          type.toSqlType(isLocalTime),
+          type.isNullable(),
+          keysPreserveOrder ? row.getString(2) : NativeType.markKeyOperand(row.getString(2)));
+    }
+    addAccessPath(table, definition.sortKey());
+    addAccessPath(table, definition.partitionKey());
+    indexes.forEach(index -> addAccessPath(table, index.getString(1)));
+    table.declarePrimaryKey(declarations.primaryKeys().getOrDefault(name, List.of()));
+    return table.buildTable(
+        sqlTable ->
+            new ClickHouseTable(
+                sqlTable,
+                resolver.findRowMerging(definition),
+                inexactKeyColumns.isEmpty(),
+                resolver.findSources(definition)));
+  }
+
+  /** A key part such as {@code toYYYYMM(day)} counts as its column, which it prunes by. */
+  private static void addAccessPath(TableBuilder table, String key) {
+    table.addAccessPath(
+        TableDefinition.splitKey(key).stream()
+            .map(part -> TableDefinition.unquoteName(part.replaceFirst("^to\\w+\\((.*)\\)$", "$1")))
+            .toList(),
+        false);
+  }
+
+  private static Map<String, List<Row>> groupByTable(List<Row> rows) {
+    return rows.stream().collect(Collectors.groupingBy(row -> row.getString(0)));
+  }
+}

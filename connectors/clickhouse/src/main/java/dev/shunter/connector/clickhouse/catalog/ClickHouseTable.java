@@ -1,0 +1,42 @@
+package dev.shunter.connector.clickhouse.catalog;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.shunter.connector.clickhouse.snapshot.SourceAccess;
+import dev.shunter.connector.sql.SqlTable;
+import dev.shunter.core.catalog.Table;
+import java.util.List;
+
+/**
+ * The handle of a table or view.
+ *
+ * @param hasExactIndex whether ClickHouse counts its rows correctly from the primary index alone
+ * @param sources everything that its rows depend on
+ */
+public record ClickHouseTable(
+    SqlTable sqlTable, RowMerging merging, boolean hasExactIndex, List<SourceAccess> sources)
+    implements Table.UnenforcedKey {
+  /** How the relation's engine combines the rows with one sort key. */
+  public enum RowMerging {
+    NONE,
+    /** The relation is read with FINAL. */
+    FINAL,
+    /**
+     * FINAL drops a row whose sums are zero, and considers only the columns that the statement
+     * reads.
+     */
+    FINAL_WITH_ALL_COLUMNS
+  }
+
+  public boolean isFinal() {
+    return merging != RowMerging.NONE;
+  }
+
+  public static SqlTable getSqlTable(Table table) {
+    return getHandle(table).sqlTable;
+  }
+
+  public static ClickHouseTable getHandle(Table table) {
+    return (ClickHouseTable) requireNonNull(table.handle());
+  }
+}

@@ -1,0 +1,261 @@
+package dev.shunter.connector.clickhouse.catalog;
+
+import static dev.shunter.connector.clickhouse.format.Quoting.quoteName;
+
+import dev.shunter.connector.clickhouse.catalog.ClickHouseTable.RowMerging;
+import dev.shunter.connector.clickhouse.format.NativeType;
+import dev.shunter.connector.clickhouse.http.ClickHouseClient;
+import dev.shunter.connector.clickhouse.snapshot.Source;
+import dev.shunter.connector.clickhouse.snapshot.SourceAccess;
+import dev.shunter.connector.clickhouse.snapshot.SourceAccess.Route;
+import dev.shunter.connector.clickhouse.snapshot.TableName;
+import dev.shunter.connector.sql.RowCollector.Row;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Follows views, materialized views and row policies to the stored tables. Serves one discovery.
+ */
+final class SourceResolver {
+  private static final Set<String> FORWARDING_ENGINES =
+      Set.of("MaterializedView", "Distributed", "Merge", "Buffer", "Alias");
+  private static final Pattern COUNTED_ENGINE = Pattern.compile("Memory|Set|(Tiny|Stripe)?Log");
+  private static final Pattern UNTRACKED_ENGINE =
+      Pattern.compile(
+          ".*MergeTree|Distributed|Merge|Buffer|Join|EmbeddedRocksDB|KeeperMap|Alias|.*View");
+
+  private final ClickHouseClient client;
+  private final Declarations declarations;
+  private final Function<String, QueryReferences> parser;
+  private final Map<String, Map<String, TableDefinition>> definitionsByDatabase = new HashMap<>();
+  private final Map<String, Boolean> isAllowedByQuery = new HashMap<>();
+  private final Map<TableName, List<String>> policiesByTable = new HashMap<>();
+  private final Set<String> databases;
+
+  SourceResolver(
+      ClickHouseClient client,
+      Declarations declarations,
+      Function<String, QueryReferences> parser) {
+    this.client = client;
+    this.declarations = declarations;
+    this.parser = parser;
+    databases =
+        client.queryTexts("SELECT name FROM system.databases", 1).stream()
+            .map(row -> row.getString(0))
+            .collect(Collectors.toSet());
+    for (Row row :
+        client.queryTextsIfGranted(
+            "SELECT database, table, select_filter FROM system.row_policies WHERE select_filter IS NOT NULL ORDER BY name",
+            3)) {
+      policiesByTable
+          .computeIfAbsent(
+              new TableName(row.getString(0), row.getString(1)), _ -> new ArrayList<>())
+          .add(row.getString(2));
+    }
+  }
+
+  boolean hasDatabase(String database) {
+    return databases.contains(database);
+  }
+
+  Map<String, TableDefinition> readDefinitions(String database) {
+    return definitionsByDatabase.computeIfAbsent(
+        database,
+        _ -> hasDatabase(database) ? TableDefinition.readDefinitions(client, database) : Map.of());
+  }
+
+  List<SourceAccess> findSources(TableDefinition relation) {
+    Traversal traversal = new Traversal(relation.name());
+    traversal.addRelation(relation.name(), Route.DIRECT);
+    return List.copyOf(traversal.sources);
+  }
+
+  RowMerging findRowMerging(TableDefinition relation) {
+    if (!FORWARDING_ENGINES.contains(relation.engine())) {
+      return relation.getRowMerging();
+    }
+    if (findTarget(relation) instanceof TableDefinition target && target.isMergeTree()) {
+      return target.getRowMerging();
+    }
+    return client.isAccepted(
+            "SELECT '' FROM " + relation.name().formatSql() + " FINAL WHERE 0", "ILLEGAL_FINAL")
+        ? RowMerging.FINAL_WITH_ALL_COLUMNS
+        : RowMerging.NONE;
+  }
+
+  /** Returns the table below a materialized view, or this server's shard of a Distributed table. */
+  private @Nullable TableDefinition findTarget(TableDefinition relation) {
+    List<String> arguments = listEngineArguments(relation);
+    return switch (relation.engine()) {
+      case "MaterializedView" -> findDefinition(relation.getTarget());
+      case "Distributed" -> findDefinition(new TableName(arguments.get(1), arguments.get(2)));
+      default -> null;
+    };
+  }
+
+  private @Nullable TableDefinition findDefinition(TableName name) {
+    return readDefinitions(name.database()).get(name.table());
+  }
+
+  private boolean isGranted(String systemTable) {
+    return isAllowedByQuery.computeIfAbsent(
+        "SELECT '' FROM system." + systemTable + " WHERE 0",
+        query -> client.isAccepted(query, "ACCESS_DENIED"));
+  }
+
+  /** Returns the source that is read by {@code name}, and whose rows {@code storage} holds. */
+  private Source classifyStorage(TableName name, TableDefinition storage) {
+    String engine = storage.engine();
+    if (storage.isMergeTree() && isGranted("parts")) {
+      return new Source.ListedParts(
+          name,
+          storage.name(),
+          engine.equals("MergeTree") && !storage.engineClause().contains(" TTL "));
+    }
+    if (findPartExpression(storage) instanceof String expression) {
+      return new Source.ScannedParts(name, expression);
+    }
+    boolean isCounted = COUNTED_ENGINE.matcher(engine).matches();
+    // An insert into a circular buffer can leave its size unchanged.
+    if (isCounted
+        && !storage.engineClause().contains("_to_keep")
+        && isGranted("events")
+        && isGranted("processes")) {
+      return new Source.Counted(storage.name());
+    }
+    return isCounted || UNTRACKED_ENGINE.matcher(engine).matches()
+        ? new Source.Untracked(name)
+        : new Source.External(name);
+  }
+
+  /**
+   * Returns null unless the parts that the virtual columns of {@code table} name determine its
+   * rows.
+   */
+  private @Nullable String findPartExpression(TableDefinition table) {
+    return switch (table.engine()) {
+      case "Merge" ->
+          listMergedTables(table).allMatch(SourceResolver::hasOnlyVisibleParts)
+              ? Source.ScannedParts.MERGE
+              : null;
+      case "Distributed" -> {
+        boolean hasParts =
+            findTarget(table) instanceof TableDefinition shard
+                ? hasOnlyVisibleParts(shard)
+                : client.isAccepted(
+                    "SELECT _part FROM " + table.name().formatSql() + " WHERE 0",
+                    "UNKNOWN_IDENTIFIER");
+        yield hasParts ? Source.ScannedParts.DISTRIBUTED : null;
+      }
+      default -> hasOnlyVisibleParts(table) ? Source.ScannedParts.LOCAL : null;
+    };
+  }
+
+  /** Lightweight updates need this setting, and their parts appear only in {@code system.parts}. */
+  private static boolean hasOnlyVisibleParts(TableDefinition table) {
+    return table.isMergeTree() && !table.engineClause().contains("enable_block_offset_column");
+  }
+
+  private Stream<TableDefinition> listMergedTables(TableDefinition table) {
+    List<String> arguments = listEngineArguments(table);
+    Predicate<String> isMergedDatabase =
+        table.engineClause().startsWith("Merge(REGEXP")
+            ? Pattern.compile(arguments.getFirst()).asPredicate()
+            : arguments.getFirst()::equals;
+    Predicate<String> isMergedTable = Pattern.compile(arguments.getLast()).asPredicate();
+    return databases.stream()
+        .filter(isMergedDatabase)
+        .flatMap(database -> readDefinitions(database).values().stream())
+        .filter(merged -> !merged.equals(table) && isMergedTable.test(merged.name().table()));
+  }
+
+  /** Returns the values of the string literals in the engine's clause. */
+  private static List<String> listEngineArguments(TableDefinition table) {
+    return NativeType.listStringLiterals(table.engineClause());
+  }
+
+  /** Collects the sources of the relation {@code root}. */
+  private final class Traversal {
+    private final TableName root;
+    private final Set<SourceAccess> sources = new LinkedHashSet<>();
+    private final Set<Map.Entry<TableName, Route>> visited = new HashSet<>();
+
+    Traversal(TableName root) {
+      this.root = root;
+    }
+
+    void addRelation(TableName name, Route route) {
+      if (!visited.add(Map.entry(name, route))) {
+        return;
+      }
+      TableDefinition relation = findDefinition(name);
+      boolean isConfigurable = name.database().equals(declarations.database());
+      if (isConfigurable && declarations.externalTables().contains(name.table())) {
+        addSource(new Source.External(name), route);
+      } else if (relation == null) {
+        addSource(new Source.Untracked(name), route);
+      } else if (isConfigurable
+          && declarations.versionColumns().get(name.table()) instanceof String column) {
+        boolean isTimestamp =
+            Pattern.compile(Pattern.quote(quoteName(column)) + " (Nullable\\()?DateTime")
+                .matcher(relation.createStatement())
+                .find();
+        addSource(new Source.Versioned(name, column, isTimestamp), route);
+      } else if (relation.engine().equals("View")) {
+        addSource(new Source.Definition(name, relation.fingerprint()), route);
+        addQuery(relation.query(), route == Route.DIRECT ? Route.VIEW : route);
+      } else {
+        addStorage(relation, route);
+      }
+      for (String condition : policiesByTable.getOrDefault(name, List.of())) {
+        addQuery("SELECT " + condition, Route.INDIRECT);
+      }
+    }
+
+    private void addStorage(TableDefinition relation, Route route) {
+      TableDefinition storage =
+          relation.engine().equals("MaterializedView") ? findTarget(relation) : relation;
+      Source source =
+          storage == null
+              ? new Source.Untracked(relation.name())
+              : classifyStorage(relation.name(), storage);
+      boolean hidesVirtualColumn = relation.createStatement().contains("`_part` ");
+      addSource(source, hidesVirtualColumn ? Route.INDIRECT : route);
+      if (source instanceof Source.ScannedParts
+          || !client.getSettings().isFinalImplied()
+          || !relation.equals(storage)) {
+        // A statement would not notice a replacement with the same columns and part names.
+        addSource(new Source.Definition(relation.name(), relation.fingerprint()), route);
+      }
+    }
+
+    private void addQuery(String query, Route route) {
+      QueryReferences references = parser.apply(query);
+      references.fromTables().forEach(name -> addRelation(name, route));
+      references.identifiers().stream()
+          .filter(name -> findDefinition(name) != null)
+          .forEach(name -> addRelation(name, Route.INDIRECT));
+      if (references.readsOtherSystem()) {
+        addSource(new Source.External(root), route);
+      }
+      if (references.readsUnnamedTable()) {
+        addSource(new Source.Untracked(root), route);
+      }
+    }
+
+    private void addSource(Source source, Route route) {
+      sources.add(new SourceAccess(source, route));
+    }
+  }
+}

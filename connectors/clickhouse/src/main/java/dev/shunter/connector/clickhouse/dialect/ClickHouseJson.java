@@ -1,0 +1,67 @@
+package dev.shunter.connector.clickhouse.dialect;
+
+import static dev.shunter.connector.clickhouse.format.Quoting.quoteText;
+
+import dev.shunter.connector.clickhouse.format.NativeType;
+import java.util.List;
+import java.util.Objects;
+import java.util.StringJoiner;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** Converts structured values to JSON text. */
+final class ClickHouseJson {
+  private static final Pattern NAMED_FIELD =
+      Pattern.compile("(?:(\\w+)|`(.*?)`) (\\w.*)", Pattern.DOTALL);
+
+  private ClickHouseJson() {}
+
+  /**
+   * {@code toJSONString} turns NaN and the infinities into null, so a structure with floats is
+   * assembled from its elements, and these values are strings as in PostgreSQL.
+   *
+   * @param depth distinguishes the parameters of nested lambdas
+   */
+  static String formatJson(String value, String typeName, int depth) {
+    NativeType type = NativeType.parse(typeName);
+    String element = "_element" + depth;
+    return switch (typeName.contains("Float") ? type.name() : "") {
+      case "Float32", "Float64", "BFloat16" ->
+          "multiIf(isNaN(%1$s), '\"NaN\"', %1$s = inf, '\"Infinity\"', %1$s = -inf, '\"-Infinity\"', ifNull(toJSONString(%1$s), 'null'))"
+              .formatted(value);
+      case "Array" ->
+          "concat('[', arrayStringConcat(arrayMap(%s -> %s, %s), ','), ']')"
+              .formatted(
+                  element, formatJson(element, type.arguments().getFirst(), depth + 1), value);
+      case "Map" ->
+          "concat('{', arrayStringConcat(arrayMap((_key%1$d, %2$s) -> concat(toJSONString(toString(_key%1$d)), ':', %3$s), mapKeys(%4$s), mapValues(%4$s)), ','), '}')"
+              .formatted(
+                  depth,
+                  element,
+                  formatJson(element, type.arguments().getLast(), depth + 1),
+                  value);
+      case "Tuple" -> formatTuple(value, type.arguments(), depth);
+      default ->
+          (depth == 0 ? "toJSONString(%s)" : "ifNull(toJSONString(%s), 'null')").formatted(value);
+    };
+  }
+
+  private static String formatTuple(String value, List<String> fields, int depth) {
+    boolean isNamed = NAMED_FIELD.matcher(fields.getFirst()).matches();
+    StringJoiner text =
+        new StringJoiner(
+            ", ',', ", isNamed ? "concat('{', " : "concat('[', ", isNamed ? ", '}')" : ", ']')");
+    for (int index = 0; index < fields.size(); index++) {
+      String field = "tupleElement(" + value + ", " + (index + 1) + ")";
+      Matcher named = NAMED_FIELD.matcher(fields.get(index));
+      text.add(
+          named.matches()
+              ? "toJSONString(%s), ':', %s"
+                  .formatted(
+                      quoteText(Objects.requireNonNullElse(named.group(1), named.group(2))),
+                      formatJson(field, named.group(3), depth + 1))
+              : formatJson(field, fields.get(index), depth + 1));
+    }
+    return text.toString();
+  }
+}

@@ -1,0 +1,248 @@
+package dev.shunter.connector.clickhouse.http;
+
+import static dev.shunter.connector.clickhouse.format.Quoting.quoteText;
+import static dev.shunter.connector.clickhouse.format.Quoting.quoteTexts;
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.joining;
+
+import dev.shunter.connector.sql.RowCollector.Row;
+import dev.shunter.core.error.SqlException;
+import dev.shunter.core.error.SqlState;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The settings that statements override, given a user's profile. A setting also applies inside
+ * views and row policies, so the generated SQL is exact under ClickHouse's defaults, and a default
+ * profile gets no override that changes the meaning of a query.
+ */
+public final class ServerSettings {
+
+  /** Lets a join skip granules by the other input's keys (journal/clickhouse-statements.md). */
+  static final String JOIN_PRUNING = "enable_join_runtime_filters_index_analysis";
+
+  /** Even the profile needs these to be read. Any user may assign a setting its current value. */
+  static final String BASE_PARAMETERS =
+      "&use_query_cache=0&limit=0&offset=0&result_overflow_mode=throw";
+
+  private static final String SHARED_SNAPSHOT = "enable_shared_storage_snapshot_in_query";
+  private static final String TABLE_FILTERS = "additional_table_filters";
+
+  /** This rewrite drops the rows of {@code sum(if(c, NULL, x))} on which c is NULL. */
+  private static final String CONDITIONAL_AGGREGATE_REWRITE =
+      "optimize_rewrite_aggregate_function_with_if";
+
+  /**
+   * Set where the user may. {@code final} covers a table whose engine has changed since the
+   * discovery.
+   */
+  private static final Map<String, String> OPTIONAL =
+      parseSettings(
+          "readonly=2 final=1 cancel_http_readonly_queries_on_client_close=1 max_query_size=16777216 %s=1 %s=1 %s=0"
+              .formatted(JOIN_PRUNING, SHARED_SNAPSHOT, CONDITIONAL_AGGREGATE_REWRITE));
+
+  /** Without these, any result could be stale or silently shortened. */
+  private static final Map<String, String> MANDATORY =
+      parseSettings(
+          """
+      skip_unavailable_shards=0 apply_deleted_mask=1 apply_patch_parts=1
+      partial_result_on_first_cancel=0 output_format_native_encode_types_in_binary_format=0
+      timeout_overflow_mode=throw timeout_overflow_mode_leaf=throw read_overflow_mode=throw
+      read_overflow_mode_leaf=throw group_by_overflow_mode=throw
+      sort_overflow_mode=throw set_overflow_mode=throw join_overflow_mode=throw
+      distinct_overflow_mode=throw transfer_overflow_mode=throw
+      """);
+
+  /** The defaults without which ClickHouse evaluates pushed operators approximately. */
+  private static final Map<String, String> EXACT_EVALUATION =
+      parseSettings(
+          """
+      enable_analyzer=1 optimize_trivial_approximate_count_query=0 distributed_group_by_no_merge=0
+      optimize_move_to_prewhere_if_final=0 use_skip_indexes_if_final_exact_mode=1
+      defer_partition_pruning_after_final=1 apply_prewhere_after_final=0
+      """);
+
+  /** The defaults that define the generated SQL. Scans restore the profile's values. */
+  private static final Map<String, String> SEMANTICS =
+      parseSettings(
+          """
+      prefer_column_name_to_alias=0 date_time_overflow_behavior=ignore join_default_strictness=ALL
+      transform_null_in=0 empty_result_for_aggregation_by_empty_set=0 aggregate_functions_null_for_empty=0
+      empty_result_for_aggregation_by_constant_keys_on_empty_set=1 count_distinct_implementation=uniqExact
+      least_greatest_legacy_null_behavior=0 decimal_check_overflow=1 enable_named_columns_in_function_tuple=0
+      """);
+
+  /** A projection or another replica would read parts that an index hint excludes. */
+  private static final Map<String, String> EXACT_HINTS =
+      parseSettings("optimize_use_projections=0 enable_parallel_replicas=0");
+
+  /** For a server whose profile was not read yet. */
+  static final ServerSettings UNKNOWN = new ServerSettings(Map.of());
+
+  /** A row of {@code system.settings}; an absent bound is empty. */
+  record Setting(String value, boolean isChangeable, String minimum, String maximum) {}
+
+  private final Map<String, Setting> profile;
+  private final String parameters;
+  private final List<String> restoredNames;
+  private final boolean allowsPushdown;
+
+  /** Throws if {@code profile} can give incomplete results. */
+  ServerSettings(Map<String, Setting> profile) {
+    this.profile = profile;
+    for (String name : listDeviations(MANDATORY)) {
+      if (!isChangeable(name)) {
+        throw new SqlException(
+            SqlState.FDW_ERROR,
+            "results could be stale or incomplete, because the ClickHouse user's profile forbids %s = %s"
+                .formatted(name, MANDATORY.get(name)));
+      }
+    }
+    allowsPushdown = canApply(EXACT_EVALUATION) && canApply(SEMANTICS);
+    parameters =
+        BASE_PARAMETERS
+            + formatParameters(MANDATORY)
+            + formatParameters(EXACT_EVALUATION)
+            + formatParameters(SEMANTICS)
+            + formatParameters(OPTIONAL);
+    restoredNames = listDeviations(SEMANTICS);
+  }
+
+  static String formatProfileQuery() {
+    Stream<String> names =
+        Stream.of(OPTIONAL, MANDATORY, EXACT_EVALUATION, SEMANTICS, EXACT_HINTS)
+            .flatMap(settings -> settings.keySet().stream());
+    return "SELECT name, value, toString(readonly), ifNull(min, ''), ifNull(max, '') FROM system.settings WHERE name IN (%s, '%s', 'max_execution_time', 'max_threads')"
+        .formatted(quoteTexts(names), TABLE_FILTERS);
+  }
+
+  static Map<String, Setting> parseProfile(List<Row> rows) {
+    Map<String, Setting> profile = new HashMap<>();
+    for (Row row : rows) {
+      profile.put(
+          row.getString(0),
+          new Setting(
+              row.getString(1), row.getString(2).equals("0"), row.getString(3), row.getString(4)));
+    }
+    return profile;
+  }
+
+  /** Tests whether anything but a bare scan is evaluated exactly. */
+  public boolean allowsPushdown() {
+    return allowsPushdown;
+  }
+
+  /** Tests whether all scans of one table in a statement see the same parts. */
+  public boolean isStorageSnapshotShared() {
+    return profile.get(SHARED_SNAPSHOT) instanceof Setting setting
+        && (setting.isChangeable || setting.value.equals("1"));
+  }
+
+  /**
+   * Tests whether a statement may filter the tables inside views, without replacing the profile's
+   * filters.
+   */
+  public boolean allowsTableFilters() {
+    return profile.get(TABLE_FILTERS) instanceof Setting setting
+        && setting.isChangeable
+        && setting.value.equals("{}");
+  }
+
+  /** Tests whether the arguments of aggregates must be hidden from a faulty rewrite. */
+  public boolean rewritesConditionalAggregates() {
+    return !canApply(Map.of(CONDITIONAL_AGGREGATE_REWRITE, "0"));
+  }
+
+  /**
+   * Returns the assignments under which an index hint on parts filters rows, or null if they are
+   * forbidden.
+   */
+  public @Nullable List<String> findExactHintSettings() {
+    return allowsPushdown && canApply(EXACT_HINTS)
+        ? listDeviations(EXACT_HINTS).stream()
+            .map(name -> name + " = " + EXACT_HINTS.get(name))
+            .toList()
+        : null;
+  }
+
+  /** Tests whether tables are read with FINAL whatever the statement says. */
+  public boolean isFinalImplied() {
+    return canApply(Map.of("final", "1"));
+  }
+
+  /**
+   * Returns the assignments that give the scan of a table or a view the profile's semantics; empty
+   * if it has them.
+   */
+  public String formatRestoredSettings(boolean isView) {
+    return Stream.concat(
+            restoredNames.stream(),
+            isView ? listDeviations(Map.of("final", "1")).stream() : Stream.empty())
+        .filter(this::isChangeable)
+        .map(name -> name + " = " + quoteText(requireNonNull(profile.get(name)).value))
+        .collect(joining(", "));
+  }
+
+  /** Returns the URL parameters of every statement. */
+  String getParameters() {
+    return parameters;
+  }
+
+  /**
+   * Returns a URL parameter with the allowed value nearest to {@code value}; empty if there is
+   * none.
+   */
+  String formatParameter(String name, String value) {
+    Setting setting = profile.get(name);
+    if (setting == null || !setting.isChangeable) {
+      return "";
+    }
+    boolean isTooLow = !setting.minimum.isEmpty() && isGreater(setting.minimum, value);
+    boolean isTooHigh = !setting.maximum.isEmpty() && isGreater(value, setting.maximum);
+    return "&" + name + "=" + (isTooLow ? setting.minimum : isTooHigh ? setting.maximum : value);
+  }
+
+  private static boolean isGreater(String left, String right) {
+    return Character.isDigit(left.charAt(0))
+        && Character.isDigit(right.charAt(0))
+        && Double.parseDouble(left) > Double.parseDouble(right);
+  }
+
+  private String formatParameters(Map<String, String> settings) {
+    return listDeviations(settings).stream()
+        .map(name -> formatParameter(name, requireNonNull(settings.get(name))))
+        .collect(joining());
+  }
+
+  private boolean canApply(Map<String, String> settings) {
+    return listDeviations(settings).stream().allMatch(this::isChangeable);
+  }
+
+  private boolean isChangeable(String name) {
+    return profile.get(name) instanceof Setting setting && setting.isChangeable;
+  }
+
+  /** Lists the settings that the server has, with another value. */
+  private List<String> listDeviations(Map<String, String> settings) {
+    return settings.keySet().stream()
+        .filter(
+            name ->
+                profile.get(name) instanceof Setting setting
+                    && !setting.value.equals(settings.get(name)))
+        .toList();
+  }
+
+  private static Map<String, String> parseSettings(String assignments) {
+    Map<String, String> settings = new LinkedHashMap<>();
+    Pattern.compile("(\\w+)=(\\w+)")
+        .matcher(assignments)
+        .results()
+        .forEach(assignment -> settings.put(assignment.group(1), assignment.group(2)));
+    return settings;
+  }
+}

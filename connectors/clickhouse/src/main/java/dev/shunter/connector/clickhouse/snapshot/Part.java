@@ -1,0 +1,40 @@
+package dev.shunter.connector.clickhouse.snapshot;
+
+import dev.shunter.core.error.SqlException;
+import dev.shunter.core.error.SqlState;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * An immutable part of a MergeTree table. Every insert gets the next block number, and a part holds
+ * the rows of a range of blocks of one partition.
+ *
+ * @param mutation the number of the last mutation that was applied to the part, or 0
+ */
+public record Part(
+    String name, String partition, long firstBlock, long lastBlock, long mutation, long rowCount) {
+  /** A prefix that ends with a slash identifies a shard, or a table below a Merge table. */
+  private static final Pattern NAME =
+      Pattern.compile("((?:.*/)?[^_/]+)_(\\d+)_(\\d+)_\\d+(?:_(\\d+))?", Pattern.DOTALL);
+
+  /** Parses {@code partition_firstBlock_lastBlock_level[_mutation]}. */
+  static Part parse(String name, long rowCount) {
+    Matcher fields = NAME.matcher(name);
+    if (!fields.matches()) {
+      throw new SqlException(
+          SqlState.FDW_ERROR, "\"" + name + "\" is not the name of a MergeTree part");
+    }
+    return new Part(
+        name,
+        fields.group(1),
+        Long.parseLong(fields.group(2)),
+        Long.parseLong(fields.group(3)),
+        fields.group(4) == null ? 0 : Long.parseLong(fields.group(4)),
+        rowCount);
+  }
+
+  /** Tests whether this part holds a lightweight update, which applies to every read. */
+  boolean isPatch() {
+    return partition.startsWith("patch-");
+  }
+}

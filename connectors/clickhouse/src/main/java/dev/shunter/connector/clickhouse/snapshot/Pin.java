@@ -1,0 +1,69 @@
+package dev.shunter.connector.clickhouse.snapshot;
+
+import static dev.shunter.connector.clickhouse.format.Quoting.quoteText;
+import static dev.shunter.connector.clickhouse.format.Quoting.quoteTexts;
+
+import dev.shunter.connector.clickhouse.http.PartReplacedException;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** The state of a source that a statement must read, however the source has grown since. */
+public record Pin(Source.Tracked source, ChangeToken token) {
+  /**
+   * Formats the condition on the source's unqualified columns. Except on shards, it fails on a part
+   * that has replaced a pinned one, so that no pinned row is silently missing.
+   */
+  public String formatCondition() {
+    if (source instanceof Source.Versioned versioned && !token.revision().isEmpty()) {
+      return versioned.formatVersion() + " <= " + quoteText(token.revision());
+    }
+    if (token.parts().isEmpty()) {
+      return "FALSE";
+    }
+    String part =
+        source instanceof Source.ScannedParts scanned
+            ? scanned.partExpression()
+            : Source.ScannedParts.LOCAL;
+    String names = quoteTexts(token.parts().stream().map(Part::name));
+    if (isOnShards()) {
+      return part + " IN (" + names + ")";
+    }
+    return "(%1$s IN (%2$s)) > throwIf(%1$s NOT IN (%2$s) AND toInt64(extract(_part, '_([0-9]+)')) <= %3$s, '%4$s')"
+        .formatted(part, names, formatLastBlock(part), PartReplacedException.MESSAGE);
+  }
+
+  /**
+   * Tests whether a statement with this pin, if it succeeded before {@code current}, read all
+   * pinned rows.
+   */
+  boolean isIntact(ChangeToken current) {
+    return isOnShards()
+        ? Set.copyOf(current.parts()).containsAll(token.parts())
+        : token.parts().isEmpty() || current.coversParts(token, isPlain());
+  }
+
+  /** An error on one shard resets the connections to the others, which can end ClickHouse 26.7. */
+  private boolean isOnShards() {
+    return source instanceof Source.ScannedParts scanned
+        && scanned.partExpression().equals(Source.ScannedParts.DISTRIBUTED);
+  }
+
+  private String formatLastBlock(String partExpression) {
+    Map<String, Long> lastBlocks = new LinkedHashMap<>();
+    token.parts().forEach(part -> lastBlocks.put(part.partition(), part.lastBlock()));
+    return isPlain()
+        ? Collections.max(lastBlocks.values()).toString()
+        : "transform(%s, [%s], CAST('%s', 'Array(Int64)'), toInt64(-1))"
+            .formatted(
+                partExpression.replace("_part", "_partition_id"),
+                quoteTexts(lastBlocks.keySet().stream()),
+                List.copyOf(lastBlocks.values()));
+  }
+
+  private boolean isPlain() {
+    return source instanceof Source.ListedParts listed && listed.isPlain();
+  }
+}

@@ -1,0 +1,220 @@
+package dev.shunter.connector.clickhouse.snapshot;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.shunter.connector.clickhouse.http.QueryRunner;
+import dev.shunter.connector.clickhouse.http.ServerErrorException;
+import dev.shunter.connector.clickhouse.snapshot.Source.Tracked;
+import dev.shunter.core.connector.SnapshotChangedException;
+import dev.shunter.core.error.SqlException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Gives the statements of a session one state of all their sources, which ClickHouse has only for
+ * one table in one statement. The session first finds a cut: tokens that were all current at one
+ * moment. Statements are pinned to the cut where possible, and a final reading of the tokens shows
+ * whether the pins held and the other sources stayed unchanged. journal/clickhouse-snapshot-cuts.md
+ * has the argument. Thread-safe.
+ */
+public final class SessionSnapshot {
+  private static final int MAXIMUM_CUT_READING_COUNT = 100;
+  private static final String REMEDY =
+      "insert in larger batches, or declare version_columns for append-only tables";
+
+  /** One statement's read of a source. */
+  public record Read(Source source, boolean isPinned) {}
+
+  private final String backendName;
+  private final TokenReader tokenReader;
+  private final Set<Tracked> cutSources = new HashSet<>();
+  private final Set<Source.Definition> definitions = new HashSet<>();
+  private final List<Read> reads = new ArrayList<>();
+  private Map<Tracked, ChangeToken> cut = Map.of();
+
+  public SessionSnapshot(String backendName, TokenReader tokenReader) {
+    this.backendName = backendName;
+    this.tokenReader = tokenReader;
+  }
+
+  /** Includes in the cut a source that a later statement will read. */
+  public synchronized void expectSource(Source source) {
+    if (source instanceof Source.Definition definition) {
+      definitions.add(definition);
+    } else if (source instanceof Tracked tracked) {
+      cutSources.add(tracked);
+    }
+  }
+
+  /** Records the reads of a statement that is about to run, and returns its pins. */
+  public synchronized Map<Source, Pin> registerReads(
+      List<Read> statementReads, QueryRunner runner) {
+    statementReads.forEach(read -> expectSource(read.source));
+    if (!cut.keySet().containsAll(cutSources) && !tryAdvanceCut(readCut(runner))) {
+      throw createConflict();
+    }
+    reads.addAll(statementReads);
+    requireVerifiableReads();
+    Map<Source, Pin> pins = new HashMap<>();
+    for (Read read : statementReads) {
+      if (read.isPinned && read.source instanceof Tracked source) {
+        pins.put(source, createPin(source));
+      }
+    }
+    return pins;
+  }
+
+  /**
+   * Withdraws the reads of a statement that met a replaced part before it returned rows, and finds
+   * the pins for its next execution.
+   */
+  public synchronized void renewPins(List<Read> statementReads, QueryRunner runner) {
+    statementReads.forEach(reads::remove);
+    Map<Tracked, ChangeToken> current = readCut(runner);
+    if (tryAdvanceCut(current)) {
+      return;
+    }
+    for (Read read : statementReads) {
+      if (read.isPinned
+          && read.source instanceof Tracked source
+          && !getToken(cut, source).parts().isEmpty()) {
+        ChangeToken token = getToken(current, source).findEarlierRows(getToken(cut, source));
+        if (token == null) {
+          throw createConflict();
+        }
+        cut.put(source, token);
+      }
+    }
+  }
+
+  /** Confirms, after the last statement, that all of them saw one state. */
+  public synchronized void verifyReads(QueryRunner runner) {
+    tokenReader
+        .readTokens(List.copyOf(definitions), runner)
+        .forEach(
+            (source, token) -> {
+              if (!token.revision().equals(((Source.Definition) source).fingerprint())) {
+                throw ServerErrorException.createSchemaChange(
+                    backendName, source.name() + " was replaced");
+              }
+            });
+    Map<Tracked, ChangeToken> current =
+        tokenReader.readTokens(cutSources.stream().filter(this::isRead).toList(), runner);
+    List<Read> changedReads =
+        reads.stream().filter(read -> !isUnchanged(read.source, current)).toList();
+    // If only one read saw a change, the snapshot is the moment of that read.
+    boolean isOneLateRead =
+        changedReads.size() == 1
+            && !changedReads.getFirst().isPinned
+            && changedReads.getFirst().source.isAtomic();
+    if (!isOneLateRead
+        && !changedReads.stream()
+            .allMatch(
+                read ->
+                    read.isPinned
+                        && read.source instanceof Tracked source
+                        && createPin(source).isIntact(getToken(current, source)))) {
+      throw createConflict();
+    }
+  }
+
+  public SqlException createConflict() {
+    return new SnapshotChangedException(backendName)
+        .withHint("To avoid this error, " + REMEDY + ".");
+  }
+
+  /**
+   * ClickHouse lists one table after another. Tokens were current at one moment if two consecutive
+   * readings agree, or if all but one stay the same from the reading before to the one after.
+   */
+  private Map<Tracked, ChangeToken> readCut(QueryRunner runner) {
+    Map<Tracked, ChangeToken> previous = tokenReader.getLatestTokens(cutSources);
+    List<Tracked> previouslyChanged = cutSources.size() == 1 ? List.copyOf(cutSources) : List.of();
+    for (int readingCount = 0; readingCount < MAXIMUM_CUT_READING_COUNT; readingCount++) {
+      Map<Tracked, ChangeToken> current = tokenReader.readTokens(cutSources, runner);
+      List<Tracked> changed = listChangedSources(previous, current);
+      if (changed.isEmpty()) {
+        return current;
+      }
+      if (changed.size() == 1
+          && changed.getFirst().isAtomic()
+          && changed.equals(previouslyChanged)) {
+        return cutSources.size() == 1 ? current : previous;
+      }
+      previous = current;
+      previouslyChanged = changed;
+    }
+    throw SnapshotChangedException.createNonRetryable(
+        backendName,
+        "the writes to "
+            + previouslyChanged.stream().map(Source::name).toList()
+            + " never pause; "
+            + REMEDY);
+  }
+
+  private List<Tracked> listChangedSources(
+      Map<Tracked, ChangeToken> previous, Map<Tracked, ChangeToken> current) {
+    return cutSources.stream()
+        .filter(
+            source ->
+                !(previous.get(source) instanceof ChangeToken token
+                    && getToken(current, source).hasSameRows(token)))
+        .toList();
+  }
+
+  /** Moves to a later cut, if the statements so far would have returned the same rows under it. */
+  private boolean tryAdvanceCut(Map<Tracked, ChangeToken> laterCut) {
+    boolean isEquivalent = reads.stream().allMatch(read -> isUnchanged(read.source, laterCut));
+    if (isEquivalent) {
+      cut = laterCut;
+    }
+    return isEquivalent;
+  }
+
+  /** Fails before the work if no final reading could prove the snapshot. */
+  private void requireVerifiableReads() {
+    List<TableName> names =
+        reads.stream()
+            .filter(
+                read ->
+                    read.source instanceof Source.Untracked
+                        || (read.source instanceof Source.External
+                            && Collections.frequency(reads, read) > 1))
+            .map(read -> read.source.name())
+            .toList();
+    if (names.size() > 1) {
+      String reason =
+          "changes between the reads of "
+              + names
+              + " would be invisible; grant SHOW TABLES on them and SELECT on"
+              + " system.parts, system.events and system.processes, or declare version_columns or external_tables";
+      // Another plan may read a single such source only once.
+      throw Set.copyOf(names).size() == 1
+          ? new SnapshotChangedException(backendName).withHint("The " + reason + ".")
+          : SnapshotChangedException.createNonRetryable(backendName, reason);
+    }
+  }
+
+  private boolean isUnchanged(Source source, Map<Tracked, ChangeToken> current) {
+    return source instanceof Tracked tracked
+        ? getToken(current, tracked).hasSameRows(getToken(cut, tracked))
+        : source instanceof Source.External;
+  }
+
+  private boolean isRead(Source source) {
+    return reads.stream().anyMatch(read -> read.source.equals(source));
+  }
+
+  private Pin createPin(Tracked source) {
+    return new Pin(source, getToken(cut, source));
+  }
+
+  private static ChangeToken getToken(Map<Tracked, ChangeToken> tokens, Tracked source) {
+    return requireNonNull(tokens.get(source));
+  }
+}

@@ -1,0 +1,147 @@
+package dev.shunter.connector.clickhouse.snapshot;
+
+import static dev.shunter.connector.clickhouse.format.Quoting.quoteName;
+import static dev.shunter.connector.clickhouse.format.Quoting.quoteText;
+import static dev.shunter.connector.clickhouse.format.Quoting.quoteTexts;
+
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Something that the rows of a relation depend on, and the way to observe its changes. */
+public sealed interface Source {
+  /** Returns the name by which statements and view definitions read this source. */
+  TableName name();
+
+  /**
+   * Tests whether one statement, and one reading of the token, see a single state of the source.
+   */
+  default boolean isAtomic() {
+    return true;
+  }
+
+  /** A source whose changes are invisible. */
+  record Untracked(TableName name) implements Source {}
+
+  /** Rows from another system, which are outside ClickHouse's snapshot like another backend's. */
+  record External(TableName name) implements Source {}
+
+  /** A source with a {@link ChangeToken}. */
+  sealed interface Tracked extends Source {
+    /** Returns a value that is equal for the sources whose tokens one statement can read. */
+    default Object getBatchKey() {
+      return this;
+    }
+
+    /** Returns the first value of this source's rows in the result of the token query. */
+    default String getRowKey() {
+      return "";
+    }
+
+    /** Formats a query of the row key, the revision, and a part's name and row count, or 0. */
+    String formatTokenQuery(Stream<String> rowKeys);
+  }
+
+  /**
+   * A MergeTree table in {@code system.parts}.
+   *
+   * @param storage differs from {@code name} for a materialized view
+   * @param isPlain whether one counter numbers the blocks of all partitions, and merges keep every
+   *     row
+   */
+  record ListedParts(TableName name, TableName storage, boolean isPlain) implements Tracked {
+    @Override
+    public Object getBatchKey() {
+      return List.of(getClass(), storage.database());
+    }
+
+    @Override
+    public String getRowKey() {
+      return storage.table();
+    }
+
+    @Override
+    public String formatTokenQuery(Stream<String> rowKeys) {
+      return "SELECT table, path, name, toInt64(rows) FROM system.parts WHERE database = %s AND table IN (%s) AND active"
+          .formatted(quoteText(storage.database()), quoteTexts(rowKeys));
+    }
+  }
+
+  /**
+   * MergeTree parts that are found through the virtual columns of a table. ClickHouse answers from
+   * metadata, unless a row policy or a lightweight delete applies.
+   *
+   * @param partExpression the name of a row's part, unique in the source
+   */
+  record ScannedParts(TableName name, String partExpression) implements Tracked {
+    public static final String LOCAL = "_part";
+    public static final String MERGE = "concat(_database, '.', _table, '/', _part)";
+    public static final String DISTRIBUTED =
+        "concat(hostName(), '/', toString(shardNum()), '/', _part)";
+
+    @Override
+    public boolean isAtomic() {
+      return partExpression.equals(LOCAL);
+    }
+
+    @Override
+    public String formatTokenQuery(Stream<String> rowKeys) {
+      return "SELECT '', '', %1$s, toInt64(count()) FROM %2$s GROUP BY %1$s SETTINGS final = 0"
+          .formatted(partExpression, name.formatSql());
+    }
+  }
+
+  /** An append-only relation whose every insert has higher values of {@code column}. */
+  record Versioned(TableName name, String column, boolean isTimestamp) implements Tracked {
+    /** The revision is the highest version, and empty without rows. */
+    @Override
+    public String formatTokenQuery(Stream<String> rowKeys) {
+      return "SELECT '', toString(max(%s)), '', toInt64(0) FROM %s HAVING count() > 0"
+          .formatted(formatVersion(), name.formatSql());
+    }
+
+    /** The text of a timestamp is ambiguous in a zone with daylight saving time. */
+    String formatVersion() {
+      return isTimestamp ? "toTimeZone(" + quoteName(column) + ", 'UTC')" : quoteName(column);
+    }
+  }
+
+  /**
+   * A table in memory or in log files. An insert raises its size, and any other statement that
+   * could change it raises a counter of the server. The revision is unique while one is running.
+   */
+  record Counted(TableName name) implements Tracked {
+    @Override
+    public String formatTokenQuery(Stream<String> rowKeys) {
+      return """
+          SELECT '', toString((
+              (SELECT max(rand64()) FROM system.processes WHERE query_kind <> 'Select' AND position(query, %2$s)),
+              (SELECT sum(value) FROM system.events WHERE event = 'OtherQueryTimeMicroseconds'),
+              uuid, total_rows, total_bytes)), '', toInt64(0)
+          FROM system.tables WHERE database = %1$s AND name = %2$s
+          """
+          .formatted(quoteText(name.database()), quoteText(name.table()));
+    }
+  }
+
+  /** The definition from which the other sources of a relation were derived. */
+  record Definition(TableName name, String fingerprint) implements Tracked {
+    /** The fingerprint of a row of {@code system.tables}. */
+    public static final String FINGERPRINT = "toString(cityHash64(uuid, engine, as_select))";
+
+    @Override
+    public Object getBatchKey() {
+      return List.of(getClass(), name.database());
+    }
+
+    @Override
+    public String getRowKey() {
+      return name.table();
+    }
+
+    @Override
+    public String formatTokenQuery(Stream<String> rowKeys) {
+      return "SELECT name, %s, '', toInt64(0) FROM system.tables WHERE database = %s AND name IN (%s)"
+          .formatted(FINGERPRINT, quoteText(name.database()), quoteTexts(rowKeys));
+    }
+  }
+}

@@ -1,0 +1,14 @@
+package dev.shunter.connector.clickhouse.snapshot;
+
+/** A source of a relation, and how a statement on that relation can restrict the source's rows. */
+public record SourceAccess(Source source, Route route) {
+  /** The way from the relation to the source. */
+  public enum Route {
+    /** The statement scans the source itself. */
+    DIRECT,
+    /** A FROM clause of a view does, where the setting {@code additional_table_filters} applies. */
+    VIEW,
+    /** The source is read in a way that no condition reaches, such as by a row policy. */
+    INDIRECT
+  }
+}

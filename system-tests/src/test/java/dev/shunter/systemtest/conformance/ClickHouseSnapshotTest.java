@@ -1,0 +1,283 @@
+package dev.shunter.systemtest.conformance;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.shunter.core.connector.BackendSession;
+import dev.shunter.core.connector.SnapshotChangedException;
+import dev.shunter.core.error.SqlState;
+import dev.shunter.systemtest.conformance.ConnectorHarness.BoundFragment;
+import dev.shunter.systemtest.support.Queries;
+import dev.shunter.systemtest.support.SharedFixtures;
+import java.sql.Connection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.concurrent.FutureTask;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The ClickHouse connector's snapshots beside writers. */
+final class ClickHouseSnapshotTest extends ClickHouseFixture {
+  private static final String SUM_QUERY =
+      "SELECT sum(v) FROM (SELECT v FROM t UNION ALL SELECT v FROM u) s";
+
+  @Override
+  protected int getPlannerCount() {
+    return 1;
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ALTER TABLE @.t UPDATE v = 9 WHERE k = 1 SETTINGS mutations_sync = 1",
+        "UPDATE @.t SET v = 9 WHERE k = 1",
+        "DELETE FROM @.t WHERE k = 1",
+        "TRUNCATE TABLE @.t",
+        "EXCHANGE TABLES @.t AND @.twin",
+        "INSERT INTO @.t VALUES (5, 5); OPTIMIZE TABLE @.t FINAL"
+      })
+  void detectsEveryChangeOfPinnedRowsButNoMerge(String change) throws Exception {
+    String definition =
+        " ORDER BY k SETTINGS enable_block_number_column = 1, enable_block_offset_column = 1 AS SELECT number AS k, number AS v FROM numbers(3)";
+    createDatabase("CREATE TABLE @.t" + definition, "CREATE TABLE @.twin" + definition);
+    try (ConnectorHarness own = createHarness(Map.of())) {
+      assertThat(
+              scanAround(
+                  own,
+                  "OPTIMIZE TABLE @.t FINAL",
+                  "SYSTEM STOP MERGES @.t",
+                  "INSERT INTO @.t VALUES (4, 4)"))
+          .containsExactly("0", "1", "2");
+      executeStatement("SYSTEM START MERGES @.t");
+      assertThatThrownBy(() -> scanAround(own, change.split(";")))
+          .isInstanceOf(SnapshotChangedException.class);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "default, t",
+    "read_only, t",
+    "default, latest",
+    "unprivileged, latest",
+    "default, materialized"
+  })
+  void hidesLaterInsertsAndReplacements(String user, String relation) throws Exception {
+    createDatabase(
+        "CREATE TABLE @.t ENGINE = ReplacingMergeTree ORDER BY k AS SELECT 1 AS k, 100 AS v",
+        "SYSTEM STOP MERGES @.t",
+        "CREATE VIEW @.latest AS SELECT (SELECT max(v) FROM @.t FINAL) AS v",
+        "CREATE TABLE @.input AS @.t ENGINE = Null",
+        "CREATE MATERIALIZED VIEW @.materialized TO @.t AS SELECT * FROM @.input");
+    try (ConnectorHarness own = createHarness(Map.of("user", user));
+        BackendSession session = own.openSession(true, 1)) {
+      BoundFragment scan = own.prepareQuery("SELECT sum(v), count(*) FROM " + relation);
+      scan.readRows(session);
+      executeStatement("INSERT INTO @.t VALUES (1, 120)");
+      assertThat(scan.readRows(session)).containsExactly("100|1");
+      session.verifySnapshot();
+      assertThat(own.readRows("SELECT sum(v) FROM " + relation)).containsExactly("120");
+    }
+  }
+
+  @Test
+  void hidesAnInsertThatIsDroppedAgain() throws Exception {
+    createDatabase("CREATE TABLE @.t PARTITION BY k ORDER BY k AS SELECT 1 AS k");
+    try (ConnectorHarness own = createHarness(Map.of());
+        BackendSession session = own.openSession(true, 1)) {
+      BoundFragment count = own.prepareQuery("SELECT count(*) FROM t");
+      count.readRows(session);
+      executeStatement("INSERT INTO @.t VALUES (2)");
+      assertThat(count.readRows(session)).containsExactly("1");
+      executeStatement("ALTER TABLE @.t DROP PARTITION 2");
+      session.verifySnapshot();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "INSERT INTO @.base VALUES (2)",
+        "ALTER TABLE @.base UPDATE k = 2 WHERE 1; ALTER TABLE @.base UPDATE k = 1 WHERE 1",
+        "INSERT INTO @.allowed VALUES (2)",
+        "CREATE OR REPLACE VIEW @.t AS SELECT 1 AS k"
+      })
+  void detectsChangesThatNoPinHides(String change) throws Exception {
+    createDatabase(
+        "CREATE TABLE @.base ENGINE = Memory AS SELECT 1 AS k",
+        "CREATE TABLE @.allowed ORDER BY k AS SELECT 1 AS k",
+        "CREATE VIEW @.middle AS WITH c AS (SELECT k FROM @.base) SELECT k FROM c, numbers(2) AS n",
+        "CREATE VIEW @.t AS SELECT k FROM (SELECT k FROM @.middle AS m) WHERE k IN @.allowed");
+    try (ConnectorHarness own = createHarness(Map.of())) {
+      assertThat(scanAround(own)).containsExactly("1", "1");
+      assertThatThrownBy(() -> scanAround(own, change.split(";")))
+          .hasFieldOrPropertyWithValue("state", SqlState.SERIALIZATION_FAILURE);
+    }
+  }
+
+  @Test
+  void namesTheRemedyForTablesWhoseChangesAreInvisible() throws Exception {
+    createDatabase(
+        "CREATE TABLE @.t ENGINE = Memory AS SELECT 1 AS v",
+        "CREATE TABLE @.u ENGINE = Memory AS SELECT 2 AS v");
+    try (ConnectorHarness own = createHarness(Map.of("user", "unprivileged"));
+        ConnectorHarness declared =
+            createHarness(Map.of("user", "unprivileged", "external_tables", List.of("u")))) {
+      assertThatThrownBy(() -> own.readRows(SUM_QUERY)).hasMessageContaining("external_tables");
+      assertThat(declared.readRows(SUM_QUERY)).containsExactly("3");
+    }
+  }
+
+  @Test
+  void verifiesACancelledSession() throws Exception {
+    createDatabase("CREATE TABLE @.t ENGINE = MergeTree ORDER BY k AS SELECT 1 AS k");
+    try (ConnectorHarness own = createHarness(Map.of());
+        BackendSession session = own.openSession(true, 1)) {
+      BoundFragment scan = own.prepareQuery("SELECT k FROM t");
+      scan.readRows(session);
+      scan.readRows(session);
+      session.cancel();
+      session.verifySnapshot();
+      executeStatement("TRUNCATE TABLE @.t");
+      assertThatThrownBy(session::verifySnapshot).isInstanceOf(SnapshotChangedException.class);
+    }
+  }
+
+  @Test
+  void keepsASnapshotAcrossMergesByAVersionColumn() throws Exception {
+    createDatabase(
+        "CREATE TABLE @.t (k Int32, batch DateTime64(3, 'Europe/Berlin')) ENGINE = MergeTree ORDER BY k");
+    try (ConnectorHarness own = createHarness(Map.of("version_columns", Map.of("t", "batch")))) {
+      // The local time of these versions occurs twice.
+      assertThat(scanAround(own, "INSERT INTO @.t SELECT 1, 1729992600")).isEmpty();
+      assertThat(
+              scanAround(own, "INSERT INTO @.t SELECT 2, 1729992601", "OPTIMIZE TABLE @.t FINAL"))
+          .containsExactly("1");
+    }
+  }
+
+  /** The writer inserts 1 into t before -1 into u, so the sum is 0 or 1 in every state. */
+  @ParameterizedTest
+  @CsvSource({"default, false", "unprivileged, false", "default, true"})
+  void readsTwoChangingTablesAtOneMoment(String user, boolean isDistributed) throws Exception {
+    createDatabase();
+    for (String table : List.of("t", "u")) {
+      for (String database : isDistributed ? List.of("shard1", "shard2") : List.of("@")) {
+        executeStatements(
+            "CREATE DATABASE IF NOT EXISTS " + database,
+            "CREATE TABLE %s.%s (v Int32) ORDER BY v AS SELECT 0".formatted(database, table));
+      }
+      if (isDistributed) {
+        executeStatement(
+            "CREATE TABLE @.%1$s (v Int32) ENGINE = Distributed(shards, '', %1$s, rand())"
+                .formatted(table));
+      }
+    }
+    executeStatement(
+        "CREATE VIEW @.total AS SELECT (SELECT sum(v) FROM @.t) + (SELECT sum(v) FROM @.u) AS v");
+    try (ConnectorHarness own = createHarness(Map.of("user", user))) {
+      runBesideWriter(
+          List.of("INSERT INTO @.t SELECT 1", "INSERT INTO @.u SELECT -1"),
+          () -> {
+            for (int count = 0; count < (isDistributed ? 6 : 20); ) {
+              try {
+                assertThat(
+                        own.readRows(
+                            isDistributed || count % 2 == 0 ? SUM_QUERY : "SELECT v FROM total"))
+                    .isSubsetOf("0", "1");
+                count++;
+              } catch (SnapshotChangedException conflict) {
+                // A merge on a shard makes the planner retry.
+                assertThat(isDistributed && conflict.isRetryable())
+                    .as(conflict.getMessage())
+                    .isTrue();
+              }
+            }
+            return null;
+          });
+    }
+  }
+
+  /** Through a planner, whose fallback is a plan with one statement. Each insert sums to zero. */
+  @Test
+  void answersEveryQueryOnOneSnapshotBesideAWriter() throws Exception {
+    Set<String> counts = new HashSet<>();
+    try (Connection connection = SharedFixtures.openConnection(sandbox, 0)) {
+      runBesideWriter(
+          List.of("INSERT INTO store.entries SELECT 1000 + rand(), arrayJoin([5, -5])"),
+          () -> {
+            for (String policy : List.of("learned", "pull", "bind", "random")) {
+              connection.createStatement().execute("SET shunter.policy = " + policy);
+              for (int index = 0; index < 25; index++) {
+                List<String> row =
+                    Queries.readRows(
+                            connection,
+                            """
+                      SELECT (SELECT count(*) FROM store.entries WHERE amount = 5 AND entry_id >= 1000),
+                        (SELECT count(*) FROM store.entries WHERE amount = -5)
+                      """)
+                        .getFirst();
+                assertThat(row.getFirst()).isEqualTo(row.getLast());
+                counts.add(row.getFirst());
+              }
+            }
+            return null;
+          });
+    }
+    assertThat(counts).hasSizeGreaterThan(10);
+  }
+
+  /** Changes of this view are invisible, so only a plan that reads it once can succeed. */
+  @ParameterizedTest
+  @ValueSource(strings = {"learned", "pull", "push", "bind", "random"})
+  void readsATableOnceIfItsChangesAreInvisible(String policy) throws Exception {
+    executeStatement(
+        "CREATE TABLE IF NOT EXISTS store.digits ENGINE = Memory AS SELECT toInt32(number) AS k FROM numbers(10)");
+    executeStatement(
+        "CREATE VIEW IF NOT EXISTS store.noise AS SELECT k, toInt64(rand()) AS r FROM merge('store', '^digits$')");
+    try (Connection connection = SharedFixtures.openConnection(sandbox, 0)) {
+      connection.createStatement().execute("SET shunter.policy = " + policy);
+      assertThat(
+              Queries.readRows(
+                  connection,
+                  """
+          SELECT k, (SELECT length(md5(max(r)::text)) FROM store.noise WHERE k = 9),
+                 (WITH RECURSIVE c(n, r) AS (SELECT o.k, 0::int8 UNION ALL
+                                             SELECT n + 1, i.r FROM c JOIN store.noise i ON i.k = n WHERE n < 6)
+                  SELECT count(r) FROM c)
+          FROM store.noise o WHERE k IN (2, 4) AND md5(r::text) <> '' ORDER BY k DESC
+          """))
+          .containsExactly(List.of("4", "32", "3"), List.of("2", "32", "5"));
+    }
+  }
+
+  /**
+   * Scans before and after {@code statements} in one session, and returns the second scan's rows.
+   */
+  private List<String> scanAround(ConnectorHarness own, String... statements) throws Exception {
+    BoundFragment scan = own.prepareQuery("SELECT k FROM t");
+    try (BackendSession session = own.openSession(true, 1)) {
+      scan.readRows(session);
+      executeStatements(statements);
+      List<String> rows = scan.readRows(session);
+      session.verifySnapshot();
+      return rows;
+    }
+  }
+
+  /** Calls {@code reader} while another thread repeats {@code inserts}. */
+  private void runBesideWriter(List<String> inserts, Callable<?> reader) throws Exception {
+    FutureTask<?> task = new FutureTask<>(reader);
+    Thread.startVirtualThread(task);
+    for (int index = 0; !task.isDone(); index++) {
+      executeStatement(inserts.get(index % inserts.size()));
+      Thread.sleep(10);
+    }
+    task.get();
+  }
+}

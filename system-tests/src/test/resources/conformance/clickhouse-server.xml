@@ -1,0 +1,17 @@
+<clickhouse>
+  <users_config>%1$s</users_config>
+  <tcp_port>%2$d</tcp_port>
+  <access_control_improvements>
+    <select_from_system_db_requires_grant>true</select_from_system_db_requires_grant>
+  </access_control_improvements>
+  <remote_servers>
+    <shards>
+      <shard>
+        <replica><host>127.0.0.1</host><port>%2$d</port><default_database>shard1</default_database></replica>
+      </shard>
+      <shard>
+        <replica><host>127.0.0.1</host><port>%2$d</port><default_database>shard2</default_database></replica>
+      </shard>
+    </shards>
+  </remote_servers>
+</clickhouse>

@@ -1,0 +1,44 @@
+<clickhouse>
+  <profiles>
+    <default><async_insert>0</async_insert><distributed_foreground_insert>1</distributed_foreground_insert></default>
+    <read_only><readonly>1</readonly></read_only>
+    <constrained>
+      <max_execution_time>30</max_execution_time>
+      <use_query_cache>1</use_query_cache>
+      <limit>1</limit>
+      <constraints>
+        <max_execution_time><max>30</max></max_execution_time>
+        <max_threads><readonly/></max_threads>
+        <max_query_size><max>300000</max></max_query_size>
+      </constraints>
+    </constrained>
+    <nonstandard>
+      <join_use_nulls>1</join_use_nulls>
+      <transform_null_in>1</transform_null_in>
+      <aggregate_functions_null_for_empty>1</aggregate_functions_null_for_empty>
+    </nonstandard>
+    <read_only_nonstandard><profile>nonstandard</profile><readonly>1</readonly></read_only_nonstandard>
+    <read_only_cached><use_query_cache>1</use_query_cache><readonly>1</readonly></read_only_cached>
+  </profiles>
+  <users>
+    <default><password/><profile>default</profile></default>
+    <read_only>
+      <password/><profile>read_only</profile>
+      <grants><query>GRANT SELECT ON database*.*</query></grants>
+    </read_only>
+    <unprivileged>
+      <password/><profile>default</profile>
+      <grants><query>GRANT SELECT ON database*.*</query></grants>
+    </unprivileged>
+    <constrained><password/><profile>constrained</profile></constrained>
+    <nonstandard><password/><profile>nonstandard</profile></nonstandard>
+    <read_only_nonstandard><password/><profile>read_only_nonstandard</profile></read_only_nonstandard>
+    <read_only_cached><password/><profile>read_only_cached</profile></read_only_cached>
+    <filtered>
+      <password/><profile>default</profile>
+      <databases>
+        <policy><t><filter>day IN (SELECT day FROM policy.published_days)</filter></t></policy>
+      </databases>
+    </filtered>
+  </users>
+</clickhouse>

@@ -1,27 +1,28 @@
 package dev.shunter.systemtest.conformance;
 
-import org.junit.jupiter.api.AfterAll;
-import dev.shunter.core.connector.BackendSession;
-import dev.shunter.core.connector.BackendUnavailableException;
-import org.junit.jupiter.api.BeforeAll;
-import dev.shunter.systemtest.conformance.ConnectorHarness.BoundFragment;
-import org.junit.jupiter.params.provider.CsvSource;
-import java.time.Duration;
-import java.util.List;
-import java.util.Map;
-import org.junit.jupiter.params.ParameterizedTest;
-import dev.shunter.core.connector.RelationFilter;
-import java.sql.SQLException;
-import dev.shunter.core.connector.SnapshotChangedException;
-import dev.shunter.sandbox.data.Sql;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.provider.ValueSource;
-import java.time.ZoneId;
-import java.time.ZoneOffset;
+import static dev.shunter.systemtest.support.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static dev.shunter.systemtest.support.Conditions.waitUntil;
+
+import dev.shunter.core.connector.BackendSession;
+import dev.shunter.core.connector.BackendUnavailableException;
+import dev.shunter.core.connector.RelationFilter;
+import dev.shunter.core.connector.SnapshotChangedException;
+import dev.shunter.sandbox.data.Sql;
+import dev.shunter.systemtest.conformance.ConnectorHarness.BoundFragment;
 import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The PostgreSQL connector with a database's own types and settings, and with concurrent DDL. */
 final class PostgresDefinitionTest {
@@ -58,14 +59,15 @@ final class PostgresDefinitionTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {
-    "SELECT * FROM typed ORDER BY level, id",
-    "SELECT max(level), max(email), max(address), max(amount), sum(amount * 2) FROM typed",
-    "SELECT id FROM typed WHERE level >= 'medium' AND email LIKE 'zÜ%' AND address << '10.0.0.0/8'",
-    "SELECT id, level::text = 'none', code::text IN ('ab ', 'c'), email::text = 'B' FROM typed ORDER BY id",
-    "SELECT period IS NULL, period IS NOT NULL, (period).level, to_json(pairs) FROM typed ORDER BY id",
-    "SELECT count(period), count(span), max(span::text) FROM typed WHERE folded::text COLLATE \"C\" <> 'alpha'"
-  })
+  @ValueSource(
+      strings = {
+        "SELECT * FROM typed ORDER BY level, id",
+        "SELECT max(level), max(email), max(address), max(amount), sum(amount * 2) FROM typed",
+        "SELECT id FROM typed WHERE level >= 'medium' AND email LIKE 'zÜ%' AND address << '10.0.0.0/8'",
+        "SELECT id, level::text = 'none', code::text IN ('ab ', 'c'), email::text = 'B' FROM typed ORDER BY id",
+        "SELECT period IS NULL, period IS NOT NULL, (period).level, to_json(pairs) FROM typed ORDER BY id",
+        "SELECT count(period), count(span), max(span::text) FROM typed WHERE folded::text COLLATE \"C\" <> 'alpha'"
+      })
   void evaluatesADatabasesOwnTypesAsItDoes(String query) {
     try (ConnectorHarness harness = server.createHarness(Map.of()).discoverTables()) {
       Outcome expected = Outcome.queryReference(server.getConnection(), "RESET ALL", query);
@@ -76,15 +78,28 @@ final class PostgresDefinitionTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"folded = 'alpha'", "max(span)", "span || 'x'", "count(DISTINCT folded)", "coalesce(span, '[1,1]')", "to_json(span)"})
+  @ValueSource(
+      strings = {
+        "folded = 'alpha'",
+        "max(span)",
+        "span || 'x'",
+        "count(DISTINCT folded)",
+        "coalesce(span, '[1,1]')",
+        "to_json(span)"
+      })
   void refusesOperationsOnOpaqueTypes(String expression) {
     try (ConnectorHarness harness = server.createHarness(Map.of()).discoverTables()) {
-      assertThatThrownBy(() -> harness.readRows("SELECT " + expression + " FROM typed")).hasMessageContaining("::text");
+      assertThatThrownBy(() -> harness.readRows("SELECT " + expression + " FROM typed"))
+          .hasMessageContaining("::text");
     }
   }
 
   @ParameterizedTest
-  @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
       level   | level = 'high'
       level   | level IN ('high', 'low')
       level   | level = 'high'::varchar
@@ -99,46 +114,61 @@ final class PostgresDefinitionTest {
     String name = "indexed" + tableCount++;
     server.executeStatement(
         "CREATE TABLE @ AS TABLE typed; INSERT INTO @ SELECT t.* FROM typed t, generate_series(1, 3000) WHERE id = 2; CREATE INDEX ON @ (#); ANALYZE @"
-            .replace("@", name).replace("#", column));
+            .replace("@", name)
+            .replace("#", column));
     try (ConnectorHarness harness = server.createHarness(Map.of()).discoverTables()) {
-      assertThat(harness.readRows("SELECT id FROM " + name + " WHERE " + condition)).containsExactly("1");
+      assertThat(harness.readRows("SELECT id FROM " + name + " WHERE " + condition))
+          .containsExactly("1");
     }
-    waitUntil("the index scan is reported", Duration.ofSeconds(10),
-        () -> Sql.queryLong(server.getConnection(), "SELECT idx_tup_read FROM pg_stat_user_indexes WHERE relname = '" + name + "'") == 1);
+    waitUntil(
+        "the index scan is reported",
+        Duration.ofSeconds(10),
+        () ->
+            Sql.queryLong(
+                    server.getConnection(),
+                    "SELECT idx_tup_read FROM pg_stat_user_indexes WHERE relname = '" + name + "'")
+                == 1);
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {
-    "ALTER TABLE @ DROP CONSTRAINT @_pkey, ADD PRIMARY KEY (id, a)",
-    "ALTER TABLE @ ALTER a DROP NOT NULL",
-    "ALTER TABLE @ ALTER a TYPE citext",
-    "ALTER TABLE @ RENAME a TO c; ALTER TABLE @ RENAME b TO a; ALTER TABLE @ RENAME c TO b",
-    "CREATE TABLE @_child () INHERITS (@)",
-    "ALTER TYPE @_enum ADD VALUE 'w' BEFORE 'x'",
-    "ALTER TYPE @_enum RENAME VALUE 'x' TO 'y'",
-    "ALTER TYPE @_record ADD ATTRIBUTE y int",
-    "ALTER TABLE @ RENAME TO @_old; CREATE TABLE @ (LIKE @_old)"
-  })
+  @ValueSource(
+      strings = {
+        "ALTER TABLE @ DROP CONSTRAINT @_pkey, ADD PRIMARY KEY (id, a)",
+        "ALTER TABLE @ ALTER a DROP NOT NULL",
+        "ALTER TABLE @ ALTER a TYPE citext",
+        "ALTER TABLE @ RENAME a TO c; ALTER TABLE @ RENAME b TO a; ALTER TABLE @ RENAME c TO b",
+        "CREATE TABLE @_child () INHERITS (@)",
+        "ALTER TYPE @_enum ADD VALUE 'w' BEFORE 'x'",
+        "ALTER TYPE @_enum RENAME VALUE 'x' TO 'y'",
+        "ALTER TYPE @_record ADD ATTRIBUTE y int",
+        "ALTER TABLE @ RENAME TO @_old; CREATE TABLE @ (LIKE @_old)"
+      })
   void detectsAChangedDefinitionInTheNextStatement(String change) throws SQLException {
     for (boolean isMultiStatement : List.of(false, true)) {
       String name = "changed" + tableCount++;
       server.executeStatement(
-          "CREATE TYPE @_enum AS ENUM ('x'); CREATE TYPE @_record AS (x int); CREATE TABLE @ (id int PRIMARY KEY, a text NOT NULL, b text, e @_enum, r @_record)".replace("@", name));
+          "CREATE TYPE @_enum AS ENUM ('x'); CREATE TYPE @_record AS (x int); CREATE TABLE @ (id int PRIMARY KEY, a text NOT NULL, b text, e @_enum, r @_record)"
+              .replace("@", name));
       try (ConnectorHarness harness = server.createHarness(Map.of()).discoverTables()) {
         BoundFragment count = harness.prepareQuery("SELECT count(*) FROM " + name);
         readRepeatedly(harness, count, isMultiStatement, "0");
-        server.executeStatement("INSERT INTO @ VALUES (1, ''); CREATE INDEX ON @ (b); ANALYZE @".replace("@", name));
+        server.executeStatement(
+            "INSERT INTO @ VALUES (1, ''); CREATE INDEX ON @ (b); ANALYZE @".replace("@", name));
         readRepeatedly(harness, count, isMultiStatement, "1");
         server.executeStatement(change.replace("@", name));
         try (BackendSession session = harness.openSession(isMultiStatement, 1)) {
-          assertThatThrownBy(() -> count.readRows(session)).isInstanceOf(SnapshotChangedException.class);
+          assertThatThrownBy(() -> count.readRows(session))
+              .isInstanceOf(SnapshotChangedException.class);
         }
       }
     }
   }
 
   @ParameterizedTest
-  @CsvSource(delimiter = '|', textBlock = """
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
       @      | 1 | ALTER TABLE @ ATTACH PARTITION @_spare FOR VALUES IN (2)       | 2
       @_view | 1 | ALTER TABLE @_rest ATTACH PARTITION @_spare FOR VALUES IN (2)  | 2
       @_root | 0 | ALTER TABLE @_spare INHERIT @_root                             | 1
@@ -146,29 +176,64 @@ final class PostgresDefinitionTest {
       @      | 1 | BEGIN; SAVEPOINT s; TRUNCATE @_one; COMMIT                     | 0
       @_view | 1 | CREATE OR REPLACE VIEW @_view AS SELECT id FROM @ WHERE id > 1 | 0
       """)
-  void detectsDdlAfterTheSnapshot(String relation, String earlierCount, String change, String laterCount) throws SQLException {
+  void detectsDdlAfterTheSnapshot(
+      String relation, String earlierCount, String change, String laterCount) throws SQLException {
     String name = createHierarchy();
     try (ConnectorHarness harness = server.createHarness(Map.of()).discoverTables()) {
-      BoundFragment count = harness.prepareQuery("SELECT count(*) FROM " + relation.replace("@", name));
+      BoundFragment count =
+          harness.prepareQuery("SELECT count(*) FROM " + relation.replace("@", name));
       readRepeatedly(harness, count, true, earlierCount);
       try (BackendSession session = harness.openSession(true, 1)) {
         harness.prepareQuery("SELECT id FROM anchor").readRows(session);
         server.executeStatement(change.replace("@", name));
-        assertThatThrownBy(() -> count.readRows(session)).isInstanceOf(SnapshotChangedException.class);
+        assertThatThrownBy(() -> count.readRows(session))
+            .isInstanceOf(SnapshotChangedException.class);
       }
       readRepeatedly(harness, count, true, laterCount);
     }
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"VACUUM ANALYZE @", "CREATE INDEX ON @_one (id)", "BEGIN; TRUNCATE @; ROLLBACK", "INSERT INTO @ VALUES (1)"})
+  @ValueSource(
+      strings = {
+        "VACUUM ANALYZE @",
+        "CREATE INDEX ON @_one (id)",
+        "BEGIN; TRUNCATE @; ROLLBACK",
+        "INSERT INTO @ VALUES (1)"
+      })
   void keepsASnapshotDespiteMaintenance(String maintenance) throws SQLException {
     String name = createHierarchy();
     try (ConnectorHarness harness = server.createHarness(Map.of()).discoverTables();
         BackendSession session = harness.openSession(true, 1)) {
       harness.prepareQuery("SELECT id FROM anchor").readRows(session);
       server.executeStatement(maintenance.replace("@", name));
-      assertThat(harness.prepareQuery("SELECT count(*) FROM " + name).readRows(session)).containsExactly("1");
+      assertThat(harness.prepareQuery("SELECT count(*) FROM " + name).readRows(session))
+          .containsExactly("1");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "libc LOCALE 'C'",
+        "icu ICU_LOCALE 'en-US'",
+        "builtin BUILTIN_LOCALE 'PG_UNICODE_FAST'"
+      })
+  void comparesCitextAsItsDatabaseDoes(String locale) throws SQLException {
+    String database = "locale" + tableCount++;
+    server.executeStatement(
+        "CREATE DATABASE " + database + " TEMPLATE template0 LOCALE_PROVIDER " + locale);
+    server.executeIn(
+        database,
+        "CREATE EXTENSION citext; CREATE TABLE words AS SELECT unnest('{a,A,é,É,i,İ,ΑΣ,ας,ασ}'::citext[]) AS w");
+    String query =
+        "SELECT count(*), count(DISTINCT w), count(*) FILTER (WHERE w IN ('É', 'I'::citext)) FROM words a JOIN words b USING (w)";
+    try (ConnectorHarness harness =
+            server.createHarness(Map.of("database", database)).discoverTables();
+        Connection connection = server.openDatabase(database)) {
+      Outcome expected = Outcome.queryReference(connection, "RESET ALL", query);
+      assertThat(harness.runPushed(query, ZoneOffset.UTC).outcome()).isEqualTo(expected);
+      assertThat(harness.runUnpushed(query, ZoneOffset.UTC)).isEqualTo(expected);
     }
   }
 
@@ -184,17 +249,21 @@ final class PostgresDefinitionTest {
   @Test
   void evaluatesViewsUnderTheDatabasesSettingsAndTheClientsTimeZone() throws SQLException {
     server.executeStatement("CREATE DATABASE european");
-    server.executeIn("european",
+    server.executeIn(
+        "european",
         """
         CREATE TABLE events AS SELECT '01/02/2024' AS day, timestamptz '2024-01-01 20:00+00' AS at, 'a\\b' AS path;
         CREATE VIEW days AS SELECT day::date AS parsed, at::date AS local FROM events;
         ALTER DATABASE european SET DateStyle = 'German, DMY';
         ALTER DATABASE european SET standard_conforming_strings = off
         """);
-    try (ConnectorHarness harness = server.createHarness(Map.of("database", "european")).discoverTables()) {
+    try (ConnectorHarness harness =
+        server.createHarness(Map.of("database", "european")).discoverTables()) {
       assertThat(harness.readRows("SELECT parsed::text FROM days")).containsExactly("2024-02-01");
-      assertThat(harness.readRows("SELECT day::date FROM events WHERE path LIKE 'a\\\\b'")).containsExactly("2024-01-02");
-      assertThat(harness.runUnpushed("SELECT local FROM days", ZoneId.of("Asia/Tokyo")).rows()).containsExactly("2024-01-02");
+      assertThat(harness.readRows("SELECT day::date FROM events WHERE path LIKE 'a\\\\b'"))
+          .containsExactly("2024-01-02");
+      assertThat(harness.runUnpushed("SELECT local FROM days", ZoneId.of("Asia/Tokyo")).rows())
+          .containsExactly("2024-01-02");
       assertThat(harness.readRows("SELECT local FROM days")).containsExactly("2024-01-01");
     }
   }
@@ -209,11 +278,21 @@ final class PostgresDefinitionTest {
         CREATE FOREIGN TABLE broken (id int) SERVER loopback;
         CREATE ROLE restricted LOGIN;
         GRANT SELECT ON typed, broken TO restricted
-        """.formatted(server.getPort()));
-    try (ConnectorHarness harness = server.createHarness(Map.of("user", "restricted")).discoverTables()) {
-      assertThat(harness.getConnector().discoverRelations(RelationFilter.ALL).toString()).contains("anchor", "grant SELECT");
-      assertThatThrownBy(() -> harness.readRows("TABLE broken")).hasMessageContaining("loopback").isNotInstanceOf(BackendUnavailableException.class);
-      assertThat(harness.runUnpushed("SELECT count(*) FROM typed a JOIN typed b USING (level)", ZoneOffset.UTC).rows()).containsExactly("2");
+        """
+            .formatted(server.getPort()));
+    try (ConnectorHarness harness =
+        server.createHarness(Map.of("user", "restricted")).discoverTables()) {
+      assertThat(harness.getConnector().discoverRelations(RelationFilter.ALL).toString())
+          .contains("anchor", "grant SELECT");
+      assertThatThrownBy(() -> harness.readRows("TABLE broken"))
+          .hasMessageContaining("loopback")
+          .isNotInstanceOf(BackendUnavailableException.class);
+      assertThat(
+              harness
+                  .runUnpushed(
+                      "SELECT count(*) FROM typed a JOIN typed b USING (level)", ZoneOffset.UTC)
+                  .rows())
+          .containsExactly("2");
     }
   }
 
@@ -229,11 +308,16 @@ final class PostgresDefinitionTest {
         CREATE TABLE @_root (id int);
         CREATE TABLE @_child () INHERITS (@_root);
         CREATE TABLE @_spare AS SELECT 2 AS id
-        """.replace("@", name));
+        """
+            .replace("@", name));
     return name;
   }
 
-  private static void readRepeatedly(ConnectorHarness harness, BoundFragment fragment, boolean isMultiStatement, String expectedRow) {
+  private static void readRepeatedly(
+      ConnectorHarness harness,
+      BoundFragment fragment,
+      boolean isMultiStatement,
+      String expectedRow) {
     for (int count = 0; count < WARM_UP_COUNT; count++) {
       try (BackendSession session = harness.openSession(isMultiStatement, 1)) {
         assertThat(fragment.readRows(session)).containsExactly(expectedRow);

@@ -1,6 +1,7 @@
 package dev.shunter.systemtest.differential;
 
 import java.util.List;
+
 /**
  * A PostgreSQL column type with awkward values.
  *
@@ -8,7 +9,8 @@ import java.util.List;
  * @param exposedType the type that clients see
  * @param successorType an exposed type to which ALTER TABLE can cast every value
  */
-record PostgresColumnType(String declaration, String exposedType, String successorType, List<String> values) {
+record PostgresColumnType(
+    String declaration, String exposedType, String successorType, List<String> values) {
   /** Defines the types that both the backend and the reference need. */
   static final String DEFINITIONS =
       """
@@ -43,7 +45,10 @@ record PostgresColumnType(String declaration, String exposedType, String success
           createType("money", "numeric", AMOUNTS),
           createType("inet", "text", "10.0.0.1|9.0.0.1|10.0.0.1/8|::1|::ffff:1.2.3.4|0.0.0.0/0"),
           createType("cidr", "inet", "10.0.0.0/8|9.0.0.1|10.1.0.0/16|2001:db8::/32"),
-          createType("uuid", "text", "00000000-0000-0000-0000-000000000001|ffffffff-0000-0000-8000-000000000000"),
+          createType(
+              "uuid",
+              "text",
+              "00000000-0000-0000-0000-000000000001|ffffffff-0000-0000-8000-000000000000"),
           createType("date", "timestamp", "1970-01-01|2024-02-29|2018-11-04|1582-10-10|infinity"),
           createType("timestamp", "timestamptz", TIMES),
           createType("timestamptz", "timestamp", TIMES + "|-infinity"),
@@ -52,7 +57,6 @@ record PostgresColumnType(String declaration, String exposedType, String success
           createType("priority[]", "text[]", "{}|{low}|{high,low}|{medium,NULL}"),
           createType("citext[]", "text[]", "{}|{a}|{A}|{B,a}|{NULL}"),
           createType("inet[]", "text[]", "{}|{10.0.0.1}|{9.0.0.1/8,NULL}"),
-          
           createAlias("price", "numeric(8,2)", AMOUNTS),
           createAlias("rank", "priority", LABELS),
           createAlias("rank[]", "priority[]", "{}|{low}|{high,low}"),
@@ -65,7 +69,9 @@ record PostgresColumnType(String declaration, String exposedType, String success
     return new PostgresColumnType(name, name, successorType, List.of(values.split("\\|", -1)));
   }
 
-  private static PostgresColumnType createAlias(String declaration, String exposedType, String values) {
-    return new PostgresColumnType(declaration, exposedType, "text", List.of(values.split("\\|", -1)));
+  private static PostgresColumnType createAlias(
+      String declaration, String exposedType, String values) {
+    return new PostgresColumnType(
+        declaration, exposedType, "text", List.of(values.split("\\|", -1)));
   }
 }

@@ -1,20 +1,23 @@
 package dev.shunter.systemtest.differential;
 
-import java.util.ArrayList;
-import dev.shunter.sandbox.data.BackendKind;
-import java.util.List;
-import dev.shunter.sandbox.engine.PostgresServer;
-import dev.shunter.systemtest.support.Queries;
-import java.util.Random;
-import java.sql.SQLException;
-import dev.shunter.sandbox.data.Sql;
-import java.util.StringJoiner;
 import static java.util.stream.Collectors.joining;
 
+import dev.shunter.sandbox.data.BackendKind;
+import dev.shunter.sandbox.data.Sql;
+import dev.shunter.sandbox.engine.PostgresServer;
 import dev.shunter.systemtest.differential.EngineTable.Column;
+import dev.shunter.systemtest.support.Queries;
 import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.StringJoiner;
 
-/** Generates PostgreSQL tables, partitions, inheritance and views, and alters them while they are read. */
+/**
+ * Generates PostgreSQL tables, partitions, inheritance and views, and alters them while they are
+ * read.
+ */
 final class PostgresSchemaTest extends GeneratedSchemaSuite {
   private static final int TABLE_COUNT = 3;
   private static final int COLUMN_COUNT = 5;
@@ -23,7 +26,8 @@ final class PostgresSchemaTest extends GeneratedSchemaSuite {
   /** How the relation {@code @} holds its rows; {@code #} stands for the column definitions. */
   private enum Layout {
     TABLE("@", "CREATE TABLE @ (#)"),
-    PARTITIONS("@",
+    PARTITIONS(
+        "@",
         """
         CREATE TABLE @ (#) PARTITION BY RANGE (id);
         CREATE TABLE @_low PARTITION OF @ FOR VALUES FROM (0) TO (9);
@@ -59,7 +63,8 @@ final class PostgresSchemaTest extends GeneratedSchemaSuite {
   List<EngineTable> createTables(Random random, String namePrefix) throws SQLException {
     if (!hasTypes) {
       // The backend's types are outside the search path of the planner's connections.
-      executeScript("CREATE SCHEMA types; SET search_path = types;" + PostgresColumnType.DEFINITIONS);
+      executeScript(
+          "CREATE SCHEMA types; SET search_path = types;" + PostgresColumnType.DEFINITIONS);
       executeInReference(PostgresColumnType.DEFINITIONS);
       hasTypes = true;
     }
@@ -71,15 +76,20 @@ final class PostgresSchemaTest extends GeneratedSchemaSuite {
       columns.add("id integer CONSTRAINT " + name + "_key PRIMARY KEY");
       for (int column = 0; column < COLUMN_COUNT; column++) {
         types.add(drawElement(random, PostgresColumnType.ALL));
-        columns.add("c" + column + " " + types.getLast().declaration() + (column == 0 ? " NOT NULL" : ""));
+        columns.add(
+            "c" + column + " " + types.getLast().declaration() + (column == 0 ? " NOT NULL" : ""));
       }
-      GeneratedTable table = new GeneratedTable(name, drawElement(random, List.of(Layout.values())), types);
+      GeneratedTable table =
+          new GeneratedTable(name, drawElement(random, List.of(Layout.values())), types);
       generatedTables.add(table);
       executeScript(
           table.layout.definition.replace("@", name).replace("#", columns.toString())
-              + "; CREATE INDEX ON %s (c%d);".formatted(table.getStorageName(), random.nextInt(COLUMN_COUNT))
+              + "; CREATE INDEX ON %s (c%d);"
+                  .formatted(table.getStorageName(), random.nextInt(COLUMN_COUNT))
               + formatInsert(table, table.getStorageName(), 0, random)
-              + (table.layout == Layout.INHERITANCE ? formatInsert(table, name + "_child", 0, random) : ""));
+              + (table.layout == Layout.INHERITANCE
+                  ? formatInsert(table, name + "_child", 0, random)
+                  : ""));
     }
     return readTables();
   }
@@ -89,7 +99,11 @@ final class PostgresSchemaTest extends GeneratedSchemaSuite {
     StringBuilder script = new StringBuilder();
     for (GeneratedTable table : generatedTables) {
       String change = formatChange(table, random).replace("@", table.getStorageName());
-      script.append(table.layout == Layout.VIEW ? "DROP VIEW %1$s; %2$s; CREATE VIEW %1$s AS TABLE %1$s_base;".formatted(table.name, change) : change + ";");
+      script.append(
+          table.layout == Layout.VIEW
+              ? "DROP VIEW %1$s; %2$s; CREATE VIEW %1$s AS TABLE %1$s_base;"
+                  .formatted(table.name, change)
+              : change + ";");
     }
     executeScript(script.toString());
     return readTables();
@@ -102,12 +116,19 @@ final class PostgresSchemaTest extends GeneratedSchemaSuite {
 
   @Override
   void dropTables(List<EngineTable> tables) throws SQLException {
-    executeScript(generatedTables.stream().map(GeneratedTable::getStorageName).collect(joining(", ", "DROP TABLE ", " CASCADE")));
+    executeScript(
+        generatedTables.stream()
+            .map(GeneratedTable::getStorageName)
+            .collect(joining(", ", "DROP TABLE ", " CASCADE")));
   }
 
   private static String formatChange(GeneratedTable table, Random random) {
     return switch (random.nextInt(5)) {
-      case 0 -> "ALTER TABLE @ DROP CONSTRAINT " + table.name + "_key;" + formatInsert(table, "@", 0, random);
+      case 0 ->
+          "ALTER TABLE @ DROP CONSTRAINT "
+              + table.name
+              + "_key;"
+              + formatInsert(table, "@", 0, random);
       case 1 -> "ALTER TABLE @ ALTER c0 DROP NOT NULL; UPDATE @ SET c0 = NULL WHERE id % 5 = 0";
       case 2 -> {
         int column = random.nextInt(COLUMN_COUNT);
@@ -118,21 +139,27 @@ final class PostgresSchemaTest extends GeneratedSchemaSuite {
       case 3 -> {
         PostgresColumnType type = drawElement(random, PostgresColumnType.ALL);
         table.types.set(COLUMN_COUNT - 1, type);
-        yield "ALTER TABLE @ DROP c%1$d; ALTER TABLE @ ADD c%1$d %2$s;".formatted(COLUMN_COUNT - 1, type.declaration())
+        yield "ALTER TABLE @ DROP c%1$d; ALTER TABLE @ ADD c%1$d %2$s;"
+                .formatted(COLUMN_COUNT - 1, type.declaration())
             + formatInsert(table, "@", ROW_COUNT, random);
       }
-      default -> table.layout == Layout.PARTITIONS
-          ? "DROP TABLE @_low"
-          : "CREATE TABLE @_heir () INHERITS (@);" + formatInsert(table, "@_heir", 0, random);
+      default ->
+          table.layout == Layout.PARTITIONS
+              ? "DROP TABLE @_low"
+              : "CREATE TABLE @_heir () INHERITS (@);" + formatInsert(table, "@_heir", 0, random);
     };
   }
 
-  private static String formatInsert(GeneratedTable table, String targetName, int firstId, Random random) {
+  private static String formatInsert(
+      GeneratedTable table, String targetName, int firstId, Random random) {
     StringJoiner rows = new StringJoiner(", ", "INSERT INTO " + targetName + " VALUES ", ";");
     for (int id = firstId; id < firstId + ROW_COUNT; id++) {
       StringJoiner row = new StringJoiner(", ", "(" + id + ", ", ")");
       for (int column = 0; column < COLUMN_COUNT; column++) {
-        row.add(column > 0 && random.nextInt(6) == 0 ? "NULL" : Sql.quoteLiteral(drawElement(random, table.types.get(column).values())));
+        row.add(
+            column > 0 && random.nextInt(6) == 0
+                ? "NULL"
+                : Sql.quoteLiteral(drawElement(random, table.types.get(column).values())));
       }
       rows.add(row.toString());
     }
@@ -144,8 +171,11 @@ final class PostgresSchemaTest extends GeneratedSchemaSuite {
     try (Connection connection = openBackend()) {
       for (GeneratedTable table : generatedTables) {
         List<Column> columns = new ArrayList<>(List.of(new Column("id", "integer")));
-        table.types.forEach(type -> columns.add(new Column("c" + (columns.size() - 1), type.exposedType())));
-        tables.add(new EngineTable(table.name, columns, Queries.readRows(connection, "TABLE " + table.name)));
+        table.types.forEach(
+            type -> columns.add(new Column("c" + (columns.size() - 1), type.exposedType())));
+        tables.add(
+            new EngineTable(
+                table.name, columns, Queries.readRows(connection, "TABLE " + table.name)));
       }
     }
     return tables;

@@ -63,6 +63,7 @@ record PostgresCalls(PostgresValues values, StatementRequirements requirements) 
   private String formatUnderAscii(String name, List<SqlExpression> arguments) {
     List<String> operands = new ArrayList<>(collateAll(arguments, PostgresValues::collateAsAscii));
     if (name.equals("~~*")) {
+      requireSupport(arguments.getFirst().getKind() != TypeKind.BPCHAR, "ILIKE on padded text");
       requirements.requireConstant(
           arguments.getLast(),
           pattern -> pattern.chars().allMatch(unit -> unit < 0x80),

@@ -10,6 +10,7 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLSocket;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +27,7 @@ final class Handshake {
   private static final int SSL_REQUEST = 80877103;
   private static final int GSS_ENCRYPTION_REQUEST = 80877104;
   private static final int PROTOCOL_3_0 = 3 << 16;
+  private static final int AUTHENTICATION_CLEARTEXT = 3;
 
   private final PgServer server;
   private final Socket socket;
@@ -127,10 +129,7 @@ final class Handshake {
               SqlState.INVALID_AUTHORIZATION_SPECIFICATION, "this server requires TLS")
           .withHint("Connect with sslmode=require, verify-ca or verify-full.");
     }
-    SessionFactory factory = server.getFactory();
-    if (factory.isPasswordRequired()
-        && !new ScramExchange(reader, writer, serverCertificate)
-            .verifyUser(user, factory.findVerifier(user))) {
+    if (server.getFactory().isPasswordRequired() && !verifyPassword(user)) {
       LOGGER
           .atWarn()
           .addKeyValue("user", user)
@@ -140,5 +139,26 @@ final class Handshake {
           SqlState.INVALID_PASSWORD, "password authentication failed for user \"" + user + "\"");
     }
     writer.begin('R').writeInt32(0).end();
+  }
+
+  private boolean verifyPassword(String user) throws IOException {
+    Predicate<String> cleartextCheck = server.getFactory().findCleartextCheck(user);
+    if (cleartextCheck == null) {
+      return new ScramExchange(reader, writer, serverCertificate)
+          .verifyUser(user, server.getFactory().findVerifier(user));
+    }
+    if (serverCertificate == null && !socket.getInetAddress().isLoopbackAddress()) {
+      throw new SqlException(
+          SqlState.INVALID_AUTHORIZATION_SPECIFICATION,
+          "the password of user \"" + user + "\" is accepted only over TLS or from loopback");
+    }
+    writer.begin('R').writeInt32(AUTHENTICATION_CLEARTEXT).end();
+    writer.flush();
+    Message response = reader.readMessage(MESSAGE_BYTE_LIMIT);
+    if (response.getType() != 'p') {
+      throw Message.createViolation(
+          "expected password response, got message type " + response.getType());
+    }
+    return cleartextCheck.test(response.readString());
   }
 }

@@ -1,5 +1,6 @@
 package dev.shunter.pgwire;
 
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The application behind a {@link PgServer}. Thread-safe. */
@@ -12,13 +13,18 @@ public interface SessionFactory {
    */
   Session openSession(ClientConnection connection);
 
-  /** Tests whether clients must authenticate with SCRAM-SHA-256. */
+  /** Tests whether clients must authenticate with a password. */
   default boolean isPasswordRequired() {
     return false;
   }
 
   /** Returns null for an unknown user, whose authentication fails as with a wrong password. */
   default @Nullable ScramVerifier findVerifier(String user) {
+    return null;
+  }
+
+  /** Returns the test of a user's cleartext password, or null if SCRAM-SHA-256 applies. */
+  default @Nullable Predicate<String> findCleartextCheck(String user) {
     return null;
   }
 

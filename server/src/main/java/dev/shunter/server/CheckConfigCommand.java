@@ -12,8 +12,10 @@ import dev.shunter.server.catalog.Relation;
 import dev.shunter.server.catalog.ViewColumns;
 import dev.shunter.server.configuration.BackendConfiguration;
 import dev.shunter.server.configuration.ConfigurationLoader;
+import dev.shunter.server.configuration.LdapConfiguration;
 import dev.shunter.server.configuration.RelationPatterns;
 import dev.shunter.server.configuration.ServerConfiguration;
+import dev.shunter.server.security.LdapUsers;
 import dev.shunter.server.security.TlsContexts;
 import dev.shunter.server.security.UsersFile;
 import dev.shunter.server.system.SystemConnector;
@@ -73,6 +75,12 @@ final class CheckConfigCommand implements Callable<Integer> {
                 .forEach((name, role) -> grantsByGrantee.put("role " + name, role.grants()));
             return content.users().size() + " users";
           });
+    }
+    if (configuration.security().ldap() instanceof LdapConfiguration ldap) {
+      runCheck("security.ldap", () -> new LdapUsers(ldap).verifyGroups() + " groups");
+      ldap.roles().keySet().stream()
+          .filter(role -> !grantsByGrantee.containsKey("role " + role))
+          .forEach(role -> warnings.add("security.ldap: the users file has no role " + role));
     }
     ServerConfiguration.Tls tls = configuration.listen().tls();
     if (tls != null) {

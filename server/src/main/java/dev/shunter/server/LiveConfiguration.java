@@ -3,7 +3,9 @@ package dev.shunter.server;
 import dev.shunter.server.backend.ReloadRejectedException;
 import dev.shunter.server.configuration.ConfigurationException;
 import dev.shunter.server.configuration.ConfigurationLoader;
+import dev.shunter.server.configuration.LdapConfiguration;
 import dev.shunter.server.configuration.ServerConfiguration;
+import dev.shunter.server.security.LdapUsers;
 import dev.shunter.server.security.UserDirectory;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -29,6 +31,7 @@ import org.slf4j.LoggerFactory;
 public final class LiveConfiguration implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(LiveConfiguration.class);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
+  private static final Duration GROUP_REFRESH_INTERVAL = Duration.ofMinutes(1);
   private static final Duration RETRY_INTERVAL = Duration.ofSeconds(15);
 
   private final ConfigurationLoader loader;
@@ -37,6 +40,7 @@ public final class LiveConfiguration implements AutoCloseable {
       new CopyOnWriteArrayList<>();
   private final List<Runnable> userListeners = new CopyOnWriteArrayList<>();
   private final PeriodicTask watcher = new PeriodicTask("configuration-watcher");
+  private final @Nullable LdapUsers ldapUsers;
   private volatile ServerConfiguration configuration;
   private volatile UserDirectory users;
   private volatile @Nullable String reloadError;
@@ -53,7 +57,9 @@ public final class LiveConfiguration implements AutoCloseable {
     configuration = startConfiguration;
     loadedFileStates = readFileStates(loader);
     polledFileStates = loadedFileStates;
-    users = UserDirectory.load(startConfiguration.security().usersFile());
+    LdapConfiguration ldap = startConfiguration.security().ldap();
+    ldapUsers = ldap == null ? null : new LdapUsers(ldap);
+    users = UserDirectory.load(startConfiguration.security().usersFile(), ldapUsers);
   }
 
   public ServerConfiguration getConfiguration() {
@@ -83,6 +89,7 @@ public final class LiveConfiguration implements AutoCloseable {
   /** Reloads whenever a file has changed and then stayed unchanged for one poll interval. */
   public void startWatching() {
     watcher.start(POLL_INTERVAL, this::pollFiles);
+    watcher.start(GROUP_REFRESH_INTERVAL, this::refreshGroups);
   }
 
   /** Reads both files again, and returns their problems or null. */
@@ -112,8 +119,16 @@ public final class LiveConfiguration implements AutoCloseable {
   }
 
   private void reloadUsers() {
-    users = UserDirectory.load(startConfiguration.security().usersFile());
+    users = UserDirectory.load(startConfiguration.security().usersFile(), ldapUsers);
     userListeners.forEach(Runnable::run);
+    refreshGroups();
+  }
+
+  private void refreshGroups() {
+    if (ldapUsers != null) {
+      ldapUsers.refreshMemberships();
+      userListeners.forEach(Runnable::run);
+    }
   }
 
   private void reloadConfiguration() {

@@ -78,7 +78,13 @@ public record ServerConfiguration(
   public record Cluster(List<Member> members, @Nullable TlsFiles tls) {}
 
   /** The {@code security} section. */
-  public record Security(@Nullable Path usersFile) {}
+  public record Security(@Nullable Path usersFile, @Nullable LdapConfiguration ldap) {
+    public Security {
+      if (ldap != null && usersFile == null) {
+        throw new IllegalArgumentException("ldap needs users_file, which defines the roles");
+      }
+    }
+  }
 
   /**
    * The {@code limits} section.

@@ -8,9 +8,10 @@ import dev.shunter.server.security.User;
 import java.nio.charset.StandardCharsets;
 import java.util.Base64;
 import java.util.UUID;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** Decides who may read the console, with HTTP Basic authentication against the users file. */
+/** Decides who may read the console, with HTTP Basic authentication. */
 final class ConsoleAccess {
   private static final String LOOPBACK_HOST_PATTERN =
       "(?i)(localhost|127(\\.[0-9]{1,3}){3}|\\[::1])(:[0-9]+)?";
@@ -55,6 +56,12 @@ final class ConsoleAccess {
     String[] credentials = decodeCredentials(authorization);
     if (credentials.length != 2) {
       return null;
+    }
+    Predicate<String> ldapCheck = configuration.getUsers().findLdapCheck(credentials[0]);
+    if (ldapCheck != null) {
+      return ldapCheck.test(credentials[1])
+          ? configuration.getUsers().findUser(credentials[0])
+          : null;
     }
     User user = configuration.getUsers().findUser(credentials[0]);
     ScramVerifier verifier = user == null ? null : user.verifier();

@@ -6,55 +6,84 @@ import java.nio.file.Path;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** An immutable set of users. Without a users file, every name is a trusted administrator. */
 public final class UserDirectory {
   private final boolean isPasswordRequired;
+  private final @Nullable LdapUsers ldapUsers;
+  private final Map<String, RoleEntry> roles;
   private final Map<String, User> users = new LinkedHashMap<>();
 
-  private UserDirectory(boolean isPasswordRequired, UsersFile content) {
+  private UserDirectory(
+      boolean isPasswordRequired, UsersFile content, @Nullable LdapUsers ldapUsers) {
     this.isPasswordRequired = isPasswordRequired;
-    content.users().forEach((name, entry) -> users.put(name, createUser(name, entry, content)));
+    this.ldapUsers = ldapUsers;
+    roles = content.roles();
+    content.users().forEach((name, entry) -> users.put(name, createUser(name, entry)));
   }
 
   /** Reads {@code usersFile}, or throws {@code ConfigurationException}. */
-  public static UserDirectory load(@Nullable Path usersFile) {
+  public static UserDirectory load(@Nullable Path usersFile, @Nullable LdapUsers ldapUsers) {
     return usersFile == null
-        ? new UserDirectory(false, new UsersFile(UsersFile.FORMAT_VERSION, Map.of(), Map.of()))
-        : new UserDirectory(true, UsersFile.read(usersFile));
+        ? new UserDirectory(
+            false, new UsersFile(UsersFile.FORMAT_VERSION, Map.of(), Map.of()), null)
+        : new UserDirectory(true, UsersFile.read(usersFile), ldapUsers);
   }
 
   public boolean isPasswordRequired() {
     return isPasswordRequired;
   }
 
+  /** Finds a user of the file, or else one who has signed in through LDAP. */
   public @Nullable User findUser(String name) {
-    return isPasswordRequired
-        ? users.get(name)
-        : new User(name, null, true, Set.of(), Set.of(), Integer.MAX_VALUE);
+    if (!isPasswordRequired) {
+      return new User(name, null, true, Set.of(), Set.of(), Integer.MAX_VALUE);
+    }
+    if (!users.containsKey(name)
+        && ldapUsers != null
+        && ldapUsers.findMembership(name) instanceof LdapUsers.Membership membership) {
+      List<String> roleNames = membership.roles().stream().filter(roles::containsKey).toList();
+      return new User(
+          name,
+          null,
+          membership.isAdministrator(),
+          Set.copyOf(roleNames),
+          collectGrants(List.of(), roleNames),
+          Integer.MAX_VALUE);
+    }
+    return users.get(name);
+  }
+
+  /** Returns the test of a password by LDAP, or null if the users file decides for {@code name}. */
+  public @Nullable Predicate<String> findLdapCheck(String name) {
+    LdapUsers ldap = ldapUsers;
+    return ldap == null || users.containsKey(name) ? null : password -> ldap.signIn(name, password);
   }
 
   public Collection<User> getUsers() {
     return users.values();
   }
 
-  private static User createUser(String name, UserEntry entry, UsersFile content) {
-    Set<String> grants = new HashSet<>(User.PUBLIC_GRANTS);
-    grants.addAll(entry.grants());
-    for (String roleName : entry.roles()) {
-      RoleEntry role = Objects.requireNonNull(content.roles().get(roleName));
-      grants.addAll(role.grants());
-    }
+  private User createUser(String name, UserEntry entry) {
     return new User(
         name,
         entry.password(),
         entry.administrator(),
         Set.copyOf(entry.roles()),
-        Set.copyOf(grants),
+        collectGrants(entry.grants(), entry.roles()),
         Objects.requireNonNullElse(entry.connectionLimit(), Integer.MAX_VALUE));
+  }
+
+  private Set<String> collectGrants(List<String> ownGrants, List<String> roleNames) {
+    Set<String> grants = new HashSet<>(User.PUBLIC_GRANTS);
+    grants.addAll(ownGrants);
+    roleNames.forEach(name -> grants.addAll(Objects.requireNonNull(roles.get(name)).grants()));
+    return Set.copyOf(grants);
   }
 }

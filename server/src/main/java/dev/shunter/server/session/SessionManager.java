@@ -21,6 +21,7 @@ import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Opens the sessions of this node, and enforces the limits that span sessions. */
@@ -62,6 +63,11 @@ public final class SessionManager implements SessionFactory, AutoCloseable {
   public @Nullable ScramVerifier findVerifier(String userName) {
     User user = getUsers().findUser(userName);
     return user == null ? null : user.verifier();
+  }
+
+  @Override
+  public @Nullable Predicate<String> findCleartextCheck(String userName) {
+    return getUsers().findLdapCheck(userName);
   }
 
   @Override

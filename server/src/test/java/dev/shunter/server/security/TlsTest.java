@@ -21,7 +21,7 @@ class TlsTest {
 
   @Test
   void requiresTlsAndBindsTheChannel() throws Exception {
-    createCertificate("node");
+    createCertificate(directory, "node");
     String configuration =
         TestNode.BASE_CONFIGURATION.replace(
             "listen: {port: 0}",
@@ -37,8 +37,8 @@ class TlsTest {
 
   @Test
   void refusesTheKeyOfAnotherCertificate() throws Exception {
-    createCertificate("first");
-    createCertificate("second");
+    createCertificate(directory, "first");
+    createCertificate(directory, "second");
     ServerConfiguration.Tls files =
         new ServerConfiguration.Tls(
             directory.resolve("first.crt"), directory.resolve("second.key"));
@@ -46,7 +46,7 @@ class TlsTest {
         .hasMessageContaining("the key does not belong to the first certificate");
   }
 
-  private void createCertificate(String name) throws Exception {
+  static void createCertificate(Path directory, String name) throws Exception {
     Path storeFile = directory.resolve(name + ".p12");
     Process keytool =
         new ProcessBuilder(
@@ -68,11 +68,12 @@ class TlsTest {
     assertThat(keytool.waitFor()).isZero();
     char[] password = "password".toCharArray();
     KeyStore store = KeyStore.getInstance(storeFile.toFile(), password);
-    writePem(name + ".crt", "CERTIFICATE", store.getCertificate(name).getEncoded());
-    writePem(name + ".key", "PRIVATE KEY", store.getKey(name, password).getEncoded());
+    writePem(directory, name + ".crt", "CERTIFICATE", store.getCertificate(name).getEncoded());
+    writePem(directory, name + ".key", "PRIVATE KEY", store.getKey(name, password).getEncoded());
   }
 
-  private void writePem(String fileName, String label, byte[] bytes) throws Exception {
+  private static void writePem(Path directory, String fileName, String label, byte[] bytes)
+      throws Exception {
     Files.writeString(
         directory.resolve(fileName),
         "-----BEGIN %1$s-----\n%2$s\n-----END %1$s-----\n"

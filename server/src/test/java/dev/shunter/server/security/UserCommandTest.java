@@ -31,7 +31,7 @@ class UserCommandTest {
     assertThat(runCommand("", "role", "set", "analysts", "--revoke", "sales")).isZero();
     assertThat(runCommand("zwëi\r\n", "user", "password", "no")).isZero();
 
-    User user = UserDirectory.load(getFile()).findUser("no");
+    User user = UserDirectory.load(getFile(), null).findUser("no");
     assertThat(user.verifier().matchesPassword("zwëi")).isTrue();
     assertThat(user.verifier().matchesPassword("first")).isFalse();
     assertThat(user.canReadRelation("lake", "invoices")).isTrue();

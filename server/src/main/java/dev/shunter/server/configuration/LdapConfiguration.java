@@ -1,0 +1,51 @@
+package dev.shunter.server.configuration;
+
+import com.unboundid.ldap.sdk.DN;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The {@code security.ldap} section.
+ *
+ * @param bindDn the account that searches for users and groups; anonymous if omitted
+ * @param baseDn the subtree that holds the users and the groups
+ * @param roles the distinguished name of the group for each role of the users file
+ */
+public record LdapConfiguration(
+    URI url,
+    @Nullable Path authorityFile,
+    @Nullable String bindDn,
+    @Nullable String bindPassword,
+    String baseDn,
+    @Default("uid") String userAttribute,
+    @Default("member") String memberAttribute,
+    Map<String, String> roles,
+    @Nullable String administratorGroup) {
+  public LdapConfiguration {
+    if (!url.toString().matches("ldaps?://[^/@]+/?") || url.getHost() == null) {
+      throw new IllegalArgumentException("url must have the form ldap[s]://host[:port]");
+    }
+    if ((bindDn == null) != (bindPassword == null)) {
+      throw new IllegalArgumentException("bind_dn and bind_password must be set together");
+    }
+    if (roles.isEmpty() && administratorGroup == null) {
+      throw new IllegalArgumentException(
+          "without roles or administrator_group, no user could sign in");
+    }
+    for (String name :
+        Stream.concat(roles.values().stream(), Stream.of(baseDn, administratorGroup)).toList()) {
+      if (name != null && !DN.isValidDN(name)) {
+        throw new IllegalArgumentException("\"" + name + "\" is not a distinguished name");
+      }
+    }
+  }
+
+  /** Omits the password. */
+  @Override
+  public String toString() {
+    return "LdapConfiguration[url=" + url + "]";
+  }
+}

@@ -1,0 +1,196 @@
+package dev.shunter.server.security;
+
+import com.unboundid.ldap.sdk.DN;
+import com.unboundid.ldap.sdk.Filter;
+import com.unboundid.ldap.sdk.LDAPConnection;
+import com.unboundid.ldap.sdk.LDAPConnectionOptions;
+import com.unboundid.ldap.sdk.LDAPException;
+import com.unboundid.ldap.sdk.LDAPURL;
+import com.unboundid.ldap.sdk.ResultCode;
+import com.unboundid.ldap.sdk.SearchRequest;
+import com.unboundid.ldap.sdk.SearchResultEntry;
+import com.unboundid.ldap.sdk.SearchScope;
+import com.unboundid.ldap.sdk.extensions.StartTLSExtendedRequest;
+import com.unboundid.util.ssl.HostNameSSLSocketVerifier;
+import dev.shunter.core.connector.TlsTrust;
+import dev.shunter.core.error.SqlException;
+import dev.shunter.core.error.SqlState;
+import dev.shunter.server.configuration.ConfigurationException;
+import dev.shunter.server.configuration.LdapConfiguration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
+import javax.net.ssl.SSLContext;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Checks passwords with an LDAP server, and tracks the groups of the users who have signed in. */
+public final class LdapUsers {
+  private static final Logger LOGGER = LoggerFactory.getLogger(LdapUsers.class);
+  private static final int TIMEOUT_MILLIS = 5000;
+
+  /** What a user's groups give. */
+  record Membership(boolean isAdministrator, List<String> roles) {}
+
+  private final LdapConfiguration configuration;
+  private final SSLContext tlsContext;
+  private final Map<String, Membership> memberships = new ConcurrentHashMap<>();
+
+  public LdapUsers(LdapConfiguration configuration) {
+    this.configuration = configuration;
+    tlsContext = TlsTrust.createContext(configuration.authorityFile());
+  }
+
+  /** Reads the groups of the signed-in users again. They are kept if the server is unreachable. */
+  public void refreshMemberships() {
+    try (LDAPConnection connection = openConnection()) {
+      for (String userName : memberships.keySet()) {
+        storeMembership(userName, searchMembership(connection, searchUser(connection, userName)));
+      }
+    } catch (LDAPException exception) {
+      LOGGER.warn("Cannot refresh the LDAP groups: {}", exception.getMessage());
+    }
+  }
+
+  /** Returns the number of configured groups, or throws unless the server has each of them. */
+  public int verifyGroups() {
+    List<String> groups =
+        Stream.concat(
+                configuration.roles().values().stream(),
+                Stream.ofNullable(configuration.administratorGroup()))
+            .toList();
+    try (LDAPConnection connection = openConnection()) {
+      for (String group : groups) {
+        if (!DN.isDescendantOf(group, configuration.baseDn(), true)
+            || connection.getEntry(group, SearchRequest.NO_ATTRIBUTES) == null) {
+          throw new ConfigurationException("there is no group \"" + group + "\" under base_dn");
+        }
+      }
+      return groups.size();
+    } catch (LDAPException exception) {
+      throw new ConfigurationException(String.valueOf(exception.getMessage()));
+    }
+  }
+
+  /**
+   * Tests whether {@code password} is right and the user is in a configured group.
+   *
+   * @throws SqlException 57P03 if the server cannot tell
+   */
+  boolean signIn(String userName, String password) {
+    // A bind with an empty password is anonymous, and succeeds.
+    if (password.isEmpty()) {
+      return false;
+    }
+    try (LDAPConnection connection = openConnection()) {
+      String userDn = searchUser(connection, userName);
+      Membership membership = searchMembership(connection, userDn);
+      if (membership == null) {
+        return false;
+      }
+      try {
+        connection.bind(userDn, password);
+      } catch (LDAPException exception) {
+        if (exception.getResultCode().isClientSideResultCode()) {
+          throw exception;
+        }
+        return false;
+      }
+      storeMembership(userName, membership);
+      return true;
+    } catch (LDAPException exception) {
+      LOGGER.warn("The LDAP server failed: {}", exception.getMessage());
+      throw new SqlException(
+          SqlState.CANNOT_CONNECT_NOW, "the LDAP server is unavailable", exception);
+    }
+  }
+
+  @Nullable Membership findMembership(String userName) {
+    return memberships.get(userName);
+  }
+
+  private void storeMembership(String userName, @Nullable Membership membership) {
+    memberships.compute(userName, (_, _) -> membership);
+  }
+
+  /** LDAP ignores case and spaces, but limits and the audit log need one name per user. */
+  private @Nullable String searchUser(LDAPConnection connection, String userName)
+      throws LDAPException {
+    String attribute = configuration.userAttribute();
+    List<SearchResultEntry> entries =
+        connection
+            .search(
+                configuration.baseDn(),
+                SearchScope.SUB,
+                Filter.createEqualityFilter(attribute, userName),
+                attribute)
+            .getSearchEntries();
+    return entries.size() == 1
+            && entries.getFirst().getAttributeValue(attribute) instanceof String value
+            && value.toLowerCase(Locale.ROOT).equals(userName)
+        ? entries.getFirst().getDN()
+        : null;
+  }
+
+  private @Nullable Membership searchMembership(LDAPConnection connection, @Nullable String userDn)
+      throws LDAPException {
+    if (userDn == null) {
+      return null;
+    }
+    Filter hasMember = Filter.createEqualityFilter(configuration.memberAttribute(), userDn);
+    boolean isAdministrator = false;
+    List<String> roles = new ArrayList<>();
+    for (SearchResultEntry group :
+        connection
+            .search(configuration.baseDn(), SearchScope.SUB, hasMember, SearchRequest.NO_ATTRIBUTES)
+            .getSearchEntries()) {
+      isAdministrator |=
+          configuration.administratorGroup() != null
+              && DN.equals(group.getDN(), configuration.administratorGroup());
+      for (Map.Entry<String, String> role : configuration.roles().entrySet()) {
+        if (DN.equals(group.getDN(), role.getValue())) {
+          roles.add(role.getKey());
+        }
+      }
+    }
+    return isAdministrator || !roles.isEmpty() ? new Membership(isAdministrator, roles) : null;
+  }
+
+  /** Passwords leave the machine only over TLS. */
+  private LDAPConnection openConnection() throws LDAPException {
+    LDAPURL url = new LDAPURL(configuration.url().toString());
+    boolean isTls = url.getScheme().equals("ldaps");
+    LDAPConnectionOptions options = new LDAPConnectionOptions();
+    options.setConnectTimeoutMillis(TIMEOUT_MILLIS);
+    options.setResponseTimeoutMillis(TIMEOUT_MILLIS);
+    options.setUseSynchronousMode(true);
+    options.setSSLSocketVerifier(new HostNameSSLSocketVerifier(true));
+    LDAPConnection connection =
+        new LDAPConnection(
+            isTls ? tlsContext.getSocketFactory() : null, options, url.getHost(), url.getPort());
+    try {
+      if (!isTls
+          && (configuration.authorityFile() != null
+              || !connection.getConnectedInetAddress().isLoopbackAddress())) {
+        ResultCode result =
+            connection
+                .processExtendedOperation(new StartTLSExtendedRequest(tlsContext))
+                .getResultCode();
+        if (!result.equals(ResultCode.SUCCESS)) {
+          throw new LDAPException(result, "the server refused StartTLS");
+        }
+      }
+      if (configuration.bindDn() != null) {
+        connection.bind(configuration.bindDn(), configuration.bindPassword());
+      }
+      return connection;
+    } catch (LDAPException exception) {
+      connection.close();
+      throw exception;
+    }
+  }
+}

@@ -1,0 +1,107 @@
+package dev.shunter.server.security;
+
+import static dev.shunter.server.TestNode.BASE_CONFIGURATION;
+import static dev.shunter.server.TestNode.PASSWORD;
+import static dev.shunter.server.TestNode.catchState;
+import static dev.shunter.server.TestNode.runSql;
+import static dev.shunter.server.TestNode.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.unboundid.ldap.listener.InMemoryDirectoryServer;
+import com.unboundid.ldap.listener.InMemoryDirectoryServerConfig;
+import com.unboundid.ldap.listener.InMemoryListenerConfig;
+import com.unboundid.ldap.sdk.Modification;
+import com.unboundid.ldap.sdk.ModificationType;
+import dev.shunter.server.MemoryBackend;
+import dev.shunter.server.TestNode;
+import dev.shunter.server.configuration.ServerConfiguration;
+import java.net.InetAddress;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.util.List;
+import javax.net.ssl.SSLContext;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Sign-in through an LDAP server that offers StartTLS. */
+class LdapTest {
+  private static final String ANALYSTS = "cn=analysts,dc=example";
+
+  @TempDir Path directory;
+  private InMemoryDirectoryServer server;
+  private TestNode node;
+
+  @BeforeEach
+  void startServers() throws Exception {
+    TlsTest.createCertificate(directory, "ldap");
+    SSLContext context =
+        TlsContexts.createServerContext(
+            new ServerConfiguration.Tls(
+                directory.resolve("ldap.crt"), directory.resolve("ldap.key")));
+    InMemoryDirectoryServerConfig options = new InMemoryDirectoryServerConfig("dc=example");
+    options.setSchema(null);
+    options.addAdditionalBindCredentials("cn=search", "secret");
+    options.setListenerConfigs(
+        InMemoryListenerConfig.createLDAPConfig(
+            "ldap", InetAddress.getLoopbackAddress(), 0, context.getSocketFactory()));
+    server = new InMemoryDirectoryServer(options);
+    server.add("dn: dc=example", "dc: example");
+    for (String name : List.of("bea", "root", "outsider", "ana")) {
+      server.add("dn: uid=" + name + ",dc=example", "uid: " + name, "userPassword: " + PASSWORD);
+    }
+    server.add("dn: " + ANALYSTS, "member: uid=bea,dc=example");
+    server.add(
+        "dn: cn=admins,dc=example", "member: uid=root,dc=example", "member: uid=ana,dc=example");
+    server.startListening();
+    String security =
+        "users.yaml, ldap: {url: 'ldap://127.0.0.1:%d', authority_file: ldap.crt, base_dn: dc=example, bind_dn: cn=search, bind_password: secret, roles: {analysts: 'CN=Analysts, DC=example'}, administrator_group: 'cn=admins,dc=example'}"
+            .formatted(server.getListenPort());
+    node =
+        new TestNode(
+            directory, BASE_CONFIGURATION.replace("users.yaml", security), new MemoryBackend());
+  }
+
+  @AfterEach
+  void stopServers() {
+    node.close();
+    server.shutDown(true);
+  }
+
+  @Test
+  void givesAndRevokesTheRolesOfGroups() throws Exception {
+    try (Connection analyst = node.connect("bea");
+        Connection administrator = node.connect("root");
+        Connection fileUser = node.connect("ana")) {
+      assertThat(runSql(analyst, "TABLE sales.orders")).hasSize(10);
+      assertThat(catchState(analyst, "TABLE sales.salaries")).isEqualTo("42501");
+      assertThat(catchState(fileUser, "TABLE sales.salaries")).isEqualTo("42501");
+      server.modify(ANALYSTS, new Modification(ModificationType.DELETE, "member"));
+      assertThat(runSql(administrator, "SELECT pg_reload_conf()", "TABLE sales.salaries"))
+          .hasSize(10);
+      waitUntil(() -> assertThat(analyst.isValid(10)).isFalse());
+    }
+  }
+
+  @Test
+  void refusesOthersAndKeepsFileUsersDuringAnOutage() throws Exception {
+    try (Connection analyst = node.connect("bea")) {
+      for (String name : List.of("outsider", "absent", "b*", "Bea", "bea ")) {
+        assertThat(catchSignInState(name, PASSWORD)).as(name).isEqualTo("28P01");
+      }
+      assertThat(catchSignInState("bea", "wrong")).isEqualTo("28P01");
+      assertThat(catchSignInState("bea", "")).isNotNull();
+      server.shutDown(true);
+      assertThat(catchSignInState("bea", PASSWORD)).isEqualTo("57P03");
+      assertThat(catchSignInState("admin", PASSWORD)).isNull();
+      assertThat(runSql(analyst, "TABLE sales.orders")).hasSize(10);
+    }
+  }
+
+  private String catchSignInState(String user, String password) {
+    String url = "jdbc:postgresql://127.0.0.1:" + node.node.getSqlPort() + "/shunter";
+    return catchState(() -> DriverManager.getConnection(url, user, password).close());
+  }
+}

@@ -1,5 +1,7 @@
 # Restarting a node whose disk may be old
 
+Superseded by [cluster-restart-rule](cluster-restart-rule.md).
+
 ## Problem
 
 Raft and quorum replication both assume that a node remembers what it acknowledged. A restored backup, an empty disk or a torn

@@ -167,7 +167,7 @@ final class LocalCluster implements AutoCloseable {
       startNode(index);
     }
     for (var node : nodes.values()) {
-      assertThat(node.waitUntilReady(TIMEOUT)).as("ready").isTrue();
+      assertThat(node.waitUntilReady(TIMEOUT)).as(() -> "ready: " + node.getMembers()).isTrue();
     }
   }
 

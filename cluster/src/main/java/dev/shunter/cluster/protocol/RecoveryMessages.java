@@ -26,7 +26,7 @@ final class RecoveryMessages {
         && witnesses.findElectableLog().isEmpty()) {
       String cause =
           witnesses.isSufficient()
-              ? "only a removed member has the latest log"
+              ? "only a node that was being added or removed has the latest log"
               : String.join(", ", witnesses.findEmptyNames()) + " have lost their data";
       return "node %s cannot recover, because %s; see \"shunter cluster force-recover\""
           .formatted(name, cause);

@@ -50,12 +50,8 @@ final class Witnesses {
     return logs.values().stream().mapToLong(RaftStatus::term).max().orElseThrow();
   }
 
-  /**
-   * Returns the shortest log that must hold every committed entry, if one of the latest voters has
-   * it. Ratis elects no other node, although one that is being removed can have the longest log.
-   */
+  /** Returns the shortest log that must hold every committed entry, if an electable node has it. */
   Optional<LogPosition> findElectableLog() {
-    List<Set<String>> groups = getVoterGroups();
     return logs.values().stream()
         .map(RaftStatus::lastEntry)
         .distinct()
@@ -65,10 +61,19 @@ final class Witnesses {
         .filter(
             lastEntry ->
                 isSufficient()
-                    && countAmong(
-                            groups.getFirst(),
-                            findVoters(log -> log.lastEntry().compareTo(lastEntry) >= 0))
-                        > 0);
+                    && findVoters(log -> log.lastEntry().compareTo(lastEntry) >= 0).stream()
+                        .anyMatch(this::isElectable));
+  }
+
+  /** Ratis elects a candidate only if its own log and those of a majority list it. */
+  private boolean isElectable(String candidate) {
+    List<String> refusingNames =
+        findVoters(
+            log ->
+                !log.voterGroups().isEmpty() && !log.voterGroups().getFirst().contains(candidate));
+    return !refusingNames.contains(candidate)
+        && getVoterGroups().stream()
+            .allMatch(voters -> countAmong(voters, refusingNames) <= getMinoritySize(voters));
   }
 
   private boolean coversCommittedEntries(LogPosition lastEntry) {

@@ -3,6 +3,7 @@ package dev.shunter.cluster.simulation;
 import dev.shunter.cluster.protocol.RaftAdmission.Mode;
 import dev.shunter.cluster.simulation.InvariantViolation.Invariant;
 import dev.shunter.cluster.state.Generation;
+import dev.shunter.cluster.state.View;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -27,6 +28,10 @@ final class ConsensusChecker {
   /** Returns the last committed entry of the latest generation. */
   LogEntry getCommittedEntry() {
     return committedLogs.lastEntry().getValue();
+  }
+
+  View getLastViewOfFirstGeneration() {
+    return committedLogs.get(Generation.FIRST).state().control().view();
   }
 
   void checkElection(SimulatedNode leader, Set<String> voters) {

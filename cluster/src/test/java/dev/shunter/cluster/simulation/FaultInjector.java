@@ -35,7 +35,9 @@ final class FaultInjector {
   private boolean isVoteLossPending;
   private boolean isEntryLossPending;
   private boolean isMajorityWiped;
-  private boolean isRecoveryForced;
+
+  /** The members with which a recovery was forced, if one was. */
+  private List<String> survivorNames = List.of();
 
   private enum Scenario {
     /** At any time, a minority at most has old or empty disks. */
@@ -80,7 +82,7 @@ final class FaultInjector {
 
   /** Returns whether P2 has ceased to promise a majority of copies of earlier batches. */
   boolean hasLostMajority() {
-    return isMajorityWiped || isRecoveryForced;
+    return isMajorityWiped || !survivorNames.isEmpty();
   }
 
   void interruptFounding() {
@@ -197,10 +199,15 @@ final class FaultInjector {
 
   /** Does what an operator would: forces a recovery if a member reports that nothing else helps. */
   void forceRecoveryIfRequired() {
-    if (isMajorityWiped) {
+    // No member keeps batches for a removed one, although an operator can continue from that.
+    boolean wereSurvivorsRemoved =
+        !survivorNames.isEmpty()
+            && survivorNames.stream()
+                .noneMatch(simulation.consensus.getLastViewOfFirstGeneration()::hasMember);
+    if (isMajorityWiped || wereSurvivorsRemoved) {
       simulation.history.excludeDestroyedRecords();
     }
-    String cause = isMajorityWiped ? "have lost their data" : "only a removed member";
+    String cause = isMajorityWiped ? "have lost their data" : "being added or removed";
     simulation.listMemberNodes().stream()
         .filter(
             node ->
@@ -276,7 +283,7 @@ final class FaultInjector {
   }
 
   private void forceRecovery(SimulatedNode contact) {
-    if (isRecoveryForced || !contact.isRunning()) {
+    if (!survivorNames.isEmpty() || !contact.isRunning()) {
       return;
     }
     ReplicaStatus status = contact.replica.getStatus();
@@ -296,7 +303,7 @@ final class FaultInjector {
             List.of(Set.of(coordinator.name)),
             0,
             coordinator.disk.lastEntry.state().beginGeneration(plan.view()));
-    isRecoveryForced = true;
+    survivorNames = plan.view().getMemberNames();
     simulation.consensus.checkCommit(snapshot, _ -> false);
     coordinator.restartWithLog(snapshot);
   }

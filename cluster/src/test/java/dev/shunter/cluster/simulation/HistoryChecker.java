@@ -51,7 +51,7 @@ final class HistoryChecker {
         .forEach(record -> batchIds.put(CountingMachine.decodeRecord(record), batch.id()));
   }
 
-  /** Expects only the records of which a copy is left, after a majority has lost its disks. */
+  /** Expects only the records of which a copy is left. */
   void excludeDestroyedRecords() {
     committedRecords.removeIf(
         record ->

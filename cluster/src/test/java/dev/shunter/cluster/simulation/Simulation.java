@@ -113,7 +113,7 @@ final class Simulation {
     while (!condition.getAsBoolean()) {
       if (scheduler.getNowNanos() > deadlineNanos) {
         List<String> refusals =
-            listMemberNodes().stream()
+            nodes.values().stream()
                 .map(
                     node ->
                         node.isUp()

@@ -72,6 +72,7 @@ public record TopRows(List<SortKey> keys, Limit limit) {
         prefix.stream()
             .map(key -> scan.columnIndexes().get(scan.columns().indexOf(key.column())))
             .toList();
-    return !scan.table().primaryKey().isEmpty() && sorted.containsAll(scan.table().primaryKey());
+    return !scan.table().getEnforcedKey().isEmpty()
+        && sorted.containsAll(scan.table().getEnforcedKey());
   }
 }

@@ -71,13 +71,13 @@ public final class PlanProperties {
   public static boolean isUnique(PlanNode plan, Set<Column> columns) {
     return switch (plan) {
       case Scan scan -> {
-        Set<Integer> missing = new HashSet<>(scan.table().primaryKey());
+        Set<Integer> missing = new HashSet<>(scan.table().getEnforcedKey());
         for (int index = 0; index < scan.columns().size(); index++) {
           if (columns.contains(scan.columns().get(index))) {
             missing.remove(scan.columnIndexes().get(index));
           }
         }
-        yield missing.isEmpty() && !scan.table().primaryKey().isEmpty();
+        yield missing.isEmpty() && !scan.table().getEnforcedKey().isEmpty();
       }
       case Values values -> values.rows().size() <= 1;
       case Aggregate aggregate -> columns.containsAll(aggregate.keys());

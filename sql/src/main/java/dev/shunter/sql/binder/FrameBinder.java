@@ -10,6 +10,7 @@ import dev.shunter.core.expression.Expression;
 import dev.shunter.core.expression.Expression.Cast;
 import dev.shunter.core.expression.Expression.Comparison;
 import dev.shunter.core.expression.Expression.Literal;
+import dev.shunter.core.expression.Expressions;
 import dev.shunter.core.plan.WindowCall.BoundKind;
 import dev.shunter.core.plan.WindowCall.Exclusion;
 import dev.shunter.core.plan.WindowCall.Unit;
@@ -69,6 +70,10 @@ final class FrameBinder {
       return new FrameEnd(bound.kind(), null);
     }
     Expression distance = terms.bindInClause(Clause.LIMIT, term);
+    if (Expressions.collectColumns(distance).stream()
+        .anyMatch(column -> terms.scope.block().findPending(column) != null)) {
+      throw createUnsupported(term.offset(), "a subquery as a frame offset");
+    }
     if (Constants.hasColumns(distance)) {
       throw createError(
           SqlState.INVALID_COLUMN_REFERENCE,

@@ -247,6 +247,9 @@ final class TermBinder {
     Expression operand = bindTerm(collation.operand());
     Type type =
         operand.type().kind() == TypeKind.ARRAY ? operand.type().getElementType() : operand.type();
+    if (type.kind() == TypeKind.OPAQUE) {
+      throw Types.createOpaqueError(type, "COLLATE");
+    }
     if (!Types.isString(type) && !Coercer.isUnknown(operand)) {
       throw createError(
           SqlState.DATATYPE_MISMATCH,

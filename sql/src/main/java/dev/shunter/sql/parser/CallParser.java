@@ -41,6 +41,11 @@ final class CallParser {
       arguments = cursor.parseList(this::parseArgument);
       ordering = queries.parseOrdering();
     }
+    if (cursor.isAt("format", "json")
+        || cursor.isAt("with", "unique")
+        || cursor.isAt("without", "unique")) {
+      throw createUnsupported(cursor.getOffset(), "an SQL/JSON clause");
+    }
     cursor.expect(")");
     if (cursor.accept("within", "group")) {
       if (form != CallForm.PLAIN || !ordering.isEmpty()) {

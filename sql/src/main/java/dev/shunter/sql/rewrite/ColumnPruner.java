@@ -179,7 +179,7 @@ final class ColumnPruner {
   }
 
   private static void collectKeyedTables(PlanNode node, Set<Table> tables) {
-    if (node instanceof Scan scan && !scan.table().primaryKey().isEmpty()) {
+    if (node instanceof Scan scan && !scan.table().getEnforcedKey().isEmpty()) {
       tables.add(scan.table());
     } else if (!(node instanceof Aggregate)) {
       Plans.getChildren(node).forEach(child -> collectKeyedTables(child, tables));

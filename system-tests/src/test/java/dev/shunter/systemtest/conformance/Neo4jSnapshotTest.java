@@ -22,6 +22,8 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import java.util.function.LongFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -115,6 +117,33 @@ final class Neo4jSnapshotTest extends Neo4jFixture {
             try (BackendSession session = harness.openSession(false, 1)) {
               assertThat(total.readRows(session)).containsExactly("0");
               session.verifySnapshot();
+            }
+          }
+        });
+  }
+
+  @Test
+  void keepsAnInvariantBetweenThePartsOfALongKeyList() {
+    // The first and the last account are in different parts, and the first is listed twice.
+    String keys =
+        IntStream.concat(IntStream.rangeClosed(1, 3000), IntStream.of(1))
+            .mapToObj(Integer::toString)
+            .collect(Collectors.joining(","));
+    BoundFragment balances =
+        harness.prepareQuery("SELECT balance FROM account WHERE id = ANY ('{" + keys + "}')");
+    runBesideWriter(
+        _ -> formatTransfer(1),
+        () -> {
+          for (int index = 0; index < 30; index++) {
+            long deadlineNanos = System.nanoTime() + Duration.ofMinutes(1).toNanos();
+            SessionOptions options =
+                new SessionOptions(
+                    false, 1, deadlineNanos, (count, action) -> action.accept(count));
+            try (BackendSession session = harness.getConnector().openSession(options)) {
+              List<String> rows = balances.readRows(session);
+              session.verifySnapshot();
+              assertThat(rows).hasSize(ACCOUNT_COUNT);
+              assertThat(rows.stream().mapToLong(Long::parseLong).sum()).isZero();
             }
           }
         });

@@ -4,10 +4,7 @@ import dev.shunter.connector.neo4j.SessionSnapshot.ReadKey;
 import dev.shunter.connector.neo4j.SnapshotProof.State;
 import dev.shunter.connector.neo4j.cypher.CypherGenerator;
 import dev.shunter.connector.neo4j.cypher.CypherStatement;
-import dev.shunter.connector.neo4j.cypher.CypherStatement.Output;
-import dev.shunter.connector.neo4j.cypher.MismatchException;
 import dev.shunter.connector.neo4j.cypher.RowList;
-import dev.shunter.connector.neo4j.schema.GraphTable.StoredColumn;
 import dev.shunter.connector.sql.UnsupportedPushdownException;
 import dev.shunter.core.connector.BackendSession;
 import dev.shunter.core.connector.FragmentArguments;
@@ -19,8 +16,8 @@ import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
 import dev.shunter.core.plan.PlanNode;
 import dev.shunter.core.vector.BatchSink;
-import dev.shunter.core.vector.BatchWriter;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Semaphore;
@@ -126,50 +123,31 @@ final class Neo4jSession implements BackendSession {
 
   private void readFragment(
       Neo4jFragment fragment, FragmentArguments arguments, boolean prefersRowList, BatchSink sink) {
-    CypherStatement generated = generateStatement(fragment, arguments, prefersRowList);
-    StatementRead retained =
-        retainedState == null ? null : retainedState.results.get(new ReadKey(generated));
-    StatementRead read =
-        retained == null
-            ? new StatementRead(generated, !(fragment.plan() instanceof PlanNode.Scan))
-            : retained.copyResult();
-    List<Output> outputs = generated.outputs();
-    BatchWriter writer = new BatchWriter(outputs.stream().map(Output::type).toList(), sink);
-    Consumer<List<?>> rowConsumer =
-        row -> {
-          for (int index = 0; index < outputs.size(); index++) {
-            writer.getColumn(index).appendValue(decodeValue(outputs.get(index), row.get(index)));
-          }
-          writer.endRow();
-        };
+    CypherStatement statement = generateStatement(fragment, arguments, prefersRowList);
+    // Concurrent parts need a shorter interval without commits than the whole statement.
+    List<StatementRead> reads =
+        (backend.getBookmarks().hasRecentCommit() ? statement.splitByKeys() : List.of(statement))
+            .stream().map(part -> createRead(fragment, part)).toList();
+    RowWriter writer = new RowWriter(backend, statement.outputs(), sink);
     try {
-      if (retained == null) {
-        runRead(fragment, read, rowConsumer);
+      List<StatementRead> newReads =
+          reads.stream().filter(read -> read.getProvenBookmarks().isEmpty()).toList();
+      if (!newReads.isEmpty()) {
+        runReads(fragment, newReads, writer::writeRow);
       }
-      if (!read.isDelivered()) {
-        deliverRows(read, rowConsumer);
-      }
+      deliverRows(reads.stream().filter(read -> !read.isDelivered()).toList(), writer);
     } finally {
-      if (read.isDelivered()) {
-        snapshot.addRead(read);
-      }
+      reads.stream().filter(StatementRead::isDelivered).forEach(snapshot::addRead);
     }
     writer.finish();
   }
 
-  /** After a mismatch the server discovers the tables, and retries if a column has widened. */
-  private @Nullable Object decodeValue(Output output, @Nullable Object value) {
-    try {
-      return output.decodeValue(value, backend.getName());
-    } catch (MismatchException mismatch) {
-      StoredColumn column = output.storedColumn();
-      if (value != null && column != null && column.schemaKey() != null) {
-        backend
-            .getSampler()
-            .addValues(column.schemaKey(), Map.of(column.property(), List.of(value)));
-      }
-      throw mismatch;
-    }
+  private StatementRead createRead(Neo4jFragment fragment, CypherStatement statement) {
+    StatementRead retained =
+        retainedState == null ? null : retainedState.results.get(new ReadKey(statement));
+    return retained == null
+        ? new StatementRead(statement, !(fragment.plan() instanceof PlanNode.Scan))
+        : retained.copyResult();
   }
 
   private CypherStatement generateStatement(
@@ -182,31 +160,41 @@ final class Neo4jSession implements BackendSession {
     }
   }
 
-  private void runRead(Neo4jFragment fragment, StatementRead read, Consumer<List<?>> rowConsumer) {
+  private void runReads(
+      Neo4jFragment fragment, List<StatementRead> reads, Consumer<List<?>> rowConsumer) {
     FragmentHistory history = backend.getFragmentHistory();
-    TableVersions startVersions = read.isVersioned() ? getVersions() : null;
+    TableVersions startVersions = reads.getFirst().isVersioned() ? getVersions() : null;
     String bookmark =
         startVersions == null
             ? runner.chooseBookmark(history.estimateDurationNanos(fragment))
             : startVersions.getBookmark();
-    read.runStatement(runner, bookmark, startVersions, rowConsumer);
-    // No other statement depends on the state of a session's only one, so any state will do.
-    if (!options.isMultiStatement() && !read.isDelivered()) {
-      new SnapshotProof(runner, options).proveReads(List.of(read));
+    SnapshotProof proof = new SnapshotProof(runner, options);
+    proof.runConcurrently(
+        reads,
+        reads.size(),
+        1,
+        read -> read.runStatement(runner, bookmark, startVersions, rowConsumer));
+    // No other fragment depends on the state of a session's only one, so any state will do.
+    if (!options.isMultiStatement() && reads.stream().noneMatch(StatementRead::isDelivered)) {
+      proof.proveReads(reads);
     }
-    history.recordDuration(fragment, read.getDurationNanos());
+    history.recordDuration(fragment, SnapshotProof.sumDurations(reads));
   }
 
-  private void deliverRows(StatementRead read, Consumer<List<?>> rowConsumer) {
-    List<List<?>> records = read.getResult().findRecords();
-    if (records == null) {
-      // The result has outgrown its buffer during the repeats.
-      throw new SnapshotChangedException(backend.getName());
+  /** Delivers no row if any of {@code reads} throws {@link RowList.OverflowException}. */
+  private void deliverRows(List<StatementRead> reads, RowWriter writer) {
+    List<List<?>> results = new ArrayList<>(reads.size());
+    for (StatementRead read : reads) {
+      List<List<?>> records = read.getResult().findRecords();
+      if (records == null) {
+        // The result has outgrown its buffer during the repeats.
+        throw new SnapshotChangedException(backend.getName());
+      }
+      results.add(
+          read.getStatement().isRowList() ? RowList.unpackRows(records.getFirst()) : records);
     }
-    List<?> rows =
-        read.getStatement().isRowList() ? RowList.unpackRows(records.getFirst()) : records;
-    read.markDelivered();
-    rows.forEach(row -> rowConsumer.accept((List<?>) row));
+    reads.forEach(StatementRead::markDelivered);
+    results.forEach(rows -> rows.forEach(row -> writer.writeRow((List<?>) row)));
   }
 
   private synchronized TableVersions getVersions() {

@@ -9,11 +9,12 @@ import java.util.function.BooleanSupplier;
 final class RepeatBudget {
   private static final long SHORT_READ_NANOS = Duration.ofMillis(150).toNanos();
   private static final long SHORT_REPEAT_TIMEOUT_NANOS = Duration.ofSeconds(1).toNanos();
+  private static final int MINIMUM_SHORT_REPEAT_COUNT = 10;
   private static final int MAXIMUM_LONG_REPEAT_COUNT = 4;
   private static final int POLL_COUNT = 8;
 
   private final String backendName;
-  private boolean hasShortRepeat;
+  private int shortRepeatCount;
   private long firstShortRepeatNanos;
   private int longRepeatCount;
 
@@ -25,12 +26,12 @@ final class RepeatBudget {
     return durationNanos <= SHORT_READ_NANOS;
   }
 
-  /** Throws if consecutive short repeats have used up their time. */
+  /** Throws if consecutive short repeats have used up both their count and their time. */
   void admitShortRepeat() {
-    if (!hasShortRepeat) {
-      hasShortRepeat = true;
+    if (++shortRepeatCount == 1) {
       firstShortRepeatNanos = System.nanoTime();
-    } else if (System.nanoTime() - firstShortRepeatNanos > SHORT_REPEAT_TIMEOUT_NANOS) {
+    } else if (shortRepeatCount > MINIMUM_SHORT_REPEAT_COUNT
+        && System.nanoTime() - firstShortRepeatNanos > SHORT_REPEAT_TIMEOUT_NANOS) {
       throw createFailure(backendName);
     }
   }
@@ -41,7 +42,7 @@ final class RepeatBudget {
    * durationNanos}.
    */
   void admitLongRepeat(long durationNanos, BooleanSupplier isUnchanged) {
-    hasShortRepeat = false;
+    shortRepeatCount = 0;
     if (++longRepeatCount > MAXIMUM_LONG_REPEAT_COUNT) {
       throw createFailure(backendName);
     }

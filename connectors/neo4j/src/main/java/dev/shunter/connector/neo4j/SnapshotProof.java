@@ -8,6 +8,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,6 +18,9 @@ import org.jspecify.annotations.Nullable;
 final class SnapshotProof {
   /** Less work does not repay another thread and connection. */
   private static final long MINIMUM_NANOS_PER_CONNECTION = Duration.ofMillis(2).toNanos();
+
+  private static final int EXPECTED_CONNECTION_COUNT = 4;
+  private static final int QUEUEING_FACTOR = 10;
 
   /**
    * A committed state.
@@ -69,6 +73,28 @@ final class SnapshotProof {
     }
   }
 
+  /**
+   * Uses {@code ownCount} connections of the session, and borrows up to {@code desiredCount} in
+   * all.
+   */
+  void runConcurrently(
+      List<StatementRead> reads, int desiredCount, int ownCount, Consumer<StatementRead> action) {
+    if (desiredCount == 1) {
+      reads.forEach(action);
+      return;
+    }
+    options
+        .spareConnections()
+        .borrowConnections(
+            desiredCount - ownCount,
+            borrowedCount ->
+                ParallelTasks.runTasks(
+                    reads.size(),
+                    ownCount + borrowedCount,
+                    () -> {},
+                    index -> action.accept(reads.get(index))));
+  }
+
   static long sumDurations(List<StatementRead> reads) {
     return reads.stream().mapToLong(StatementRead::getDurationNanos).sum();
   }
@@ -98,29 +124,30 @@ final class SnapshotProof {
             Math.round((double) totalNanos / Math.max(longestNanos, MINIMUM_NANOS_PER_CONNECTION)),
             1,
             reads.size());
-    if (RepeatBudget.isShort(totalNanos)) {
+    long expectedNanos = totalNanos / Math.min(desiredCount, EXPECTED_CONNECTION_COUNT);
+    if (RepeatBudget.isShort(expectedNanos) || isDominatedByQueueing(expectedNanos)) {
       budget.admitShortRepeat();
     } else {
-      budget.admitLongRepeat(totalNanos, () -> isUnchanged(reads, state));
+      budget.admitLongRepeat(expectedNanos, () -> isUnchanged(reads, state));
     }
     AtomicBoolean hasFailed = new AtomicBoolean();
-    int ownCount = Math.min(desiredCount, options.connectionCount());
-    options
-        .spareConnections()
-        .borrowConnections(
-            desiredCount - ownCount,
-            borrowedCount ->
-                ParallelTasks.runTasks(
-                    reads.size(),
-                    ownCount + borrowedCount,
-                    runner::cancel,
-                    index -> {
-                      StatementRead read = reads.get(index);
-                      if (!hasFailed.get()) {
-                        read.runStatement(runner, state.bookmark, state.versions, null);
-                        hasFailed.compareAndSet(false, !state.proves(read));
-                      }
-                    }));
+    runConcurrently(
+        reads,
+        desiredCount,
+        Math.min(desiredCount, options.connectionCount()),
+        read -> {
+          if (!hasFailed.get()) {
+            read.runStatement(runner, state.bookmark, state.versions, null);
+            hasFailed.compareAndSet(false, !state.proves(read));
+          }
+        });
+  }
+
+  /** Tests whether a trivial statement takes a similar time, as on a server that is warming up. */
+  private boolean isDominatedByQueueing(long durationNanos) {
+    long startNanos = System.nanoTime();
+    runner.readBookmark();
+    return durationNanos < QUEUEING_FACTOR * (System.nanoTime() - startNanos);
   }
 
   private boolean isUnchanged(List<StatementRead> reads, State state) {

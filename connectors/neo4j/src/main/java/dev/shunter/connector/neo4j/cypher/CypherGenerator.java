@@ -16,6 +16,7 @@ import dev.shunter.core.connector.IntegerBounds;
 import dev.shunter.core.expression.Column;
 import dev.shunter.core.expression.Expression;
 import dev.shunter.core.plan.Assignment;
+import dev.shunter.core.plan.JoinKind;
 import dev.shunter.core.plan.PlanNode;
 import dev.shunter.core.plan.SortKey;
 import dev.shunter.core.type.TypeKind;
@@ -64,7 +65,19 @@ public final class CypherGenerator {
     return context.createStatement(
         clauses + returnClause + block.getOrderClause(),
         isRowList ? clauses + RowList.formatReturn(values) : null,
-        outputs);
+        outputs,
+        isRowWise(fragment));
+  }
+
+  private static boolean isRowWise(PlanNode node) {
+    return switch (node) {
+      case PlanNode.Scan _ -> true;
+      case PlanNode.Filter filter -> isRowWise(filter.input());
+      case PlanNode.Project project -> isRowWise(project.input());
+      case PlanNode.Join join ->
+          join.kind() == JoinKind.INNER && isRowWise(join.left()) && isRowWise(join.right());
+      default -> false;
+    };
   }
 
   private Block translateNode(PlanNode node) {

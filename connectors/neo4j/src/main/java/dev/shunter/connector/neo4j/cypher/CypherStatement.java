@@ -9,6 +9,8 @@ import dev.shunter.core.connector.PushdownRejectedException;
 import dev.shunter.core.type.Type;
 import dev.shunter.core.type.TypeKind;
 import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -22,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param uniqueKeys the constraints on which the statement or its query may rely
  * @param sequenceBounds the parameters, null by default, above which the rows of a table with a
  *     sequence property are left out
+ * @param divisibleParameter a list of keys whose disjoint parts yield disjoint parts of the result
  */
 public record CypherStatement(
     String text,
@@ -31,12 +34,44 @@ public record CypherStatement(
     Set<GraphIndex> searchedIndexes,
     Set<UniqueKey> uniqueKeys,
     List<TableDeclaration> tables,
-    Map<String, TableDeclaration> sequenceBounds) {
+    Map<String, TableDeclaration> sequenceBounds,
+    @Nullable String divisibleParameter) {
+  private static final int MINIMUM_KEY_COUNT_PER_PART = 1500;
+  private static final int MAXIMUM_PART_COUNT = 8;
   private static final int BYTE_COUNT_PER_VALUE = 32;
 
   /** Tests whether the result is a {@link RowList}. */
   public boolean isRowList() {
     return !text.equals(streamText);
+  }
+
+  /** Returns statements for parts of a long list of keys, or else only this statement. */
+  public List<CypherStatement> splitByKeys() {
+    if (divisibleParameter == null
+        || !(parameters.get(divisibleParameter) instanceof List<?> allKeys)
+        || allKeys.size() < 2 * MINIMUM_KEY_COUNT_PER_PART) {
+      return List.of(this);
+    }
+    List<?> keys = allKeys.stream().distinct().toList();
+    int partCount = Math.clamp(keys.size() / MINIMUM_KEY_COUNT_PER_PART, 1, MAXIMUM_PART_COUNT);
+    int partSize = Math.ceilDiv(keys.size(), partCount);
+    List<CypherStatement> parts = new ArrayList<>();
+    for (int start = 0; start < keys.size(); start += partSize) {
+      Map<String, @Nullable Object> values = new HashMap<>(parameters);
+      values.put(divisibleParameter, keys.subList(start, Math.min(keys.size(), start + partSize)));
+      parts.add(
+          new CypherStatement(
+              text,
+              streamText,
+              values,
+              outputs,
+              searchedIndexes,
+              uniqueKeys,
+              tables,
+              sequenceBounds,
+              null));
+    }
+    return parts;
   }
 
   public long estimateByteCount() {

@@ -84,7 +84,7 @@ final class ExpressionTranslator {
     requireSupport(
         elements.isEmpty() || !keys.isEmpty(), "a list without a value of the column's scale");
     // A search by element id returns a row for each occurrence in the list.
-    return context.addParameter(value.isElementId() ? keys.stream().distinct().toList() : keys);
+    return context.addKeyList(value.isElementId() ? keys.stream().distinct().toList() : keys);
   }
 
   static String formatComparison(ComparisonOperator operator, Term left, Term right) {

@@ -46,7 +46,11 @@ final class PredicateTranslator {
         && operator == ComparisonOperator.EQUAL
         && !isAll) {
       Term term = translator.translate(value);
-      String test = " IN " + translator.translateKeyList(array, term);
+      String keyList = translator.translateKeyList(array, term);
+      if (isSearchable(term) && term.getKind() != TypeKind.TIMESTAMP) {
+        context.addSearchedKeyList(keyList);
+      }
+      String test = " IN " + keyList;
       return formatSearchOperand(term) + test + formatIdCheck(term, test);
     }
     if (!(conjunct

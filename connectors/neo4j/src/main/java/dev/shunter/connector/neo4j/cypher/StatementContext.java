@@ -33,6 +33,7 @@ final class StatementContext {
   /** Encloses a variable until the end of translation. No quoted name holds this character. */
   private static final char VARIABLE_DELIMITER = '\0';
 
+  private static final int MAXIMUM_HIDDEN_LIST_SIZE = 100;
   private static final long MICROS_PER_SECOND = 1_000_000;
   private static final long NANOS_PER_MICRO = 1000;
 
@@ -44,6 +45,7 @@ final class StatementContext {
   private final Set<UniqueKey> uniqueKeys = new HashSet<>();
   private final List<TableDeclaration> tables = new ArrayList<>();
   private final Map<String, TableDeclaration> sequenceBounds = new HashMap<>();
+  private final List<String> searchedKeyLists = new ArrayList<>();
   private int variableCount;
 
   /** Without {@code arguments}, translation assumes ordinary values and only tests support. */
@@ -87,6 +89,23 @@ final class StatementContext {
     String name = "p" + parameters.size();
     parameters.put(name, value);
     return "$" + name;
+  }
+
+  /**
+   * Adds a list of keys. Neo4j compiles a statement again for each power of ten of a list's size,
+   * so a short list is nested in another, which hides its size; see journal/neo4j-compilation.md.
+   */
+  String addKeyList(List<@Nullable Object> keys) {
+    return keys.size() <= MAXIMUM_HIDDEN_LIST_SIZE
+        ? addParameter(List.of(keys)) + "[0]"
+        : addParameter(keys);
+  }
+
+  /** Notes that an index is searched for the keys of {@code reference}, and every row has one. */
+  void addSearchedKeyList(String reference) {
+    if (parameters.get(reference.substring(1)) instanceof List<?>) {
+      searchedKeyLists.add(reference.substring(1));
+    }
   }
 
   /** Returns the PackStream form of a boxed value; a numeric one is multiplied by 10^scale. */
@@ -151,8 +170,12 @@ final class StatementContext {
     return reference;
   }
 
+  /** If {@code isRowWise}, the result for all keys is the union of those for each key. */
   CypherStatement createStatement(
-      String streamText, @Nullable String rowListText, List<CypherStatement.Output> outputs) {
+      String streamText,
+      @Nullable String rowListText,
+      List<CypherStatement.Output> outputs,
+      boolean isRowWise) {
     String resolvedText = resolveVariables(streamText);
     return new CypherStatement(
         rowListText == null ? resolvedText : resolveVariables(rowListText),
@@ -162,7 +185,8 @@ final class StatementContext {
         searchedIndexes,
         uniqueKeys,
         tables,
-        sequenceBounds);
+        sequenceBounds,
+        isRowWise && searchedKeyLists.size() == 1 ? searchedKeyLists.getFirst() : null);
   }
 
   private String resolveVariables(String text) {

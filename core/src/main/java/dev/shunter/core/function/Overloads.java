@@ -15,6 +15,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
@@ -30,6 +31,13 @@ final class Overloads<F> {
   /** A chosen overload and the function for the call's types. */
   record Match<F>(
       F function, List<Type> argumentTypes, List<String> resultNames, List<Type> resultTypes) {}
+
+  /** The polymorphic functions that compare their arguments or those arguments' elements. */
+  private static final Set<String> COMPARING_FUNCTIONS =
+      Set.of(
+          ("min max mode percentile_disc greatest least width_bucket @> <@ && array_sort"
+                  + " array_position array_positions array_remove array_replace")
+              .split(" "));
 
   private final Map<String, List<Overload<F>>> overloadsByName = new HashMap<>();
 
@@ -60,6 +68,11 @@ final class Overloads<F> {
   }
 
   Match<F> resolve(String name, List<Type> argumentTypes) {
+    for (Type type : argumentTypes) {
+      if (type.containsKind(TypeKind.OPAQUE) && COMPARING_FUNCTIONS.contains(name)) {
+        throw Types.createOpaqueError(type, name);
+      }
+    }
     List<Overload<F>> accepted =
         overloadsByName.getOrDefault(name, List.of()).stream()
             .filter(overload -> overload.signature().accepts(argumentTypes))

@@ -82,6 +82,9 @@ final class PostgresDefinitionTest {
       strings = {
         "folded = 'alpha'",
         "max(span)",
+        "greatest(span, span)",
+        "ARRAY[folded] @> ARRAY[folded]",
+        "max(ARRAY[span])",
         "span || 'x'",
         "count(DISTINCT folded)",
         "coalesce(span, '[1,1]')",

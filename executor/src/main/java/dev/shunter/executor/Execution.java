@@ -1,12 +1,13 @@
 package dev.shunter.executor;
 
+import dev.shunter.executor.runtime.CpuSite;
 import dev.shunter.core.concurrent.CancellationToken;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
 import dev.shunter.core.vector.BatchSource;
 import dev.shunter.executor.memory.BatchBuffer;
 import dev.shunter.executor.memory.QueryResources;
-import dev.shunter.executor.runtime.WorkerPool;
+import dev.shunter.executor.runtime.WorkAccount;
 import java.util.Set;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
@@ -24,7 +25,7 @@ public final class Execution implements AutoCloseable {
 
   private final ExecutionRequest request;
   private final QueryResources resources;
-  private final WorkerPool workers;
+  private final CpuSite cpu;
   private final ScheduledExecutorService timer;
   private final CancellationToken failure = new CancellationToken();
   private final BackendLeases leases;
@@ -33,11 +34,11 @@ public final class Execution implements AutoCloseable {
   Execution(
       ExecutionRequest request,
       QueryResources resources,
-      WorkerPool workers,
+      CpuSite cpu,
       ScheduledExecutorService timer) {
     this.request = request;
     this.resources = resources;
-    this.workers = workers;
+    this.cpu = cpu;
     this.timer = timer;
     leases = new BackendLeases(request, failure, resources);
     failure.addListener(_ -> leases.cancelAll());
@@ -81,7 +82,7 @@ public final class Execution implements AutoCloseable {
       ExecutablePlan plan, IntFunction<FragmentControl> controls, Set<Integer> longFragmentIds) {
     PlanRun run =
         new PlanRun(
-            request, longFragmentIds, plan, controls, leases, resources, workers, failure, timer);
+            request, longFragmentIds, plan, controls, leases, new WorkAccount(cpu, request.user(), resources, failure, request.deadlineNanos()), timer);
     latestRun = run;
     BatchBuffer result =
         new BatchBuffer(
@@ -108,7 +109,7 @@ public final class Execution implements AutoCloseable {
 
   private void expireDeadline() {
     failure.cancel(
-        new SqlException(SqlState.QUERY_CANCELED, "canceling statement due to statement timeout"));
+        SqlException.createStatementTimeout());
   }
 
   private void checkResultSize(long byteCount) {

@@ -9,7 +9,7 @@ import java.nio.file.Path;
  * @param queryMemoryLimit the bytes above which one query spills to disk
  * @param spillDirectory created on first use; its files are unlinked as soon as they are open
  * @param spillByteLimit the bytes that all queries together may hold on disk
- * @param workerCount the platform threads that process the batches of large queries
+ * @param workerCount the threads of one user's large queries that may compute at once
  */
 public record ExecutorOptions(
     long nodeMemoryLimit,

@@ -1,5 +1,6 @@
 package dev.shunter.executor;
 
+import dev.shunter.executor.runtime.CompiledNode;
 import dev.shunter.core.concurrent.CancellationToken;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.function.EvaluationContext;
@@ -13,7 +14,7 @@ import dev.shunter.executor.runtime.NodeCounters;
 import dev.shunter.executor.runtime.RunContext;
 import dev.shunter.executor.runtime.Scope;
 import dev.shunter.executor.runtime.StopFlag;
-import dev.shunter.executor.runtime.WorkerPool;
+import dev.shunter.executor.runtime.WorkAccount;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -52,14 +53,12 @@ final class PlanRun implements FragmentRunner {
       ExecutablePlan plan,
       IntFunction<FragmentControl> controls,
       BackendLeases leases,
-      QueryResources resources,
-      WorkerPool workers,
-      CancellationToken failure,
+      WorkAccount account,
       ScheduledExecutorService timer) {
     this.plan = plan;
     this.leases = leases;
-    this.resources = resources;
-    this.failure = failure;
+    resources = account.getResources();
+failure = account.getCancellation();
     this.timer = timer;
     for (CompiledFragment fragment : plan.getCompilation().fragments()) {
       int fragmentId = fragment.remote().fragmentId();
@@ -82,7 +81,7 @@ final class PlanRun implements FragmentRunner {
     nodeCounters = new NodeCounters(plan.getCompilation().nodeCount());
     context =
         new RunContext(
-            resources, workers, failure, this, plan.getPrerequisiteMasks(), nodeCounters);
+            account, this, plan.getPrerequisiteMasks(), nodeCounters);
   }
 
   /**
@@ -97,7 +96,8 @@ final class PlanRun implements FragmentRunner {
       failure.throwIfCancelled();
       leases.prepareLeases(plan.getBackendWork(), fragments);
       Scope scope = new Scope(context, evaluationContext, rootFlag, null);
-      context.runBusy(() -> plan.getCompilation().root().runUntilStopped(scope, rootFlag, sink));
+      CompiledNode root = plan.getCompilation().root();
+context.runBusy(() -> context.getAccount().runTask(() -> root.runUntilStopped(scope, rootFlag, sink)));
       capException = exceededCap.get();
       requeuedIds = Set.copyOf(requeuedFragmentIds);
       if (!requeuedIds.isEmpty()) {

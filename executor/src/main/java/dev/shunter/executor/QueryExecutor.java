@@ -1,10 +1,13 @@
 package dev.shunter.executor;
 
+import dev.shunter.core.concurrent.CancellationToken;
+import java.util.function.Supplier;
+import dev.shunter.executor.runtime.CpuSite;
 import dev.shunter.core.plan.PlanNode;
 import dev.shunter.executor.memory.NodeResources;
 import dev.shunter.executor.memory.QueryResources;
 import dev.shunter.executor.merge.ShapeCache;
-import dev.shunter.executor.runtime.WorkerPool;
+import dev.shunter.executor.runtime.WorkAccount;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 
@@ -12,7 +15,7 @@ import java.util.concurrent.TimeUnit;
 public final class QueryExecutor implements AutoCloseable {
   private final long queryMemoryLimit;
   private final NodeResources resources;
-  private final WorkerPool workers;
+  private final CpuSite cpu;
   private final ScheduledThreadPoolExecutor timer;
 
   private final ShapeCache shapes = new ShapeCache();
@@ -22,13 +25,14 @@ public final class QueryExecutor implements AutoCloseable {
     resources =
         new NodeResources(
             options.nodeMemoryLimit(), options.spillDirectory(), options.spillByteLimit());
-    workers = new WorkerPool(options.workerCount());
+    
     timer =
         new ScheduledThreadPoolExecutor(
             1, Thread.ofPlatform().name("executor-timer").daemon().factory());
     timer.setRemoveOnCancelPolicy(true);
     // Scheduling wakes the timer thread only for a new earliest task, which this one prevents.
     timer.scheduleWithFixedDelay(() -> {}, 1, 1, TimeUnit.SECONDS);
+cpu = new CpuSite(options.workerCount(), timer);
   }
 
   /** Compiles a plan in which every scan lies inside a fragment. Does no I/O. */
@@ -37,8 +41,15 @@ public final class QueryExecutor implements AutoCloseable {
   }
 
   public Execution createExecution(ExecutionRequest request) {
-    return new Execution(request, new QueryResources(resources, queryMemoryLimit), workers, timer);
-  }
+    return new Execution(request, createResources(request.user()), cpu, timer);
+}
+
+/**
+ * Runs the part of a statement outside its executions, such as planning and constant expressions, within the CPU and memory limits of {@code user}.
+ */
+public <T> T runMetered(String user, CancellationToken cancellation, long deadlineNanos, Supplier<T> action) {
+return new WorkAccount(cpu, user, createResources(user), cancellation, deadlineNanos).runMetered(action);
+}
 
   /** Returns the memory that running queries and open results hold. */
   public long getMemoryByteCount() {
@@ -53,6 +64,7 @@ public final class QueryExecutor implements AutoCloseable {
   @Override
   public void close() {
     timer.shutdownNow();
-    workers.close();
-  }
+    }
+
+private QueryResources createResources(String user) { return new QueryResources(resources, user, queryMemoryLimit); }
 }

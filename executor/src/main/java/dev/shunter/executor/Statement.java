@@ -106,7 +106,7 @@ final class Statement implements BatchSink {
 
   /** A partial batch is probably the last, so a stop waits one batch for the statement to end. */
   private void forwardBatch(Batch batch) {
-    boolean isFull = batch.rowCount() >= Batch.TARGET_ROW_COUNT;
+    boolean isFull = batch.isFull();
     try {
       sink.accept(batch);
       if (isFull) {

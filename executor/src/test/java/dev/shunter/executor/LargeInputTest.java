@@ -214,9 +214,9 @@ class LargeInputTest {
       assertThatThrownBy(
               () ->
                   countRows(
-                      node, addPadding(builder.createSeries("a", 1000, row -> row), 100, 2000)))
+                      node, addPadding(builder.createSeries("a", 1000, row -> row), 100, 100_000)))
           .hasFieldOrPropertyWithValue("state", SqlState.OUT_OF_MEMORY)
-          .hasMessageContaining("computed columns");
+          .hasMessageContaining("computed values");
     }
   }
 

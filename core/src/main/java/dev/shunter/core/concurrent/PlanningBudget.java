@@ -72,7 +72,8 @@ public final class PlanningBudget {
   }
 
   private void checkLimits() {
-    statement.cancellation().throwIfCancelled();
+    WorkMeter.getCurrent().checkLimits();
+statement.cancellation().throwIfCancelled();
     long nowNanos = System.nanoTime();
     if (!statement.timeout().isZero()
         && nowNanos - statement.startNanos() > statement.timeout().toNanos()) {

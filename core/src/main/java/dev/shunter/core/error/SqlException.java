@@ -29,6 +29,10 @@ public class SqlException extends RuntimeException {
         "more than one row returned by a subquery used as an expression");
   }
 
+  public static SqlException createStatementTimeout() {
+    return new SqlException(SqlState.QUERY_CANCELED, "canceling statement due to statement timeout");
+  }
+
   public SqlState getState() {
     return state;
   }

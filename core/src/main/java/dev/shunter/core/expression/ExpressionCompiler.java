@@ -33,12 +33,13 @@ public final class ExpressionCompiler {
           Casts.cast(evaluateConstant(operand, context), operand.type(), type, context);
       case Constructor constructor -> {
         List<@Nullable Object> elements = new ArrayList<>(constructor.elements().size());
-        ValueBudget budget = new ValueBudget();
+        try (ValueBudget budget = new ValueBudget()) {
         for (Expression element : constructor.elements()) {
           elements.add(evaluateConstant(element, context));
           budget.charge(elements.getLast());
         }
-        yield elements;
+        }
+yield elements;
       }
       default -> compile(expression, List.of()).evaluate(ONE_ROW, context).getValue(0);
     };

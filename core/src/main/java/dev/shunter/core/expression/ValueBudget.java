@@ -1,5 +1,6 @@
 package dev.shunter.core.expression;
 
+import dev.shunter.core.concurrent.WorkMeter;
 import static dev.shunter.core.error.SqlState.OUT_OF_MEMORY;
 
 import dev.shunter.core.error.SqlException;
@@ -7,17 +8,24 @@ import dev.shunter.core.vector.ObjectVector;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Bounds the boxed values that one evaluation holds at a time. They exist before the executor can
- * account for them, so without a bound a short query could exhaust the heap. Not thread-safe.
+ * Bounds the boxed values that one evaluation holds at a time, and charges them to the thread's
+ * {@link WorkMeter}. Those of a budget that is not closed stay charged. Not thread-safe.
  */
-public final class ValueBudget {
+public final class ValueBudget implements AutoCloseable {
   private static final long MAXIMUM_BYTE_COUNT = 128L << 20;
 
-  private long byteCount;
+  private final WorkMeter meter = WorkMeter.getCurrent();
+private long byteCount;
 
   /** Counts a newly computed value, and raises 53200 if the total exceeds the bound. */
   public void charge(@Nullable Object value) {
-    byteCount += ObjectVector.estimateValueByteCount(value);
+    chargeBytes(ObjectVector.estimateValueByteCount(value));
+}
+
+/** As {@link #charge}, for values whose size is known. */
+public void chargeBytes(long addedByteCount) {
+byteCount += addedByteCount;
+meter.chargeBytes(addedByteCount);
     if (byteCount > MAXIMUM_BYTE_COUNT) {
       throw new SqlException(
           OUT_OF_MEMORY,
@@ -33,5 +41,10 @@ public final class ValueBudget {
 
   public void release(long releasedByteCount) {
     byteCount -= releasedByteCount;
-  }
+meter.releaseBytes(releasedByteCount);
+}
+
+public WorkMeter getMeter() { return meter; }
+
+@Override public void close() { release(byteCount); }
 }

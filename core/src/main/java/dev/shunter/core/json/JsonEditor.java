@@ -1,5 +1,6 @@
 package dev.shunter.core.json;
 
+import dev.shunter.core.text.TextJoiner;
 import static dev.shunter.core.error.SqlState.INVALID_TEXT_REPRESENTATION;
 import static dev.shunter.core.error.SqlState.NULL_VALUE_NOT_ALLOWED;
 
@@ -159,10 +160,8 @@ public final class JsonEditor {
       return value.getText();
     }
     String brackets = value instanceof JsonObject ? "{}" : "[]";
-    return brackets.charAt(0)
-        + Texts.join(lines.map(line -> "\n" + inner + line).toList(), ",")
-        + "\n"
-        + indentation
-        + brackets.charAt(1);
+    TextJoiner output = new TextJoiner(",", brackets.substring(0, 1), "\n" + indentation + brackets.charAt(1));
+lines.forEachOrdered(line -> output.add("\n" + inner + line));
+return output.toString();
   }
 }

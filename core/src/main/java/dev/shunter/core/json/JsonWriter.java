@@ -1,5 +1,6 @@
 package dev.shunter.core.json;
 
+import dev.shunter.core.text.TextJoiner;
 import static dev.shunter.core.error.SqlState.INVALID_PARAMETER_VALUE;
 import static dev.shunter.core.error.SqlState.NULL_VALUE_NOT_ALLOWED;
 
@@ -34,14 +35,15 @@ public final class JsonWriter {
       }
       case ARRAY, RECORD -> {
         boolean isArray = type.kind() == TypeKind.ARRAY;
-        List<String> parts = new ArrayList<>();
+        TextJoiner parts = new TextJoiner(",", isArray ? "[" : "{", isArray ? "]" : "}");
+int index = 0;
         for (Object element : (List<?>) value) {
-          int index = parts.size();
+          
           parts.add(
               (isArray ? "" : Jsonb.quote(type.getFieldName(index)) + ":")
-                  + format(type.getComponentType(index), element, context));
+                  + format(type.getComponentType(index++), element, context));
         }
-        yield (isArray ? "[" : "{") + Texts.join(parts, ",") + (isArray ? "]" : "}");
+        yield parts.toString();
       }
       default -> {
         String text = Casts.formatValue(type, value, context);

@@ -1,5 +1,6 @@
 package dev.shunter.core.regex;
 
+import dev.shunter.core.concurrent.WorkMeter;
 import static dev.shunter.core.error.SqlState.PROGRAM_LIMIT_EXCEEDED;
 
 import dev.shunter.core.error.SqlException;
@@ -11,7 +12,8 @@ final class Subject {
   private static final long MAXIMUM_STEP_COUNT = 100_000_000;
 
   private final int[] characters;
-  private long stepCount;
+  private final WorkMeter meter = WorkMeter.getCurrent();
+private long stepCount;
 
   Subject(String text) {
     characters = new int[Texts.countCharacters(text)];
@@ -35,7 +37,8 @@ final class Subject {
   }
 
   void countSteps(int count) {
-    stepCount += count;
+    meter.chargeSteps(count);
+stepCount += count;
     if (stepCount > MAXIMUM_STEP_COUNT) {
       throw new SqlException(
               PROGRAM_LIMIT_EXCEEDED,

@@ -1,5 +1,6 @@
 package dev.shunter.core.text;
 
+import dev.shunter.core.concurrent.WorkMeter;
 import static dev.shunter.core.error.SqlState.INVALID_ESCAPE_SEQUENCE;
 import static dev.shunter.core.error.SqlState.PROGRAM_LIMIT_EXCEEDED;
 
@@ -71,13 +72,15 @@ public final class LikePattern {
     int position = 0;
     int retryIndex = -1;
     int retryPosition = 0;
+WorkMeter meter = WorkMeter.getCurrent();
     for (long stepCount = 0; position < text.length(); stepCount++) {
       if (stepCount > MAXIMUM_STEP_COUNT) {
         throw new SqlException(
             PROGRAM_LIMIT_EXCEEDED,
             "LIKE pattern needs more than " + MAXIMUM_STEP_COUNT + " steps for one value");
       }
-      int element = index < elements.length ? elements[index] : Integer.MIN_VALUE;
+      meter.chargeSteps(1);
+int element = index < elements.length ? elements[index] : Integer.MIN_VALUE;
       index++;
       if (element == DANGLING_ESCAPE) {
         throw new SqlException(

@@ -7,7 +7,7 @@ import dev.shunter.core.text.Texts;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.StringJoiner;
+import dev.shunter.core.text.TextJoiner;
 import org.jspecify.annotations.Nullable;
 
 /** The text form of arrays and records. */
@@ -23,8 +23,8 @@ final class CompositeText {
 
   static String format(Type type, List<?> elements, ZoneId timeZone) {
     boolean isArray = type.kind() == TypeKind.ARRAY;
-    StringJoiner joiner =
-        isArray ? new StringJoiner(",", "{", "}") : new StringJoiner(",", "(", ")");
+    TextJoiner joiner =
+        isArray ? new TextJoiner(",", "{", "}") : new TextJoiner(",", "(", ")");
     for (int index = 0; index < elements.size(); index++) {
       Object element = elements.get(index);
       if (element == null) {

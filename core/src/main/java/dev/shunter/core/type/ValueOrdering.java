@@ -1,5 +1,6 @@
 package dev.shunter.core.type;
 
+import dev.shunter.core.concurrent.WorkMeter;
 import dev.shunter.core.datetime.Intervals;
 import dev.shunter.core.json.Jsonb;
 import dev.shunter.core.text.Texts;
@@ -75,14 +76,19 @@ public final class ValueOrdering {
       case BYTEA -> ByteBuffer.wrap((byte[]) value);
       case JSONB -> Jsonb.createKey((String) value);
       case ARRAY, RECORD -> {
-        List<@Nullable Object> keys = new ArrayList<>();
+        WorkMeter.chargeLoop(((List<?>) value).size());
+List<@Nullable Object> keys = new ArrayList<>();
         for (Object element : (List<?>) value) {
           keys.add(
               element == null ? null : normalizeKey(type.getComponentType(keys.size()), element));
         }
         yield keys;
       }
-      default -> value;
+      default -> {
+// The caller hashes and compares the key.
+WorkMeter.chargeLoop(value instanceof String text ? text.length() / 16 : 0);
+yield value;
+}
     };
   }
 
@@ -93,6 +99,7 @@ public final class ValueOrdering {
       char leftUnit = left.charAt(index);
       char rightUnit = right.charAt(index);
       if (leftUnit != rightUnit) {
+WorkMeter.chargeLoop(index / 8);
         boolean isLeftSurrogate = Character.isSurrogate(leftUnit);
         if (isLeftSurrogate != Character.isSurrogate(rightUnit)) {
           return isLeftSurrogate ? 1 : -1;
@@ -100,7 +107,8 @@ public final class ValueOrdering {
         return leftUnit - rightUnit;
       }
     }
-    return left.length() - right.length();
+    WorkMeter.chargeLoop(commonLength / 8);
+return left.length() - right.length();
   }
 
   /** Orders NaN above all other values and equal to itself; the two zeros are equal. */
@@ -123,6 +131,7 @@ public final class ValueOrdering {
     return (left, right) -> {
       List<?> leftElements = (List<?>) left;
       List<?> rightElements = (List<?>) right;
+WorkMeter.chargeLoop(leftElements.size());
       for (int index = 0; index < Math.min(leftElements.size(), rightElements.size()); index++) {
         int order =
             comparators

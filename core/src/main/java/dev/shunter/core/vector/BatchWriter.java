@@ -11,11 +11,13 @@ public final class BatchWriter {
   private final List<Type> types;
   private final BatchSink sink;
   private final VectorBuilder[] builders;
-  private int rowCount;
+  private final int rowLimit;
+private int rowCount;
 
   public BatchWriter(List<Type> types, BatchSink sink) {
     this.types = types;
     this.sink = sink;
+rowLimit = Batch.getTargetRowCount(types.size());
     builders = new VectorBuilder[types.size()];
     createBuilders(FIRST_BATCH_CAPACITY);
   }
@@ -27,9 +29,12 @@ public final class BatchWriter {
 
   /** Completes a row, after one value was appended to every column. */
   public void endRow() {
-    if (++rowCount == Batch.TARGET_ROW_COUNT) {
-      emitBatch();
-      createBuilders(Batch.TARGET_ROW_COUNT);
+    long byteCount = 0;
+for (VectorBuilder builder : builders) { byteCount += builder.getBoxedByteCount(); }
+if (++rowCount == rowLimit || byteCount >= Batch.TARGET_BYTE_COUNT) {
+int capacity = rowCount;
+emitBatch();
+createBuilders(capacity);
     }
   }
 

@@ -17,6 +17,9 @@ public sealed interface Vector permits LongVector, DoubleVector, DecimalVector, 
   /** Returns the first {@code count} of {@code rows}, in that order; row -1 yields NULL. */
   Vector gather(int[] rows, int count);
 
-  /** Estimates the heap size in bytes. */
-  long estimateByteCount();
+  /** Estimates the heap size in bytes, as if no rows shared a value. */
+long estimateByteCount();
+
+/** As {@link #estimateByteCount}, but counts a value once if consecutive rows share it. */
+default long estimateRetainedByteCount() { return estimateByteCount(); }
 }

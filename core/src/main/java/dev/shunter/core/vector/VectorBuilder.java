@@ -24,6 +24,7 @@ public final class VectorBuilder {
   private @Nullable Object[] objects = NO_OBJECTS;
   private boolean @Nullable [] nulls;
   private int decimalScale = -1;
+private long boxedByteCount;
 
   public VectorBuilder(Type type, int initialCapacity) {
     isBoolean = type.kind() == TypeKind.BOOLEAN;
@@ -35,7 +36,10 @@ public final class VectorBuilder {
     return size;
   }
 
-  public void appendNull() {
+  /** Estimates the heap size of the boxed values. Consecutive rows may share one. */
+public long getBoxedByteCount() { return boxedByteCount; }
+
+public void appendNull() {
     int row = addRow();
     if (storage != Storage.OBJECT) {
       if (nulls == null) {
@@ -121,7 +125,8 @@ public final class VectorBuilder {
     }
     int row = addRow();
     objects[row] = value;
-  }
+if (row == 0 || objects[row - 1] != value) { boxedByteCount += ObjectVector.estimateValueByteCount(value); }
+}
 
   private int addRow() {
     if (size == capacity) {

@@ -1,5 +1,6 @@
 package dev.shunter.executor.aggregate;
 
+import dev.shunter.core.type.Type;
 import dev.shunter.core.function.AggregateFunction.Accumulator;
 import dev.shunter.core.function.EvaluationContext;
 import dev.shunter.core.vector.Batch;
@@ -22,24 +23,26 @@ final class CallState {
 
   synchronized void ensureGroupCount(int groupCount) {
     accumulator.ensureGroupCount(groupCount);
+reserveState();
   }
 
   /** Accumulates rows whose first columns are the call's arguments. */
   synchronized void addRows(int[] groupIds, Batch inputs) {
     accumulator.addRows(
         groupIds, inputs.columns().subList(0, call.argumentCount()), inputs.rowCount());
-    long byteCount = accumulator.estimateByteCount();
+reserveState();
+}
+
+private void reserveState() {
+long byteCount = accumulator.estimateByteCount();
     if (byteCount > reservedByteCount) {
       reservation.grow(byteCount - reservedByteCount, "the state of an aggregate function");
       reservedByteCount = byteCount;
     }
   }
 
-  synchronized Vector computeResults(int startGroupId, int endGroupId) {
-    VectorBuilder results = new VectorBuilder(call.outputType(), endGroupId - startGroupId);
-    for (int groupId = startGroupId; groupId < endGroupId; groupId++) {
-      accumulator.appendResult(groupId, results);
-    }
-    return results.build();
-  }
+  /** Appends the result of a group, after all threads have added their rows. */
+void appendResult(int groupId, VectorBuilder output) { accumulator.appendResult(groupId, output); }
+
+Type getOutputType() { return call.outputType(); }
 }

@@ -1,5 +1,7 @@
 package dev.shunter.executor.aggregate;
 
+import dev.shunter.core.vector.BatchWriter;
+import dev.shunter.core.concurrent.WorkMeter;
 import dev.shunter.core.function.EvaluationContext;
 import dev.shunter.core.vector.Batch;
 import dev.shunter.core.vector.BatchSink;
@@ -45,16 +47,18 @@ final class GroupTable {
   /**
    * Returns each row's group id, or {@link KeyIndex#ABSENT} if its group will never be here.
    *
-   * @param ensuresProgress whether an empty table accepts the rows even without memory
+   * @param ensuresProgress whether an empty table accepts the rows even if the query should spill
    */
   int[] assignGroups(Batch keys, boolean ensuresProgress) {
     if (!isFrozen) {
       synchronized (this) {
         if (!isFrozen) {
-          if ((remainingRowCount > 0 && tryReserve(keys.rowCount()))
-              || (ensuresProgress && index.getSize() == 0)) {
-            return addGroups(keys);
-          }
+          if (ensuresProgress && index.getSize() == 0) {
+reservedByteCount = index.estimateByteCount(keys.rowCount());
+reservation.grow(reservedByteCount, "the first groups of an aggregation");
+return addGroups(keys);
+}
+if (remainingRowCount > 0 && tryReserve(keys.rowCount())) { return addGroups(keys); }
           isFrozen = true;
         }
       }
@@ -76,15 +80,29 @@ final class GroupTable {
       while (batchIndex < keyBatches.size() && end - start < Batch.TARGET_ROW_COUNT) {
         end += keyBatches.get(batchIndex++).rowCount();
       }
-      List<Vector> results = new ArrayList<>(calls.size());
-      for (CallState call : calls) {
-        results.add(call.computeResults(start, end));
-      }
-      Batch keys = Batches.concatenate(keyBatches.subList(firstBatchIndex, batchIndex));
-      sink.accept(Batches.appendColumns(keys, results));
-      start = end;
-    }
-  }
+      emitResults(Batches.concatenate(keyBatches.subList(firstBatchIndex, batchIndex)), start, sink);
+start = end;
+}
+}
+
+private void emitResults(Batch keys, int firstGroupId, BatchSink sink) {
+int[] emittedCount = {0};
+BatchWriter writer = new BatchWriter(calls.stream().map(CallState::getOutputType).toList(), results -> {
+int start = emittedCount[0];
+emittedCount[0] += results.rowCount();
+sink.accept(Batches.appendColumns(Batches.sliceRows(keys, start, emittedCount[0]), results.columns()));
+});
+for (int row = 0; row < keys.rowCount(); row++) {
+long byteCount = 0;
+for (int column = 0; column < calls.size(); column++) {
+calls.get(column).appendResult(firstGroupId + row, writer.getColumn(column));
+byteCount += writer.getColumn(column).getBoxedByteCount();
+WorkMeter.requireTemporaryBytes(byteCount);
+}
+writer.endRow();
+}
+writer.finish();
+}
 
   private boolean tryReserve(int addedKeyCount) {
     long byteCount = index.estimateByteCount(addedKeyCount) + keyByteCount;

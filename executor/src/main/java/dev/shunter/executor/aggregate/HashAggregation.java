@@ -1,5 +1,6 @@
 package dev.shunter.executor.aggregate;
 
+import dev.shunter.core.concurrent.WorkMeter;
 import dev.shunter.core.vector.Batch;
 import dev.shunter.core.vector.BatchSink;
 import dev.shunter.core.vector.Vector;
@@ -214,7 +215,8 @@ final class HashAggregation implements AutoCloseable {
 
   private void addRows(
       GroupTable table, int tableIndex, int callIndex, int[] groupIds, Batch inputs) {
-    DeferredRows deferred = deferredRows[callIndex];
+    WorkMeter.chargeLoop(inputs.rowCount());
+DeferredRows deferred = deferredRows[callIndex];
     if (deferred == null) {
       table.getCall(callIndex).addRows(groupIds, inputs);
     } else {

@@ -15,7 +15,8 @@ public final class BatchCoalescer implements BatchSink {
   private final BatchSink sink;
   private List<Batch> pendingBatches = new ArrayList<>();
   private long pendingRowCount;
-  private long seenRowCount;
+  private long pendingByteCount;
+private long seenRowCount;
 
   public BatchCoalescer(BatchSink sink) {
     this.sink = sink;
@@ -26,8 +27,8 @@ public final class BatchCoalescer implements BatchSink {
     pendingBatches.add(batch);
     pendingRowCount += batch.rowCount();
     seenRowCount += batch.rowCount();
-    if (pendingRowCount
-        >= Math.min(Batch.TARGET_ROW_COUNT, seenRowCount / SEEN_ROWS_PER_PENDING_ROW)) {
+    pendingByteCount += batch.estimateByteCount();
+if (pendingByteCount >= Batch.TARGET_BYTE_COUNT || pendingRowCount >= Math.min(Batch.TARGET_ROW_COUNT, seenRowCount / SEEN_ROWS_PER_PENDING_ROW)) {
       flushBatches();
     }
   }
@@ -37,6 +38,7 @@ public final class BatchCoalescer implements BatchSink {
       Batch batch = Batches.concatenate(pendingBatches);
       pendingBatches = new ArrayList<>();
       pendingRowCount = 0;
+pendingByteCount = 0;
       sink.accept(batch);
     }
   }

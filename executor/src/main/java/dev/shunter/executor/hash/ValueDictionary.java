@@ -1,5 +1,6 @@
 package dev.shunter.executor.hash;
 
+import dev.shunter.core.concurrent.WorkMeter;
 import dev.shunter.core.type.Type;
 import dev.shunter.core.type.ValueOrdering;
 import dev.shunter.core.vector.ObjectVector;
@@ -25,7 +26,9 @@ final class ValueDictionary {
   /** Returns each row's code. Unless {@code isAdding}, it only reads, and a new value gets -1. */
   long[] encodeValues(Vector column, int rowCount, boolean isAdding) {
     long[] rowCodes = new long[rowCount];
-    for (int row = 0; row < rowCount; row++) {
+    WorkMeter meter = WorkMeter.getCurrent();
+for (int row = 0; row < rowCount; row++) {
+meter.chargeSteps(4);
       Object value = column.getValue(row);
       if (value != null) {
         Object key = ValueOrdering.normalizeKey(type, value);

@@ -1,5 +1,8 @@
 package dev.shunter.executor.memory;
 
+import dev.shunter.core.error.SqlState;
+import dev.shunter.core.error.SqlException;
+import dev.shunter.core.concurrent.WorkMeter;
 import dev.shunter.core.vector.Batch;
 import dev.shunter.core.vector.BatchSource;
 import dev.shunter.executor.batch.Batches;
@@ -18,19 +21,25 @@ public final class BatchBuffer implements BatchSource, Iterable<Batch> {
   /** The heap size of a batch and its vectors apart from their values, roughly. */
   private static final int BATCH_OVERHEAD_BYTE_COUNT = 128;
 
-  private static final int MAXIMUM_BATCH_BYTE_COUNT = 2 << 20;
+  private static final int MAXIMUM_BATCH_BYTE_COUNT = Batch.TARGET_BYTE_COUNT;
+
+/** An array may refer to one value many times, which encoding it for a disk or a client copies. */
+private static final int MAXIMUM_ROW_BYTE_COUNT = 128 << 20;
+
+/** Encoding needs the block, and a copy while the block grows. */
+private static final int CODEC_COPY_COUNT = 2;
 
   private sealed interface Entry {}
 
   private record MemoryEntry(Batch batch) implements Entry {}
 
-  private record DiskEntry(SpillFile file, long offset, int length) implements Entry {}
+  private record DiskEntry(SpillStream stream, long offset, int length) implements Entry {}
 
   private final QueryResources resources;
   private final Reservation reservation;
   private final List<Entry> entries = new ArrayList<>(2);
   private final IntArrayList rowCounts = new IntArrayList();
-  private @Nullable SpillFile file;
+  private @Nullable SpillStream stream;
   private long rowCount;
   private long byteCount;
 
@@ -48,15 +57,15 @@ public final class BatchBuffer implements BatchSource, Iterable<Batch> {
       addBatch(Batches.sliceRows(batch, batch.rowCount() / 2, batch.rowCount()));
       return;
     }
-    Entry entry;
+    if (batchByteCount > MAXIMUM_ROW_BYTE_COUNT) {
+throw new SqlException(SqlState.PROGRAM_LIMIT_EXCEEDED, "a row takes %d bytes of memory, and the limit is %d".formatted(batchByteCount, MAXIMUM_ROW_BYTE_COUNT));
+}
+Entry entry;
     if (reservation.tryGrow(batchByteCount + BATCH_OVERHEAD_BYTE_COUNT)) {
       entry = new MemoryEntry(batch);
     } else {
-      ByteBuffer block = BatchEncoder.encodeBatch(batch);
-      int length = block.remaining();
-      SpillFile target = openFile();
-      entry = new DiskEntry(target, target.appendBlock(block), length);
-    }
+      entry = writeBatch(batch, batchByteCount);
+}
     synchronized (this) {
       entries.add(entry);
       rowCounts.add(batch.rowCount());
@@ -91,8 +100,10 @@ public final class BatchBuffer implements BatchSource, Iterable<Batch> {
   public Batch readBatch(int index) {
     return switch (entries.get(index)) {
       case MemoryEntry(Batch batch) -> batch;
-      case DiskEntry(SpillFile source, long offset, int length) ->
-          BatchDecoder.decodeBatch(source.readBlock(offset, length));
+      case DiskEntry(SpillStream source, long offset, int length) -> {
+WorkMeter.chargeLoop(length / 16);
+yield BatchDecoder.decodeBatch(source.readBlock(offset, length));
+}
     };
   }
 
@@ -123,16 +134,26 @@ public final class BatchBuffer implements BatchSource, Iterable<Batch> {
   public synchronized void close() {
     entries.clear();
     reservation.close();
-    if (file != null) {
-      file.close();
-      file = null;
+    if (stream != null) {
+      stream.close();
+      stream = null;
     }
   }
 
-  private synchronized SpillFile openFile() {
-    if (file == null) {
-      file = new SpillFile(resources);
+  private DiskEntry writeBatch(Batch batch, long batchByteCount) {
+WorkMeter.chargeLoop(batchByteCount / 16);
+try (Reservation encoding = resources.createReservation()) {
+if (batchByteCount > MAXIMUM_BATCH_BYTE_COUNT) { encoding.grow(CODEC_COPY_COUNT * batchByteCount, "spilling a large row"); }
+ByteBuffer block = BatchEncoder.encodeBatch(batch);
+SpillStream target = openStream();
+return new DiskEntry(target, target.appendBlock(block), block.limit());
+}
+}
+
+private synchronized SpillStream openStream() {
+    if (stream == null) {
+      stream = new SpillStream(resources);
     }
-    return file;
+    return stream;
   }
 }

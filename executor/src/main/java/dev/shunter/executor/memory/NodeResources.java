@@ -1,67 +1,35 @@
 package dev.shunter.executor.memory;
 
-import dev.shunter.core.error.SqlException;
-import dev.shunter.core.error.SqlState;
-import java.io.File;
 import java.nio.file.Path;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 
 /** The memory and spill space that all queries of a node share. Thread-safe. */
 public final class NodeResources {
-  /** The observation log shares the disk, and a node that cannot write it leaves the cluster. */
-  private static final long MAXIMUM_RESERVED_BYTE_COUNT = 512 << 20;
+  /** Bounds the file descriptors, and lets that many threads read or write at once. */
+  private static final int SPILL_FILE_COUNT = 32;
 
-  private final long memoryLimit;
-  private final Path spillDirectory;
-  private final long spillLimit;
-  private final AtomicLong memoryByteCount = new AtomicLong();
-  private final AtomicLong spillByteCount = new AtomicLong();
+  private final BytePool memory;
+  private final BytePool spillSpace;
+  private final List<SpillFile> spillFiles;
+  private final AtomicInteger nextFileIndex = new AtomicInteger();
 
   public NodeResources(long memoryLimit, Path spillDirectory, long spillLimit) {
-    this.memoryLimit = memoryLimit;
-    this.spillDirectory = spillDirectory;
-    this.spillLimit = spillLimit;
+    memory = new BytePool(memoryLimit);
+    spillSpace = new BytePool(spillLimit);
+    spillFiles = Stream.generate(() -> new SpillFile(spillDirectory)).limit(SPILL_FILE_COUNT).toList();
   }
 
-  public long getMemoryByteCount() {
-    return memoryByteCount.get();
-  }
+  public long getMemoryByteCount() { return memory.getByteCount(); }
 
-  public long getSpillByteCount() {
-    return spillByteCount.get();
-  }
+  public long getSpillByteCount() { return spillSpace.getByteCount(); }
 
-  long getMemoryLimit() {
-    return memoryLimit;
-  }
+  BytePool getMemory() { return memory; }
 
-  Path getSpillDirectory() {
-    return spillDirectory;
-  }
+  BytePool getSpillSpace() { return spillSpace; }
 
-  /** Changes the reserved memory by {@code byteCount}, and returns the new total. */
-  long addMemory(long byteCount) {
-    return memoryByteCount.addAndGet(byteCount);
-  }
-
-  void reserveSpillSpace(long byteCount) {
-    File disk = spillDirectory.toFile();
-    long reservedByteCount = Math.min(MAXIMUM_RESERVED_BYTE_COUNT, disk.getTotalSpace() / 4);
-    if (disk.getUsableSpace() - byteCount < reservedByteCount) {
-      throw new SqlException(
-          SqlState.DISK_FULL,
-          "could not write to a temporary file in %s: the disk's last %d bytes are kept free"
-              .formatted(spillDirectory, reservedByteCount));
-    }
-    if (spillByteCount.addAndGet(byteCount) > spillLimit) {
-      releaseSpillSpace(byteCount);
-      throw new SqlException(
-          SqlState.DISK_FULL,
-          "temporary files exceed the node's spill limit of " + spillLimit + " bytes");
-    }
-  }
-
-  void releaseSpillSpace(long byteCount) {
-    spillByteCount.addAndGet(-byteCount);
+  SpillFile chooseSpillFile() {
+    return spillFiles.get(Math.floorMod(nextFileIndex.getAndIncrement(), SPILL_FILE_COUNT));
   }
 }

@@ -18,9 +18,7 @@ public final class Reservation implements AutoCloseable {
     if (addedByteCount > byteLimit - byteCount) {
       return false;
     }
-    if (isGuaranteed(addedByteCount)) {
-      resources.reserveUnconditionally(addedByteCount);
-    } else if (!resources.tryReserve(addedByteCount)) {
+    if (!resources.tryReserve(addedByteCount, byteCount + addedByteCount <= resources.getSmallByteLimit())) {
       return false;
     }
     byteCount += addedByteCount;
@@ -34,8 +32,8 @@ public final class Reservation implements AutoCloseable {
    * @throws SqlException 53200 if the memory is not available
    */
   public synchronized void grow(long addedByteCount, String purpose) {
-    if (addedByteCount <= 0 || isGuaranteed(addedByteCount)) {
-      resources.reserveUnconditionally(addedByteCount);
+    if (addedByteCount <= 0) {
+resources.release(-addedByteCount);
     } else {
       resources.reserveRequired(addedByteCount, purpose);
     }
@@ -61,7 +59,5 @@ public final class Reservation implements AutoCloseable {
     }
   }
 
-  private boolean isGuaranteed(long addedByteCount) {
-    return byteCount + addedByteCount <= resources.getGuaranteedByteCount();
-  }
+  
 }

@@ -2,88 +2,109 @@ package dev.shunter.executor.memory;
 
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
-import java.io.EOFException;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.io.File;
 import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
+import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * An append-only temporary file. It is unlinked when it is opened, so not even a crash leaves it
- * behind. Thread-safe.
+ * A temporary file whose pages any number of queries share. It is open only while a page is in use,
+ * and unlinked when it is opened, so not even a crash leaves it behind. Thread-safe.
  */
-final class SpillFile implements AutoCloseable {
+final class SpillFile {
+  static final int PAGE_BYTE_COUNT = 4096;
+
+  /** The observation log shares the disk, and a node that cannot write it leaves the cluster. */
+  private static final long MAXIMUM_RESERVED_BYTE_COUNT = 512 << 20;
+
   private static final Logger LOGGER = LoggerFactory.getLogger(SpillFile.class);
 
-  private final QueryResources resources;
-  private final FileChannel channel;
-  private final AtomicLong size = new AtomicLong();
+  private final Path directory;
+  private final BitSet usedPages = new BitSet();
+  private int firstFreePage;
 
-  SpillFile(QueryResources resources) {
-    this.resources = resources;
+  /** Not a channel, which one interrupted thread would close for all queries. */
+  private @Nullable RandomAccessFile file;
+
+  SpillFile(Path directory) { this.directory = directory; }
+
+  /** Appends the numbers of {@code count} free pages to {@code pages}. */
+  synchronized void allocatePages(int count, IntList pages) {
     try {
-      Path directory = Files.createDirectories(resources.getNode().getSpillDirectory());
-      channel =
-          FileChannel.open(
-              Files.createTempFile(directory, "spill", null),
-              StandardOpenOption.READ,
-              StandardOpenOption.WRITE,
-              StandardOpenOption.DELETE_ON_CLOSE);
+      openFile();
     } catch (IOException exception) {
       throw createError(SqlState.IO_ERROR, "create", exception);
     }
+    File disk = directory.toFile();
+    long remainingByteCount = disk.getUsableSpace() - (long) count * PAGE_BYTE_COUNT;
+    if (remainingByteCount < MAXIMUM_RESERVED_BYTE_COUNT && remainingByteCount < disk.getTotalSpace() / 4) {
+      throw new SqlException(SqlState.DISK_FULL, "could not write to a temporary file in " + directory + ": the rest of the disk is reserved for observations");
+    }
+    for (int index = 0; index < count; index++) {
+      int page = usedPages.nextClearBit(firstFreePage);
+      usedPages.set(page);
+      pages.add(page);
+      firstFreePage = page + 1;
+    }
   }
 
-  /** Writes the remaining bytes of {@code block} and returns their offset. */
-  long appendBlock(ByteBuffer block) {
-    int length = block.remaining();
-    resources.getNode().reserveSpillSpace(length);
-    resources.addSpilledBytes(length);
-    long offset = size.getAndAdd(length);
+  /** Frees {@code pages}, and returns the space after the last used page to the file system. */
+  synchronized void freePages(IntList pages) {
+    int oldPageCount = usedPages.length();
+    for (int index = 0; index < pages.size(); index++) {
+      usedPages.clear(pages.getInt(index));
+      firstFreePage = Math.min(firstFreePage, pages.getInt(index));
+    }
+    RandomAccessFile openFile = file;
     try {
-      while (block.hasRemaining()) {
-        channel.write(block, offset + length - block.remaining());
+      if (openFile != null && usedPages.isEmpty()) {
+        file = null;
+        openFile.close();
+      } else if (openFile != null && usedPages.length() < oldPageCount) {
+        openFile.setLength((long) usedPages.length() * PAGE_BYTE_COUNT);
       }
+    } catch (IOException exception) {
+      LOGGER.warn("Could not shrink a spill file", exception);
+    }
+  }
+
+  synchronized void writeBytes(long position, byte[] bytes, int offset, int length) {
+    try {
+      openFile().seek(position);
+      openFile().write(bytes, offset, length);
     } catch (IOException exception) {
       throw createError(SqlState.DISK_FULL, "write to", exception);
     }
-    return offset;
   }
 
-  ByteBuffer readBlock(long offset, int length) {
-    ByteBuffer block = ByteBuffer.allocate(length);
+  synchronized void readBytes(long position, byte[] bytes, int offset, int length) {
     try {
-      while (block.hasRemaining()) {
-        if (channel.read(block, offset + block.position()) < 0) {
-          throw new EOFException("the file ends before offset " + (offset + length));
-        }
-      }
+      openFile().seek(position);
+      openFile().readFully(bytes, offset, length);
     } catch (IOException exception) {
       throw createError(SqlState.IO_ERROR, "read from", exception);
     }
-    return block.flip();
   }
 
-  @Override
-  public void close() {
-    resources.getNode().releaseSpillSpace(size.getAndSet(0));
-    try {
-      channel.close();
-    } catch (IOException exception) {
-      LOGGER.warn("Could not close a spill file", exception);
+  private RandomAccessFile openFile() throws IOException {
+    if (file == null) {
+      Path path = Files.createTempFile(Files.createDirectories(directory), "spill", null);
+      try {
+        file = new RandomAccessFile(path.toFile(), "rw");
+      } finally {
+        Files.delete(path);
+      }
     }
+    return file;
   }
 
   private SqlException createError(SqlState state, String action, IOException cause) {
-    return new SqlException(
-        state,
-        "could not %s a temporary file in %s: %s"
-            .formatted(action, resources.getNode().getSpillDirectory(), cause.getMessage()),
-        cause);
+    return new SqlException(state, "could not %s a temporary file in %s: %s".formatted(action, directory, cause.getMessage()), cause);
   }
 }

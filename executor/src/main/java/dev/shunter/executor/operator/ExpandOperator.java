@@ -1,5 +1,7 @@
 package dev.shunter.executor.operator;
 
+import dev.shunter.core.expression.ValueBudget;
+import dev.shunter.core.concurrent.WorkMeter;
 import dev.shunter.core.expression.Column;
 import dev.shunter.core.expression.CompiledExpression;
 import dev.shunter.core.expression.ExpressionCompiler;
@@ -23,7 +25,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Appends the rows of set-returning functions to each input row. */
 public final class ExpandOperator implements Operator {
-  private final Expand expand;
+  private static final int CALL_STEP_COUNT = 256;
+
+private final Expand expand;
   private final CompiledNode input;
   private final boolean isOrdered;
   private final List<Type> outputTypes;
@@ -57,12 +61,24 @@ public final class ExpandOperator implements Operator {
   }
 
   private void expandBatch(Batch batch, EvaluationContext context, BatchSink sink) {
-    List<List<Vector>> argumentColumns = new ArrayList<>();
-    for (List<CompiledExpression> expressions : arguments) {
-      argumentColumns.add(
-          expressions.stream().map(expression -> expression.evaluate(batch, context)).toList());
-    }
-    BatchWriter writer = new BatchWriter(outputTypes, sink);
+    try (ValueBudget budget = new ValueBudget()) {
+List<List<Vector>> argumentColumns = new ArrayList<>();
+for (List<CompiledExpression> expressions : arguments) {
+List<Vector> columns = new ArrayList<>();
+for (CompiledExpression expression : expressions) {
+columns.add(expression.evaluate(batch, context));
+if (!batch.columns().contains(columns.getLast())) { budget.chargeBytes(columns.getLast().estimateRetainedByteCount()); }
+}
+argumentColumns.add(columns);
+}
+generateRows(batch, argumentColumns, context, sink);
+}
+}
+
+
+
+private void generateRows(Batch batch, List<List<Vector>> argumentColumns, EvaluationContext context, BatchSink sink) {
+    BatchWriter writer = new BatchWriter(outputTypes, output -> { WorkMeter.getCurrent().checkLimits(); sink.accept(output); });
     for (int row = 0; row < batch.rowCount(); row++) {
       List<Iterator<@Nullable Object[]>> iterators = new ArrayList<>();
       for (List<Vector> columns : argumentColumns) {
@@ -73,7 +89,8 @@ public final class ExpandOperator implements Operator {
         Generator generator = expand.generators().get(iterators.size());
         iterators.add(generator.function().generateRows(values, context));
       }
-      long ordinal = 0;
+      WorkMeter.chargeLoop(CALL_STEP_COUNT);
+long ordinal = 0;
       while (hasNextRow(iterators)) {
         writeRow(writer, batch, row, iterators, ++ordinal);
       }

@@ -1,5 +1,6 @@
 package dev.shunter.executor.operator;
 
+import dev.shunter.core.concurrent.WorkMeter;
 import dev.shunter.core.vector.Batch;
 import dev.shunter.core.vector.BatchSink;
 import dev.shunter.executor.runtime.Branch;
@@ -49,13 +50,17 @@ public record RemoteOperator(
     Dispatcher.dispatchTasks(
         scope,
         isOrdered,
-        dispatcher ->
-            scope
-                .run()
-                .getFragmentRunner()
-                .runFragment(
-                    fragmentIndex, inputs, scope, batch -> dispatcher.submitBatch(batch, sink)));
-  }
+        dispatcher -> WorkMeter.getCurrent().runBlocking(() -> scope.run().getFragmentRunner().runFragment(fragmentIndex, inputs, scope, batch -> submitBatch(scope, dispatcher, batch, sink))));
+}
+
+/** Runs on any thread of the connector. */
+private static void submitBatch(Scope scope, Dispatcher dispatcher, Batch batch, BatchSink sink) {
+scope.run().getAccount().runTask(() -> dispatcher.submitBatch(batch, sink));
+if (batch.rowCount() >= Batch.TARGET_ROW_COUNT) {
+// A connector that always has data to decode would keep its carrier.
+Thread.yield();
+}
+}
 
   private static FragmentInputs finishInputs(
       List<KeyCollector> keyCollectors, List<TableCollector> tableCollectors) {

@@ -64,7 +64,7 @@ public record Branch(long fragmentMask, Runnable work) {
       Thread.startVirtualThread(
           () -> {
             try {
-              run.runBusy(() -> branch.runCatching(run, failure));
+              run.runBusy(() -> run.getAccount().runTask(() -> branch.runCatching(run, failure)));
             } finally {
               finishedThreads.release();
             }

@@ -1,5 +1,6 @@
 package dev.shunter.executor.runtime;
 
+import dev.shunter.core.concurrent.WorkMeter;
 import dev.shunter.core.expression.Column;
 import dev.shunter.core.vector.Batch;
 import dev.shunter.core.vector.BatchSink;
@@ -26,12 +27,9 @@ public record CompiledNode(
         batch -> {
           if (batch.rowCount() > 0) {
             counters.addRows(nodeIndex, batch.rowCount());
-            scope.checkRunning();
-            sink.accept(batch);
-            // Virtual threads are not preempted, and look-ups need the carrier.
-            if (batch.rowCount() >= Batch.TARGET_ROW_COUNT && Thread.currentThread().isVirtual()) {
-              Thread.yield();
-            }
+            WorkMeter.chargeLoop(batch.rowCount() * (1L + columns.size()));
+scope.checkRunning();
+sink.accept(batch);
           }
         });
     counters.recordCompletion(nodeIndex);

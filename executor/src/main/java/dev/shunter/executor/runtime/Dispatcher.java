@@ -9,14 +9,13 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs the tasks of one producer: on its own thread while they are few, and then on the workers
- * with a bounded number in flight. A worker runs its subtasks itself, so it never waits for the
- * pool. Used by one thread at a time.
+ * Runs the tasks of one producer: on its own thread while they are few, and then on worker threads that queue for the CPU, with a bounded number in flight. A worker runs its subtasks itself. Used by one thread at a time.
  */
 public final class Dispatcher {
   private static final int INLINE_ROW_LIMIT = 4 * Batch.TARGET_ROW_COUNT;
 
   private static final int MAXIMUM_QUEUED_BYTE_COUNT = 32 << 20;
+private static final ScopedValue<Boolean> IS_WORKER = ScopedValue.newInstance();
 
   private final Scope scope;
   private final int taskLimit;
@@ -38,7 +37,7 @@ public final class Dispatcher {
 
   /** Calls {@code producer} and waits for its tasks, with at most {@code taskLimit} on workers. */
   public static void dispatchTasks(Scope scope, int taskLimit, Consumer<Dispatcher> producer) {
-    Dispatcher dispatcher = new Dispatcher(scope, WorkerPool.isWorkerThread() ? 0 : taskLimit);
+    Dispatcher dispatcher = new Dispatcher(scope, IS_WORKER.isBound() ? 0 : taskLimit);
     try {
       producer.accept(dispatcher);
     } catch (RuntimeException | Error error) {
@@ -97,9 +96,9 @@ public final class Dispatcher {
       permits = new Semaphore(taskLimit);
     }
     Semaphore taskPermits = permits;
-    scope.run().runIdle(taskPermits::acquireUninterruptibly);
+    if (!taskPermits.tryAcquire()) { scope.run().runIdle(taskPermits::acquireUninterruptibly); }
     try {
-      scope.run().getWorkers().executeTask(() -> runOnWorker(task, taskPermits));
+      Thread.startVirtualThread(() -> ScopedValue.where(IS_WORKER, true).run(() -> runOnWorker(task, taskPermits)));
     } catch (RuntimeException | Error error) {
       taskPermits.release();
       throw error;
@@ -113,7 +112,7 @@ public final class Dispatcher {
   private void runOnWorker(Runnable task, Semaphore taskPermits) {
     try {
       if (taskFailure == null) {
-        scope.run().runBusy(task);
+        scope.run().runBusy(() -> new ThreadMeter(scope.run().getAccount()).runQueued(task));
       }
     } catch (RuntimeException | Error error) {
       taskFailure = scope.run().reportFailure(error);

@@ -1,5 +1,6 @@
 package dev.shunter.executor.runtime;
 
+import dev.shunter.core.concurrent.WorkMeter;
 import dev.shunter.core.concurrent.CancellationToken;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
@@ -11,9 +12,7 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /** The state that all operators of one run share. Thread-safe. */
 public final class RunContext {
-  private final QueryResources resources;
-  private final WorkerPool workers;
-  private final CancellationToken failure;
+  private final WorkAccount account;
   private final FragmentRunner fragmentRunner;
   private final long[] prerequisiteMasks;
   private final NodeCounters nodeCounters;
@@ -22,19 +21,15 @@ public final class RunContext {
   /**
    * Creates the context of a run.
    *
-   * @param failure cancelled with the first error of any thread
+   * @param account its token is cancelled with the first error of any thread
    * @param prerequisiteMasks for each bit of a fragment mask, the fragments that its inputs need
    */
   public RunContext(
-      QueryResources resources,
-      WorkerPool workers,
-      CancellationToken failure,
+      WorkAccount account,
       FragmentRunner fragmentRunner,
       long[] prerequisiteMasks,
       NodeCounters nodeCounters) {
-    this.resources = resources;
-    this.workers = workers;
-    this.failure = failure;
+    this.account = account;
     this.fragmentRunner = fragmentRunner;
     this.prerequisiteMasks = prerequisiteMasks;
     this.nodeCounters = nodeCounters;
@@ -44,13 +39,15 @@ public final class RunContext {
     return fragmentRunner;
   }
 
-  public int getWorkerCount() {
-    return workers.getThreadCount();
+  public WorkAccount getAccount() { return account; }
+
+public int getWorkerCount() {
+    return account.getSite().getSlotCount();
   }
 
   /** Returns the elapsed time of all threads of the run, minus the time that they waited. */
   public long getBusyNanos() {
-    return Math.max(0, busyNanos.get());
+    return Math.max(0, busyNanos.get() - account.getQueuedNanos());
   }
 
   /** Stops the subtree of {@code flag}, including statements that have returned no row yet. */
@@ -91,7 +88,7 @@ public final class RunContext {
               new SqlException(SqlState.STATEMENT_TOO_COMPLEX, "stack depth limit exceeded", error);
           default -> new SqlException(SqlState.INTERNAL_ERROR, "internal error: " + error, error);
         };
-    failure.cancel(exception);
+    getFailure().cancel(exception);
     return exception;
   }
 
@@ -114,25 +111,23 @@ public final class RunContext {
           public void abortStoppedStatements() {}
         };
     return new RunContext(
-        resources, workers, failure, replay, new long[1], new NodeCounters(nodeCount));
+        account, replay, new long[1], new NodeCounters(nodeCount));
   }
 
   void runIdle(Runnable wait) {
     long startNanos = System.nanoTime();
-    wait.run();
+    WorkMeter.getCurrent().runBlocking(wait);
     addIdleNanos(System.nanoTime() - startNanos);
   }
 
   QueryResources getResources() {
-    return resources;
+    return account.getResources();
   }
 
-  WorkerPool getWorkers() {
-    return workers;
-  }
+  
 
   CancellationToken getFailure() {
-    return failure;
+    return account.getCancellation();
   }
 
   NodeCounters getNodeCounters() {

@@ -1,5 +1,6 @@
 package dev.shunter.executor.runtime;
 
+import dev.shunter.core.concurrent.WorkMeter;
 import dev.shunter.core.function.EvaluationContext;
 import dev.shunter.executor.memory.QueryResources;
 import java.util.ArrayList;
@@ -16,13 +17,16 @@ public record Scope(
     EvaluationContext context,
     StopFlag stopFlag,
     @Nullable SharedRelation relations) {
-  public QueryResources getResources() {
+  private static final int BATCH_STEP_COUNT = 512;
+
+public QueryResources getResources() {
     return run.getResources();
   }
 
-  /** Throws the run's failure, or the {@link StopSignal} of this subtree, if there is one. */
-  public void checkRunning() {
-    run.getFailure().throwIfCancelled();
+  /** Throws the run's failure, or the {@link StopSignal} of this subtree, if there is one. May wait for the CPU, so a loop calls it about once per batch. */
+public void checkRunning() {
+WorkMeter.getCurrent().chargeSteps(BATCH_STEP_COUNT);
+run.getFailure().throwIfCancelled();
     StopSignal signal = stopFlag.findSignal();
     if (signal != null) {
       throw signal;

@@ -1,5 +1,6 @@
 package dev.shunter.executor.sort;
 
+import dev.shunter.core.concurrent.WorkMeter;
 import dev.shunter.core.type.ValueOrdering;
 import dev.shunter.core.vector.Batch;
 import dev.shunter.core.vector.DecimalVector;
@@ -28,7 +29,8 @@ final class BatchSorter {
 
   private final RowOrdering ordering;
   private final Batch batch;
-  private final int[] rows;
+  private final WorkMeter meter = WorkMeter.getCurrent();
+private final int[] rows;
   private final int rowBitCount;
   private final long[] @Nullable [] columnCodes;
 
@@ -55,8 +57,9 @@ final class BatchSorter {
     if (end - start < 2 || keyIndex == columnCodes.length) {
       return;
     }
-    SortColumn key = ordering.columns().get(keyIndex);
-    boolean isBoxed = batch.getColumn(key.index()) instanceof ObjectVector;
+    meter.chargeSteps(4L * (end - start));
+SortColumn key = ordering.columns().get(keyIndex);
+boolean isBoxed = batch.getColumn(key.index()) instanceof ObjectVector;
     if (end - start <= (isBoxed ? COMPARED_OBJECT_LIMIT : COMPARED_NUMBER_LIMIT)) {
       IntArrays.mergeSort(
           rows, start, end, (left, right) -> ordering.compareRows(batch, left, batch, right));
@@ -143,7 +146,8 @@ final class BatchSorter {
     List<Object> distinctValues = new ArrayList<>();
     long[] codes = new long[rows.length];
     for (int row = 0; row < codes.length; row++) {
-      Object value = column.getValue(row);
+      meter.chargeSteps(4);
+Object value = column.getValue(row);
       if (value != null) {
         int id =
             valueIds.computeIfAbsent(
@@ -158,8 +162,7 @@ final class BatchSorter {
     Arrays.setAll(sortedIds, id -> id);
     IntArrays.mergeSort(
         sortedIds,
-        (left, right) ->
-            key.comparator().compare(distinctValues.get(left), distinctValues.get(right)));
+        (left, right) -> { meter.chargeSteps(4); return key.comparator().compare(distinctValues.get(left), distinctValues.get(right)); });
     int[] ranks = new int[sortedIds.length + 1];
     for (int rank = 0; rank < sortedIds.length; rank++) {
       ranks[sortedIds[rank]] = rank;

@@ -19,7 +19,7 @@ import java.util.List;
 final class ExternalSorter implements RowSorter {
   private static final long MAXIMUM_RUN_BYTE_COUNT = 32 << 20;
   private static final int MAXIMUM_MERGED_RUN_COUNT = 512;
-  private static final int SHORT_PAGES_PER_BATCH = 4;
+  
 
   private static final class RunCursor {
     private final Iterator<Batch> batches;
@@ -31,9 +31,7 @@ final class ExternalSorter implements RowSorter {
       batch = batches.next();
     }
 
-    boolean isAtEndOfShortPage() {
-      return row + 1 == batch.rowCount() && batch.rowCount() < Batch.TARGET_ROW_COUNT;
-    }
+    
 
     boolean advanceRow() {
       if (++row == batch.rowCount() && batches.hasNext()) {
@@ -138,18 +136,14 @@ final class ExternalSorter implements RowSorter {
           sink.accept(batch);
         };
     BatchWriter writer = new BatchWriter(types, checkedSink);
-    int shortPageCount = 0;
+    
     while (!heap.isEmpty()) {
       RunCursor cursor = heap.first();
       for (int column = 0; column < types.size(); column++) {
         writer.getColumn(column).appendFrom(cursor.batch.getColumn(column), cursor.row);
       }
       writer.endRow();
-      // Wide rows come in short pages, and a full batch of them would not fit in memory.
-      if (cursor.isAtEndOfShortPage() && ++shortPageCount % SHORT_PAGES_PER_BATCH == 0) {
-        writer.finish();
-        writer = new BatchWriter(types, checkedSink);
-      }
+      
       if (cursor.advanceRow()) {
         heap.changed();
       } else {

@@ -22,6 +22,7 @@ final class TopRowSorter implements RowSorter {
   private final Reservation reservation;
   private final List<Batch> candidates = new ArrayList<>();
   private int candidateCount;
+private long candidateByteCount;
   private volatile @Nullable Batch threshold;
 
   TopRowSorter(Scope scope, RowOrdering ordering, int rowLimit) {
@@ -38,7 +39,7 @@ final class TopRowSorter implements RowSorter {
     }
     synchronized (this) {
       addCandidates(accepted);
-      if (candidateCount >= Math.max(2 * rowLimit, Batch.TARGET_ROW_COUNT / 4)) {
+      if (candidateCount >= 2 * rowLimit && (candidateCount >= Batch.TARGET_ROW_COUNT / 4 || candidateByteCount >= Batch.TARGET_BYTE_COUNT)) {
         Batch topRows = takeTopRows();
         addCandidates(topRows);
         threshold = Batches.sliceRows(topRows, rowLimit - 1, rowLimit);
@@ -74,7 +75,8 @@ final class TopRowSorter implements RowSorter {
   }
 
   private void addCandidates(Batch batch) {
-    reservation.grow(batch.estimateByteCount(), "the rows of a top-N sort");
+    candidateByteCount += batch.estimateByteCount();
+reservation.resize(candidateByteCount, "the rows of a top-N sort");
     candidates.add(batch);
     candidateCount += batch.rowCount();
   }
@@ -83,6 +85,7 @@ final class TopRowSorter implements RowSorter {
     Batch batch = Batches.concatenate(candidates);
     candidates.clear();
     candidateCount = 0;
+candidateByteCount = 0;
     reservation.close();
     return batch.gather(ordering.sortRows(batch), Math.min(rowLimit, batch.rowCount()));
   }

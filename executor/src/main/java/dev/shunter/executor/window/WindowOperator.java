@@ -1,5 +1,6 @@
 package dev.shunter.executor.window;
 
+import dev.shunter.core.concurrent.WorkMeter;
 import dev.shunter.core.plan.PlanNode.Window;
 import dev.shunter.core.plan.SortKey;
 import dev.shunter.core.type.Type;
@@ -21,6 +22,7 @@ import java.util.List;
 /** Sorts its input by partition and ordering, and appends window functions. */
 public final class WindowOperator implements Operator {
   private static final int TASK_ROW_COUNT = 8 * Batch.TARGET_ROW_COUNT;
+private static final int RESULT_STEP_COUNT = 16;
 
   private final CompiledNode input;
   private final boolean isOrdered;
@@ -96,7 +98,7 @@ public final class WindowOperator implements Operator {
       PageCursor cursor = new PageCursor(rows, page -> page);
       for (int row = start; row < end; row = position.row + 1) {
         int pageRow = cursor.seekRow(row);
-        int rowCount = Math.min(cursor.getPage().rowCount() - pageRow, end - row);
+        int rowCount = Math.min(Math.min(cursor.getPage().rowCount() - pageRow, end - row), Batch.getTargetRowCount(functions.size()));
         Batch page = Batches.sliceRows(cursor.getPage(), pageRow, pageRow + rowCount);
         sink.accept(evaluatePage(page, position, evaluators));
       }
@@ -105,17 +107,25 @@ public final class WindowOperator implements Operator {
     }
   }
 
-  private Batch evaluatePage(Batch page, RowPosition position, List<WindowEvaluator> evaluators) {
+  /** Evaluates the first rows of {@code page}, until their results fill a batch. */
+private Batch evaluatePage(Batch page, RowPosition position, List<WindowEvaluator> evaluators) {
     List<VectorBuilder> outputs = new ArrayList<>(functions.size());
     for (WindowFunction function : functions) {
       outputs.add(new VectorBuilder(function.getOutputType(), page.rowCount()));
     }
-    for (int row = 0; row < page.rowCount(); row++) {
-      position.advanceRow(page, row);
-      for (int index = 0; index < outputs.size(); index++) {
-        evaluators.get(index).appendResult(position, outputs.get(index));
-      }
-    }
-    return Batches.appendColumns(page, outputs.stream().map(VectorBuilder::build).toList());
+    WorkMeter meter = WorkMeter.getCurrent();
+int rowCount = 0;
+long byteCount = 0;
+while (rowCount < page.rowCount() && byteCount < Batch.TARGET_BYTE_COUNT) {
+position.advanceRow(page, rowCount++);
+byteCount = 0;
+for (int index = 0; index < outputs.size(); index++) {
+evaluators.get(index).appendResult(position, outputs.get(index));
+byteCount += outputs.get(index).getBoxedByteCount();
+WorkMeter.requireTemporaryBytes(byteCount);
+meter.chargeSteps(RESULT_STEP_COUNT);
+}
+}
+return Batches.appendColumns(Batches.sliceRows(page, 0, rowCount), outputs.stream().map(VectorBuilder::build).toList());
   }
 }

@@ -71,9 +71,9 @@ public final class ProbeQueries {
   }
 
   /** Reads the first rows of the probed columns. */
-  public static LogicalQuery createSample(Table table) {
+  public static LogicalQuery createSample(Table table, int rowCount) {
     return createQuery(
-        table, limitRows(createScan(table, listProbedColumns(table)), SAMPLE_ROW_COUNT));
+        table, limitRows(createScan(table, listProbedColumns(table)), rowCount));
   }
 
   /** Returns the values of a column, each with its row count. */

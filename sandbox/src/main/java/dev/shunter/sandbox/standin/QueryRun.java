@@ -160,7 +160,7 @@ final class QueryRun implements BatchSource {
             costMicros +=
                 profile.computeMicros(
                     WorkUnit.TRANSFERRED_VALUE, (double) batch.rowCount() * columns.size());
-            if (batch.rowCount() == Batch.TARGET_ROW_COUNT) {
+            if (batch.isFull()) {
               waitForModelledTime();
             }
             channel.add(batch);

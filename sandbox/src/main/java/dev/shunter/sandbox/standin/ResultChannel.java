@@ -30,7 +30,7 @@ final class ResultChannel implements Iterator<Batch> {
           throwIfFailed();
           batches.add(batch);
           // A partial batch is the last one, and is released by markFinished.
-          if (batch.rowCount() == Batch.TARGET_ROW_COUNT) {
+          if (batch.isFull()) {
             change.signalAll();
           }
         });

@@ -1,5 +1,6 @@
 package dev.shunter.core.expression.evaluator;
 
+import dev.shunter.core.concurrent.WorkMeter;
 import static java.util.Objects.requireNonNull;
 
 import com.github.benmanes.caffeine.cache.Cache;
@@ -77,7 +78,7 @@ final class ArrayComparisonEvaluator implements Evaluator {
     int count = Math.max(values.size(), arrays.size());
     VectorBuilder results = new VectorBuilder(Type.BOOLEAN, count);
     for (int row = 0; row < count; row++) {
-      selection.context().cancellation().throwIfCancelled();
+      selection.chargeRow();
       results.appendValue(
           arrays.getValue(row & Operands.getMask(arrays)) instanceof List<?> array
               ? search(values.getValue(row & Operands.getMask(values)), array)
@@ -87,7 +88,8 @@ final class ArrayComparisonEvaluator implements Evaluator {
   }
 
   private @Nullable Boolean search(@Nullable Object value, List<?> array) {
-    boolean hasUnknown = false;
+    WorkMeter.chargeLoop(array.size());
+boolean hasUnknown = false;
     for (Object element : array) {
       if (value == null || element == null) {
         hasUnknown = true;

@@ -1,5 +1,6 @@
 package dev.shunter.core.expression.evaluator;
 
+import dev.shunter.core.concurrent.WorkMeter;
 import dev.shunter.core.function.EvaluationContext;
 import dev.shunter.core.function.FunctionDefinitions;
 import dev.shunter.core.type.Type;
@@ -46,14 +47,18 @@ record CallEvaluator(
     boolean isBoxed = type.kind().getStorage() == Storage.OBJECT;
 
     for (int row = 0; row < count; row++) {
-      context.cancellation().throwIfCancelled();
+      selection.chargeRow();
       boolean hasNull = false;
+long inputByteCount = 0;
       for (int index = 0; index < inputs.length; index++) {
         if (row < inputs[index].size()) {
           values[index] = inputs[index].getValue(row);
         }
         hasNull |= values[index] == null;
-      }
+inputByteCount += estimateWorkingByteCount(values[index]);
+}
+WorkMeter.requireTemporaryBytes(inputByteCount);
+WorkMeter.chargeLoop(inputByteCount / 16);
       Object result = hasNull && isStrict ? null : body.apply(values, context);
       if (isBoxed) {
         selection.budget().charge(result);
@@ -61,5 +66,12 @@ record CallEvaluator(
       results.appendValue(result);
     }
     return results.build();
-  }
+}
+
+/** Estimates the copies that a function makes of an argument, such as an array of code points. */
+private static long estimateWorkingByteCount(@Nullable Object argument) {
+if (argument instanceof String text) { return 6L * text.length(); }
+if (argument instanceof byte[] bytes) { return 6L * bytes.length; }
+return argument instanceof List<?> elements ? 8L * elements.size() : 0;
+}
 }

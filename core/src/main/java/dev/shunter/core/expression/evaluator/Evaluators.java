@@ -1,5 +1,6 @@
 package dev.shunter.core.expression.evaluator;
 
+import dev.shunter.core.expression.ValueBudget;
 import dev.shunter.core.expression.Column;
 import dev.shunter.core.expression.CompiledExpression;
 import dev.shunter.core.expression.Expression;
@@ -162,13 +163,21 @@ public final class Evaluators {
       if (rowCount == 0) {
         return new VectorBuilder(type, 0).build();
       }
-      Vector result = evaluator.evaluate(new Selection(batch, context));
-      return result.size() == rowCount ? result : result.gather(new int[rowCount], rowCount);
+      try (ValueBudget budget = new ValueBudget()) {
+Vector result = evaluator.evaluate(new Selection(batch, context, budget));
+return result.size() == rowCount ? result : result.gather(new int[rowCount], rowCount);
+}
     }
 
     @Override
     public Batch filter(Batch batch, EvaluationContext context) {
-      Selection selection = new Selection(batch, context);
+      try (ValueBudget budget = new ValueBudget()) {
+return filterRows(batch, new Selection(batch, context, budget));
+}
+}
+
+private Batch filterRows(Batch batch, Selection allRows) {
+Selection selection = allRows;
       int[] positions = new int[batch.rowCount()];
       for (int index = 0; index < conjuncts.size() && selection.count() > 0; index++) {
         LongVector condition = (LongVector) conjuncts.get(index).evaluate(selection);

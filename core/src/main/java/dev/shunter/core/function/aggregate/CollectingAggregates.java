@@ -1,5 +1,7 @@
 package dev.shunter.core.function.aggregate;
 
+import dev.shunter.core.text.TextJoiner;
+import dev.shunter.core.concurrent.WorkMeter;
 import static dev.shunter.core.error.SqlState.NUMERIC_VALUE_OUT_OF_RANGE;
 
 import dev.shunter.core.datetime.Intervals;
@@ -64,7 +66,7 @@ public final class CollectingAggregates {
           type + "_object_agg(any, any) " + type,
           0,
           (columns, types, context) -> {
-            List<String> members = new ArrayList<>();
+            TextJoiner members = new TextJoiner(", ", "{ ", " }");
             for (int row = 0; row < columns.getFirst().size(); row++) {
               members.add(
                   JsonWriter.formatKey(
@@ -72,7 +74,7 @@ public final class CollectingAggregates {
                       + " : "
                       + JsonWriter.format(types.get(1), columns.get(1).get(row), context));
             }
-            return normalization.apply("{ " + Texts.join(members, ", ") + " }");
+            return normalization.apply(members.toString());
           });
     }
     define(
@@ -124,12 +126,12 @@ public final class CollectingAggregates {
 
   private static String formatJsonArray(
       List<@Nullable Object> values, Type type, EvaluationContext context) {
-    List<String> elements = new ArrayList<>();
+    TextJoiner elements = new TextJoiner(", ", "[", "]");
     for (Object value : values) {
       boolean startsLine = !elements.isEmpty() && value instanceof List;
       elements.add((startsLine ? "\n " : "") + JsonWriter.format(type, value, context));
     }
-    return "[" + Texts.join(elements, ", ") + "]";
+    return elements.toString();
   }
 
   /** Returns the first of the longest runs of equal values. */
@@ -217,12 +219,13 @@ public final class CollectingAggregates {
       for (int index = 0; index < arguments.length; index++) {
         List<@Nullable Object> column = columns.get(index);
         // Delimiters and fractions repeat in every row; share one instance of them.
-        boolean isRepeated =
-            !column.isEmpty() && Objects.equals(column.getLast(), arguments[index]);
-        column.add(isRepeated ? column.getLast() : arguments[index]);
-        byteCount += 6 + (isRepeated ? 0 : ObjectVector.estimateValueByteCount(arguments[index]));
-      }
-      return byteCount;
+boolean isRepeated = !column.isEmpty() && Objects.equals(column.getLast(), arguments[index]);
+column.add(isRepeated ? column.getLast() : arguments[index]);
+long valueByteCount = ObjectVector.estimateValueByteCount(arguments[index]);
+WorkMeter.chargeLoop(valueByteCount / 64);
+byteCount += 6 + (isRepeated ? 0 : valueByteCount);
+}
+return byteCount;
     }
 
     @Override

@@ -1,5 +1,6 @@
 package dev.shunter.core.function.builtin;
 
+import dev.shunter.core.text.TextJoiner;
 import static dev.shunter.core.error.SqlState.ARRAY_SUBSCRIPT_ERROR;
 import static dev.shunter.core.error.SqlState.UNDEFINED_FUNCTION;
 
@@ -248,8 +249,8 @@ final class ArrayFunctions {
                         && values[1] instanceof String separator)) {
                       return null;
                     }
-                    List<String> parts = new ArrayList<>();
-                    for (Object element : array) {
+                    TextJoiner parts = new TextJoiner(separator, "", "");
+for (Object element : array) {
                       if (element != null) {
                         parts.add(
                             Casts.formatValue(types.getFirst().getElementType(), element, context));
@@ -257,7 +258,7 @@ final class ArrayFunctions {
                         parts.add(nullText);
                       }
                     }
-                    return Texts.join(parts, separator);
+                    return parts.toString();
                   });
       nullable.defineBody(
           "string_to_array(text, text" + optionalParameter + ") text[]",

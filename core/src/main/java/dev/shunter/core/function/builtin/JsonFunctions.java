@@ -1,5 +1,6 @@
 package dev.shunter.core.function.builtin;
 
+import dev.shunter.core.text.TextJoiner;
 import static dev.shunter.core.error.SqlState.INVALID_PARAMETER_VALUE;
 import static dev.shunter.core.function.FunctionDefinitions.getArgument;
 
@@ -168,19 +169,11 @@ final class JsonFunctions {
           .defineTyped(
               type + "_build_array" + parameters + " " + type,
               types ->
-                  (values, context) ->
-                      finish(
-                          type,
-                          "["
-                              + Texts.join(
-                                  IntStream.range(0, values.length)
-                                      .mapToObj(
-                                          index ->
-                                              JsonWriter.format(
-                                                  types.get(index), values[index], context))
-                                      .toList(),
-                                  ", ")
-                              + "]"));
+                  (values, context) -> {
+TextJoiner elements = new TextJoiner(", ", "[", "]");
+for (int index = 0; index < values.length; index++) { elements.add(JsonWriter.format(types.get(index), values[index], context)); }
+return finish(type, elements.toString());
+});
       stable
           .withNullArguments()
           .defineTyped(
@@ -192,8 +185,8 @@ final class JsonFunctions {
                           INVALID_PARAMETER_VALUE,
                           "argument list must have even number of elements");
                     }
-                    List<String> members = new ArrayList<>();
-                    for (int index = 0; index < values.length; index += 2) {
+                    TextJoiner members = new TextJoiner(", ", "{", "}");
+for (int index = 0; index < values.length; index += 2) {
                       members.add(
                           JsonWriter.formatKey(
                                   types.get(index), values[index], type.equals("jsonb"), context)
@@ -201,7 +194,7 @@ final class JsonFunctions {
                               + JsonWriter.format(
                                   types.get(index + 1), values[index + 1], context));
                     }
-                    return finish(type, "{" + Texts.join(members, ", ") + "}");
+                    return finish(type, members.toString());
                   });
     }
   }

@@ -1,5 +1,7 @@
 package dev.shunter.core.function.builtin;
 
+import dev.shunter.core.text.TextJoiner;
+import dev.shunter.core.concurrent.WorkMeter;
 import static dev.shunter.core.error.SqlState.INVALID_PARAMETER_VALUE;
 import static dev.shunter.core.error.SqlState.PROGRAM_LIMIT_EXCEEDED;
 import static dev.shunter.core.error.SqlState.SUBSTRING_ERROR;
@@ -59,8 +61,7 @@ final class TextFunctions {
     total.define(
         "strpos position(text, text) int4",
         (String text, String part) -> {
-          Texts.checkSearchCost(text, part);
-          int offset = text.indexOf(part);
+          int offset = Texts.findText(text, part, 0);
           return offset < 0 ? 0 : text.codePointCount(0, offset) + 1;
         });
     total.define("substring substr(text, int4) text", TextFunctions::getSuffix);
@@ -148,14 +149,14 @@ final class TextFunctions {
       int start,
       String separator,
       EvaluationContext context) {
-    List<String> parts = new ArrayList<>();
-    for (int index = start; index < values.length; index++) {
+    TextJoiner parts = new TextJoiner(separator, "", "");
+for (int index = start; index < values.length; index++) {
       Object value = values[index];
       if (value != null) {
         parts.add(Casts.formatValue(types.get(index), value, context));
       }
     }
-    return Texts.join(parts, separator);
+    return parts.toString();
   }
 
   private static String convertCodePoint(long code) {
@@ -194,14 +195,16 @@ final class TextFunctions {
 
   /** Trims the left, the right or both ends, for {@code side} l, r or b. */
   private static String trim(String text, String characters, char side) {
-    Texts.checkSearchCost(text, characters);
+    
     int start = 0;
     int end = text.length();
     while (side != 'r' && start < end && characters.indexOf(text.codePointAt(start)) >= 0) {
-      start = text.offsetByCodePoints(start, 1);
+      WorkMeter.chargeLoop(characters.length());
+start = text.offsetByCodePoints(start, 1);
     }
     while (side != 'l' && start < end && characters.indexOf(text.codePointBefore(end)) >= 0) {
-      end = text.offsetByCodePoints(end, -1);
+      WorkMeter.chargeLoop(characters.length());
+end = text.offsetByCodePoints(end, -1);
     }
     return text.substring(start, end);
   }
@@ -219,13 +222,14 @@ final class TextFunctions {
   }
 
   static String translate(String text, String sources, String targets) {
-    Texts.checkSearchCost(text, sources);
+    WorkMeter meter = WorkMeter.getCurrent();
     int[] targetCharacters = targets.codePoints().toArray();
     StringBuilder result = new StringBuilder(text.length());
     text.codePoints()
         .forEach(
             character -> {
-              int offset = sources.indexOf(character);
+              meter.chargeSteps(1 + sources.length() / 16);
+int offset = sources.indexOf(character);
               int index = offset < 0 ? -1 : sources.codePointCount(0, offset);
               if (index < targetCharacters.length) {
                 result.appendCodePoint(index < 0 ? character : targetCharacters[index]);
@@ -236,12 +240,12 @@ final class TextFunctions {
 
   /** Splits at each occurrence of {@code delimiter}; an empty delimiter never occurs. */
   static List<String> split(String text, String delimiter) {
-    Texts.checkSearchCost(text, delimiter);
+    
     List<String> parts = new ArrayList<>();
     int start = 0;
-    for (int end = text.indexOf(delimiter);
+    for (int end = Texts.findText(text, delimiter, 0);
         end >= 0 && !delimiter.isEmpty();
-        end = text.indexOf(delimiter, start)) {
+        end = Texts.findText(text, delimiter, start)) {
       Texts.checkElementCount(parts.size());
       parts.add(text.substring(start, end));
       start = end + delimiter.length();

@@ -29,7 +29,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Plans and runs the queries of one probe, and keeps their traces. Not thread-safe. */
 final class ProbeExecutor {
-  private static final Policy PUSH = new Policy(Policy.Kind.PUSH, 0);
+  /** A probe ignores the rows of a result beyond this size. */
+static final long MAXIMUM_BYTE_COUNT = 64 << 20;
+
+private static final Policy PUSH = new Policy(Policy.Kind.PUSH, 0);
   private static final EvaluationContext CONTEXT =
       new EvaluationContext(List.of(), ZoneOffset.UTC, 0, null);
 
@@ -98,7 +101,11 @@ final class ProbeExecutor {
     traces.add(attempt.getTrace());
     try (BatchSource rows = attempt.run()) {
       List<Batch> batches = new ArrayList<>();
-      rows.readBatches().forEachRemaining(batches::add);
+      long byteCount = 0;
+for (var iterator = rows.readBatches(); byteCount < MAXIMUM_BYTE_COUNT && iterator.hasNext(); ) {
+batches.add(iterator.next());
+byteCount += batches.getLast().estimateByteCount();
+}
       batches.removeIf(batch -> batch.rowCount() == 0);
       return batches;
     }

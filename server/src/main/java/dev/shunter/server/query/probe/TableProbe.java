@@ -1,5 +1,6 @@
 package dev.shunter.server.query.probe;
 
+import dev.shunter.core.type.TypeKind.Storage;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.vector.Batch;
 import dev.shunter.executor.FragmentControl;
@@ -42,12 +43,16 @@ final class TableProbe {
   private static final int MAXIMUM_LOOKUP_COLUMN_COUNT = 2;
   private static final long LOOKUP_ROW_CAP = 100_000;
 
+/** The rows from which the width of a table with text columns is estimated. */
+private static final int WIDTH_ROW_COUNT = 16;
+
   private final ProbeExecutor executor;
   private final Table table;
   private final Valuation valuation;
   private final long deadlineNanos;
   private final LongSupplier modelClock;
   private final List<WorkSample> workSamples = new ArrayList<>();
+private int sampleRowLimit = ProbeQueries.SAMPLE_ROW_COUNT;
 
   TableProbe(
       PlanRunner runner,
@@ -98,12 +103,12 @@ final class TableProbe {
     if (known != null && count != null && needsNewSample(known, rowCount)) {
       samples = sampleColumns();
     }
-    if (count != null && rowCount > ProbeQueries.SAMPLE_ROW_COUNT) {
+    if (count != null && rowCount > sampleRowLimit) {
       samples.stream().filter(ColumnSample::needsFrequencies).forEach(this::measureFrequencies);
       executor.assumeStatistics(createStatistics(rowCount, duration, samples));
       long lookupDeadlineNanos = getIndexDeadlineNanos();
       samples.stream()
-          .filter(sample -> sample.isSelectiveKey(rowCount))
+          .filter(sample -> sampleRowLimit >= LOOKUP_ROW_COUNTS[LOOKUP_ROW_COUNTS.length - 1] && sample.isSelectiveKey(rowCount))
           .limit(MAXIMUM_LOOKUP_COLUMN_COUNT)
           .forEach(sample -> measureLookups(sample.getColumnIndex(), lookupDeadlineNanos));
       measureExtremes(samples.stream().filter(ColumnSample::needsExtremes).toList());
@@ -134,8 +139,17 @@ final class TableProbe {
         || Math.abs(Math.log1p(rowCount) - Math.log1p(known.rowCount())) > RESAMPLING_LOG_RATIO;
   }
 
-  private List<ColumnSample> sampleColumns() {
-    List<Batch> batches = executor.runQuery(ProbeQueries.createSample(table), deadlineNanos);
+  /** Returns the row count of a sample that fits in {@link ProbeExecutor#MAXIMUM_BYTE_COUNT}. */
+private int chooseSampleRowLimit() {
+boolean hasBoxedColumn = ProbeQueries.listProbedColumns(table).stream().anyMatch(index -> table.columns().get(index).type().kind().getStorage() == Storage.OBJECT);
+List<Batch> batches = hasBoxedColumn ? tryQuery(ProbeQueries.createSample(table, WIDTH_ROW_COUNT)) : null;
+long byteCount = batches == null ? 0 : batches.stream().mapToLong(Batch::estimateByteCount).sum();
+return Math.clamp(ProbeExecutor.MAXIMUM_BYTE_COUNT * WIDTH_ROW_COUNT / (byteCount + 1), 1, ProbeQueries.SAMPLE_ROW_COUNT);
+}
+
+private List<ColumnSample> sampleColumns() {
+sampleRowLimit = chooseSampleRowLimit();
+List<Batch> batches = executor.runQuery(ProbeQueries.createSample(table, sampleRowLimit), deadlineNanos);
     List<ColumnSample> samples = new ArrayList<>();
     if (batches != null) {
       for (int columnIndex : ProbeQueries.listProbedColumns(table)) {
@@ -145,7 +159,7 @@ final class TableProbe {
             batch -> sample.addValues(batch.getColumn(samples.size()), batch.rowCount()));
         samples.add(sample);
       }
-      if (batches.stream().mapToInt(Batch::rowCount).sum() == ProbeQueries.SAMPLE_ROW_COUNT) {
+      if (batches.stream().mapToInt(Batch::rowCount).sum() == sampleRowLimit) {
         long endNanos = getIndexDeadlineNanos();
         samples.stream()
             .filter(sample -> sample.isIndexed() && sample.needsExtremes())

@@ -151,12 +151,11 @@ public final class MongoFragment implements PreparedFragment {
     PrefixSort prefixSort =
         isFirstSortKeyIndexed && command instanceof Find find ? new PrefixSort(find, fields) : null;
     if (prefixSort != null && prefixSort.isApplicable()) {
-      List<Batch> batches = new ArrayList<>(1);
-      decodeRows(prefixSort.createCommand(), runner, batches::add);
-      if (batches.isEmpty()) {
-        return;
-      }
-      Batch rows = prefixSort.selectRows(batches.getFirst());
+      // Rows too wide for one batch are sorted by the server.
+List<Batch> batches = new ArrayList<>(2);
+decodeRows(prefixSort.createCommand(), runner, batch -> { if (batches.size() < 2) { batches.add(batch); } });
+if (batches.isEmpty()) { return; }
+Batch rows = batches.size() > 1 ? null : prefixSort.selectRows(batches.getFirst());
       if (rows != null) {
         outputSink.accept(rows);
         return;

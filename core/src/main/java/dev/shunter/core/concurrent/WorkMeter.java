@@ -1,0 +1,97 @@
+package dev.shunter.core.concurrent;
+
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Counts the work and the transient memory of one thread of a statement. Every loop whose length a
+ * user or the data decides charges it, and any charge may wait for the CPU or throw the statement's
+ * cancellation. This class enforces nothing; the executor's subclass does. Not thread-safe.
+ */
+public class WorkMeter {
+  /** A step takes about 10 ns. */
+  private static final int CHECK_INTERVAL_STEPS = 8192;
+
+  /** Shorter loops are covered by the charge of their caller. */
+  private static final int MINIMUM_CHARGED_STEP_COUNT = 128;
+
+  private static final int MEMORY_GRANULE_BYTE_COUNT = 128 << 10;
+  private static final ScopedValue<WorkMeter> CURRENT = ScopedValue.newInstance();
+
+  private long stepCount;
+  private long valueByteCount;
+  private long temporaryByteCount;
+  private long reservedByteCount;
+
+  protected WorkMeter() {}
+
+  /** Returns this thread's meter, or one without limits outside a statement. */
+  public static WorkMeter getCurrent() {
+    return CURRENT.isBound() ? CURRENT.get() : new WorkMeter();
+  }
+
+  /** Charges the current meter for a loop over one value, at no cost if the loop is short. */
+  public static void chargeLoop(long loopStepCount) {
+    if (loopStepCount >= MINIMUM_CHARGED_STEP_COUNT) {
+      getCurrent().chargeSteps(loopStepCount);
+    }
+  }
+
+  /**
+   * Declares that the running function needs {@code byteCount} bytes in total. The largest such
+   * figure stays reserved until the next {@link #releaseBytes}.
+   */
+  public static void requireTemporaryBytes(long byteCount) {
+    if (byteCount > MEMORY_GRANULE_BYTE_COUNT) {
+      WorkMeter meter = getCurrent();
+      long addedByteCount = Math.max(0, byteCount - meter.temporaryByteCount);
+      meter.chargeSteps(8 + addedByteCount / 16);
+      meter.temporaryByteCount += addedByteCount;
+      meter.updateReservation();
+    }
+  }
+
+  public final void chargeSteps(long addedStepCount) {
+    stepCount += addedStepCount;
+    if (stepCount >= CHECK_INTERVAL_STEPS) {
+      stepCount = 0;
+      checkLimits();
+    }
+  }
+
+  /** Counts values that the thread holds, and raises 53200 if the statement has no memory left. */
+  public final void chargeBytes(long byteCount) {
+    valueByteCount += byteCount;
+    updateReservation();
+    chargeSteps(byteCount / 16);
+  }
+
+  public final void releaseBytes(long byteCount) {
+    valueByteCount -= byteCount;
+    temporaryByteCount = 0;
+    updateReservation();
+  }
+
+  /** Throws if the statement must end, and lets other statements use the CPU. */
+  public void checkLimits() {}
+
+  /** Runs {@code action}, which mostly waits, without occupying the CPU's queue. */
+  public void runBlocking(Runnable action) {
+    action.run();
+  }
+
+  /** Sets the memory that is reserved for this thread. */
+  protected void reserveMemory(long byteCount) {}
+
+  protected final <T extends @Nullable Object> T runAsCurrent(Supplier<T> action) {
+    return ScopedValue.where(CURRENT, this).call(action::get);
+  }
+
+  private void updateReservation() {
+    long byteCount = valueByteCount + temporaryByteCount;
+    if (Math.abs(byteCount - reservedByteCount) > MEMORY_GRANULE_BYTE_COUNT) {
+      reserveMemory(byteCount);
+      reservedByteCount = byteCount;
+    }
+  }
+}

@@ -1,0 +1,83 @@
+package dev.shunter.executor.runtime;
+
+import dev.shunter.core.concurrent.CancellationToken;
+import dev.shunter.core.error.SqlException;
+import dev.shunter.executor.memory.QueryResources;
+import dev.shunter.executor.queue.SlotRequest;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** The CPU time, memory and deadline that the threads of one statement or run share. Thread-safe. */
+public final class WorkAccount {
+  private final CpuSite site;
+  private final SlotRequest request;
+  private final QueryResources resources;
+  private final CancellationToken cancellation;
+  private final long deadlineNanos;
+  private final AtomicLong usedNanos = new AtomicLong();
+  private final AtomicLong queuedNanos = new AtomicLong();
+private final AtomicBoolean isLong = new AtomicBoolean();
+  private final Set<CompletableFuture<Boolean>> pendingGrants = ConcurrentHashMap.newKeySet();
+
+  /** Creates an account that shares the CPU equally with the other accounts of {@code user}. */
+  public WorkAccount(CpuSite site, String user, QueryResources resources, CancellationToken cancellation, long deadlineNanos) {
+    this.site = site;
+    this.resources = resources;
+    this.cancellation = cancellation;
+    this.deadlineNanos = deadlineNanos;
+    request = new SlotRequest(user, (int) Thread.currentThread().threadId(), true, false);
+  }
+
+  /** Runs {@code action} on this thread, with a meter that charges this account. */
+  public <T extends @Nullable Object> T runMetered(Supplier<T> action) {
+    return new ThreadMeter(this).runAction(action);
+  }
+
+  /** As {@link #runMetered}, without a result. */
+  public void runTask(Runnable task) {
+    runMetered(() -> { task.run(); return true; });
+  }
+
+  public QueryResources getResources() { return resources; }
+
+  public CancellationToken getCancellation() { return cancellation; }
+
+  CpuSite getSite() { return site; }
+
+  long getQueuedNanos() { return queuedNanos.get(); }
+
+void addQueuedNanos(long nanos) { queuedNanos.addAndGet(nanos); }
+
+void checkRunning(long nowNanos) {
+    cancellation.throwIfCancelled();
+    if (nowNanos - deadlineNanos > 0) {
+      throw SqlException.createStatementTimeout();
+    }
+  }
+
+  /** Adds CPU time, and tests whether the first slice, which needs no slot, is over. */
+  boolean needsSlotAfter(long nanos) {
+    return isLong.get() || usedNanos.addAndGet(nanos) > ThreadMeter.SLICE_NANOS;
+  }
+
+  /** Waits for this thread's next slot, or throws the cancellation. */
+  void awaitSlot() {
+    if (isLong.compareAndSet(false, true)) {
+      cancellation.addListener(_ -> pendingGrants.forEach(grant -> grant.complete(false)));
+    }
+    CompletableFuture<Boolean> grant = new CompletableFuture<>();
+    pendingGrants.add(grant);
+    try {
+      cancellation.throwIfCancelled();
+      site.renewSlot(request, grant);
+    } finally {
+      pendingGrants.remove(grant);
+    }
+    cancellation.throwIfCancelled();
+  }
+}

@@ -1,12 +1,12 @@
 package dev.shunter.executor;
 
-import dev.shunter.executor.runtime.CpuSite;
 import dev.shunter.core.concurrent.CancellationToken;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
 import dev.shunter.core.vector.BatchSource;
 import dev.shunter.executor.memory.BatchBuffer;
 import dev.shunter.executor.memory.QueryResources;
+import dev.shunter.executor.runtime.CpuSite;
 import dev.shunter.executor.runtime.WorkAccount;
 import java.util.Set;
 import java.util.concurrent.Future;
@@ -82,7 +82,13 @@ public final class Execution implements AutoCloseable {
       ExecutablePlan plan, IntFunction<FragmentControl> controls, Set<Integer> longFragmentIds) {
     PlanRun run =
         new PlanRun(
-            request, longFragmentIds, plan, controls, leases, new WorkAccount(cpu, request.user(), resources, failure, request.deadlineNanos()), timer);
+            request,
+            longFragmentIds,
+            plan,
+            controls,
+            leases,
+            new WorkAccount(cpu, request.user(), resources, failure, request.deadlineNanos()),
+            timer);
     latestRun = run;
     BatchBuffer result =
         new BatchBuffer(
@@ -108,8 +114,7 @@ public final class Execution implements AutoCloseable {
   }
 
   private void expireDeadline() {
-    failure.cancel(
-        SqlException.createStatementTimeout());
+    failure.cancel(SqlException.createStatementTimeout());
   }
 
   private void checkResultSize(long byteCount) {

@@ -1,6 +1,5 @@
 package dev.shunter.executor;
 
-import dev.shunter.executor.runtime.CompiledNode;
 import dev.shunter.core.concurrent.CancellationToken;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.function.EvaluationContext;
@@ -9,6 +8,7 @@ import dev.shunter.core.vector.BatchSink;
 import dev.shunter.executor.compiler.CompiledFragment;
 import dev.shunter.executor.memory.QueryResources;
 import dev.shunter.executor.queue.SlotRequest;
+import dev.shunter.executor.runtime.CompiledNode;
 import dev.shunter.executor.runtime.FragmentRunner;
 import dev.shunter.executor.runtime.NodeCounters;
 import dev.shunter.executor.runtime.RunContext;
@@ -58,7 +58,7 @@ final class PlanRun implements FragmentRunner {
     this.plan = plan;
     this.leases = leases;
     resources = account.getResources();
-failure = account.getCancellation();
+    failure = account.getCancellation();
     this.timer = timer;
     for (CompiledFragment fragment : plan.getCompilation().fragments()) {
       int fragmentId = fragment.remote().fragmentId();
@@ -79,9 +79,7 @@ failure = account.getCancellation();
               longFragmentIds.isEmpty() ? () -> requeueFragment(fragmentId) : null));
     }
     nodeCounters = new NodeCounters(plan.getCompilation().nodeCount());
-    context =
-        new RunContext(
-            account, this, plan.getPrerequisiteMasks(), nodeCounters);
+    context = new RunContext(account, this, plan.getPrerequisiteMasks(), nodeCounters);
   }
 
   /**
@@ -97,7 +95,8 @@ failure = account.getCancellation();
       leases.prepareLeases(plan.getBackendWork(), fragments);
       Scope scope = new Scope(context, evaluationContext, rootFlag, null);
       CompiledNode root = plan.getCompilation().root();
-context.runBusy(() -> context.getAccount().runTask(() -> root.runUntilStopped(scope, rootFlag, sink)));
+      context.runBusy(
+          () -> context.getAccount().runTask(() -> root.runUntilStopped(scope, rootFlag, sink)));
       capException = exceededCap.get();
       requeuedIds = Set.copyOf(requeuedFragmentIds);
       if (!requeuedIds.isEmpty()) {

@@ -1,15 +1,15 @@
 package dev.shunter.executor;
 
 import dev.shunter.core.concurrent.CancellationToken;
-import java.util.function.Supplier;
-import dev.shunter.executor.runtime.CpuSite;
 import dev.shunter.core.plan.PlanNode;
 import dev.shunter.executor.memory.NodeResources;
 import dev.shunter.executor.memory.QueryResources;
 import dev.shunter.executor.merge.ShapeCache;
+import dev.shunter.executor.runtime.CpuSite;
 import dev.shunter.executor.runtime.WorkAccount;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 
 /** Runs physical plans within one node's memory, disk and thread limits. Thread-safe. */
 public final class QueryExecutor implements AutoCloseable {
@@ -25,14 +25,14 @@ public final class QueryExecutor implements AutoCloseable {
     resources =
         new NodeResources(
             options.nodeMemoryLimit(), options.spillDirectory(), options.spillByteLimit());
-    
+
     timer =
         new ScheduledThreadPoolExecutor(
             1, Thread.ofPlatform().name("executor-timer").daemon().factory());
     timer.setRemoveOnCancelPolicy(true);
     // Scheduling wakes the timer thread only for a new earliest task, which this one prevents.
     timer.scheduleWithFixedDelay(() -> {}, 1, 1, TimeUnit.SECONDS);
-cpu = new CpuSite(options.workerCount(), timer);
+    cpu = new CpuSite(options.workerCount(), timer);
   }
 
   /** Compiles a plan in which every scan lies inside a fragment. Does no I/O. */
@@ -42,14 +42,17 @@ cpu = new CpuSite(options.workerCount(), timer);
 
   public Execution createExecution(ExecutionRequest request) {
     return new Execution(request, createResources(request.user()), cpu, timer);
-}
+  }
 
-/**
- * Runs the part of a statement outside its executions, such as planning and constant expressions, within the CPU and memory limits of {@code user}.
- */
-public <T> T runMetered(String user, CancellationToken cancellation, long deadlineNanos, Supplier<T> action) {
-return new WorkAccount(cpu, user, createResources(user), cancellation, deadlineNanos).runMetered(action);
-}
+  /**
+   * Runs the part of a statement outside its executions, such as planning and constant expressions,
+   * within the CPU and memory limits of {@code user}.
+   */
+  public <T> T runMetered(
+      String user, CancellationToken cancellation, long deadlineNanos, Supplier<T> action) {
+    return new WorkAccount(cpu, user, createResources(user), cancellation, deadlineNanos)
+        .runMetered(action);
+  }
 
   /** Returns the memory that running queries and open results hold. */
   public long getMemoryByteCount() {
@@ -64,7 +67,9 @@ return new WorkAccount(cpu, user, createResources(user), cancellation, deadlineN
   @Override
   public void close() {
     timer.shutdownNow();
-    }
+  }
 
-private QueryResources createResources(String user) { return new QueryResources(resources, user, queryMemoryLimit); }
+  private QueryResources createResources(String user) {
+    return new QueryResources(resources, user, queryMemoryLimit);
+  }
 }

@@ -1,6 +1,7 @@
 package dev.shunter.server;
 
 import dev.shunter.cluster.ClusterNode;
+import dev.shunter.executor.QueryExecutor;
 import dev.shunter.model.Model;
 import dev.shunter.server.backend.BackendRegistry;
 import dev.shunter.server.query.QueryEngine;
@@ -15,4 +16,5 @@ public record NodeServices(
     BackendRegistry backends,
     ClusterNode<Model> cluster,
     StatementAnalyzer analyzer,
+    QueryExecutor executor,
     QueryEngine engine) {}

@@ -161,6 +161,7 @@ public final class PlannerNode implements AutoCloseable {
         backends,
         cluster,
         new StatementAnalyzer(SystemFunctions.createRegistry()),
+        executor,
         own(new QueryEngine(cluster, executor, backends, engineOptions)));
   }
 

@@ -36,9 +36,11 @@ public final class ParallelTasks {
             }
           }
         };
+    WorkMeter meter = WorkMeter.getCurrent();
     List<CompletableFuture<Void>> workers = new ArrayList<>();
     for (int index = 1; index < Math.min(taskCount, threadCount); index++) {
-      workers.add(CompletableFuture.runAsync(worker, Thread::startVirtualThread));
+      workers.add(
+          CompletableFuture.runAsync(() -> meter.runForked(worker), Thread::startVirtualThread));
     }
     worker.run();
     workers.forEach(CompletableFuture::join);

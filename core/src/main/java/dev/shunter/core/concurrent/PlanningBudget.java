@@ -73,7 +73,7 @@ public final class PlanningBudget {
 
   private void checkLimits() {
     WorkMeter.getCurrent().checkLimits();
-statement.cancellation().throwIfCancelled();
+    statement.cancellation().throwIfCancelled();
     long nowNanos = System.nanoTime();
     if (!statement.timeout().isZero()
         && nowNanos - statement.startNanos() > statement.timeout().toNanos()) {

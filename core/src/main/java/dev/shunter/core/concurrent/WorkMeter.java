@@ -80,6 +80,11 @@ public class WorkMeter {
     action.run();
   }
 
+  /** As {@link #runBlocking}, but called on another thread than this meter's. */
+  public void runForked(Runnable action) {
+    action.run();
+  }
+
   /** Sets the memory that is reserved for this thread. */
   protected void reserveMemory(long byteCount) {}
 

@@ -30,7 +30,8 @@ public class SqlException extends RuntimeException {
   }
 
   public static SqlException createStatementTimeout() {
-    return new SqlException(SqlState.QUERY_CANCELED, "canceling statement due to statement timeout");
+    return new SqlException(
+        SqlState.QUERY_CANCELED, "canceling statement due to statement timeout");
   }
 
   public SqlState getState() {

@@ -34,12 +34,12 @@ public final class ExpressionCompiler {
       case Constructor constructor -> {
         List<@Nullable Object> elements = new ArrayList<>(constructor.elements().size());
         try (ValueBudget budget = new ValueBudget()) {
-        for (Expression element : constructor.elements()) {
-          elements.add(evaluateConstant(element, context));
-          budget.charge(elements.getLast());
+          for (Expression element : constructor.elements()) {
+            elements.add(evaluateConstant(element, context));
+            budget.charge(elements.getLast());
+          }
         }
-        }
-yield elements;
+        yield elements;
       }
       default -> compile(expression, List.of()).evaluate(ONE_ROW, context).getValue(0);
     };

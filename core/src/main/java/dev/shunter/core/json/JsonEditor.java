@@ -1,6 +1,5 @@
 package dev.shunter.core.json;
 
-import dev.shunter.core.text.TextJoiner;
 import static dev.shunter.core.error.SqlState.INVALID_TEXT_REPRESENTATION;
 import static dev.shunter.core.error.SqlState.NULL_VALUE_NOT_ALLOWED;
 
@@ -10,7 +9,7 @@ import dev.shunter.core.json.JsonValue.JsonArray;
 import dev.shunter.core.json.JsonValue.JsonLiteral;
 import dev.shunter.core.json.JsonValue.JsonObject;
 import dev.shunter.core.json.JsonValue.JsonString;
-import dev.shunter.core.text.Texts;
+import dev.shunter.core.text.TextJoiner;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -160,8 +159,9 @@ public final class JsonEditor {
       return value.getText();
     }
     String brackets = value instanceof JsonObject ? "{}" : "[]";
-    TextJoiner output = new TextJoiner(",", brackets.substring(0, 1), "\n" + indentation + brackets.charAt(1));
-lines.forEachOrdered(line -> output.add("\n" + inner + line));
-return output.toString();
+    TextJoiner output =
+        new TextJoiner(",", brackets.substring(0, 1), "\n" + indentation + brackets.charAt(1));
+    lines.forEachOrdered(line -> output.add("\n" + inner + line));
+    return output.toString();
   }
 }

@@ -1,6 +1,5 @@
 package dev.shunter.core.json;
 
-import dev.shunter.core.text.TextJoiner;
 import static dev.shunter.core.error.SqlState.INVALID_PARAMETER_VALUE;
 import static dev.shunter.core.error.SqlState.NULL_VALUE_NOT_ALLOWED;
 
@@ -8,13 +7,12 @@ import dev.shunter.core.error.SqlException;
 import dev.shunter.core.function.EvaluationContext;
 import dev.shunter.core.number.NonFiniteNumerics;
 import dev.shunter.core.number.Numerics;
-import dev.shunter.core.text.Texts;
+import dev.shunter.core.text.TextJoiner;
 import dev.shunter.core.type.Casts;
 import dev.shunter.core.type.Type;
 import dev.shunter.core.type.TypeKind;
 import dev.shunter.core.type.Types;
 import java.math.BigDecimal;
-import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -36,9 +34,9 @@ public final class JsonWriter {
       case ARRAY, RECORD -> {
         boolean isArray = type.kind() == TypeKind.ARRAY;
         TextJoiner parts = new TextJoiner(",", isArray ? "[" : "{", isArray ? "]" : "}");
-int index = 0;
+        int index = 0;
         for (Object element : (List<?>) value) {
-          
+
           parts.add(
               (isArray ? "" : Jsonb.quote(type.getFieldName(index)) + ":")
                   + format(type.getComponentType(index++), element, context));

@@ -1,9 +1,9 @@
 package dev.shunter.core.json;
 
-import dev.shunter.core.concurrent.WorkMeter;
 import static dev.shunter.core.error.SqlState.INVALID_PARAMETER_VALUE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.shunter.core.concurrent.WorkMeter;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.json.JsonValue.JsonArray;
 import dev.shunter.core.json.JsonValue.JsonLiteral;
@@ -102,8 +102,9 @@ public final class Jsonb {
     int plainLength = skipPlainText(text, 0);
     output.append('"').append(text.substring(0, plainLength));
     for (int index = plainLength; index < text.length(); index++) {
-Texts.checkLength(output.length());
-char unit = text.charAt(index); int escapeIndex = "\"\\\b\f\n\r\t".indexOf(unit);
+      Texts.checkLength(output.length());
+      char unit = text.charAt(index);
+      int escapeIndex = "\"\\\b\f\n\r\t".indexOf(unit);
       if (escapeIndex >= 0) {
         output.append('\\').append("\"\\bfnrt".charAt(escapeIndex));
       } else if (unit < ' ') {
@@ -170,7 +171,7 @@ char unit = text.charAt(index); int escapeIndex = "\"\\\b\f\n\r\t".indexOf(unit)
 
   /** Implements {@code @>} over canonical texts. */
   public static boolean contains(String container, String contained) {
-    
+
     JsonValue outer = JsonParser.parse(container);
     JsonValue inner = JsonParser.parse(contained);
     if (outer instanceof JsonArray array
@@ -181,7 +182,8 @@ char unit = text.charAt(index); int escapeIndex = "\"\\\b\f\n\r\t".indexOf(unit)
   }
 
   private static boolean containsValue(JsonValue outer, JsonValue inner) {
-WorkMeter.getCurrent().chargeSteps(outer instanceof JsonObject object ? object.members().size() : 8);
+    WorkMeter.getCurrent()
+        .chargeSteps(outer instanceof JsonObject object ? object.members().size() : 8);
     if (outer instanceof JsonArray outerArray && inner instanceof JsonArray innerArray) {
       return innerArray.elements().stream()
           .allMatch(

@@ -1,8 +1,8 @@
 package dev.shunter.core.regex;
 
-import dev.shunter.core.concurrent.WorkMeter;
 import static dev.shunter.core.error.SqlState.PROGRAM_LIMIT_EXCEEDED;
 
+import dev.shunter.core.concurrent.WorkMeter;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.text.Texts;
 
@@ -13,7 +13,7 @@ final class Subject {
 
   private final int[] characters;
   private final WorkMeter meter = WorkMeter.getCurrent();
-private long stepCount;
+  private long stepCount;
 
   Subject(String text) {
     characters = new int[Texts.countCharacters(text)];
@@ -38,7 +38,7 @@ private long stepCount;
 
   void countSteps(int count) {
     meter.chargeSteps(count);
-stepCount += count;
+    stepCount += count;
     if (stepCount > MAXIMUM_STEP_COUNT) {
       throw new SqlException(
               PROGRAM_LIMIT_EXCEEDED,

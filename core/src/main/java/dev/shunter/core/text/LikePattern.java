@@ -1,9 +1,9 @@
 package dev.shunter.core.text;
 
-import dev.shunter.core.concurrent.WorkMeter;
 import static dev.shunter.core.error.SqlState.INVALID_ESCAPE_SEQUENCE;
 import static dev.shunter.core.error.SqlState.PROGRAM_LIMIT_EXCEEDED;
 
+import dev.shunter.core.concurrent.WorkMeter;
 import dev.shunter.core.error.SqlException;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import org.jspecify.annotations.Nullable;
@@ -72,7 +72,7 @@ public final class LikePattern {
     int position = 0;
     int retryIndex = -1;
     int retryPosition = 0;
-WorkMeter meter = WorkMeter.getCurrent();
+    WorkMeter meter = WorkMeter.getCurrent();
     for (long stepCount = 0; position < text.length(); stepCount++) {
       if (stepCount > MAXIMUM_STEP_COUNT) {
         throw new SqlException(
@@ -80,7 +80,7 @@ WorkMeter meter = WorkMeter.getCurrent();
             "LIKE pattern needs more than " + MAXIMUM_STEP_COUNT + " steps for one value");
       }
       meter.chargeSteps(1);
-int element = index < elements.length ? elements[index] : Integer.MIN_VALUE;
+      int element = index < elements.length ? elements[index] : Integer.MIN_VALUE;
       index++;
       if (element == DANGLING_ESCAPE) {
         throw new SqlException(

@@ -15,16 +15,21 @@ public final class TextJoiner {
     output = new StringBuilder(prefix);
   }
 
-  public boolean isEmpty() { return isEmpty; }
+  public boolean isEmpty() {
+    return isEmpty;
+  }
 
   public void add(String part) {
     String delimiter = isEmpty ? "" : separator;
-    Texts.checkLength((long) output.length() + delimiter.length() + part.length() + suffix.length());
+    Texts.checkLength(
+        (long) output.length() + delimiter.length() + part.length() + suffix.length());
     WorkMeter.chargeLoop(part.length() / 16);
-output.append(delimiter).append(part);
+    output.append(delimiter).append(part);
     isEmpty = false;
   }
 
   @Override
-  public String toString() { return output + suffix; }
+  public String toString() {
+    return output + suffix;
+  }
 }

@@ -1,9 +1,9 @@
 package dev.shunter.core.text;
 
-import dev.shunter.core.concurrent.WorkMeter;
 import static dev.shunter.core.error.SqlState.PROGRAM_LIMIT_EXCEEDED;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.shunter.core.concurrent.WorkMeter;
 import dev.shunter.core.error.SqlException;
 import java.util.List;
 import java.util.function.IntPredicate;
@@ -15,27 +15,32 @@ public final class Texts {
 
   private static final int MAXIMUM_ELEMENT_COUNT = 2 << 20;
   private static final int MAXIMUM_TEMPLATE_LENGTH = 10_000;
-  
+
   private static final int MAXIMUM_NAME_BYTE_COUNT = 63;
 
-  /** The heap per character of a text under construction, and per element of an array or of JSON. */
-private static final int CHARACTER_BYTE_COUNT = 4;
+  /**
+   * The heap per character of a text under construction, and per element of an array or of JSON.
+   */
+  private static final int CHARACTER_BYTE_COUNT = 4;
 
-private static final int ELEMENT_BYTE_COUNT = 72;
+  private static final int ELEMENT_BYTE_COUNT = 72;
 
-/** The most character comparisons between two checks for cancellation. */
-private static final int SEARCH_CHUNK_COST = 1 << 20;
+  /** The most character comparisons between two checks for cancellation. */
+  private static final int SEARCH_CHUNK_COST = 1 << 20;
 
-private Texts() {}
+  private Texts() {}
 
-  /** Reserves memory to build a value of {@code length} and returns that, or raises 54000 or 53200. */
+  /**
+   * Reserves memory to build a value of {@code length} and returns that, or raises 54000 or 53200.
+   */
   public static int checkLength(long length) {
     if (length > MAXIMUM_LENGTH) {
       throw new SqlException(
           PROGRAM_LIMIT_EXCEEDED,
-          "requested length too large: the limit for one value is " + MAXIMUM_LENGTH); }
-WorkMeter.requireTemporaryBytes(length * CHARACTER_BYTE_COUNT);
-return (int) length;
+          "requested length too large: the limit for one value is " + MAXIMUM_LENGTH);
+    }
+    WorkMeter.requireTemporaryBytes(length * CHARACTER_BYTE_COUNT);
+    return (int) length;
   }
 
   /** As {@link #checkLength}, for an array of {@code count} elements. */
@@ -46,19 +51,21 @@ return (int) length;
           "array size exceeds the maximum allowed (" + MAXIMUM_ELEMENT_COUNT + ")");
     }
     WorkMeter.requireTemporaryBytes(count * ELEMENT_BYTE_COUNT);
-return (int) count;
+    return (int) count;
   }
 
   /** As {@link String#indexOf(String, int)}, whose quadratic worst case can be cancelled here. */
-public static int findText(String text, String part, int start) {
-int chunkLength = Math.max(1, SEARCH_CHUNK_COST / (part.length() + 1));
-for (int position = start; ; position += chunkLength) {
-int end = (int) Math.min(text.length(), (long) position + chunkLength + part.length());
-int offset = text.indexOf(part, position, end);
-if (offset >= 0 || end == text.length()) { return offset; }
-WorkMeter.getCurrent().checkLimits();
-}
-}
+  public static int findText(String text, String part, int start) {
+    int chunkLength = Math.max(1, SEARCH_CHUNK_COST / (part.length() + 1));
+    for (int position = start; ; position += chunkLength) {
+      int end = (int) Math.min(text.length(), (long) position + chunkLength + part.length());
+      int offset = text.indexOf(part, position, end);
+      if (offset >= 0 || end == text.length()) {
+        return offset;
+      }
+      WorkMeter.getCurrent().checkLimits();
+    }
+  }
 
   /** Raises 54000 for an overlong template of {@code to_char} and its inverses. */
   public static void checkTemplateLength(String template) {

@@ -3,11 +3,11 @@ package dev.shunter.core.type;
 import static dev.shunter.core.error.SqlState.INVALID_TEXT_REPRESENTATION;
 
 import dev.shunter.core.error.SqlException;
+import dev.shunter.core.text.TextJoiner;
 import dev.shunter.core.text.Texts;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
-import dev.shunter.core.text.TextJoiner;
 import org.jspecify.annotations.Nullable;
 
 /** The text form of arrays and records. */
@@ -23,8 +23,7 @@ final class CompositeText {
 
   static String format(Type type, List<?> elements, ZoneId timeZone) {
     boolean isArray = type.kind() == TypeKind.ARRAY;
-    TextJoiner joiner =
-        isArray ? new TextJoiner(",", "{", "}") : new TextJoiner(",", "(", ")");
+    TextJoiner joiner = isArray ? new TextJoiner(",", "{", "}") : new TextJoiner(",", "(", ")");
     for (int index = 0; index < elements.size(); index++) {
       Object element = elements.get(index);
       if (element == null) {

@@ -77,7 +77,7 @@ public final class ValueOrdering {
       case JSONB -> Jsonb.createKey((String) value);
       case ARRAY, RECORD -> {
         WorkMeter.chargeLoop(((List<?>) value).size());
-List<@Nullable Object> keys = new ArrayList<>();
+        List<@Nullable Object> keys = new ArrayList<>();
         for (Object element : (List<?>) value) {
           keys.add(
               element == null ? null : normalizeKey(type.getComponentType(keys.size()), element));
@@ -85,10 +85,10 @@ List<@Nullable Object> keys = new ArrayList<>();
         yield keys;
       }
       default -> {
-// The caller hashes and compares the key.
-WorkMeter.chargeLoop(value instanceof String text ? text.length() / 16 : 0);
-yield value;
-}
+        // The caller hashes and compares the key.
+        WorkMeter.chargeLoop(value instanceof String text ? text.length() / 16 : 0);
+        yield value;
+      }
     };
   }
 
@@ -99,7 +99,7 @@ yield value;
       char leftUnit = left.charAt(index);
       char rightUnit = right.charAt(index);
       if (leftUnit != rightUnit) {
-WorkMeter.chargeLoop(index / 8);
+        WorkMeter.chargeLoop(index / 8);
         boolean isLeftSurrogate = Character.isSurrogate(leftUnit);
         if (isLeftSurrogate != Character.isSurrogate(rightUnit)) {
           return isLeftSurrogate ? 1 : -1;
@@ -108,7 +108,7 @@ WorkMeter.chargeLoop(index / 8);
       }
     }
     WorkMeter.chargeLoop(commonLength / 8);
-return left.length() - right.length();
+    return left.length() - right.length();
   }
 
   /** Orders NaN above all other values and equal to itself; the two zeros are equal. */
@@ -131,7 +131,7 @@ return left.length() - right.length();
     return (left, right) -> {
       List<?> leftElements = (List<?>) left;
       List<?> rightElements = (List<?>) right;
-WorkMeter.chargeLoop(leftElements.size());
+      WorkMeter.chargeLoop(leftElements.size());
       for (int index = 0; index < Math.min(leftElements.size(), rightElements.size()); index++) {
         int order =
             comparators

@@ -9,19 +9,20 @@ public record Batch(List<Vector> columns, int rowCount) {
   public static final int TARGET_ROW_COUNT = 4096;
 
   /** The size at which producers end a batch of wide rows. */
-public static final int TARGET_BYTE_COUNT = 2 << 20;
+  public static final int TARGET_BYTE_COUNT = 2 << 20;
 
-/** Returns the row count of a full batch of {@code columnCount} unboxed columns. */
-public static int getTargetRowCount(int columnCount) {
-return Math.clamp(TARGET_BYTE_COUNT / (Long.BYTES * columnCount + 1L) + 1, 1, TARGET_ROW_COUNT);
-}
+  /** Returns the row count of a full batch of {@code columnCount} unboxed columns. */
+  public static int getTargetRowCount(int columnCount) {
+    return Math.clamp(TARGET_BYTE_COUNT / (Long.BYTES * columnCount + 1L) + 1, 1, TARGET_ROW_COUNT);
+  }
 
-/** Tests whether a producer would have ended the batch, so that more may follow. */
-public boolean isFull() {
-return rowCount >= getTargetRowCount(columns.size()) || estimateByteCount() >= TARGET_BYTE_COUNT;
-}
+  /** Tests whether a producer would have ended the batch, so that more may follow. */
+  public boolean isFull() {
+    return rowCount >= getTargetRowCount(columns.size())
+        || estimateByteCount() >= TARGET_BYTE_COUNT;
+  }
 
-public Vector getColumn(int index) {
+  public Vector getColumn(int index) {
     return columns.get(index);
   }
 

@@ -12,12 +12,12 @@ public final class BatchWriter {
   private final BatchSink sink;
   private final VectorBuilder[] builders;
   private final int rowLimit;
-private int rowCount;
+  private int rowCount;
 
   public BatchWriter(List<Type> types, BatchSink sink) {
     this.types = types;
     this.sink = sink;
-rowLimit = Batch.getTargetRowCount(types.size());
+    rowLimit = Batch.getTargetRowCount(types.size());
     builders = new VectorBuilder[types.size()];
     createBuilders(FIRST_BATCH_CAPACITY);
   }
@@ -30,11 +30,13 @@ rowLimit = Batch.getTargetRowCount(types.size());
   /** Completes a row, after one value was appended to every column. */
   public void endRow() {
     long byteCount = 0;
-for (VectorBuilder builder : builders) { byteCount += builder.getBoxedByteCount(); }
-if (++rowCount == rowLimit || byteCount >= Batch.TARGET_BYTE_COUNT) {
-int capacity = rowCount;
-emitBatch();
-createBuilders(capacity);
+    for (VectorBuilder builder : builders) {
+      byteCount += builder.getBoxedByteCount();
+    }
+    if (++rowCount == rowLimit || byteCount >= Batch.TARGET_BYTE_COUNT) {
+      int capacity = rowCount;
+      emitBatch();
+      createBuilders(capacity);
     }
   }
 

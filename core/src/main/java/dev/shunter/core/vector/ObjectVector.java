@@ -1,8 +1,8 @@
 package dev.shunter.core.vector;
 
+import dev.shunter.core.concurrent.WorkMeter;
 import dev.shunter.core.number.Numerics;
 import java.math.BigDecimal;
-import dev.shunter.core.concurrent.WorkMeter;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -28,17 +28,27 @@ public record ObjectVector(@Nullable Object[] values, int size) implements Vecto
   }
 
   @Override
-  public long estimateByteCount() { return sumByteCounts(true); }
+  public long estimateByteCount() {
+    return sumByteCounts(true);
+  }
 
-@Override public long estimateRetainedByteCount() { return sumByteCounts(false); }
+  @Override
+  public long estimateRetainedByteCount() {
+    return sumByteCounts(false);
+  }
 
-private long sumByteCounts(boolean includesRepeats) {
+  @SuppressWarnings("ReferenceEquality")
+  private long sumByteCounts(boolean includesRepeats) {
     long byteCount = 4L * values.length;
     long valueByteCount = 0;
-for (int row = 0; row < size; row++) {
-if (row == 0 || values[row] != values[row - 1]) { valueByteCount = estimateValueByteCount(values[row]); } else if (!includesRepeats) { valueByteCount = 0; }
-byteCount += valueByteCount;
-}
+    for (int row = 0; row < size; row++) {
+      if (row == 0 || values[row] != values[row - 1]) {
+        valueByteCount = estimateValueByteCount(values[row]);
+      } else if (!includesRepeats) {
+        valueByteCount = 0;
+      }
+      byteCount += valueByteCount;
+    }
     return byteCount;
   }
 
@@ -49,13 +59,16 @@ byteCount += valueByteCount;
       // A character takes one or two bytes; for short text, the header dominates either way.
       case String text -> 40L + (text.length() > 64 ? 2L : 1L) * text.length();
       case byte[] bytes -> 16L + bytes.length;
-      case BigDecimal decimal when decimal.precision() > Numerics.MAXIMUM_LONG_PRECISION -> 96 + decimal.precision() / 2;
-case List<?> elements -> {
-WorkMeter.chargeLoop(elements.size());
-long byteCount = 40 + 4L * elements.size();
-for (Object element : elements) { byteCount += estimateValueByteCount(element); }
-yield byteCount;
-}
+      case BigDecimal decimal when decimal.precision() > Numerics.MAXIMUM_LONG_PRECISION ->
+          96 + decimal.precision() / 2;
+      case List<?> elements -> {
+        WorkMeter.chargeLoop(elements.size());
+        long byteCount = 40 + 4L * elements.size();
+        for (Object element : elements) {
+          byteCount += estimateValueByteCount(element);
+        }
+        yield byteCount;
+      }
       default -> 40;
     };
   }

@@ -18,8 +18,10 @@ public sealed interface Vector permits LongVector, DoubleVector, DecimalVector, 
   Vector gather(int[] rows, int count);
 
   /** Estimates the heap size in bytes, as if no rows shared a value. */
-long estimateByteCount();
+  long estimateByteCount();
 
-/** As {@link #estimateByteCount}, but counts a value once if consecutive rows share it. */
-default long estimateRetainedByteCount() { return estimateByteCount(); }
+  /** As {@link #estimateByteCount}, but counts a value once if consecutive rows share it. */
+  default long estimateRetainedByteCount() {
+    return estimateByteCount();
+  }
 }

@@ -24,7 +24,7 @@ public final class VectorBuilder {
   private @Nullable Object[] objects = NO_OBJECTS;
   private boolean @Nullable [] nulls;
   private int decimalScale = -1;
-private long boxedByteCount;
+  private long boxedByteCount;
 
   public VectorBuilder(Type type, int initialCapacity) {
     isBoolean = type.kind() == TypeKind.BOOLEAN;
@@ -37,9 +37,11 @@ private long boxedByteCount;
   }
 
   /** Estimates the heap size of the boxed values. Consecutive rows may share one. */
-public long getBoxedByteCount() { return boxedByteCount; }
+  public long getBoxedByteCount() {
+    return boxedByteCount;
+  }
 
-public void appendNull() {
+  public void appendNull() {
     int row = addRow();
     if (storage != Storage.OBJECT) {
       if (nulls == null) {
@@ -114,6 +116,7 @@ public void appendNull() {
     };
   }
 
+  @SuppressWarnings("ReferenceEquality")
   private void appendObject(Object value) {
     if (storage == Storage.DECIMAL) {
       Vector decimals = build();
@@ -125,8 +128,10 @@ public void appendNull() {
     }
     int row = addRow();
     objects[row] = value;
-if (row == 0 || objects[row - 1] != value) { boxedByteCount += ObjectVector.estimateValueByteCount(value); }
-}
+    if (row == 0 || objects[row - 1] != value) {
+      boxedByteCount += ObjectVector.estimateValueByteCount(value);
+    }
+  }
 
   private int addRow() {
     if (size == capacity) {

@@ -1,10 +1,9 @@
 package dev.shunter.executor.aggregate;
 
-import dev.shunter.core.type.Type;
 import dev.shunter.core.function.AggregateFunction.Accumulator;
 import dev.shunter.core.function.EvaluationContext;
+import dev.shunter.core.type.Type;
 import dev.shunter.core.vector.Batch;
-import dev.shunter.core.vector.Vector;
 import dev.shunter.core.vector.VectorBuilder;
 import dev.shunter.executor.memory.Reservation;
 
@@ -23,18 +22,18 @@ final class CallState {
 
   synchronized void ensureGroupCount(int groupCount) {
     accumulator.ensureGroupCount(groupCount);
-reserveState();
+    reserveState();
   }
 
   /** Accumulates rows whose first columns are the call's arguments. */
   synchronized void addRows(int[] groupIds, Batch inputs) {
     accumulator.addRows(
         groupIds, inputs.columns().subList(0, call.argumentCount()), inputs.rowCount());
-reserveState();
-}
+    reserveState();
+  }
 
-private void reserveState() {
-long byteCount = accumulator.estimateByteCount();
+  private void reserveState() {
+    long byteCount = accumulator.estimateByteCount();
     if (byteCount > reservedByteCount) {
       reservation.grow(byteCount - reservedByteCount, "the state of an aggregate function");
       reservedByteCount = byteCount;
@@ -42,7 +41,11 @@ long byteCount = accumulator.estimateByteCount();
   }
 
   /** Appends the result of a group, after all threads have added their rows. */
-void appendResult(int groupId, VectorBuilder output) { accumulator.appendResult(groupId, output); }
+  void appendResult(int groupId, VectorBuilder output) {
+    accumulator.appendResult(groupId, output);
+  }
 
-Type getOutputType() { return call.outputType(); }
+  Type getOutputType() {
+    return call.outputType();
+  }
 }

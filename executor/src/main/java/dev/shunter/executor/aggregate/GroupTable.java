@@ -1,11 +1,10 @@
 package dev.shunter.executor.aggregate;
 
-import dev.shunter.core.vector.BatchWriter;
 import dev.shunter.core.concurrent.WorkMeter;
 import dev.shunter.core.function.EvaluationContext;
 import dev.shunter.core.vector.Batch;
 import dev.shunter.core.vector.BatchSink;
-import dev.shunter.core.vector.Vector;
+import dev.shunter.core.vector.BatchWriter;
 import dev.shunter.executor.batch.Batches;
 import dev.shunter.executor.hash.KeyIndex;
 import dev.shunter.executor.memory.Reservation;
@@ -54,11 +53,13 @@ final class GroupTable {
       synchronized (this) {
         if (!isFrozen) {
           if (ensuresProgress && index.getSize() == 0) {
-reservedByteCount = index.estimateByteCount(keys.rowCount());
-reservation.grow(reservedByteCount, "the first groups of an aggregation");
-return addGroups(keys);
-}
-if (remainingRowCount > 0 && tryReserve(keys.rowCount())) { return addGroups(keys); }
+            reservedByteCount = index.estimateByteCount(keys.rowCount());
+            reservation.grow(reservedByteCount, "the first groups of an aggregation");
+            return addGroups(keys);
+          }
+          if (remainingRowCount > 0 && tryReserve(keys.rowCount())) {
+            return addGroups(keys);
+          }
           isFrozen = true;
         }
       }
@@ -80,29 +81,35 @@ if (remainingRowCount > 0 && tryReserve(keys.rowCount())) { return addGroups(key
       while (batchIndex < keyBatches.size() && end - start < Batch.TARGET_ROW_COUNT) {
         end += keyBatches.get(batchIndex++).rowCount();
       }
-      emitResults(Batches.concatenate(keyBatches.subList(firstBatchIndex, batchIndex)), start, sink);
-start = end;
-}
-}
+      emitResults(
+          Batches.concatenate(keyBatches.subList(firstBatchIndex, batchIndex)), start, sink);
+      start = end;
+    }
+  }
 
-private void emitResults(Batch keys, int firstGroupId, BatchSink sink) {
-int[] emittedCount = {0};
-BatchWriter writer = new BatchWriter(calls.stream().map(CallState::getOutputType).toList(), results -> {
-int start = emittedCount[0];
-emittedCount[0] += results.rowCount();
-sink.accept(Batches.appendColumns(Batches.sliceRows(keys, start, emittedCount[0]), results.columns()));
-});
-for (int row = 0; row < keys.rowCount(); row++) {
-long byteCount = 0;
-for (int column = 0; column < calls.size(); column++) {
-calls.get(column).appendResult(firstGroupId + row, writer.getColumn(column));
-byteCount += writer.getColumn(column).getBoxedByteCount();
-WorkMeter.requireTemporaryBytes(byteCount);
-}
-writer.endRow();
-}
-writer.finish();
-}
+  private void emitResults(Batch keys, int firstGroupId, BatchSink sink) {
+    int[] emittedCount = {0};
+    BatchWriter writer =
+        new BatchWriter(
+            calls.stream().map(CallState::getOutputType).toList(),
+            results -> {
+              int start = emittedCount[0];
+              emittedCount[0] += results.rowCount();
+              sink.accept(
+                  Batches.appendColumns(
+                      Batches.sliceRows(keys, start, emittedCount[0]), results.columns()));
+            });
+    for (int row = 0; row < keys.rowCount(); row++) {
+      long byteCount = 0;
+      for (int column = 0; column < calls.size(); column++) {
+        calls.get(column).appendResult(firstGroupId + row, writer.getColumn(column));
+        byteCount += writer.getColumn(column).getBoxedByteCount();
+        WorkMeter.requireTemporaryBytes(byteCount);
+      }
+      writer.endRow();
+    }
+    writer.finish();
+  }
 
   private boolean tryReserve(int addedKeyCount) {
     long byteCount = index.estimateByteCount(addedKeyCount) + keyByteCount;

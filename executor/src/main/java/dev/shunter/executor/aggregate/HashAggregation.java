@@ -216,7 +216,7 @@ final class HashAggregation implements AutoCloseable {
   private void addRows(
       GroupTable table, int tableIndex, int callIndex, int[] groupIds, Batch inputs) {
     WorkMeter.chargeLoop(inputs.rowCount());
-DeferredRows deferred = deferredRows[callIndex];
+    DeferredRows deferred = deferredRows[callIndex];
     if (deferred == null) {
       table.getCall(callIndex).addRows(groupIds, inputs);
     } else {

@@ -16,7 +16,7 @@ public final class BatchCoalescer implements BatchSink {
   private List<Batch> pendingBatches = new ArrayList<>();
   private long pendingRowCount;
   private long pendingByteCount;
-private long seenRowCount;
+  private long seenRowCount;
 
   public BatchCoalescer(BatchSink sink) {
     this.sink = sink;
@@ -28,7 +28,9 @@ private long seenRowCount;
     pendingRowCount += batch.rowCount();
     seenRowCount += batch.rowCount();
     pendingByteCount += batch.estimateByteCount();
-if (pendingByteCount >= Batch.TARGET_BYTE_COUNT || pendingRowCount >= Math.min(Batch.TARGET_ROW_COUNT, seenRowCount / SEEN_ROWS_PER_PENDING_ROW)) {
+    if (pendingByteCount >= Batch.TARGET_BYTE_COUNT
+        || pendingRowCount
+            >= Math.min(Batch.TARGET_ROW_COUNT, seenRowCount / SEEN_ROWS_PER_PENDING_ROW)) {
       flushBatches();
     }
   }
@@ -38,7 +40,7 @@ if (pendingByteCount >= Batch.TARGET_BYTE_COUNT || pendingRowCount >= Math.min(B
       Batch batch = Batches.concatenate(pendingBatches);
       pendingBatches = new ArrayList<>();
       pendingRowCount = 0;
-pendingByteCount = 0;
+      pendingByteCount = 0;
       sink.accept(batch);
     }
   }

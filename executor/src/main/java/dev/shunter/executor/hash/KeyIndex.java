@@ -130,7 +130,7 @@ public final class KeyIndex implements KeyNumbering {
   private void prefetchEntries(EncodedKeys keys, int firstRow, int[] scratch) {
     if (firstRow % PREFETCHED_ROW_COUNT == 0 && entries.length > CACHED_WORD_COUNT) {
       WorkMeter.chargeLoop(4 * PREFETCHED_ROW_COUNT);
-int end = Math.min(scratch.length, firstRow + PREFETCHED_ROW_COUNT);
+      int end = Math.min(scratch.length, firstRow + PREFETCHED_ROW_COUNT);
       for (int row = firstRow; row < end; row++) {
         scratch[row] = computeFirstSlot(keys, row) * stride;
       }

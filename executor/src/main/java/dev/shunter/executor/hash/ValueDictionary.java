@@ -27,8 +27,8 @@ final class ValueDictionary {
   long[] encodeValues(Vector column, int rowCount, boolean isAdding) {
     long[] rowCodes = new long[rowCount];
     WorkMeter meter = WorkMeter.getCurrent();
-for (int row = 0; row < rowCount; row++) {
-meter.chargeSteps(4);
+    for (int row = 0; row < rowCount; row++) {
+      meter.chargeSteps(4);
       Object value = column.getValue(row);
       if (value != null) {
         Object key = ValueOrdering.normalizeKey(type, value);

@@ -1,8 +1,8 @@
 package dev.shunter.executor.memory;
 
-import dev.shunter.core.error.SqlState;
-import dev.shunter.core.error.SqlException;
 import dev.shunter.core.concurrent.WorkMeter;
+import dev.shunter.core.error.SqlException;
+import dev.shunter.core.error.SqlState;
 import dev.shunter.core.vector.Batch;
 import dev.shunter.core.vector.BatchSource;
 import dev.shunter.executor.batch.Batches;
@@ -23,11 +23,13 @@ public final class BatchBuffer implements BatchSource, Iterable<Batch> {
 
   private static final int MAXIMUM_BATCH_BYTE_COUNT = Batch.TARGET_BYTE_COUNT;
 
-/** An array may refer to one value many times, which encoding it for a disk or a client copies. */
-private static final int MAXIMUM_ROW_BYTE_COUNT = 128 << 20;
+  /**
+   * An array may refer to one value many times, which encoding it for a disk or a client copies.
+   */
+  private static final int MAXIMUM_ROW_BYTE_COUNT = 128 << 20;
 
-/** Encoding needs the block, and a copy while the block grows. */
-private static final int CODEC_COPY_COUNT = 2;
+  /** Encoding needs the block, and a copy while the block grows. */
+  private static final int CODEC_COPY_COUNT = 2;
 
   private sealed interface Entry {}
 
@@ -58,14 +60,17 @@ private static final int CODEC_COPY_COUNT = 2;
       return;
     }
     if (batchByteCount > MAXIMUM_ROW_BYTE_COUNT) {
-throw new SqlException(SqlState.PROGRAM_LIMIT_EXCEEDED, "a row takes %d bytes of memory, and the limit is %d".formatted(batchByteCount, MAXIMUM_ROW_BYTE_COUNT));
-}
-Entry entry;
+      throw new SqlException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "a row takes %d bytes of memory, and the limit is %d"
+              .formatted(batchByteCount, MAXIMUM_ROW_BYTE_COUNT));
+    }
+    Entry entry;
     if (reservation.tryGrow(batchByteCount + BATCH_OVERHEAD_BYTE_COUNT)) {
       entry = new MemoryEntry(batch);
     } else {
       entry = writeBatch(batch, batchByteCount);
-}
+    }
     synchronized (this) {
       entries.add(entry);
       rowCounts.add(batch.rowCount());
@@ -101,9 +106,9 @@ Entry entry;
     return switch (entries.get(index)) {
       case MemoryEntry(Batch batch) -> batch;
       case DiskEntry(SpillStream source, long offset, int length) -> {
-WorkMeter.chargeLoop(length / 16);
-yield BatchDecoder.decodeBatch(source.readBlock(offset, length));
-}
+        WorkMeter.chargeLoop(length / 16);
+        yield BatchDecoder.decodeBatch(source.readBlock(offset, length));
+      }
     };
   }
 
@@ -141,16 +146,18 @@ yield BatchDecoder.decodeBatch(source.readBlock(offset, length));
   }
 
   private DiskEntry writeBatch(Batch batch, long batchByteCount) {
-WorkMeter.chargeLoop(batchByteCount / 16);
-try (Reservation encoding = resources.createReservation()) {
-if (batchByteCount > MAXIMUM_BATCH_BYTE_COUNT) { encoding.grow(CODEC_COPY_COUNT * batchByteCount, "spilling a large row"); }
-ByteBuffer block = BatchEncoder.encodeBatch(batch);
-SpillStream target = openStream();
-return new DiskEntry(target, target.appendBlock(block), block.limit());
-}
-}
+    WorkMeter.chargeLoop(batchByteCount / 16);
+    try (Reservation encoding = resources.createReservation()) {
+      if (batchByteCount > MAXIMUM_BATCH_BYTE_COUNT) {
+        encoding.grow(CODEC_COPY_COUNT * batchByteCount, "spilling a large row");
+      }
+      ByteBuffer block = BatchEncoder.encodeBatch(batch);
+      SpillStream target = openStream();
+      return new DiskEntry(target, target.appendBlock(block), block.limit());
+    }
+  }
 
-private synchronized SpillStream openStream() {
+  private synchronized SpillStream openStream() {
     if (stream == null) {
       stream = new SpillStream(resources);
     }

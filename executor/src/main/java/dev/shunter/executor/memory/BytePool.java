@@ -27,7 +27,8 @@ final class BytePool {
     }
 
     String describeUsage() {
-      return "the user's queries hold %d bytes, and all queries %d of %d bytes".formatted(userByteCount.get(), totalByteCount.get(), byteLimit);
+      return "the user's queries hold %d bytes, and all queries %d of %d bytes"
+          .formatted(userByteCount.get(), totalByteCount.get(), byteLimit);
     }
   }
 
@@ -35,11 +36,19 @@ final class BytePool {
   private final AtomicLong totalByteCount = new AtomicLong();
   private final Map<String, Share> shares = new ConcurrentHashMap<>();
 
-  BytePool(long byteLimit) { this.byteLimit = byteLimit; }
+  BytePool(long byteLimit) {
+    this.byteLimit = byteLimit;
+  }
 
-  long getByteLimit() { return byteLimit; }
+  long getByteLimit() {
+    return byteLimit;
+  }
 
-  long getByteCount() { return totalByteCount.get(); }
+  long getByteCount() {
+    return totalByteCount.get();
+  }
 
-  Share getShare(String user) { return shares.computeIfAbsent(user, _ -> new Share()); }
+  Share getShare(String user) {
+    return shares.computeIfAbsent(user, _ -> new Share());
+  }
 }

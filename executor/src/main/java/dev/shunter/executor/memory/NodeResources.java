@@ -18,16 +18,25 @@ public final class NodeResources {
   public NodeResources(long memoryLimit, Path spillDirectory, long spillLimit) {
     memory = new BytePool(memoryLimit);
     spillSpace = new BytePool(spillLimit);
-    spillFiles = Stream.generate(() -> new SpillFile(spillDirectory)).limit(SPILL_FILE_COUNT).toList();
+    spillFiles =
+        Stream.generate(() -> new SpillFile(spillDirectory)).limit(SPILL_FILE_COUNT).toList();
   }
 
-  public long getMemoryByteCount() { return memory.getByteCount(); }
+  public long getMemoryByteCount() {
+    return memory.getByteCount();
+  }
 
-  public long getSpillByteCount() { return spillSpace.getByteCount(); }
+  public long getSpillByteCount() {
+    return spillSpace.getByteCount();
+  }
 
-  BytePool getMemory() { return memory; }
+  BytePool getMemory() {
+    return memory;
+  }
 
-  BytePool getSpillSpace() { return spillSpace; }
+  BytePool getSpillSpace() {
+    return spillSpace;
+  }
 
   SpillFile chooseSpillFile() {
     return spillFiles.get(Math.floorMod(nextFileIndex.getAndIncrement(), SPILL_FILE_COUNT));

@@ -18,7 +18,8 @@ public final class Reservation implements AutoCloseable {
     if (addedByteCount > byteLimit - byteCount) {
       return false;
     }
-    if (!resources.tryReserve(addedByteCount, byteCount + addedByteCount <= resources.getSmallByteLimit())) {
+    if (!resources.tryReserve(
+        addedByteCount, byteCount + addedByteCount <= resources.getSmallByteLimit())) {
       return false;
     }
     byteCount += addedByteCount;
@@ -33,7 +34,7 @@ public final class Reservation implements AutoCloseable {
    */
   public synchronized void grow(long addedByteCount, String purpose) {
     if (addedByteCount <= 0) {
-resources.release(-addedByteCount);
+      resources.release(-addedByteCount);
     } else {
       resources.reserveRequired(addedByteCount, purpose);
     }
@@ -58,6 +59,4 @@ resources.release(-addedByteCount);
       byteCount = 0;
     }
   }
-
-  
 }

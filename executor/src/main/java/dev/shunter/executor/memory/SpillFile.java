@@ -32,7 +32,9 @@ final class SpillFile {
   /** Not a channel, which one interrupted thread would close for all queries. */
   private @Nullable RandomAccessFile file;
 
-  SpillFile(Path directory) { this.directory = directory; }
+  SpillFile(Path directory) {
+    this.directory = directory;
+  }
 
   /** Appends the numbers of {@code count} free pages to {@code pages}. */
   synchronized void allocatePages(int count, IntList pages) {
@@ -43,8 +45,13 @@ final class SpillFile {
     }
     File disk = directory.toFile();
     long remainingByteCount = disk.getUsableSpace() - (long) count * PAGE_BYTE_COUNT;
-    if (remainingByteCount < MAXIMUM_RESERVED_BYTE_COUNT && remainingByteCount < disk.getTotalSpace() / 4) {
-      throw new SqlException(SqlState.DISK_FULL, "could not write to a temporary file in " + directory + ": the rest of the disk is reserved for observations");
+    if (remainingByteCount < MAXIMUM_RESERVED_BYTE_COUNT
+        && remainingByteCount < disk.getTotalSpace() / 4) {
+      throw new SqlException(
+          SqlState.DISK_FULL,
+          "could not write to a temporary file in "
+              + directory
+              + ": the rest of the disk is reserved for observations");
     }
     for (int index = 0; index < count; index++) {
       int page = usedPages.nextClearBit(firstFreePage);
@@ -105,6 +112,9 @@ final class SpillFile {
   }
 
   private SqlException createError(SqlState state, String action, IOException cause) {
-    return new SqlException(state, "could not %s a temporary file in %s: %s".formatted(action, directory, cause.getMessage()), cause);
+    return new SqlException(
+        state,
+        "could not %s a temporary file in %s: %s".formatted(action, directory, cause.getMessage()),
+        cause);
   }
 }

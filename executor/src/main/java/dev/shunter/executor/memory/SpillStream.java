@@ -32,8 +32,10 @@ final class SpillStream implements AutoCloseable {
   /** Writes {@code block} from its start to its limit, and returns its offset. */
   synchronized long appendBlock(ByteBuffer block) {
     long offset = size;
-    int addedPageCount = (int) (Math.ceilDiv(offset + block.limit(), PAGE_BYTE_COUNT) - pages.size());
-    indexReservation.grow(BLOCK_INDEX_BYTE_COUNT + 6L * addedPageCount, "the index of spilled rows");
+    int addedPageCount =
+        (int) (Math.ceilDiv(offset + block.limit(), PAGE_BYTE_COUNT) - pages.size());
+    indexReservation.grow(
+        BLOCK_INDEX_BYTE_COUNT + 6L * addedPageCount, "the index of spilled rows");
     if (addedPageCount > 0) {
       long addedByteCount = (long) addedPageCount * PAGE_BYTE_COUNT;
       resources.reserveSpillSpace(addedByteCount);
@@ -69,11 +71,16 @@ final class SpillStream implements AutoCloseable {
       int index = (int) ((offset + copiedCount) / PAGE_BYTE_COUNT);
       int pageOffset = (int) ((offset + copiedCount) % PAGE_BYTE_COUNT);
       int pageCount = 1;
-      while (pageCount < Math.min(MAXIMUM_TRANSFER_PAGE_COUNT, pages.size() - index) && pages.getInt(index + pageCount) == pages.getInt(index) + pageCount) {
+      while (pageCount < Math.min(MAXIMUM_TRANSFER_PAGE_COUNT, pages.size() - index)
+          && pages.getInt(index + pageCount) == pages.getInt(index) + pageCount) {
         pageCount++;
       }
       int length = Math.min(block.limit() - copiedCount, pageCount * PAGE_BYTE_COUNT - pageOffset);
-      transfer.copyBytes((long) pages.getInt(index) * PAGE_BYTE_COUNT + pageOffset, block.array(), copiedCount, length);
+      transfer.copyBytes(
+          (long) pages.getInt(index) * PAGE_BYTE_COUNT + pageOffset,
+          block.array(),
+          copiedCount,
+          length);
       copiedCount += length;
     }
   }

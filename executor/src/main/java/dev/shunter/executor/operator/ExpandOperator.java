@@ -1,10 +1,10 @@
 package dev.shunter.executor.operator;
 
-import dev.shunter.core.expression.ValueBudget;
 import dev.shunter.core.concurrent.WorkMeter;
 import dev.shunter.core.expression.Column;
 import dev.shunter.core.expression.CompiledExpression;
 import dev.shunter.core.expression.ExpressionCompiler;
+import dev.shunter.core.expression.ValueBudget;
 import dev.shunter.core.function.EvaluationContext;
 import dev.shunter.core.plan.PlanNode.Expand;
 import dev.shunter.core.plan.PlanNode.Generator;
@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 public final class ExpandOperator implements Operator {
   private static final int CALL_STEP_COUNT = 256;
 
-private final Expand expand;
+  private final Expand expand;
   private final CompiledNode input;
   private final boolean isOrdered;
   private final List<Type> outputTypes;
@@ -62,23 +62,30 @@ private final Expand expand;
 
   private void expandBatch(Batch batch, EvaluationContext context, BatchSink sink) {
     try (ValueBudget budget = new ValueBudget()) {
-List<List<Vector>> argumentColumns = new ArrayList<>();
-for (List<CompiledExpression> expressions : arguments) {
-List<Vector> columns = new ArrayList<>();
-for (CompiledExpression expression : expressions) {
-columns.add(expression.evaluate(batch, context));
-if (!batch.columns().contains(columns.getLast())) { budget.chargeBytes(columns.getLast().estimateRetainedByteCount()); }
-}
-argumentColumns.add(columns);
-}
-generateRows(batch, argumentColumns, context, sink);
-}
-}
+      List<List<Vector>> argumentColumns = new ArrayList<>();
+      for (List<CompiledExpression> expressions : arguments) {
+        List<Vector> columns = new ArrayList<>();
+        for (CompiledExpression expression : expressions) {
+          columns.add(expression.evaluate(batch, context));
+          if (!batch.columns().contains(columns.getLast())) {
+            budget.chargeBytes(columns.getLast().estimateRetainedByteCount());
+          }
+        }
+        argumentColumns.add(columns);
+      }
+      generateRows(batch, argumentColumns, context, sink);
+    }
+  }
 
-
-
-private void generateRows(Batch batch, List<List<Vector>> argumentColumns, EvaluationContext context, BatchSink sink) {
-    BatchWriter writer = new BatchWriter(outputTypes, output -> { WorkMeter.getCurrent().checkLimits(); sink.accept(output); });
+  private void generateRows(
+      Batch batch, List<List<Vector>> argumentColumns, EvaluationContext context, BatchSink sink) {
+    BatchWriter writer =
+        new BatchWriter(
+            outputTypes,
+            output -> {
+              WorkMeter.getCurrent().checkLimits();
+              sink.accept(output);
+            });
     for (int row = 0; row < batch.rowCount(); row++) {
       List<Iterator<@Nullable Object[]>> iterators = new ArrayList<>();
       for (List<Vector> columns : argumentColumns) {
@@ -90,7 +97,7 @@ private void generateRows(Batch batch, List<List<Vector>> argumentColumns, Evalu
         iterators.add(generator.function().generateRows(values, context));
       }
       WorkMeter.chargeLoop(CALL_STEP_COUNT);
-long ordinal = 0;
+      long ordinal = 0;
       while (hasNextRow(iterators)) {
         writeRow(writer, batch, row, iterators, ++ordinal);
       }

@@ -6,6 +6,7 @@ import dev.shunter.core.vector.BatchSink;
 import dev.shunter.executor.runtime.Branch;
 import dev.shunter.executor.runtime.CompiledNode;
 import dev.shunter.executor.runtime.Dispatcher;
+import dev.shunter.executor.runtime.FragmentRunner;
 import dev.shunter.executor.runtime.FragmentRunner.FragmentInputs;
 import dev.shunter.executor.runtime.Operator;
 import dev.shunter.executor.runtime.Scope;
@@ -47,20 +48,28 @@ public record RemoteOperator(
   }
 
   private void runFragment(Scope scope, FragmentInputs inputs, BatchSink sink) {
+    FragmentRunner runner = scope.run().getFragmentRunner();
+    WorkMeter meter = WorkMeter.getCurrent();
     Dispatcher.dispatchTasks(
         scope,
         isOrdered,
-        dispatcher -> WorkMeter.getCurrent().runBlocking(() -> scope.run().getFragmentRunner().runFragment(fragmentIndex, inputs, scope, batch -> submitBatch(scope, dispatcher, batch, sink))));
-}
+        dispatcher -> {
+          BatchSink dispatchingSink = batch -> submitBatch(scope, dispatcher, batch, sink);
+          meter.runBlocking(
+              () -> runner.runFragment(fragmentIndex, inputs, scope, dispatchingSink));
+        });
+    // Releases what the connector reserved for its buffers.
+    meter.releaseBytes(0);
+  }
 
-/** Runs on any thread of the connector. */
-private static void submitBatch(Scope scope, Dispatcher dispatcher, Batch batch, BatchSink sink) {
-scope.run().getAccount().runTask(() -> dispatcher.submitBatch(batch, sink));
-if (batch.rowCount() >= Batch.TARGET_ROW_COUNT) {
-// A connector that always has data to decode would keep its carrier.
-Thread.yield();
-}
-}
+  /** Runs on any thread of the connector. */
+  private static void submitBatch(Scope scope, Dispatcher dispatcher, Batch batch, BatchSink sink) {
+    scope.run().getAccount().runTask(() -> dispatcher.submitBatch(batch, sink));
+    if (batch.isFull()) {
+      // A connector that always has data to decode would keep its carrier.
+      Thread.yield();
+    }
+  }
 
   private static FragmentInputs finishInputs(
       List<KeyCollector> keyCollectors, List<TableCollector> tableCollectors) {

@@ -28,8 +28,8 @@ public record CompiledNode(
           if (batch.rowCount() > 0) {
             counters.addRows(nodeIndex, batch.rowCount());
             WorkMeter.chargeLoop(batch.rowCount() * (1L + columns.size()));
-scope.checkRunning();
-sink.accept(batch);
+            scope.checkRunning();
+            sink.accept(batch);
           }
         });
     counters.recordCompletion(nodeIndex);

@@ -12,8 +12,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
- * The node's CPU as a site. A thread of a long computation needs a slot of the long lane. Short work
- * takes none, and has the remaining carriers of the virtual threads to itself. Thread-safe.
+ * The node's CPU as a site. A thread of a long computation needs a slot of the long lane. Short
+ * work takes none, and has the remaining carriers of the virtual threads to itself. Thread-safe.
  *
  * <p>A thread may be queued while it holds a lock, so the slot of a thread that blocks is revoked.
  */
@@ -29,10 +29,13 @@ public final class CpuSite {
     this.slotCount = slotCount;
     this.timer = timer;
     int longCount = slotCount + 1;
-    queue = new SiteQueue("CPU", new SlotLimits(2 * longCount, longCount, 0, true), System::nanoTime);
+    queue =
+        new SiteQueue("CPU", new SlotLimits(2 * longCount, longCount, 0, true), System::nanoTime);
   }
 
-  int getSlotCount() { return slotCount; }
+  int getSlotCount() {
+    return slotCount;
+  }
 
   /** Gives this thread a new slot in its turn, unless {@code grant} is completed with false. */
   void renewSlot(SlotRequest request, CompletableFuture<Boolean> grant) {

@@ -9,13 +9,15 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs the tasks of one producer: on its own thread while they are few, and then on worker threads that queue for the CPU, with a bounded number in flight. A worker runs its subtasks itself. Used by one thread at a time.
+ * Runs the tasks of one producer: on its own thread while they are few, and then on worker threads
+ * that queue for the CPU, with a bounded number in flight. A worker runs its subtasks itself. Used
+ * by one thread at a time.
  */
 public final class Dispatcher {
   private static final int INLINE_ROW_LIMIT = 4 * Batch.TARGET_ROW_COUNT;
 
   private static final int MAXIMUM_QUEUED_BYTE_COUNT = 32 << 20;
-private static final ScopedValue<Boolean> IS_WORKER = ScopedValue.newInstance();
+  private static final ScopedValue<Boolean> IS_WORKER = ScopedValue.newInstance();
 
   private final Scope scope;
   private final int taskLimit;
@@ -96,9 +98,12 @@ private static final ScopedValue<Boolean> IS_WORKER = ScopedValue.newInstance();
       permits = new Semaphore(taskLimit);
     }
     Semaphore taskPermits = permits;
-    if (!taskPermits.tryAcquire()) { scope.run().runIdle(taskPermits::acquireUninterruptibly); }
+    if (!taskPermits.tryAcquire()) {
+      scope.run().runIdle(taskPermits::acquireUninterruptibly);
+    }
     try {
-      Thread.startVirtualThread(() -> ScopedValue.where(IS_WORKER, true).run(() -> runOnWorker(task, taskPermits)));
+      Thread.startVirtualThread(
+          () -> ScopedValue.where(IS_WORKER, true).run(() -> runOnWorker(task, taskPermits)));
     } catch (RuntimeException | Error error) {
       taskPermits.release();
       throw error;

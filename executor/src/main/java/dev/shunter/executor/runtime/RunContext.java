@@ -1,7 +1,7 @@
 package dev.shunter.executor.runtime;
 
-import dev.shunter.core.concurrent.WorkMeter;
 import dev.shunter.core.concurrent.CancellationToken;
+import dev.shunter.core.concurrent.WorkMeter;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
 import dev.shunter.core.vector.Batch;
@@ -39,9 +39,11 @@ public final class RunContext {
     return fragmentRunner;
   }
 
-  public WorkAccount getAccount() { return account; }
+  public WorkAccount getAccount() {
+    return account;
+  }
 
-public int getWorkerCount() {
+  public int getWorkerCount() {
     return account.getSite().getSlotCount();
   }
 
@@ -110,8 +112,7 @@ public int getWorkerCount() {
           @Override
           public void abortStoppedStatements() {}
         };
-    return new RunContext(
-        account, replay, new long[1], new NodeCounters(nodeCount));
+    return new RunContext(account, replay, new long[1], new NodeCounters(nodeCount));
   }
 
   void runIdle(Runnable wait) {
@@ -123,8 +124,6 @@ public int getWorkerCount() {
   QueryResources getResources() {
     return account.getResources();
   }
-
-  
 
   CancellationToken getFailure() {
     return account.getCancellation();

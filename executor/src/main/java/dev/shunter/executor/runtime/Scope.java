@@ -19,14 +19,17 @@ public record Scope(
     @Nullable SharedRelation relations) {
   private static final int BATCH_STEP_COUNT = 512;
 
-public QueryResources getResources() {
+  public QueryResources getResources() {
     return run.getResources();
   }
 
-  /** Throws the run's failure, or the {@link StopSignal} of this subtree, if there is one. May wait for the CPU, so a loop calls it about once per batch. */
-public void checkRunning() {
-WorkMeter.getCurrent().chargeSteps(BATCH_STEP_COUNT);
-run.getFailure().throwIfCancelled();
+  /**
+   * Throws the run's failure, or the {@link StopSignal} of this subtree, if there is one. May wait
+   * for the CPU, so a loop calls it about once per batch.
+   */
+  public void checkRunning() {
+    WorkMeter.getCurrent().chargeSteps(BATCH_STEP_COUNT);
+    run.getFailure().throwIfCancelled();
     StopSignal signal = stopFlag.findSignal();
     if (signal != null) {
       throw signal;

@@ -23,7 +23,9 @@ final class ThreadMeter extends WorkMeter {
 
   private long startNanos;
 
-  ThreadMeter(WorkAccount account) { this.account = account; }
+  ThreadMeter(WorkAccount account) {
+    this.account = account;
+  }
 
   @Override
   public void checkLimits() {
@@ -58,6 +60,11 @@ final class ThreadMeter extends WorkMeter {
   }
 
   @Override
+  public void runForked(Runnable action) {
+    account.runTask(() -> getCurrent().runBlocking(action));
+  }
+
+  @Override
   protected void reserveMemory(long byteCount) {
     if (reservation == null) {
       reservation = account.getResources().createReservation();
@@ -84,7 +91,12 @@ final class ThreadMeter extends WorkMeter {
 
   /** Runs {@code task} once this thread has a slot. */
   void runQueued(Runnable task) {
-    runAction(() -> { startSlice(); task.run(); return true; });
+    runAction(
+        () -> {
+          startSlice();
+          task.run();
+          return true;
+        });
   }
 
   private void startSlice() {

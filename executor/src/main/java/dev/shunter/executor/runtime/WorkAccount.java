@@ -12,7 +12,9 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** The CPU time, memory and deadline that the threads of one statement or run share. Thread-safe. */
+/**
+ * The CPU time, memory and deadline that the threads of one statement or run share. Thread-safe.
+ */
 public final class WorkAccount {
   private final CpuSite site;
   private final SlotRequest request;
@@ -21,11 +23,16 @@ public final class WorkAccount {
   private final long deadlineNanos;
   private final AtomicLong usedNanos = new AtomicLong();
   private final AtomicLong queuedNanos = new AtomicLong();
-private final AtomicBoolean isLong = new AtomicBoolean();
+  private final AtomicBoolean isLong = new AtomicBoolean();
   private final Set<CompletableFuture<Boolean>> pendingGrants = ConcurrentHashMap.newKeySet();
 
   /** Creates an account that shares the CPU equally with the other accounts of {@code user}. */
-  public WorkAccount(CpuSite site, String user, QueryResources resources, CancellationToken cancellation, long deadlineNanos) {
+  public WorkAccount(
+      CpuSite site,
+      String user,
+      QueryResources resources,
+      CancellationToken cancellation,
+      long deadlineNanos) {
     this.site = site;
     this.resources = resources;
     this.cancellation = cancellation;
@@ -40,20 +47,34 @@ private final AtomicBoolean isLong = new AtomicBoolean();
 
   /** As {@link #runMetered}, without a result. */
   public void runTask(Runnable task) {
-    runMetered(() -> { task.run(); return true; });
+    runMetered(
+        () -> {
+          task.run();
+          return true;
+        });
   }
 
-  public QueryResources getResources() { return resources; }
+  public QueryResources getResources() {
+    return resources;
+  }
 
-  public CancellationToken getCancellation() { return cancellation; }
+  public CancellationToken getCancellation() {
+    return cancellation;
+  }
 
-  CpuSite getSite() { return site; }
+  CpuSite getSite() {
+    return site;
+  }
 
-  long getQueuedNanos() { return queuedNanos.get(); }
+  long getQueuedNanos() {
+    return queuedNanos.get();
+  }
 
-void addQueuedNanos(long nanos) { queuedNanos.addAndGet(nanos); }
+  void addQueuedNanos(long nanos) {
+    queuedNanos.addAndGet(nanos);
+  }
 
-void checkRunning(long nowNanos) {
+  void checkRunning(long nowNanos) {
     cancellation.throwIfCancelled();
     if (nowNanos - deadlineNanos > 0) {
       throw SqlException.createStatementTimeout();

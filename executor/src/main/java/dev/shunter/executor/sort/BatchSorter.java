@@ -30,7 +30,7 @@ final class BatchSorter {
   private final RowOrdering ordering;
   private final Batch batch;
   private final WorkMeter meter = WorkMeter.getCurrent();
-private final int[] rows;
+  private final int[] rows;
   private final int rowBitCount;
   private final long[] @Nullable [] columnCodes;
 
@@ -58,8 +58,8 @@ private final int[] rows;
       return;
     }
     meter.chargeSteps(4L * (end - start));
-SortColumn key = ordering.columns().get(keyIndex);
-boolean isBoxed = batch.getColumn(key.index()) instanceof ObjectVector;
+    SortColumn key = ordering.columns().get(keyIndex);
+    boolean isBoxed = batch.getColumn(key.index()) instanceof ObjectVector;
     if (end - start <= (isBoxed ? COMPARED_OBJECT_LIMIT : COMPARED_NUMBER_LIMIT)) {
       IntArrays.mergeSort(
           rows, start, end, (left, right) -> ordering.compareRows(batch, left, batch, right));
@@ -147,7 +147,7 @@ boolean isBoxed = batch.getColumn(key.index()) instanceof ObjectVector;
     long[] codes = new long[rows.length];
     for (int row = 0; row < codes.length; row++) {
       meter.chargeSteps(4);
-Object value = column.getValue(row);
+      Object value = column.getValue(row);
       if (value != null) {
         int id =
             valueIds.computeIfAbsent(
@@ -162,7 +162,10 @@ Object value = column.getValue(row);
     Arrays.setAll(sortedIds, id -> id);
     IntArrays.mergeSort(
         sortedIds,
-        (left, right) -> { meter.chargeSteps(4); return key.comparator().compare(distinctValues.get(left), distinctValues.get(right)); });
+        (left, right) -> {
+          meter.chargeSteps(4);
+          return key.comparator().compare(distinctValues.get(left), distinctValues.get(right));
+        });
     int[] ranks = new int[sortedIds.length + 1];
     for (int rank = 0; rank < sortedIds.length; rank++) {
       ranks[sortedIds[rank]] = rank;

@@ -19,7 +19,6 @@ import java.util.List;
 final class ExternalSorter implements RowSorter {
   private static final long MAXIMUM_RUN_BYTE_COUNT = 32 << 20;
   private static final int MAXIMUM_MERGED_RUN_COUNT = 512;
-  
 
   private static final class RunCursor {
     private final Iterator<Batch> batches;
@@ -30,8 +29,6 @@ final class ExternalSorter implements RowSorter {
       batches = run.readBatches();
       batch = batches.next();
     }
-
-    
 
     boolean advanceRow() {
       if (++row == batch.rowCount() && batches.hasNext()) {
@@ -136,14 +133,14 @@ final class ExternalSorter implements RowSorter {
           sink.accept(batch);
         };
     BatchWriter writer = new BatchWriter(types, checkedSink);
-    
+
     while (!heap.isEmpty()) {
       RunCursor cursor = heap.first();
       for (int column = 0; column < types.size(); column++) {
         writer.getColumn(column).appendFrom(cursor.batch.getColumn(column), cursor.row);
       }
       writer.endRow();
-      
+
       if (cursor.advanceRow()) {
         heap.changed();
       } else {

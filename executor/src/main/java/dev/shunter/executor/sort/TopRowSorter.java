@@ -22,7 +22,7 @@ final class TopRowSorter implements RowSorter {
   private final Reservation reservation;
   private final List<Batch> candidates = new ArrayList<>();
   private int candidateCount;
-private long candidateByteCount;
+  private long candidateByteCount;
   private volatile @Nullable Batch threshold;
 
   TopRowSorter(Scope scope, RowOrdering ordering, int rowLimit) {
@@ -39,7 +39,9 @@ private long candidateByteCount;
     }
     synchronized (this) {
       addCandidates(accepted);
-      if (candidateCount >= 2 * rowLimit && (candidateCount >= Batch.TARGET_ROW_COUNT / 4 || candidateByteCount >= Batch.TARGET_BYTE_COUNT)) {
+      if (candidateCount >= 2 * rowLimit
+          && (candidateCount >= Batch.TARGET_ROW_COUNT / 4
+              || candidateByteCount >= Batch.TARGET_BYTE_COUNT)) {
         Batch topRows = takeTopRows();
         addCandidates(topRows);
         threshold = Batches.sliceRows(topRows, rowLimit - 1, rowLimit);
@@ -76,7 +78,7 @@ private long candidateByteCount;
 
   private void addCandidates(Batch batch) {
     candidateByteCount += batch.estimateByteCount();
-reservation.resize(candidateByteCount, "the rows of a top-N sort");
+    reservation.resize(candidateByteCount, "the rows of a top-N sort");
     candidates.add(batch);
     candidateCount += batch.rowCount();
   }
@@ -85,7 +87,7 @@ reservation.resize(candidateByteCount, "the rows of a top-N sort");
     Batch batch = Batches.concatenate(candidates);
     candidates.clear();
     candidateCount = 0;
-candidateByteCount = 0;
+    candidateByteCount = 0;
     reservation.close();
     return batch.gather(ordering.sortRows(batch), Math.min(rowLimit, batch.rowCount()));
   }

@@ -22,7 +22,7 @@ import java.util.List;
 /** Sorts its input by partition and ordering, and appends window functions. */
 public final class WindowOperator implements Operator {
   private static final int TASK_ROW_COUNT = 8 * Batch.TARGET_ROW_COUNT;
-private static final int RESULT_STEP_COUNT = 16;
+  private static final int RESULT_STEP_COUNT = 16;
 
   private final CompiledNode input;
   private final boolean isOrdered;
@@ -98,7 +98,10 @@ private static final int RESULT_STEP_COUNT = 16;
       PageCursor cursor = new PageCursor(rows, page -> page);
       for (int row = start; row < end; row = position.row + 1) {
         int pageRow = cursor.seekRow(row);
-        int rowCount = Math.min(Math.min(cursor.getPage().rowCount() - pageRow, end - row), Batch.getTargetRowCount(functions.size()));
+        int rowCount =
+            Math.min(
+                Math.min(cursor.getPage().rowCount() - pageRow, end - row),
+                Batch.getTargetRowCount(functions.size()));
         Batch page = Batches.sliceRows(cursor.getPage(), pageRow, pageRow + rowCount);
         sink.accept(evaluatePage(page, position, evaluators));
       }
@@ -108,24 +111,25 @@ private static final int RESULT_STEP_COUNT = 16;
   }
 
   /** Evaluates the first rows of {@code page}, until their results fill a batch. */
-private Batch evaluatePage(Batch page, RowPosition position, List<WindowEvaluator> evaluators) {
+  private Batch evaluatePage(Batch page, RowPosition position, List<WindowEvaluator> evaluators) {
     List<VectorBuilder> outputs = new ArrayList<>(functions.size());
     for (WindowFunction function : functions) {
       outputs.add(new VectorBuilder(function.getOutputType(), page.rowCount()));
     }
     WorkMeter meter = WorkMeter.getCurrent();
-int rowCount = 0;
-long byteCount = 0;
-while (rowCount < page.rowCount() && byteCount < Batch.TARGET_BYTE_COUNT) {
-position.advanceRow(page, rowCount++);
-byteCount = 0;
-for (int index = 0; index < outputs.size(); index++) {
-evaluators.get(index).appendResult(position, outputs.get(index));
-byteCount += outputs.get(index).getBoxedByteCount();
-WorkMeter.requireTemporaryBytes(byteCount);
-meter.chargeSteps(RESULT_STEP_COUNT);
-}
-}
-return Batches.appendColumns(Batches.sliceRows(page, 0, rowCount), outputs.stream().map(VectorBuilder::build).toList());
+    int rowCount = 0;
+    long byteCount = 0;
+    while (rowCount < page.rowCount() && byteCount < Batch.TARGET_BYTE_COUNT) {
+      position.advanceRow(page, rowCount++);
+      byteCount = 0;
+      for (int index = 0; index < outputs.size(); index++) {
+        evaluators.get(index).appendResult(position, outputs.get(index));
+        byteCount += outputs.get(index).getBoxedByteCount();
+        WorkMeter.requireTemporaryBytes(byteCount);
+        meter.chargeSteps(RESULT_STEP_COUNT);
+      }
+    }
+    return Batches.appendColumns(
+        Batches.sliceRows(page, 0, rowCount), outputs.stream().map(VectorBuilder::build).toList());
   }
 }

@@ -3,9 +3,9 @@ package dev.shunter.executor.memory;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.sun.management.UnixOperatingSystemMXBean;
 import dev.shunter.core.error.SqlState;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import com.sun.management.UnixOperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -22,7 +22,9 @@ final class NodeResourcesTest {
 
   private record WrittenStream(SpillStream stream, Map<Long, byte[]> blocks) {
     void verifyAndClose() {
-      blocks.forEach((offset, bytes) -> assertThat(stream.readBlock(offset, bytes.length)).isEqualTo(ByteBuffer.wrap(bytes)));
+      blocks.forEach(
+          (offset, bytes) ->
+              assertThat(stream.readBlock(offset, bytes.length)).isEqualTo(ByteBuffer.wrap(bytes)));
       stream.close();
     }
   }
@@ -32,7 +34,8 @@ final class NodeResourcesTest {
     SpillFile file = new SpillFile(directory);
     IntArrayList pages = new IntArrayList();
     file.allocatePages(1, pages);
-    assertThatThrownBy(() -> file.allocatePages(Integer.MAX_VALUE, pages)).hasFieldOrPropertyWithValue("state", SqlState.DISK_FULL);
+    assertThatThrownBy(() -> file.allocatePages(Integer.MAX_VALUE, pages))
+        .hasFieldOrPropertyWithValue("state", SqlState.DISK_FULL);
     assertThat(pages.size()).isEqualTo(1);
     file.freePages(pages);
   }
@@ -65,16 +68,20 @@ final class NodeResourcesTest {
   @Test
   void oneUserLeavesMemoryAndSpillSpaceToAnother(@TempDir Path directory) {
     NodeResources node = new NodeResources(100 * MEBIBYTE, directory, 100 * MEBIBYTE);
-    assertThatThrownBy(() -> {
-      for (int index = 0; index < 100; index++) {
-        new QueryResources(node, "a", 50 * MEBIBYTE).reserveRequired(MEBIBYTE, "a test");
-      }
-    }).hasFieldOrPropertyWithValue("state", SqlState.OUT_OF_MEMORY);
-    assertThatThrownBy(() -> {
-      for (int index = 0; index < 100; index++) {
-        new QueryResources(node, "a", 50 * MEBIBYTE).reserveSpillSpace(MEBIBYTE);
-      }
-    }).hasFieldOrPropertyWithValue("state", SqlState.DISK_FULL);
+    assertThatThrownBy(
+            () -> {
+              for (int index = 0; index < 100; index++) {
+                new QueryResources(node, "a", 50 * MEBIBYTE).reserveRequired(MEBIBYTE, "a test");
+              }
+            })
+        .hasFieldOrPropertyWithValue("state", SqlState.OUT_OF_MEMORY);
+    assertThatThrownBy(
+            () -> {
+              for (int index = 0; index < 100; index++) {
+                new QueryResources(node, "a", 50 * MEBIBYTE).reserveSpillSpace(MEBIBYTE);
+              }
+            })
+        .hasFieldOrPropertyWithValue("state", SqlState.DISK_FULL);
 
     QueryResources other = new QueryResources(node, "b", 50 * MEBIBYTE);
     assertThat(other.createReservation().tryGrow(5 * MEBIBYTE)).isTrue();

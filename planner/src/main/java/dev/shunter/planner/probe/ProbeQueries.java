@@ -72,8 +72,7 @@ public final class ProbeQueries {
 
   /** Reads the first rows of the probed columns. */
   public static LogicalQuery createSample(Table table, int rowCount) {
-    return createQuery(
-        table, limitRows(createScan(table, listProbedColumns(table)), rowCount));
+    return createQuery(table, limitRows(createScan(table, listProbedColumns(table)), rowCount));
   }
 
   /** Returns the values of a column, each with its row count. */

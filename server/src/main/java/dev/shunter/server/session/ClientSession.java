@@ -6,7 +6,6 @@ import static dev.shunter.server.settings.SettingDefinitions.MODEL_VERSION;
 
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.concurrent.CancellationToken;
-import dev.shunter.core.concurrent.PlanningBudget;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
 import dev.shunter.core.function.EvaluationContext;
@@ -102,14 +101,19 @@ final class ClientSession implements Session, SessionContext {
     return script;
   }
 
+  private <T> T runMetered(CancellationToken token, Supplier<T> action) {
+    Duration timeout = getStatementTimeout();
+    long deadlineNanos =
+        System.nanoTime() + (timeout.isZero() ? Long.MAX_VALUE : timeout.toNanos());
+    return services.executor().runMetered(getUser().name(), token, deadlineNanos, action);
+  }
+
   private SessionStatement createStatement(StatementText text, List<Type> parameterTypes) {
     long startNanos = System.nanoTime();
     try {
       Statement statement =
           connection.runCancellable(
-              token ->
-                  PlanningBudget.runStatement(
-                      token, getStatementTimeout(), () -> analyzeStatement(text, parameterTypes)));
+              token -> runMetered(token, () -> analyzeStatement(text, parameterTypes)));
       requireUsableTransaction(statement);
       return new SessionStatement(this, statement, text.getText(), parameterTypes);
     } catch (SqlException error) {
@@ -164,9 +168,7 @@ final class ClientSession implements Session, SessionContext {
     StatementResult result;
     try {
       requireUsableTransaction(statement.getStatement());
-      result =
-          PlanningBudget.runStatement(
-              token, getStatementTimeout(), () -> statement.run(parameters, token));
+      result = runMetered(token, () -> statement.run(parameters, token));
     } catch (RuntimeException | Error failure) {
       SqlState errorState =
           failure instanceof SqlException error ? error.getState() : SqlState.INTERNAL_ERROR;

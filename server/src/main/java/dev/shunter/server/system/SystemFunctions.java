@@ -2,6 +2,7 @@ package dev.shunter.server.system;
 
 import static dev.shunter.core.function.FunctionDefinitions.getArgument;
 
+import dev.shunter.core.concurrent.WorkMeter;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
 import dev.shunter.core.function.EvaluationContext;
@@ -14,13 +15,15 @@ import dev.shunter.server.system.ActivityDirectory.Action;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.OptionalLong;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The SQL functions that read or change the state of the session, the node or the cluster. */
 public final class SystemFunctions {
+  private static final long SLEEP_CHECK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
   /** The implementation of a function that depends on the session. */
   @FunctionalInterface
   interface SessionBody {
@@ -130,7 +133,7 @@ public final class SystemFunctions {
     define(
         volatiles,
         "pg_sleep(float8) text",
-        (session, arguments) -> sleepInterruptibly(session, getArgument(arguments, 0)));
+        (_, arguments) -> sleepInterruptibly(getArgument(arguments, 0)));
     define(
         volatiles,
         "shunter.get_observation_version(text) int8",
@@ -160,17 +163,19 @@ public final class SystemFunctions {
     return true;
   }
 
-  private static String sleepInterruptibly(SessionContext session, Double seconds) {
-    long timeoutNanos = session.getStatementTimeout().toNanos();
-    long sleepNanos = (long) (seconds * 1e9);
-    CompletableFuture<Boolean> wakeUp = new CompletableFuture<>();
-    session.getCancellation().addListener(_ -> wakeUp.complete(true));
-    wakeUp.completeOnTimeout(true, Math.min(sleepNanos, timeoutNanos), TimeUnit.NANOSECONDS).join();
-    session.getCancellation().throwIfCancelled();
-    if (sleepNanos >= timeoutNanos) {
-      throw new SqlException(
-          SqlState.QUERY_CANCELED, "canceling statement due to statement timeout");
-    }
+  private static String sleepInterruptibly(Double seconds) {
+    long sleepNanos = (long) (Math.max(0, seconds) * 1e9);
+    long startNanos = System.nanoTime();
+    WorkMeter meter = WorkMeter.getCurrent();
+    meter.runBlocking(
+        () -> {
+          for (long nanos = sleepNanos;
+              nanos > 0;
+              nanos = sleepNanos - (System.nanoTime() - startNanos)) {
+            LockSupport.parkNanos(Math.min(nanos, SLEEP_CHECK_INTERVAL_NANOS));
+            meter.checkLimits();
+          }
+        });
     return "";
   }
 }

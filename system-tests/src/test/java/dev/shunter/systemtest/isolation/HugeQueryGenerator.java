@@ -20,7 +20,8 @@ final class HugeQueryGenerator {
 
   private static final Map<String, String> RULES =
       Map.of(
-          "size", "1\n1000\n100000\n1000000\n2000000\n8000000\n16000000",
+          "size",
+          "1\n1000\n100000\n1000000\n2000000\n8000000\n16000000",
           "rows",
           """
           generate_series(1, 1) g
@@ -28,7 +29,8 @@ final class HugeQueryGenerator {
           generate_series(1, <size>) g
           generate_series(1, 2000000000) g
           """,
-          "value", "<text>\n<text>\n<array>\n<json>\n<number>",
+          "value",
+          "<text>\n<text>\n<array>\n<json>\n<number>",
           "text",
           """
           repeat('x', <size>)
@@ -117,15 +119,21 @@ final class HugeQueryGenerator {
 
   private final SplittableRandom random;
 
-  private HugeQueryGenerator(long seed) { random = new SplittableRandom(seed); }
+  private HugeQueryGenerator(long seed) {
+    random = new SplittableRandom(seed);
+  }
 
-  static String generateQuery(long seed) { return new HugeQueryGenerator(seed).expandRule("query", 0); }
+  static String generateQuery(long seed) {
+    return new HugeQueryGenerator(seed).expandRule("query", 0);
+  }
 
   private String expandRule(String name, int depth) {
     List<String> rules = RULES.getOrDefault(name, "").lines().toList();
     boolean endsRecursion = depth >= MAXIMUM_DEPTH && !name.equals("size");
     String rule = rules.get(endsRecursion ? 0 : random.nextInt(rules.size()));
-    return SYMBOL.matcher(rule).replaceAll(symbol -> Matcher.quoteReplacement(expandSymbol(symbol, depth + 1)));
+    return SYMBOL
+        .matcher(rule)
+        .replaceAll(symbol -> Matcher.quoteReplacement(expandSymbol(symbol, depth + 1)));
   }
 
   private String expandSymbol(MatchResult symbol, int depth) {
@@ -138,7 +146,9 @@ final class HugeQueryGenerator {
       case "nest" -> {
         int count = 2 << random.nextInt(8);
         int offset = item.indexOf('#');
-        yield item.substring(0, offset).repeat(count) + "g" + item.substring(offset + 1).repeat(count);
+        yield item.substring(0, offset).repeat(count)
+            + "g"
+            + item.substring(offset + 1).repeat(count);
       }
       default -> expandRule(symbol.group(1), depth);
     };

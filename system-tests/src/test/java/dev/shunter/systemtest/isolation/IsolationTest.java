@@ -4,10 +4,10 @@ import static dev.shunter.systemtest.support.Queries.readValue;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shunter.core.concurrent.ParallelTasks;
+import dev.shunter.pgwire.ScramVerifier;
 import dev.shunter.sandbox.PlannerDescription;
 import dev.shunter.sandbox.Sandbox;
 import dev.shunter.sandbox.support.Http;
-import dev.shunter.pgwire.ScramVerifier;
 import dev.shunter.systemtest.support.SharedFixtures;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -17,7 +17,6 @@ import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
-import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -50,12 +49,18 @@ final class IsolationTest {
 
   @BeforeAll
   static void startPlanner() throws Exception {
-    sandbox = Sandbox.up(SharedFixtures.createSandboxOptions("isolation").plannerCount(1).backends("sales")
-        .plannerJavaOptions("-Xmx512m -XX:ActiveProcessorCount=" + CORE_COUNT).build());
+    sandbox =
+        Sandbox.up(
+            SharedFixtures.createSandboxOptions("isolation")
+                .plannerCount(1)
+                .backends("sales")
+                .plannerJavaOptions("-Xmx512m -XX:ActiveProcessorCount=" + CORE_COUNT)
+                .build());
     planner = sandbox.getCluster().planners().getFirst();
     Files.writeString(
         Path.of(planner.dataDirectory()).resolveSibling("users.yaml"),
-        "  analyst: {password: \"%s\"}\n".formatted(ScramVerifier.createFromPassword("secret").format()),
+        "  analyst: {password: \"%s\"}\n"
+            .formatted(ScramVerifier.createFromPassword("secret").format()),
         StandardOpenOption.APPEND);
     try (Connection connection = SharedFixtures.openConnection(sandbox, 0)) {
       readValue(connection, "SELECT pg_reload_conf()");
@@ -63,7 +68,9 @@ final class IsolationTest {
   }
 
   @AfterAll
-  static void stopPlanner() { sandbox.close(); }
+  static void stopPlanner() {
+    sandbox.close();
+  }
 
   @Test
   void generatedQueriesEndWithinTheLimits() throws Exception {
@@ -72,24 +79,39 @@ final class IsolationTest {
 
   @Test
   void computingQueriesLeaveTheCpuToOthers() throws Exception {
-    assertIsolated(CONNECTION_COUNT, _ -> "SELECT count(*) FROM generate_series(1, 10000) a JOIN generate_series(1, 1000000) b ON md5((a + b)::text) = 'x'");
+    assertIsolated(
+        CONNECTION_COUNT,
+        _ ->
+            "SELECT count(*) FROM generate_series(1, 10000) a JOIN generate_series(1, 1000000) b ON md5((a + b)::text) = 'x'");
   }
 
   @Test
   void sleepingQueriesLeaveTheCpuToOthers() throws Exception {
-    assertIsolated(CONNECTION_COUNT, _ -> "SELECT count(CASE WHEN g > 20000 THEN pg_sleep(300) END) FROM generate_series(1, 1000000) g");
+    assertIsolated(
+        CONNECTION_COUNT,
+        _ ->
+            "SELECT count(CASE WHEN g > 20000 THEN pg_sleep(300) END) FROM generate_series(1, 1000000) g");
   }
 
   private static void assertIsolated(int queryCount, IntFunction<String> queries) throws Exception {
     Queue<String> failures = new ConcurrentLinkedQueue<>();
-    CompletableFuture<Void> load = CompletableFuture.runAsync(
-        () -> ParallelTasks.runTasks(queryCount, CONNECTION_COUNT, () -> {}, index -> runHugeQuery(queries.apply(index), failures)),
-        Thread::startVirtualThread);
+    CompletableFuture<Void> load =
+        CompletableFuture.runAsync(
+            () ->
+                ParallelTasks.runTasks(
+                    queryCount,
+                    CONNECTION_COUNT,
+                    () -> {},
+                    index -> runHugeQuery(queries.apply(index), failures)),
+            Thread::startVirtualThread);
     try (Connection connection = SharedFixtures.openConnection(sandbox, 0)) {
       connection.setNetworkTimeout(Runnable::run, (int) RESPONSE_TIMEOUT.toMillis());
       do {
-        assertThat(readValue(connection, "SELECT order_id FROM sales.orders WHERE order_id = 7")).isEqualTo("7");
-        assertThat(readValue(connection, "SELECT count(DISTINCT g) FROM generate_series(1, 50000) g")).isEqualTo("50000");
+        assertThat(readValue(connection, "SELECT order_id FROM sales.orders WHERE order_id = 7"))
+            .isEqualTo("7");
+        assertThat(
+                readValue(connection, "SELECT count(DISTINCT g) FROM generate_series(1, 50000) g"))
+            .isEqualTo("50000");
         Http.getText(planner.consoleUrl() + "health");
         Thread.sleep(50);
       } while (!load.isDone());
@@ -101,7 +123,9 @@ final class IsolationTest {
   }
 
   private static void runHugeQuery(String query, Queue<String> failures) {
-    String url = "jdbc:postgresql://127.0.0.1:%d/shunter?socketTimeout=%d".formatted(planner.port(), RESPONSE_TIMEOUT.toSeconds());
+    String url =
+        "jdbc:postgresql://127.0.0.1:%d/shunter?socketTimeout=%d"
+            .formatted(planner.port(), RESPONSE_TIMEOUT.toSeconds());
     long startNanos = System.nanoTime();
     String state = "00000";
     try (Connection connection = DriverManager.getConnection(url, "analyst", "secret");
@@ -116,6 +140,7 @@ final class IsolationTest {
         failures.add("%s %s: %.500s%n".formatted(state, exception.getMessage(), query));
       }
     }
-    System.out.printf("%s after %d ms: %.500s%n", state, (System.nanoTime() - startNanos) / 1_000_000, query);
+    System.out.printf(
+        "%s after %d ms: %.500s%n", state, (System.nanoTime() - startNanos) / 1_000_000, query);
   }
 }

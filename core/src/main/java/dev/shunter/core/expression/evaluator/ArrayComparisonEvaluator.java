@@ -1,11 +1,11 @@
 package dev.shunter.core.expression.evaluator;
 
-import dev.shunter.core.concurrent.WorkMeter;
 import static java.util.Objects.requireNonNull;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.Scheduler;
+import dev.shunter.core.concurrent.WorkMeter;
 import dev.shunter.core.expression.ComparisonOperator;
 import dev.shunter.core.expression.Expression.ArrayComparison;
 import dev.shunter.core.type.Type;
@@ -89,7 +89,7 @@ final class ArrayComparisonEvaluator implements Evaluator {
 
   private @Nullable Boolean search(@Nullable Object value, List<?> array) {
     WorkMeter.chargeLoop(array.size());
-boolean hasUnknown = false;
+    boolean hasUnknown = false;
     for (Object element : array) {
       if (value == null || element == null) {
         hasUnknown = true;

@@ -49,16 +49,16 @@ record CallEvaluator(
     for (int row = 0; row < count; row++) {
       selection.chargeRow();
       boolean hasNull = false;
-long inputByteCount = 0;
+      long inputByteCount = 0;
       for (int index = 0; index < inputs.length; index++) {
         if (row < inputs[index].size()) {
           values[index] = inputs[index].getValue(row);
         }
         hasNull |= values[index] == null;
-inputByteCount += estimateWorkingByteCount(values[index]);
-}
-WorkMeter.requireTemporaryBytes(inputByteCount);
-WorkMeter.chargeLoop(inputByteCount / 16);
+        inputByteCount += estimateWorkingByteCount(values[index]);
+      }
+      WorkMeter.requireTemporaryBytes(inputByteCount);
+      WorkMeter.chargeLoop(inputByteCount / 16);
       Object result = hasNull && isStrict ? null : body.apply(values, context);
       if (isBoxed) {
         selection.budget().charge(result);
@@ -66,12 +66,16 @@ WorkMeter.chargeLoop(inputByteCount / 16);
       results.appendValue(result);
     }
     return results.build();
-}
+  }
 
-/** Estimates the copies that a function makes of an argument, such as an array of code points. */
-private static long estimateWorkingByteCount(@Nullable Object argument) {
-if (argument instanceof String text) { return 6L * text.length(); }
-if (argument instanceof byte[] bytes) { return 6L * bytes.length; }
-return argument instanceof List<?> elements ? 8L * elements.size() : 0;
-}
+  /** Estimates the copies that a function makes of an argument, such as an array of code points. */
+  private static long estimateWorkingByteCount(@Nullable Object argument) {
+    if (argument instanceof String text) {
+      return 6L * text.length();
+    }
+    if (argument instanceof byte[] bytes) {
+      return 6L * bytes.length;
+    }
+    return argument instanceof List<?> elements ? 8L * elements.size() : 0;
+  }
 }

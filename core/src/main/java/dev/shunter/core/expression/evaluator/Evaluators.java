@@ -1,6 +1,5 @@
 package dev.shunter.core.expression.evaluator;
 
-import dev.shunter.core.expression.ValueBudget;
 import dev.shunter.core.expression.Column;
 import dev.shunter.core.expression.CompiledExpression;
 import dev.shunter.core.expression.Expression;
@@ -19,6 +18,7 @@ import dev.shunter.core.expression.Expression.Not;
 import dev.shunter.core.expression.Expression.Or;
 import dev.shunter.core.expression.Expression.Parameter;
 import dev.shunter.core.expression.Expressions;
+import dev.shunter.core.expression.ValueBudget;
 import dev.shunter.core.function.EvaluationContext;
 import dev.shunter.core.function.Volatility;
 import dev.shunter.core.type.Casts;
@@ -164,20 +164,20 @@ public final class Evaluators {
         return new VectorBuilder(type, 0).build();
       }
       try (ValueBudget budget = new ValueBudget()) {
-Vector result = evaluator.evaluate(new Selection(batch, context, budget));
-return result.size() == rowCount ? result : result.gather(new int[rowCount], rowCount);
-}
+        Vector result = evaluator.evaluate(new Selection(batch, context, budget));
+        return result.size() == rowCount ? result : result.gather(new int[rowCount], rowCount);
+      }
     }
 
     @Override
     public Batch filter(Batch batch, EvaluationContext context) {
       try (ValueBudget budget = new ValueBudget()) {
-return filterRows(batch, new Selection(batch, context, budget));
-}
-}
+        return filterRows(batch, new Selection(batch, context, budget));
+      }
+    }
 
-private Batch filterRows(Batch batch, Selection allRows) {
-Selection selection = allRows;
+    private Batch filterRows(Batch batch, Selection allRows) {
+      Selection selection = allRows;
       int[] positions = new int[batch.rowCount()];
       for (int index = 0; index < conjuncts.size() && selection.count() > 0; index++) {
         LongVector condition = (LongVector) conjuncts.get(index).evaluate(selection);

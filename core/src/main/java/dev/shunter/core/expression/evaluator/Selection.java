@@ -15,17 +15,17 @@ import org.jspecify.annotations.Nullable;
 record Selection(
     Batch batch, int @Nullable [] rows, int count, EvaluationContext context, ValueBudget budget) {
   /** A call on small values can take a millisecond, so the clock is read every few rows. */
-private static final int ROW_STEP_COUNT = 256;
+  private static final int ROW_STEP_COUNT = 256;
 
-Selection(Batch batch, EvaluationContext context, ValueBudget budget) {
-this(batch, null, batch.rowCount(), context, budget);
-}
+  Selection(Batch batch, EvaluationContext context, ValueBudget budget) {
+    this(batch, null, batch.rowCount(), context, budget);
+  }
 
-/** Precedes the evaluation of one boxed row. */
-void chargeRow() {
-context.cancellation().throwIfCancelled();
-budget.getMeter().chargeSteps(ROW_STEP_COUNT);
-}
+  /** Precedes the evaluation of one boxed row. */
+  void chargeRow() {
+    context.cancellation().throwIfCancelled();
+    budget.getMeter().chargeSteps(ROW_STEP_COUNT);
+  }
 
   Vector readColumn(int index) {
     Vector column = batch.getColumn(index);

@@ -1,9 +1,8 @@
 package dev.shunter.core.function.aggregate;
 
-import dev.shunter.core.text.TextJoiner;
-import dev.shunter.core.concurrent.WorkMeter;
 import static dev.shunter.core.error.SqlState.NUMERIC_VALUE_OUT_OF_RANGE;
 
+import dev.shunter.core.concurrent.WorkMeter;
 import dev.shunter.core.datetime.Intervals;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.function.EvaluationContext;
@@ -12,6 +11,7 @@ import dev.shunter.core.json.JsonWriter;
 import dev.shunter.core.json.Jsonb;
 import dev.shunter.core.number.Floats;
 import dev.shunter.core.text.Bytes;
+import dev.shunter.core.text.TextJoiner;
 import dev.shunter.core.text.Texts;
 import dev.shunter.core.type.Interval;
 import dev.shunter.core.type.Type;
@@ -219,13 +219,14 @@ public final class CollectingAggregates {
       for (int index = 0; index < arguments.length; index++) {
         List<@Nullable Object> column = columns.get(index);
         // Delimiters and fractions repeat in every row; share one instance of them.
-boolean isRepeated = !column.isEmpty() && Objects.equals(column.getLast(), arguments[index]);
-column.add(isRepeated ? column.getLast() : arguments[index]);
-long valueByteCount = ObjectVector.estimateValueByteCount(arguments[index]);
-WorkMeter.chargeLoop(valueByteCount / 64);
-byteCount += 6 + (isRepeated ? 0 : valueByteCount);
-}
-return byteCount;
+        boolean isRepeated =
+            !column.isEmpty() && Objects.equals(column.getLast(), arguments[index]);
+        column.add(isRepeated ? column.getLast() : arguments[index]);
+        long valueByteCount = ObjectVector.estimateValueByteCount(arguments[index]);
+        WorkMeter.chargeLoop(valueByteCount / 64);
+        byteCount += 6 + (isRepeated ? 0 : valueByteCount);
+      }
+      return byteCount;
     }
 
     @Override

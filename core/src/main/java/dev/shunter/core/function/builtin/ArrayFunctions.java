@@ -1,6 +1,5 @@
 package dev.shunter.core.function.builtin;
 
-import dev.shunter.core.text.TextJoiner;
 import static dev.shunter.core.error.SqlState.ARRAY_SUBSCRIPT_ERROR;
 import static dev.shunter.core.error.SqlState.UNDEFINED_FUNCTION;
 
@@ -8,6 +7,7 @@ import dev.shunter.core.error.SqlException;
 import dev.shunter.core.function.FailureMode;
 import dev.shunter.core.function.FunctionDefinitions;
 import dev.shunter.core.function.Volatility;
+import dev.shunter.core.text.TextJoiner;
 import dev.shunter.core.text.Texts;
 import dev.shunter.core.type.Casts;
 import dev.shunter.core.type.Type;
@@ -250,7 +250,7 @@ final class ArrayFunctions {
                       return null;
                     }
                     TextJoiner parts = new TextJoiner(separator, "", "");
-for (Object element : array) {
+                    for (Object element : array) {
                       if (element != null) {
                         parts.add(
                             Casts.formatValue(types.getFirst().getElementType(), element, context));

@@ -1,6 +1,5 @@
 package dev.shunter.core.function.builtin;
 
-import dev.shunter.core.text.TextJoiner;
 import static dev.shunter.core.error.SqlState.INVALID_PARAMETER_VALUE;
 import static dev.shunter.core.function.FunctionDefinitions.getArgument;
 
@@ -17,13 +16,11 @@ import dev.shunter.core.json.JsonValue.JsonObject;
 import dev.shunter.core.json.JsonValue.JsonString;
 import dev.shunter.core.json.JsonWriter;
 import dev.shunter.core.json.Jsonb;
-import dev.shunter.core.text.Texts;
-import java.util.ArrayList;
+import dev.shunter.core.text.TextJoiner;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Access to, and construction of, json and jsonb values. */
@@ -170,10 +167,12 @@ final class JsonFunctions {
               type + "_build_array" + parameters + " " + type,
               types ->
                   (values, context) -> {
-TextJoiner elements = new TextJoiner(", ", "[", "]");
-for (int index = 0; index < values.length; index++) { elements.add(JsonWriter.format(types.get(index), values[index], context)); }
-return finish(type, elements.toString());
-});
+                    TextJoiner elements = new TextJoiner(", ", "[", "]");
+                    for (int index = 0; index < values.length; index++) {
+                      elements.add(JsonWriter.format(types.get(index), values[index], context));
+                    }
+                    return finish(type, elements.toString());
+                  });
       stable
           .withNullArguments()
           .defineTyped(
@@ -186,7 +185,7 @@ return finish(type, elements.toString());
                           "argument list must have even number of elements");
                     }
                     TextJoiner members = new TextJoiner(", ", "{", "}");
-for (int index = 0; index < values.length; index += 2) {
+                    for (int index = 0; index < values.length; index += 2) {
                       members.add(
                           JsonWriter.formatKey(
                                   types.get(index), values[index], type.equals("jsonb"), context)

@@ -1,13 +1,12 @@
 package dev.shunter.core.function.builtin;
 
-import dev.shunter.core.text.TextJoiner;
-import dev.shunter.core.concurrent.WorkMeter;
 import static dev.shunter.core.error.SqlState.INVALID_PARAMETER_VALUE;
 import static dev.shunter.core.error.SqlState.PROGRAM_LIMIT_EXCEEDED;
 import static dev.shunter.core.error.SqlState.SUBSTRING_ERROR;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import dev.shunter.core.concurrent.WorkMeter;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.function.EvaluationContext;
 import dev.shunter.core.function.FailureMode;
@@ -15,6 +14,7 @@ import dev.shunter.core.function.FunctionDefinitions;
 import dev.shunter.core.function.Volatility;
 import dev.shunter.core.number.Integers;
 import dev.shunter.core.text.LikePattern;
+import dev.shunter.core.text.TextJoiner;
 import dev.shunter.core.text.Texts;
 import dev.shunter.core.text.UnicodeText;
 import dev.shunter.core.type.Casts;
@@ -150,7 +150,7 @@ final class TextFunctions {
       String separator,
       EvaluationContext context) {
     TextJoiner parts = new TextJoiner(separator, "", "");
-for (int index = start; index < values.length; index++) {
+    for (int index = start; index < values.length; index++) {
       Object value = values[index];
       if (value != null) {
         parts.add(Casts.formatValue(types.get(index), value, context));
@@ -195,16 +195,16 @@ for (int index = start; index < values.length; index++) {
 
   /** Trims the left, the right or both ends, for {@code side} l, r or b. */
   private static String trim(String text, String characters, char side) {
-    
+
     int start = 0;
     int end = text.length();
     while (side != 'r' && start < end && characters.indexOf(text.codePointAt(start)) >= 0) {
       WorkMeter.chargeLoop(characters.length());
-start = text.offsetByCodePoints(start, 1);
+      start = text.offsetByCodePoints(start, 1);
     }
     while (side != 'l' && start < end && characters.indexOf(text.codePointBefore(end)) >= 0) {
       WorkMeter.chargeLoop(characters.length());
-end = text.offsetByCodePoints(end, -1);
+      end = text.offsetByCodePoints(end, -1);
     }
     return text.substring(start, end);
   }
@@ -229,7 +229,7 @@ end = text.offsetByCodePoints(end, -1);
         .forEach(
             character -> {
               meter.chargeSteps(1 + sources.length() / 16);
-int offset = sources.indexOf(character);
+              int offset = sources.indexOf(character);
               int index = offset < 0 ? -1 : sources.codePointCount(0, offset);
               if (index < targetCharacters.length) {
                 result.appendCodePoint(index < 0 ? character : targetCharacters[index]);
@@ -240,7 +240,7 @@ int offset = sources.indexOf(character);
 
   /** Splits at each occurrence of {@code delimiter}; an empty delimiter never occurs. */
   static List<String> split(String text, String delimiter) {
-    
+
     List<String> parts = new ArrayList<>();
     int start = 0;
     for (int end = Texts.findText(text, delimiter, 0);

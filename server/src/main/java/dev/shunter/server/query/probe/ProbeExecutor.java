@@ -30,9 +30,9 @@ import org.jspecify.annotations.Nullable;
 /** Plans and runs the queries of one probe, and keeps their traces. Not thread-safe. */
 final class ProbeExecutor {
   /** A probe ignores the rows of a result beyond this size. */
-static final long MAXIMUM_BYTE_COUNT = 64 << 20;
+  static final long MAXIMUM_BYTE_COUNT = 64 << 20;
 
-private static final Policy PUSH = new Policy(Policy.Kind.PUSH, 0);
+  private static final Policy PUSH = new Policy(Policy.Kind.PUSH, 0);
   private static final EvaluationContext CONTEXT =
       new EvaluationContext(List.of(), ZoneOffset.UTC, 0, null);
 
@@ -102,10 +102,11 @@ private static final Policy PUSH = new Policy(Policy.Kind.PUSH, 0);
     try (BatchSource rows = attempt.run()) {
       List<Batch> batches = new ArrayList<>();
       long byteCount = 0;
-for (var iterator = rows.readBatches(); byteCount < MAXIMUM_BYTE_COUNT && iterator.hasNext(); ) {
-batches.add(iterator.next());
-byteCount += batches.getLast().estimateByteCount();
-}
+      for (var iterator = rows.readBatches();
+          byteCount < MAXIMUM_BYTE_COUNT && iterator.hasNext(); ) {
+        batches.add(iterator.next());
+        byteCount += batches.getLast().estimateByteCount();
+      }
       batches.removeIf(batch -> batch.rowCount() == 0);
       return batches;
     }

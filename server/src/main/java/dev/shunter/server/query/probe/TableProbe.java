@@ -1,7 +1,7 @@
 package dev.shunter.server.query.probe;
 
-import dev.shunter.core.type.TypeKind.Storage;
 import dev.shunter.core.catalog.Table;
+import dev.shunter.core.type.TypeKind.Storage;
 import dev.shunter.core.vector.Batch;
 import dev.shunter.executor.FragmentControl;
 import dev.shunter.model.TableStatistics;
@@ -43,8 +43,8 @@ final class TableProbe {
   private static final int MAXIMUM_LOOKUP_COLUMN_COUNT = 2;
   private static final long LOOKUP_ROW_CAP = 100_000;
 
-/** The rows from which the width of a table with text columns is estimated. */
-private static final int WIDTH_ROW_COUNT = 16;
+  /** The rows from which the width of a table with text columns is estimated. */
+  private static final int WIDTH_ROW_COUNT = 16;
 
   private final ProbeExecutor executor;
   private final Table table;
@@ -52,7 +52,7 @@ private static final int WIDTH_ROW_COUNT = 16;
   private final long deadlineNanos;
   private final LongSupplier modelClock;
   private final List<WorkSample> workSamples = new ArrayList<>();
-private int sampleRowLimit = ProbeQueries.SAMPLE_ROW_COUNT;
+  private int sampleRowLimit = ProbeQueries.SAMPLE_ROW_COUNT;
 
   TableProbe(
       PlanRunner runner,
@@ -108,7 +108,10 @@ private int sampleRowLimit = ProbeQueries.SAMPLE_ROW_COUNT;
       executor.assumeStatistics(createStatistics(rowCount, duration, samples));
       long lookupDeadlineNanos = getIndexDeadlineNanos();
       samples.stream()
-          .filter(sample -> sampleRowLimit >= LOOKUP_ROW_COUNTS[LOOKUP_ROW_COUNTS.length - 1] && sample.isSelectiveKey(rowCount))
+          .filter(
+              sample ->
+                  sampleRowLimit >= LOOKUP_ROW_COUNTS[LOOKUP_ROW_COUNTS.length - 1]
+                      && sample.isSelectiveKey(rowCount))
           .limit(MAXIMUM_LOOKUP_COLUMN_COUNT)
           .forEach(sample -> measureLookups(sample.getColumnIndex(), lookupDeadlineNanos));
       measureExtremes(samples.stream().filter(ColumnSample::needsExtremes).toList());
@@ -140,16 +143,25 @@ private int sampleRowLimit = ProbeQueries.SAMPLE_ROW_COUNT;
   }
 
   /** Returns the row count of a sample that fits in {@link ProbeExecutor#MAXIMUM_BYTE_COUNT}. */
-private int chooseSampleRowLimit() {
-boolean hasBoxedColumn = ProbeQueries.listProbedColumns(table).stream().anyMatch(index -> table.columns().get(index).type().kind().getStorage() == Storage.OBJECT);
-List<Batch> batches = hasBoxedColumn ? tryQuery(ProbeQueries.createSample(table, WIDTH_ROW_COUNT)) : null;
-long byteCount = batches == null ? 0 : batches.stream().mapToLong(Batch::estimateByteCount).sum();
-return Math.clamp(ProbeExecutor.MAXIMUM_BYTE_COUNT * WIDTH_ROW_COUNT / (byteCount + 1), 1, ProbeQueries.SAMPLE_ROW_COUNT);
-}
+  private int chooseSampleRowLimit() {
+    boolean hasBoxedColumn =
+        ProbeQueries.listProbedColumns(table).stream()
+            .anyMatch(
+                index -> table.columns().get(index).type().kind().getStorage() == Storage.OBJECT);
+    List<Batch> batches =
+        hasBoxedColumn ? tryQuery(ProbeQueries.createSample(table, WIDTH_ROW_COUNT)) : null;
+    long byteCount =
+        batches == null ? 0 : batches.stream().mapToLong(Batch::estimateByteCount).sum();
+    return Math.clamp(
+        ProbeExecutor.MAXIMUM_BYTE_COUNT * WIDTH_ROW_COUNT / (byteCount + 1),
+        1,
+        ProbeQueries.SAMPLE_ROW_COUNT);
+  }
 
-private List<ColumnSample> sampleColumns() {
-sampleRowLimit = chooseSampleRowLimit();
-List<Batch> batches = executor.runQuery(ProbeQueries.createSample(table, sampleRowLimit), deadlineNanos);
+  private List<ColumnSample> sampleColumns() {
+    sampleRowLimit = chooseSampleRowLimit();
+    List<Batch> batches =
+        executor.runQuery(ProbeQueries.createSample(table, sampleRowLimit), deadlineNanos);
     List<ColumnSample> samples = new ArrayList<>();
     if (batches != null) {
       for (int columnIndex : ProbeQueries.listProbedColumns(table)) {

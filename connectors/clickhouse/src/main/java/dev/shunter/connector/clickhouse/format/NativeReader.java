@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.shunter.connector.sql.IntegerRange;
 import dev.shunter.connector.sql.TextDictionary;
+import dev.shunter.core.concurrent.WorkMeter;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
 import dev.shunter.core.type.Type;
@@ -33,6 +34,8 @@ public final class NativeReader {
   /** Far above ClickHouse's block size; a larger count is garbled data. */
   private static final int MAXIMUM_ROW_COUNT = 1 << 27;
 
+  private static final int BOXED_ELEMENT_BYTE_COUNT = 32;
+
   private static final Set<TypeKind> TEXTUAL_KINDS =
       Set.of(TypeKind.JSON, TypeKind.ENUM, TypeKind.INET, TypeKind.OPAQUE);
 
@@ -43,6 +46,11 @@ public final class NativeReader {
 
   /** The dictionary of the column that is being read. */
   private TextDictionary texts;
+
+  /**
+   * The estimated heap size of the current block, which the server may make as large as the result.
+   */
+  private long blockByteCount;
 
   public NativeReader(NativeInput input, List<Type> types, String backendName) {
     this.input = input;
@@ -63,6 +71,7 @@ public final class NativeReader {
       if (columnCount != Math.max(1, types.size()) || rowCount > MAXIMUM_ROW_COUNT) {
         throw new ProtocolException("the response is not the expected block");
       }
+      blockByteCount = 0;
       List<Vector> columns = new ArrayList<>(columnCount);
       for (int index = 0; index < columnCount; index++) {
         int nameLength = input.readLength();
@@ -232,6 +241,7 @@ public final class NativeReader {
     for (int row = 0; row < rowCount; row++) {
       endOffsets[row] = input.readFixedLength();
     }
+    reserveBytes((long) BOXED_ELEMENT_BYTE_COUNT * endOffsets[rowCount - 1]);
     Vector elements = readColumn(elementType, type.getElementType(), endOffsets[rowCount - 1]);
     @Nullable Object[] values = new Object[rowCount];
     for (int row = 0, offset = 0; row < rowCount; row++) {
@@ -305,10 +315,19 @@ public final class NativeReader {
 
   private String readText() throws IOException {
     int length = input.readLength();
+    reserveBytes(2L * length);
     ByteBuffer buffer = input.requireBytes(length);
     int start = buffer.position();
     buffer.position(start + length);
     return texts.decodeText(buffer.array(), start, length);
+  }
+
+  private void reserveBytes(long byteCount) {
+    long previousByteCount = blockByteCount;
+    blockByteCount += byteCount;
+    if (blockByteCount / Batch.TARGET_BYTE_COUNT > previousByteCount / Batch.TARGET_BYTE_COUNT) {
+      WorkMeter.requireTemporaryBytes(blockByteCount);
+    }
   }
 
   private String decodeText(byte[] bytes, int offset, int length) {

@@ -152,10 +152,19 @@ public final class MongoFragment implements PreparedFragment {
         isFirstSortKeyIndexed && command instanceof Find find ? new PrefixSort(find, fields) : null;
     if (prefixSort != null && prefixSort.isApplicable()) {
       // Rows too wide for one batch are sorted by the server.
-List<Batch> batches = new ArrayList<>(2);
-decodeRows(prefixSort.createCommand(), runner, batch -> { if (batches.size() < 2) { batches.add(batch); } });
-if (batches.isEmpty()) { return; }
-Batch rows = batches.size() > 1 ? null : prefixSort.selectRows(batches.getFirst());
+      List<Batch> batches = new ArrayList<>(2);
+      decodeRows(
+          prefixSort.createCommand(),
+          runner,
+          batch -> {
+            if (batches.size() < 2) {
+              batches.add(batch);
+            }
+          });
+      if (batches.isEmpty()) {
+        return;
+      }
+      Batch rows = batches.size() > 1 ? null : prefixSort.selectRows(batches.getFirst());
       if (rows != null) {
         outputSink.accept(rows);
         return;

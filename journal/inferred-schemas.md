@@ -49,3 +49,6 @@ All columns are nullable to the optimizer, which would otherwise fold `x IS NULL
 ## What the generated schemas found
 
 - `elementId(e) IN $ids` is a seek per list element, and returned a row for each duplicate.
+
+After that fix, 25 rounds from seed 100 had no mismatch in 9,642 executions on MongoDB and 10,587 on
+Neo4j. They generate no values that do not fit, and no sharded cluster.

@@ -56,3 +56,15 @@ the count less the rows above that maximum must equal the first count, so a row 
 order is detected and nothing is assumed about the sequence.
 
 The sandbox declares none of these, since anyone may write to it.
+
+## Measurements
+
+Single runs on a shared machine, at scale 0.1, with one planner, 100 queries/s and 20 commits/s.
+
+With a load of about 180 on 32 cores, 13 of 4,062 queries failed, 12 of them one report that looks up
+thousands of lanes; three look-ups failed too, in the warm-up and a ledger. Three changes followed: a
+long key list runs as concurrent parts, a short read gets at least 10 repeats, and a read counts as short
+if a trivial statement takes a tenth of its time. Then none of 3,035 queries failed, and 4,598 checked
+answers were right. The load was about 25 by then, so the two runs do not show what the changes gain.
+
+A read of 617 ms failed beside the writers after 1.0 to 1.3 s.

@@ -1,5 +1,7 @@
 # One snapshot in ClickHouse
 
+Superseded by [clickhouse-snapshot-cuts](clickhouse-snapshot-cuts.md).
+
 ## Problem
 
 ClickHouse has no transactions for readers. A plan with two statements can see an insert in only one.

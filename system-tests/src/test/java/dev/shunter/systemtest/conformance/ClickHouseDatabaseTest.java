@@ -1,6 +1,7 @@
 package dev.shunter.systemtest.conformance;
 
 import static dev.shunter.systemtest.conformance.ConformanceData.BACKEND;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.fail;
@@ -12,12 +13,15 @@ import dev.shunter.core.connector.PushdownRejectedException;
 import dev.shunter.sandbox.SandboxSecrets;
 import dev.shunter.systemtest.conformance.ConnectorHarness.BoundFragment;
 import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.security.KeyStore;
 import java.security.cert.Certificate;
 import java.security.cert.CertificateFactory;
 import java.time.Duration;
+import java.time.ZoneId;
 import java.time.ZoneOffset;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -253,6 +257,78 @@ final class ClickHouseDatabaseTest extends ClickHouseFixture {
   }
 
   @Test
+  void pushesWhatDashboardsSend() throws Exception {
+    createDatabase(
+        """
+  CREATE TABLE @.t ORDER BY at AS SELECT toDateTime64(1711800000 + number * 97, 3) AS at, toInt64(number) - 9 AS n,
+    toDecimal64(n, 2) / 8 AS amount, ['a b', 'ab,c', '', 'B\\n7', NULL][number % 5 + 1] AS label, ['é', 'x.y'][number % 2 + 1] AS word,
+    [[], ['x'], ['y', NULL]][number % 3 + 1] AS tags, map('k', n, ifNull(label, 'k'), 1) AS attributes
+  FROM numbers(200000)
+  """);
+    ZoneId berlin = ZoneId.of("Europe/Berlin");
+    try (ConnectorHarness own = createHarness(Map.of())) {
+      for (String keys :
+          """
+    at::date, date_trunc('month', at), date_trunc('week', at::date)
+    date_trunc('hour', at), extract(hour FROM at), to_char(at, 'YYYY-MM-DD')
+    (at AT TIME ZONE 'America/Santiago')::date, date_bin('7 hours', at, '2030-01-01'), floor(extract(epoch FROM at) / 86400)
+    floor(amount / 700.5), floor(amount) = ceil(amount), trunc(amount) < amount, n::numeric IN (1, 2.5, 1e19)
+    'x' = ANY(tags), label <> ALL(tags), cardinality(tags), tags @> '{y}', tags && '{x,z}', length(attributes ->> 'k'), attributes ->> 'a b'
+    split_part(label, ',', -1), concat(label, n % 2), md5(word), reverse(word), upper(word), word ILIKE 'É'
+    label ~ '^(a|B).[0-9b]$', label !~* 'A\\s?B', word ~ '^.$|\\.y{1,2}', label ~ 'x{0}'
+    """
+              .lines()
+              .toList()) {
+        String query =
+            "SELECT *, count(*) FROM (SELECT %s FROM t) s(%2$s) GROUP BY %2$s ORDER BY %2$s"
+                .formatted(
+                    keys,
+                    IntStream.range(
+                            0, keys.replaceAll("'[^']*'|\\([^()]*\\)", "").split(",").length)
+                        .mapToObj(index -> "c" + index)
+                        .collect(joining(", ")));
+        ConnectorHarness.PushedRun run = own.runPushed(query, berlin);
+        assertThat(run.shortfall()).as(query).isNull();
+        assertThat(run.outcome().rows())
+            .as(query)
+            .isNotEmpty()
+            .isEqualTo(own.runUnpushed(query, berlin).rows());
+      }
+      long earlierCount = countSelectedRows();
+      assertThat(
+              own.runPushed("SELECT count(*) FROM t WHERE at::date = '2024-10-27'", berlin)
+                  .outcome()
+                  .rows())
+          .containsExactly("928");
+      assertThat(countSelectedRows() - earlierCount).isLessThan(30_000);
+    }
+  }
+
+  @Test
+  void mapsTheCaseOfEveryLetterAsTheReference() throws Exception {
+    String letters =
+        IntStream.rangeClosed(1, 0x1FFFF)
+            .filter(point -> Character.getType(point) != Character.SURROGATE)
+            .mapToObj(Character::toString)
+            .collect(joining());
+    createDatabase(
+        "CREATE TABLE @.t (v String) ENGINE = Memory",
+        "INSERT INTO @.t SELECT unhex(h) FROM input('h String') FORMAT TSV\n"
+            + HexFormat.of().formatHex(letters.getBytes(StandardCharsets.UTF_8)),
+        "CREATE VIEW @.letters AS SELECT arrayJoin(ngrams(t.v, 1)) AS v FROM @.t AS t",
+        "CREATE VIEW @.simple AS SELECT v FROM @.letters WHERE lengthUTF8(upperUTF8(v)) = 1 LIMIT 1000000");
+    try (ConnectorHarness own = createHarness(Map.of())) {
+      for (String query :
+          List.of(
+              "SELECT v, lower(v) FROM letters WHERE lower(v) <> v",
+              "SELECT v, upper(v) FROM simple WHERE upper(v) <> v")) {
+        assertThat(own.readRows(query))
+            .containsExactlyInAnyOrderElementsOf(own.runUnpushed(query, ZoneOffset.UTC).rows());
+      }
+    }
+  }
+
+  @Test
   void refusesAProfileThatForcesStaleResults() throws Exception {
     createDatabase();
     assertThatThrownBy(() -> createHarness(Map.of("user", "read_only_cached")).close())
@@ -290,30 +366,45 @@ final class ClickHouseDatabaseTest extends ClickHouseFixture {
         "INSERT INTO policy.published_days SETTINGS optimize_on_insert = 0 SELECT toDate('2024-01-01') + number FROM numbers";
     executeStatements(
         "CREATE DATABASE IF NOT EXISTS policy",
-        "CREATE OR REPLACE TABLE policy.t ORDER BY day AS SELECT toDate('2024-01-01') + intDiv(number, 9000) AS day, toInt64(number) AS id FROM numbers(4000000)",
+        "CREATE OR REPLACE TABLE policy.t PARTITION BY toYear(day) ORDER BY day AS SELECT toDate('2024-01-01') + intDiv(number, 9000) AS day, toInt64(number) AS id FROM numbers(4000000)",
         "CREATE OR REPLACE TABLE policy.published_days (day Date) ENGINE = ReplacingMergeTree ORDER BY toYear(day)",
         "SYSTEM STOP MERGES policy.published_days",
         publication + "(400)");
     try (ConnectorHarness own = createHarness(Map.of("user", user, "database", "policy"))) {
-      String lookUp = "SELECT id FROM t WHERE id = ANY($1) ORDER BY id";
+
       long selectedRowCount = 0;
       for (int index = 0; index < 40; index++) {
         if (own.getConnector().findMaintenanceTask() instanceof MaintenanceTask task) {
           task.runUntil(System.nanoTime() + Duration.ofSeconds(10).toNanos());
         }
         long earlierCount = countSelectedRows();
-        assertThat(own.readRows(lookUp, List.of(-1L, 0L, 8999L, 9000L)))
-            .containsExactly("0", "8999", "9000");
+        assertThat(lookUpIds(own, -1L, 0L, 8999L, 9000L)).containsExactly("0", "8999", "9000");
         selectedRowCount = countSelectedRows() - earlierCount;
       }
       assertThat(selectedRowCount < 1_000_000)
           .as("a zone map is used")
           .isEqualTo(user.equals("default"));
       executeStatement(publication + "(999)");
-      assertThat(own.readRows(lookUp, List.of(3_999_999L))).containsExactly("3999999");
-      executeStatement("INSERT INTO policy.t VALUES ('2025-06-01', 7)");
+      assertThat(lookUpIds(own, 3_999_999L)).containsExactly("3999999");
+      for (long id : List.of(7L, 5_000_000L, -4L)) {
+        List<String> earlierRows = lookUpIds(own, id);
+        executeStatement("INSERT INTO policy.t VALUES ('2026-06-01', " + id + ")");
+        long earlierCount = countSelectedRows();
+        assertThat(lookUpIds(own, id)).hasSize(earlierRows.size() + 1);
+        if (user.equals("default")) {
+          assertThat(countSelectedRows() - earlierCount).isLessThan(1_000_000);
+        }
+      }
+    }
+  }
 
-      assertThat(own.readRows(lookUp, List.of(7L))).containsExactly("7", "7");
+  private static List<String> lookUpIds(ConnectorHarness own, Long... ids) {
+    try (BackendSession session = own.openSession(false, 1)) {
+      List<String> rows =
+          own.prepareQuery("SELECT id FROM t WHERE id = ANY($1) ORDER BY id", List.of(ids))
+              .readRows(session);
+      session.verifySnapshot();
+      return rows;
     }
   }
 

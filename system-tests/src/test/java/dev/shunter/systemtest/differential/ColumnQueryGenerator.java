@@ -59,6 +59,14 @@ final class ColumnQueryGenerator {
           "SELECT floor(extract(epoch FROM %2$s) / 86400), count(*) FROM %1$s GROUP BY 1",
           "SELECT extract(year FROM %2$s), extract(dow FROM %2$s), count(*) FROM %1$s GROUP BY 1, 2");
 
+  private static final List<String> TEXT_FORMS =
+      List.of(
+          "SELECT lower(%2$s), upper(%2$s), %2$s ILIKE upper(%3$s) || '_' FROM %1$s",
+          "SELECT %2$s FROM %1$s WHERE %2$s LIKE 'a%%' OR %2$s NOT LIKE '%%b'",
+          "SELECT %2$s FROM %1$s WHERE %2$s NOT LIKE 'a%%'",
+          "SELECT %2$s FROM %1$s WHERE %2$s ~ '^a|y$|[^ -~]'",
+          "SELECT split_part(%2$s, ' ', 2), count(*) FROM %1$s GROUP BY 1");
+
   private ColumnQueryGenerator() {}
 
   static String generateQuery(EngineTable table, int columnIndex, Random random) {
@@ -69,6 +77,8 @@ final class ColumnQueryGenerator {
         forms.addAll(EXACT_NUMBER_FORMS);
       } else if (term.kind() == ValueKind.DATE || term.kind() == ValueKind.TIMESTAMP) {
         forms.addAll(TEMPORAL_FORMS);
+      } else if (term.kind() == ValueKind.TEXT) {
+        forms.addAll(TEXT_FORMS);
       }
     }
     return GeneratedSchemaSuite.drawElement(random, forms)

@@ -5,6 +5,7 @@ import dev.shunter.connector.clickhouse.dialect.ClickHouseDialect;
 import dev.shunter.connector.clickhouse.dialect.ScanTranslator;
 import dev.shunter.connector.clickhouse.http.ClickHouseClient;
 import dev.shunter.connector.clickhouse.http.ServerSettings;
+import dev.shunter.connector.clickhouse.pruning.ZoneMapCache;
 import dev.shunter.connector.clickhouse.snapshot.TokenReader;
 import dev.shunter.connector.sql.SqlStatement;
 import dev.shunter.connector.sql.StatementGenerator;

@@ -2,7 +2,6 @@ package dev.shunter.connector.clickhouse;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.shunter.connector.clickhouse.ZoneMapCache.ValidMap;
 import dev.shunter.connector.clickhouse.catalog.ClickHouseTable;
 import dev.shunter.connector.clickhouse.dialect.ClickHouseDialect;
 import dev.shunter.connector.clickhouse.dialect.KeyRange;
@@ -12,7 +11,9 @@ import dev.shunter.connector.clickhouse.http.PartReplacedException;
 import dev.shunter.connector.clickhouse.http.Query;
 import dev.shunter.connector.clickhouse.http.QueryRunner;
 import dev.shunter.connector.clickhouse.http.ServerSettings;
-import dev.shunter.connector.clickhouse.snapshot.ChangeToken;
+import dev.shunter.connector.clickhouse.pruning.FilteredScan;
+import dev.shunter.connector.clickhouse.pruning.KeyLookup;
+import dev.shunter.connector.clickhouse.pruning.ZoneMapCache;
 import dev.shunter.connector.clickhouse.snapshot.Pin;
 import dev.shunter.connector.clickhouse.snapshot.SessionSnapshot;
 import dev.shunter.connector.clickhouse.snapshot.SessionSnapshot.Read;
@@ -34,8 +35,8 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** The statements of one attempt in ClickHouse. */
@@ -46,14 +47,21 @@ final class ClickHouseSession implements BackendSession {
   /** A statement notices a replaced part before it reads rows, so a repetition costs little. */
   private static final int MAXIMUM_EXECUTION_COUNT = 20;
 
+  /** One execution of a fragment, with the look-ups that a zone map does and does not narrow. */
+  private record Request(
+      PlanNode plan,
+      FragmentArguments arguments,
+      List<FilteredScan> scans,
+      List<KeyLookup> mappedLookups,
+      List<KeyLookup> unmappedLookups) {}
+
   private final ClickHouseClient client;
-  private final TokenReader tokenReader;
+
   private final ZoneMapCache zoneMaps;
   private final ServerSettings settings;
   private final boolean isMultiStatement;
   private final QueryRunner runner;
   private final SessionSnapshot snapshot;
-  private final List<ValidMap> usedMaps = new CopyOnWriteArrayList<>();
 
   ClickHouseSession(
       ClickHouseClient client,
@@ -61,7 +69,7 @@ final class ClickHouseSession implements BackendSession {
       ZoneMapCache zoneMaps,
       SessionOptions options) {
     this.client = client;
-    this.tokenReader = tokenReader;
+
     this.zoneMaps = zoneMaps;
     settings = client.getSettings();
     isMultiStatement = options.isMultiStatement();
@@ -81,20 +89,30 @@ final class ClickHouseSession implements BackendSession {
     List<FilteredScan> scans = FilteredScan.listScans(plan);
     expectSources(scans);
     List<Read> reads = listReads(scans);
+    Map<Boolean, List<KeyLookup>> lookups =
+        scans.stream()
+            .flatMap(scan -> KeyLookup.findLookups(scan, arguments.context()).stream())
+            .collect(Collectors.partitioningBy(zoneMaps::isNarrowed));
+    Request request =
+        new Request(
+            plan,
+            arguments,
+            scans,
+            requireNonNull(lookups.get(true)),
+            requireNonNull(lookups.get(false)));
     if (!isMultiStatement
+        && request.mappedLookups.isEmpty()
         && reads.size() <= 1
         && reads.stream().allMatch(read -> read.source().isAtomic())) {
-      runStatement(plan, scans, Map.of(), arguments, sink);
+      runStatement(request, Map.of(), sink);
       return;
     }
     AtomicBoolean hasRows = new AtomicBoolean();
     for (int executionCount = 1; ; executionCount++) {
       try {
         runStatement(
-            plan,
-            scans,
-            snapshot.registerReads(reads, runner),
-            arguments,
+            request,
+            snapshot.registerReads(reads, !isMultiStatement, runner),
             batch -> {
               hasRows.set(true);
               sink.accept(batch);
@@ -116,12 +134,6 @@ final class ClickHouseSession implements BackendSession {
             ? QueryRunner.createUnattended(client, System.nanoTime() + VERIFICATION_TIMEOUT_NANOS)
             : runner;
     snapshot.verifyReads(verifier);
-    Map<Source.Tracked, ChangeToken> tokens =
-        tokenReader.readTokens(usedMaps.stream().map(ValidMap::source).toList(), verifier);
-    if (!usedMaps.stream()
-        .allMatch(map -> requireNonNull(tokens.get(map.source())).hasSameRows(map.token()))) {
-      throw snapshot.createConflict();
-    }
   }
 
   @Override
@@ -132,6 +144,7 @@ final class ClickHouseSession implements BackendSession {
   @Override
   public void close() {
     runner.cancel();
+    runner.killAbortedQueries();
   }
 
   private void expectSources(List<FilteredScan> scans) {
@@ -163,28 +176,23 @@ final class ClickHouseSession implements BackendSession {
         .flatMap(scan -> ClickHouseTable.getHandle(scan.scan().table()).sources().stream());
   }
 
-  private void runStatement(
-      PlanNode plan,
-      List<FilteredScan> scans,
-      Map<Source, Pin> pins,
-      FragmentArguments arguments,
-      BatchSink sink) {
+  private void runStatement(Request request, Map<Source, Pin> pins, BatchSink sink) {
+    PlanNode plan = request.plan;
+    FragmentArguments arguments = request.arguments;
     ScanTranslator translator = new ScanTranslator(settings, pins);
-    List<KeyLookup> unmappedLookups = new ArrayList<>(0);
-    for (FilteredScan scan : scans) {
-      if (scans.stream().filter(other -> other.scan().equals(scan.scan())).count() > 1) {
-        continue;
-      }
-      scan.addKeyOperandRanges(arguments.context(), translator);
-      if (KeyLookup.findLookup(scan) instanceof KeyLookup lookup) {
-        ValidMap validMap = zoneMaps.findMap(lookup);
-        if (validMap == null) {
-          unmappedLookups.add(lookup);
-        } else if (validMap.map().findKeyRanges(lookup.readValues(arguments.context()))
-            instanceof List<KeyRange> ranges) {
-          translator.addKeyRanges(lookup.scan(), lookup.getKeyIndex(), ranges);
-          usedMaps.add(validMap);
-        }
+    if (arguments.splitCount() == 1 && request.scans.size() == 1 && arguments.tables().isEmpty()) {
+      translator.addSettings(settings.listSmallScanSettings());
+    }
+    request.scans.forEach(scan -> scan.addTemporalRanges(arguments.context(), translator));
+    List<KeyLookup> unmappedLookups =
+        new ArrayList<>(request.mappedLookups.isEmpty() ? request.unmappedLookups : List.of());
+    for (KeyLookup lookup : request.mappedLookups) {
+      if (zoneMaps.findKeyRanges(
+              lookup, requireNonNull(pins.get(lookup.getSource())).token(), runner)
+          instanceof List<KeyRange> ranges) {
+        translator.addKeyRanges(lookup.scan(), lookup.getKeyIndex(), ranges);
+      } else {
+        unmappedLookups.add(lookup);
       }
     }
     ClickHouseDialect dialect = new ClickHouseDialect(arguments, translator);
@@ -193,7 +201,7 @@ final class ClickHouseSession implements BackendSession {
     long startNanos = System.nanoTime();
     runner.runQuery(
         new Query(
-            statement.text() + translator.formatSettingsClause(),
+            dialect.completeStatement(statement),
             dialect.getExternalTables(),
             statement.resultTypes(),
             arguments.splitCount(),

@@ -49,6 +49,14 @@ record ExpressionTranslator(SqlDialect dialect, Map<Column, SqlExpression> colum
           case Literal(var value, var type) ->
               dialect.translateConstant(Constant.createLiteral(value), type);
           case Parameter(var index, var type) -> dialect.translateParameter(index, type);
+          case Call(var function, var arguments, var type)
+              when function.getName().equals("floor")
+                  && type.kind() == TypeKind.NUMERIC
+                  && arguments.getFirst() instanceof Call quotient
+                  && quotient.function().getName().equals("/") ->
+              dialect.translateFloorQuotient(
+                  translateExpression(quotient.arguments().getFirst()),
+                  translateExpression(quotient.arguments().getLast()));
           case Call(var function, var arguments, var type) -> {
             requireSupport(function.getVolatility() != Volatility.VOLATILE, "a volatile function");
             yield dialect.translateCall(function.getName(), translateAll(arguments), type);

@@ -57,6 +57,17 @@ public abstract class SqlDialect {
   /** Formats a constant that limits a result or a window frame. */
   protected abstract String formatRowCount(SqlExpression rowCount);
 
+  /**
+   * Translates {@code floor(dividend / divisor)} of numerics, which can be exact where the quotient
+   * is not.
+   */
+  protected SqlExpression translateFloorQuotient(SqlExpression dividend, SqlExpression divisor) {
+    return translateCall(
+        "floor",
+        List.of(translateCall("/", List.of(dividend, divisor), Type.NUMERIC)),
+        Type.NUMERIC);
+  }
+
   protected SqlExpression translateParameter(int index, Type type) {
     return translateConstant(new Constant(null, false, index), type);
   }

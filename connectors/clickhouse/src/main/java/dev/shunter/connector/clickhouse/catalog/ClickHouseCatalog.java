@@ -28,7 +28,7 @@ public final class ClickHouseCatalog {
   /** An ephemeral column cannot be selected, and an aggregation state has no value. */
   private static final String COLUMN_QUERY =
       """
-      SELECT table, name, type FROM system.columns
+      SELECT table, name, type, default_kind FROM system.columns
       WHERE database = %s AND default_kind <> 'EPHEMERAL' AND NOT match(type, '\\\\bAggregateFunction\\\\(')
       ORDER BY table, position
       """;
@@ -66,7 +66,7 @@ public final class ClickHouseCatalog {
     }
     Collection<TableDefinition> definitions = resolver.readDefinitions(database).values();
     Map<String, List<Row>> columnsByTable =
-        groupByTable(client.queryTexts(COLUMN_QUERY.formatted(quoteText(database)), 3));
+        groupByTable(client.queryTexts(COLUMN_QUERY.formatted(quoteText(database)), 4));
     Map<String, List<Row>> indexesByTable =
         groupByTable(client.queryTextsIfGranted(INDEX_QUERY.formatted(quoteText(database)), 2));
     List<Table> tables = new ArrayList<>();
@@ -138,6 +138,10 @@ public final class ClickHouseCatalog {
                 sqlTable,
                 resolver.findRowMerging(definition),
                 inexactKeyColumns.isEmpty(),
+                columns.stream()
+                    .filter(row -> !row.getString(3).isEmpty())
+                    .map(row -> row.getString(1))
+                    .collect(Collectors.toSet()),
                 resolver.findSources(definition)));
   }
 

@@ -6,15 +6,22 @@ import dev.shunter.connector.clickhouse.snapshot.SourceAccess;
 import dev.shunter.connector.sql.SqlTable;
 import dev.shunter.core.catalog.Table;
 import java.util.List;
+import java.util.Set;
 
 /**
  * The handle of a table or view.
  *
  * @param hasExactIndex whether ClickHouse counts its rows correctly from the primary index alone
+ * @param computedColumns those with a default expression, which ClickHouse may evaluate on each
+ *     read
  * @param sources everything that its rows depend on
  */
 public record ClickHouseTable(
-    SqlTable sqlTable, RowMerging merging, boolean hasExactIndex, List<SourceAccess> sources)
+    SqlTable sqlTable,
+    RowMerging merging,
+    boolean hasExactIndex,
+    Set<String> computedColumns,
+    List<SourceAccess> sources)
     implements Table.UnenforcedKey {
   /** How the relation's engine combines the rows with one sort key. */
   public enum RowMerging {

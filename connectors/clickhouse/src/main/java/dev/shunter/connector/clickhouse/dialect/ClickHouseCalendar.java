@@ -21,6 +21,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class ClickHouseCalendar implements CalendarSyntax {
   private static final int MICROSECOND_PRECISION = 6;
+
+  /** Makes every supported timestamp positive, so that a division rounds it down. */
+  private static final long DAY_SHIFT = 10_000_000;
+
   private static final String DATE32 = "Date32";
   private static final long FIRST_DATE32_DAY = LocalDate.of(1900, 1, 1).toEpochDay();
   private static final long LAST_DATE32_DAY = LocalDate.of(2299, 12, 31).toEpochDay();
@@ -125,7 +129,9 @@ final class ClickHouseCalendar implements CalendarSyntax {
     }
     return new SqlExpression(
         type.kind() == TypeKind.DATE
-            ? formatFloorQuotient(value.text(), MICROSECONDS_PER_DAY)
+            ? "(intDiv(%s + toInt64(%d), toInt64(%d)) - %d)"
+                .formatted(
+                    value.text(), DAY_SHIFT * MICROSECONDS_PER_DAY, MICROSECONDS_PER_DAY, DAY_SHIFT)
             : "(toInt64(" + value.text() + ") * " + MICROSECONDS_PER_DAY + ")",
         type);
   }

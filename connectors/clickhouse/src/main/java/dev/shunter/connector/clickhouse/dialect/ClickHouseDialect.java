@@ -11,9 +11,11 @@ import dev.shunter.connector.sql.Aggregation;
 import dev.shunter.connector.sql.SqlDialect.Relation;
 import dev.shunter.connector.sql.SqlExpression;
 import dev.shunter.connector.sql.SqlExpression.Constant;
+import dev.shunter.connector.sql.SqlStatement;
 import dev.shunter.connector.sql.SqlTable;
 import dev.shunter.connector.sql.compensation.CalendarSyntax;
 import dev.shunter.connector.sql.compensation.CompensatingDialect;
+import dev.shunter.connector.sql.compensation.OffsetTable;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.connector.FragmentArguments;
 import dev.shunter.core.expression.ComparisonOperator;
@@ -24,8 +26,11 @@ import dev.shunter.core.type.Type;
 import dev.shunter.core.type.TypeKind;
 import dev.shunter.core.type.Types;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.StringJoiner;
 import java.util.function.BinaryOperator;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -43,6 +48,10 @@ public final class ClickHouseDialect extends CompensatingDialect {
   private static final int MINIMUM_STRING_KEY_COUNT = 20;
   private static final int MAXIMUM_STRING_KEY_COUNT = 2000;
 
+  /** ClickHouse knows the case pairs that Unicode 17 added, and the reference does not. */
+  private static final String HAS_NEWER_CASE_PAIR =
+      "match(#0, '[\\\\x{a7ce}-\\\\x{a7d5}\\\\x{16ea0}-\\\\x{16ed3}]')";
+
   private static final CalendarSyntax CALENDAR = new ClickHouseCalendar();
   private static final Map<String, String> TEMPLATES =
       Map.ofEntries(
@@ -52,10 +61,18 @@ public final class ClickHouseDialect extends CompensatingDialect {
           entry("octet_length(text)", "toInt32(length(#0))"),
           // ClickHouse applies Unicode's full case mapping, which differs from the simple one for
           // these two letters in lower case, and where it adds letters in upper case.
-          entry("lower(text)", "lowerUTF8(replaceAll(replaceAll(#0, 'İ', 'i'), 'Σ', 'σ'))"),
+          entry(
+              "lower(text)",
+              "lowerUTF8(replaceAll(replaceAll(substring(#0, 1 + throwIf("
+                  + HAS_NEWER_CASE_PAIR
+                  + ")), 'İ', 'i'), 'Σ', 'σ'))"),
           entry(
               "upper(text)",
-              "substring(upperUTF8(#0), 1 + throwIf(lengthUTF8(upperUTF8(#0)) <> lengthUTF8(#0)))"),
+              "substring(upperUTF8(#0), 1 + throwIf(lengthUTF8(upperUTF8(#0)) <> lengthUTF8(#0) OR "
+                  + HAS_NEWER_CASE_PAIR
+                  + "))"),
+          entry("reverse(text)", "reverseUTF8(#0)"),
+          entry("md5(text)", "lower(hex(MD5(#0)))"),
           entry("btrim(text)", "trimBoth(#0)"),
           entry("ltrim(text)", "trimLeft(#0)"),
           entry("rtrim(text)", "trimRight(#0)"),
@@ -69,11 +86,23 @@ public final class ClickHouseDialect extends CompensatingDialect {
           entry("substring_in_range(text,int,int)", "substringUTF8(#0, #1, #2)"));
 
   private final ScanTranslator scans;
+  private final Map<OffsetTable, String> offsetTableNames = new LinkedHashMap<>();
   private final List<ExternalTable> externalTables = new ArrayList<>();
 
   public ClickHouseDialect(@Nullable FragmentArguments arguments, ScanTranslator scans) {
     super(arguments, TEMPLATES, CALENDAR);
     this.scans = scans;
+  }
+
+  /** Returns the text to send for a statement that this dialect has generated. */
+  public String completeStatement(SqlStatement statement) {
+    StringJoiner constants = new StringJoiner(", ", "WITH ", " ").setEmptyValue("");
+    offsetTableNames.forEach(
+        (table, name) ->
+            constants.add(
+                "CAST('%2$s', 'Array(Int64)') AS %1$s_bounds, arrayPushBack(CAST('%3$s', 'Array(Int64)'), toInt64(1e12)) AS %1$s_offsets"
+                    .formatted(name, table.bounds(), table.offsetSeconds())));
+    return constants + statement.text() + scans.formatSettingsClause();
   }
 
   /** Returns the tables that the generated statement reads from its request. */
@@ -147,6 +176,16 @@ public final class ClickHouseDialect extends CompensatingDialect {
 
   @Override
   protected String formatMembership(SqlExpression value, List<Object> keys) {
+    if (value.stored() != null && value.getKind() == TypeKind.NUMERIC) {
+      return keys.stream()
+          .map(key -> ClickHouseValues.formatStoredKey(value, key))
+          .filter(Objects::nonNull)
+          .collect(
+              joining(
+                  ",",
+                  "(" + value.stored().text() + " IN CAST('[",
+                  "]', 'Array(" + value.stored().storageType() + ")'))"));
+    }
     if (value.stored() != null && keys.size() <= MAXIMUM_STRING_KEY_COUNT) {
       List<@Nullable String> literals = new ArrayList<>(keys.size());
       keys.forEach(key -> literals.add(ClickHouseValues.formatStoredKey(value, key)));
@@ -215,10 +254,42 @@ public final class ClickHouseDialect extends CompensatingDialect {
   @Override
   protected SqlExpression prepareNullPadding(SqlExpression value) {
     requireSupport(value.getKind() != TypeKind.ARRAY, "an outer join of an array");
-    String text = "toNullable(" + value.getStoredText() + ")";
-    return value.stored() == null
-        ? new SqlExpression(text, value.type()).withDisplayScale(value.displayScale())
-        : readColumn(text, value.stored().storageType(), value.type());
+    if (value.stored() == null || value.getKind() == TypeKind.JSON) {
+      return new SqlExpression("toNullable(" + value.text() + ")", value.type())
+          .withDisplayScale(value.displayScale());
+    }
+    return readColumn(
+        "toNullable(" + value.stored().text() + ")", value.stored().storageType(), value.type());
+  }
+
+  @Override
+  protected SqlExpression translateCall(String name, List<SqlExpression> operands, Type type) {
+    return ClickHouseFunctions.findCall(name, operands) instanceof String call
+        ? new SqlExpression(call, type)
+        : super.translateCall(name, operands, type);
+  }
+
+  @Override
+  protected String formatAnyEquals(SqlExpression value, SqlExpression array) {
+    return ClickHouseFunctions.formatAnyEquals(value, array);
+  }
+
+  /** Keeps the integer as the stored form, so that numeric keys can search its index. */
+  @Override
+  protected SqlExpression convertToNumeric(SqlExpression integer) {
+    return super.convertToNumeric(integer).withStored(integer.text(), ClickHouseValues.SIGNED_LONG);
+  }
+
+  /** After the table's last period, the offset does not fit its type. */
+  @Override
+  protected String formatOffset(String microseconds, OffsetTable table) {
+    String name = offsetTableNames.computeIfAbsent(table, _ -> "_zone" + offsetTableNames.size());
+    return "(%s * toInt64(1000000))"
+        .formatted(
+            formatCast(
+                "transform(roundDown(%1$s, %2$s_bounds), %2$s_bounds, %2$s_offsets, toInt64(0))"
+                    .formatted(microseconds, name),
+                Type.INTEGER));
   }
 
   @Override
@@ -265,15 +336,17 @@ public final class ClickHouseDialect extends CompensatingDialect {
         "this window frame");
   }
 
-  /** ClickHouse sorts NaN next to NULL, so NULL is placed by a key of its own where they part. */
+  /**
+   * ClickHouse sorts NaN next to NULL, and its top-N filter drops NaN, so a first key places it.
+   */
   @Override
   protected String formatSortKey(SqlExpression key, boolean isDescending, boolean isNullsFirst) {
     if (key.getKind() != TypeKind.INTERVAL) {
       requireScalar(key.type());
     }
     requireOrder(key);
-    if (Types.isFloat(key.type()) && isDescending != isNullsFirst) {
-      return formatOrdering("(" + key.text() + " IS NULL)", isNullsFirst, false)
+    if (Types.isFloat(key.type())) {
+      return formatOrdering("isNaN(" + key.text() + ")", isDescending, isNullsFirst)
           + ", "
           + formatOrdering(key.text(), isDescending, isDescending);
     }

@@ -14,8 +14,9 @@ import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /** The canonical forms of ClickHouse's columns and of constants. */
-final class ClickHouseValues {
+public final class ClickHouseValues {
   static final int MAXIMUM_PRECISION = 76;
+  static final String SIGNED_LONG = "Int64";
   private static final String UNSIGNED_LONG = "UInt64";
 
   private ClickHouseValues() {}
@@ -25,8 +26,8 @@ final class ClickHouseValues {
       return ClickHouseCalendar.readColumn(text, storageType, type);
     }
     NativeType nativeType = NativeType.parse(storageType);
-    if (nativeType.name().equals(UNSIGNED_LONG)) {
-      return new SqlExpression(formatDecimal(text, type), type).withStored(text, UNSIGNED_LONG);
+    if (type.kind() == TypeKind.NUMERIC && nativeType.name().endsWith(SIGNED_LONG)) {
+      return new SqlExpression(formatDecimal(text, type), type).withStored(text, nativeType.name());
     }
     if (nativeType.name().endsWith("Int256")) {
       // No Decimal holds 78 digits, so the value travels as text, on which nothing is pushed.
@@ -54,7 +55,10 @@ final class ClickHouseValues {
           }
           default -> text;
         };
-    return new SqlExpression(canonical, type);
+    SqlExpression value = new SqlExpression(canonical, type);
+    return type.kind() == TypeKind.ARRAY || nativeType.name().equals("Map")
+        ? value.withStored(text, storageType)
+        : value;
   }
 
   /** Tests whether the canonical form of {@code type} is its text, which only equality can use. */
@@ -64,7 +68,10 @@ final class ClickHouseValues {
 
   /** Returns the form of {@code value} that the reader of results decodes. */
   static String formatOutput(SqlExpression value) {
-    return isOrderedByStoredForm(value.type()) ? value.text() : value.getStoredText();
+    return isTemporal(value.type())
+            || (value.stored() != null && value.stored().storageType().equals(UNSIGNED_LONG))
+        ? value.getStoredText()
+        : value.text();
   }
 
   static String formatLiteral(@Nullable Object value, Type type) {
@@ -94,10 +101,11 @@ final class ClickHouseValues {
       return isExact ? quoteText(text) : null;
     }
     if (constant instanceof BigDecimal decimal) {
+      boolean isUnsigned = requireNonNull(value.stored()).storageType().equals(UNSIGNED_LONG);
       boolean isExact =
-          decimal.signum() >= 0
+          (decimal.signum() >= 0 || !isUnsigned)
               && decimal.stripTrailingZeros().scale() <= 0
-              && decimal.toBigInteger().bitLength() <= Long.SIZE;
+              && decimal.toBigInteger().bitLength() < Long.SIZE + (isUnsigned ? 1 : 0);
       return isExact ? decimal.toBigInteger().toString() : null;
     }
     return ClickHouseCalendar.formatStoredKey(value, (Long) constant);
@@ -108,7 +116,7 @@ final class ClickHouseValues {
     return "toDecimal" + bitCount + "(" + text + ", " + type.scale() + ")";
   }
 
-  static boolean isTemporal(Type type) {
+  public static boolean isTemporal(Type type) {
     return type.kind() == TypeKind.DATE
         || type.kind() == TypeKind.TIMESTAMP
         || type.kind() == TypeKind.TIMESTAMPTZ;

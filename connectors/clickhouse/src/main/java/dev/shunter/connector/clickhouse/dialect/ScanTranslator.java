@@ -63,8 +63,12 @@ public final class ScanTranslator {
     hints.computeIfAbsent(scan, _ -> new ArrayList<>()).add(new KeyHint(columnIndex, ranges));
   }
 
+  public void addSettings(List<String> assignments) {
+    statementSettings.addAll(assignments);
+  }
+
   /** Returns the clause that ends the statement, once all its scans are formatted. */
-  public String formatSettingsClause() {
+  String formatSettingsClause() {
     StringJoiner clause = new StringJoiner(", ", " SETTINGS ", "").setEmptyValue("");
     statementSettings.forEach(clause::add);
     if (!viewFilters.isEmpty()) {

@@ -20,8 +20,10 @@ import java.io.InputStream;
 import java.math.BigDecimal;
 import java.net.SocketTimeoutException;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.locks.Lock;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -42,6 +44,7 @@ public final class QueryRunner {
   private final int connectionCount;
   private final long deadlineNanos;
   private final Map<HttpConnection, String> runningQueryIds = new HashMap<>(2);
+  private final Set<String> abortedQueryIds = new HashSet<>(0);
   private volatile boolean isCancelled;
 
   /** 0 for a session, which is cancelled when its backend stops responding. */
@@ -89,7 +92,7 @@ public final class QueryRunner {
   public synchronized void cancel() {
     if (!isCancelled) {
       isCancelled = true;
-      runningQueryIds.forEach(this::killQuery);
+      runningQueryIds.forEach(this::abortQuery);
       notifyAll();
     }
   }
@@ -142,7 +145,7 @@ public final class QueryRunner {
       }
       throw isCancelled ? createCancelled() : translateFailure(exception, query);
     } catch (RuntimeException | Error exception) {
-      killQuery(connection, queryId);
+      abortQuery(connection, queryId);
       throw exception;
     } finally {
       releaseConnection(connection);
@@ -198,12 +201,21 @@ public final class QueryRunner {
     };
   }
 
-  /** ClickHouse notices a closed connection only while it reads or writes, so KILL follows. */
-  private void killQuery(HttpConnection connection, String queryId) {
+  /**
+   * ClickHouse notices a closed connection only while it reads or writes. KILL follows after the
+   * verification of the snapshot, because it counts as a change of the tables in memory.
+   */
+  public synchronized void killAbortedQueries() {
+    abortedQueryIds.forEach(this::killQuery);
+    abortedQueryIds.clear();
+  }
+
+  private synchronized void abortQuery(HttpConnection connection, String queryId) {
     connection.close();
-    if (administrativeParameters != null) {
-      return;
-    }
+    abortedQueryIds.add(queryId);
+  }
+
+  private void killQuery(String queryId) {
     Thread.startVirtualThread(
         () -> {
           try {

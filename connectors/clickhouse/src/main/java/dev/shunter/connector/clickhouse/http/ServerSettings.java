@@ -74,12 +74,18 @@ public final class ServerSettings {
       prefer_column_name_to_alias=0 date_time_overflow_behavior=ignore join_default_strictness=ALL
       transform_null_in=0 empty_result_for_aggregation_by_empty_set=0 aggregate_functions_null_for_empty=0
       empty_result_for_aggregation_by_constant_keys_on_empty_set=1 count_distinct_implementation=uniqExact
-      least_greatest_legacy_null_behavior=0 decimal_check_overflow=1 enable_named_columns_in_function_tuple=0
+      least_greatest_legacy_null_behavior=0 decimal_check_overflow=1
+      enable_global_with_statement=1 enable_named_columns_in_function_tuple=0
       """);
 
   /** A projection or another replica would read parts that an index hint excludes. */
   private static final Map<String, String> EXACT_HINTS =
       parseSettings("optimize_use_projections=0 enable_parallel_replicas=0");
+
+  /** For a small scan, these cost more than they save (journal/clickhouse-statements.md). */
+  private static final Map<String, String> SMALL_SCAN =
+      parseSettings(
+          "use_statistics=0 compile_expressions=0 compile_aggregate_expressions=0 compile_sort_description=0");
 
   /** For a server whose profile was not read yet. */
   static final ServerSettings UNKNOWN = new ServerSettings(Map.of());
@@ -115,7 +121,7 @@ public final class ServerSettings {
 
   static String formatProfileQuery() {
     Stream<String> names =
-        Stream.of(OPTIONAL, MANDATORY, EXACT_EVALUATION, SEMANTICS, EXACT_HINTS)
+        Stream.of(OPTIONAL, MANDATORY, EXACT_EVALUATION, SEMANTICS, EXACT_HINTS, SMALL_SCAN)
             .flatMap(settings -> settings.keySet().stream());
     return "SELECT name, value, toString(readonly), ifNull(min, ''), ifNull(max, '') FROM system.settings WHERE name IN (%s, '%s', 'max_execution_time', 'max_threads')"
         .formatted(quoteTexts(names), TABLE_FILTERS);
@@ -163,11 +169,19 @@ public final class ServerSettings {
    * forbidden.
    */
   public @Nullable List<String> findExactHintSettings() {
-    return allowsPushdown && canApply(EXACT_HINTS)
-        ? listDeviations(EXACT_HINTS).stream()
-            .map(name -> name + " = " + EXACT_HINTS.get(name))
-            .toList()
-        : null;
+    return allowsPushdown && canApply(EXACT_HINTS) ? listAssignments(EXACT_HINTS) : null;
+  }
+
+  /** Returns the assignments for a statement that reads few rows of one table. */
+  public List<String> listSmallScanSettings() {
+    return listAssignments(SMALL_SCAN);
+  }
+
+  private List<String> listAssignments(Map<String, String> settings) {
+    return listDeviations(settings).stream()
+        .filter(this::isChangeable)
+        .map(name -> name + " = " + settings.get(name))
+        .toList();
   }
 
   /** Tests whether tables are read with FINAL whatever the statement says. */

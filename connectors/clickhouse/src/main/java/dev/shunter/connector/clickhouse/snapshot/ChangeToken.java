@@ -35,12 +35,8 @@ public record ChangeToken(String revision, List<Part> parts) {
     }
     List<Part> earlierParts = new ArrayList<>();
     for (Part part : parts) {
-      List<Part> inputs = earlier.listPartsInside(part);
-      if (!inputs.isEmpty()) {
-        if (inputs.getFirst().firstBlock() != part.firstBlock()
-            || inputs.getLast().lastBlock() != part.lastBlock()
-            || countRows(inputs) != part.rowCount()
-            || isMutated(part, inputs)) {
+      if (!earlier.listPartsInside(part).isEmpty()) {
+        if (earlier.findMergeInputs(part) == null) {
           return null;
         }
         earlierParts.add(part);
@@ -63,11 +59,27 @@ public record ChangeToken(String revision, List<Part> parts) {
       boolean hasLaterBlock = inputs.isEmpty() || inputs.getLast().lastBlock() != part.lastBlock();
       if (part.isPatch()
           ? hasLaterBlock
-          : mergesKeepRows && part.rowCount() < countRows(inputs) && !isMutated(part, inputs)) {
+          : mergesKeepRows
+              && part.rowCount() < Part.countRows(inputs)
+              && !isMutated(part, inputs)) {
         return false;
       }
     }
     return revision.equals(earlier.revision) && coveredCount == earlier.parts.size();
+  }
+
+  /**
+   * Returns the parts that together have exactly the rows of {@code laterPart}, or null if none do.
+   */
+  public @Nullable List<Part> findMergeInputs(Part laterPart) {
+    List<Part> inputs = listPartsInside(laterPart);
+    boolean hasSameRows =
+        !inputs.isEmpty()
+            && inputs.getFirst().firstBlock() == laterPart.firstBlock()
+            && inputs.getLast().lastBlock() == laterPart.lastBlock()
+            && Part.countRows(inputs) == laterPart.rowCount()
+            && !isMutated(laterPart, inputs);
+    return hasSameRows ? inputs : null;
   }
 
   private List<Part> listPartsInside(Part container) {
@@ -86,9 +98,5 @@ public record ChangeToken(String revision, List<Part> parts) {
   private static boolean isMutated(Part part, List<Part> inputs) {
     return inputs.stream()
         .anyMatch(input -> Math.max(input.mutation(), input.firstBlock()) < part.mutation());
-  }
-
-  private static long countRows(List<Part> parts) {
-    return parts.stream().mapToLong(Part::rowCount).sum();
   }
 }

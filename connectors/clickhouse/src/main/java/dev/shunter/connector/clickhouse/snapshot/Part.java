@@ -2,6 +2,7 @@ package dev.shunter.connector.clickhouse.snapshot;
 
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
+import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -31,6 +32,10 @@ public record Part(
         Long.parseLong(fields.group(3)),
         fields.group(4) == null ? 0 : Long.parseLong(fields.group(4)),
         rowCount);
+  }
+
+  public static long countRows(List<Part> parts) {
+    return parts.stream().mapToLong(Part::rowCount).sum();
   }
 
   /** Tests whether this part holds a lightweight update, which applies to every read. */

@@ -10,8 +10,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
-/** The state of a source that a statement must read, however the source has grown since. */
-public record Pin(Source.Tracked source, ChangeToken token) {
+/**
+ * The state of a source that a statement must read.
+ *
+ * @param isAssumedCurrent whether the statement fails on a later insert, instead of hiding it
+ */
+public record Pin(Source.Tracked source, ChangeToken token, boolean isAssumedCurrent) {
   /**
    * Formats the condition on the source's unqualified columns. Except on shards, it fails on a part
    * that has replaced a pinned one, so that no pinned row is silently missing.
@@ -20,7 +24,7 @@ public record Pin(Source.Tracked source, ChangeToken token) {
     if (source instanceof Source.Versioned versioned && !token.revision().isEmpty()) {
       return versioned.formatVersion() + " <= " + quoteText(token.revision());
     }
-    if (token.parts().isEmpty()) {
+    if (token.parts().isEmpty() && !isAssumedCurrent) {
       return "FALSE";
     }
     String part =
@@ -28,6 +32,10 @@ public record Pin(Source.Tracked source, ChangeToken token) {
             ? scanned.partExpression()
             : Source.ScannedParts.LOCAL;
     String names = quoteTexts(token.parts().stream().map(Part::name));
+    if (isAssumedCurrent) {
+      return "throwIf(%s NOT IN (%s), '%s') = 0"
+          .formatted(part, names, PartReplacedException.MESSAGE);
+    }
     if (isOnShards()) {
       return part + " IN (" + names + ")";
     }

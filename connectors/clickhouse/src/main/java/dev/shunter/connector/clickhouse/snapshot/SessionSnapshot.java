@@ -51,10 +51,26 @@ public final class SessionSnapshot {
     }
   }
 
-  /** Records the reads of a statement that is about to run, and returns its pins. */
+  /**
+   * Records the reads of a statement that is about to run, and returns its pins. The only statement
+   * of a session can itself confirm that the latest tokens are current, which saves a reading.
+   */
   public synchronized Map<Source, Pin> registerReads(
-      List<Read> statementReads, QueryRunner runner) {
+      List<Read> statementReads, boolean isOnlyStatement, QueryRunner runner) {
     statementReads.forEach(read -> expectSource(read.source));
+    boolean isAssumedCurrent =
+        isOnlyStatement
+            && cut.isEmpty()
+            && statementReads.stream()
+                .allMatch(
+                    read ->
+                        read.isPinned
+                            && read.source.isAtomic()
+                            && read.source instanceof Tracked source
+                            && tokenReader.hasStableParts(source));
+    if (isAssumedCurrent) {
+      cut = tokenReader.getLatestTokens(cutSources);
+    }
     if (!cut.keySet().containsAll(cutSources) && !tryAdvanceCut(readCut(runner))) {
       throw createConflict();
     }
@@ -63,7 +79,7 @@ public final class SessionSnapshot {
     Map<Source, Pin> pins = new HashMap<>();
     for (Read read : statementReads) {
       if (read.isPinned && read.source instanceof Tracked source) {
-        pins.put(source, createPin(source));
+        pins.put(source, new Pin(source, getToken(cut, source), isAssumedCurrent));
       }
     }
     return pins;
@@ -118,7 +134,8 @@ public final class SessionSnapshot {
                 read ->
                     read.isPinned
                         && read.source instanceof Tracked source
-                        && createPin(source).isIntact(getToken(current, source)))) {
+                        && new Pin(source, getToken(cut, source), false)
+                            .isIntact(getToken(current, source)))) {
       throw createConflict();
     }
   }
@@ -208,10 +225,6 @@ public final class SessionSnapshot {
 
   private boolean isRead(Source source) {
     return reads.stream().anyMatch(read -> read.source.equals(source));
-  }
-
-  private Pin createPin(Tracked source) {
-    return new Pin(source, getToken(cut, source));
   }
 
   private static ChangeToken getToken(Map<Tracked, ChangeToken> tokens, Tracked source) {

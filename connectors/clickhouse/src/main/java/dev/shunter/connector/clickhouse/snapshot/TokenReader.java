@@ -24,7 +24,7 @@ import java.util.stream.Collectors;
 public final class TokenReader {
   private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(10);
 
-  private record Reading(ChangeToken token, long startNanos) {}
+  private record Reading(ChangeToken token, long startNanos, boolean equalsPrevious) {}
 
   /** The sources that wait for the next statement of one batch key. */
   private static final class ReadQueue {
@@ -44,6 +44,15 @@ public final class TokenReader {
     Map<Tracked, ChangeToken> tokens = new HashMap<>();
     readings.getAllPresent(sources).forEach((source, reading) -> tokens.put(source, reading.token));
     return tokens;
+  }
+
+  /**
+   * Tests whether the last two readings of {@code source} found the same parts, and at least one.
+   */
+  boolean hasStableParts(Tracked source) {
+    return readings.getIfPresent(source) instanceof Reading reading
+        && reading.equalsPrevious
+        && !reading.token.parts().isEmpty();
   }
 
   /** Returns tokens that were read after the start of this call. */
@@ -85,11 +94,15 @@ public final class TokenReader {
         runner.queryRows(query, Type.TEXT, Type.TEXT, Type.TEXT, Type.BIGINT).stream()
             .collect(Collectors.groupingBy(row -> row.getString(0)));
     for (Tracked source : batch) {
+      ChangeToken token =
+          createToken(source, rowsByKey.getOrDefault(source.getRowKey(), List.of()));
       readings.put(
           source,
           new Reading(
-              createToken(source, rowsByKey.getOrDefault(source.getRowKey(), List.of())),
-              startNanos));
+              token,
+              startNanos,
+              readings.getIfPresent(source) instanceof Reading previous
+                  && previous.token.equals(token)));
     }
   }
 

@@ -9,6 +9,8 @@ import dev.shunter.connector.sql.SqlExpression;
 import dev.shunter.connector.sql.SqlExpression.Constant;
 import dev.shunter.connector.sql.SqlText;
 import dev.shunter.connector.sql.UnsupportedPushdownException;
+import dev.shunter.core.datetime.TimeZones;
+import dev.shunter.core.error.SqlException;
 import dev.shunter.core.expression.ComparisonOperator;
 import dev.shunter.core.type.Interval;
 import dev.shunter.core.type.Type;
@@ -71,6 +73,9 @@ final class CalendarTranslator {
           addInterval(name, calendar.convertValue(first, Type.TIMESTAMP), last);
       case "date_trunc(text,timestamp)" ->
           isUnknown(first) ? formatCall(name, arguments, type) : truncate(readName(first), last);
+      case "timezone(text,timestamp)" ->
+          isUnknown(first) ? formatCall(name, arguments, type) : convertZone(readName(first), last);
+      case "date_bin(interval,timestamp,timestamp)" -> findBinStart(first, arguments.get(1), last);
       case "to_char(timestamp,text)" ->
           isUnknown(last) ? formatCall(name, arguments, type) : formatDate(first, last);
       case "extract(text,date)", "extract(text,timestamp)", "extract(text,interval)" ->
@@ -158,18 +163,67 @@ final class CalendarTranslator {
   }
 
   private SqlExpression truncate(String unit, SqlExpression timestamp) {
-    dialect.requireUtc(timestamp.type());
     Long length = UNIT_LENGTHS.get(unit);
     if (length != null) {
-      String microseconds = formatMicroseconds(timestamp);
       return calendar.createTimestamp(
-          "(" + microseconds + " - " + formatRemainder(microseconds, length) + ")",
+          "("
+              + formatMicroseconds(timestamp)
+              + " - "
+              + formatRemainder(formatMicroseconds(convertToLocal(timestamp)), length)
+              + ")",
           timestamp.type());
     }
     requireSupport(unit.equals("day") || DATE_UNITS.contains(unit), "the unit " + unit);
     SqlExpression date = convertToDate(timestamp);
-    return calendar.convertValue(
-        unit.equals("day") ? date : calendar.truncateDate(unit, date), timestamp.type());
+    SqlExpression start =
+        calendar.convertValue(
+            unit.equals("day") ? date : calendar.truncateDate(unit, date), Type.TIMESTAMP);
+    return timestamp.getKind() == TypeKind.TIMESTAMPTZ
+        ? dialect.getSessionZone().convertToInstant(start)
+        : start;
+  }
+
+  private SqlExpression findBinStart(
+      SqlExpression stride, SqlExpression timestamp, SqlExpression origin) {
+    if (isUnknown(stride)) {
+      return formatCall("date_bin", List.of(stride, timestamp, origin), timestamp.type());
+    }
+    if (requireConstant(stride).value() instanceof Interval interval
+        && interval.months() == 0
+        && Calendars.getLength(interval) > 0) {
+      String time = formatMicroseconds(timestamp);
+      return calendar.createTimestamp(
+          "("
+              + time
+              + " - "
+              + formatRemainder(
+                  "(" + time + " - " + formatMicroseconds(origin) + ")",
+                  Calendars.getLength(interval))
+              + ")",
+          timestamp.type());
+    }
+    throw new UnsupportedPushdownException("this stride");
+  }
+
+  private SqlExpression convertZone(String zoneName, SqlExpression timestamp) {
+    requireSupport(
+        zoneName.equals("utc") || zoneName.contains("/"),
+        "a zone abbreviation, whose meaning depends on the date");
+    ZoneTranslator zone;
+    try {
+      zone = new ZoneTranslator(dialect, TimeZones.parse(zoneName));
+    } catch (SqlException _) {
+      throw new UnsupportedPushdownException("an unknown time zone");
+    }
+    return timestamp.getKind() == TypeKind.TIMESTAMPTZ
+        ? zone.convertToLocal(timestamp)
+        : zone.convertToInstant(timestamp);
+  }
+
+  private SqlExpression convertToLocal(SqlExpression value) {
+    return value.getKind() == TypeKind.TIMESTAMPTZ
+        ? dialect.getSessionZone().convertToLocal(value)
+        : value;
   }
 
   private SqlExpression formatDate(SqlExpression timestamp, SqlExpression format) {
@@ -213,15 +267,16 @@ final class CalendarTranslator {
     requireSupport(
         value.getKind() != TypeKind.DATE && (field.equals("hour") || field.equals("minute")),
         "the field " + field);
-    dialect.requireUtc(value.type());
     long length = UNIT_LENGTHS.getOrDefault(field, 1L);
     long period = field.equals("hour") ? MICROSECONDS_PER_DAY : 60 * length;
-    return formatQuotient(formatRemainder(formatMicroseconds(value), period), length);
+    return formatQuotient(
+        formatRemainder(formatMicroseconds(convertToLocal(value)), period), length);
   }
 
   private SqlExpression convertToDate(SqlExpression value) {
-    dialect.requireUtc(value.type());
-    return value.getKind() == TypeKind.DATE ? value : calendar.convertValue(value, Type.DATE);
+    return value.getKind() == TypeKind.DATE
+        ? value
+        : calendar.convertValue(convertToLocal(value), Type.DATE);
   }
 
   private String formatMicroseconds(SqlExpression value) {

@@ -39,6 +39,8 @@ record CallTranslator(CompensatingDialect dialect) {
       case "-(numeric)", "abs(numeric)" ->
           new SqlExpression("(" + name + "(" + first.text() + "))", first.type())
               .withDisplayScale(first.displayScale());
+      case "floor(numeric)", "ceil(numeric)", "ceiling(numeric)", "trunc(numeric)" ->
+          dialect.getDecimals().roundValue(name, first, 0);
       case "round(numeric)" -> dialect.getDecimals().roundValue(first, 0);
       case "round(numeric,int)" ->
           dialect

@@ -23,6 +23,7 @@ record CastTranslator(CompensatingDialect dialect) {
       return new SqlExpression(operand.text(), type);
     }
     Decimals decimals = dialect.getDecimals();
+    ZoneTranslator zone = dialect.getSessionZone();
     String conversion = SqlText.getFamilyName(operand.type()) + ">" + SqlText.getFamilyName(type);
     return switch (conversion) {
       case "text>text", "bool>bool", "date>date", "float8>float8", "uuid>uuid" ->
@@ -34,23 +35,18 @@ record CastTranslator(CompensatingDialect dialect) {
               : castValue(operand, type);
       case "bool>int", "int>float8", "float4>float8", "int>text", "uuid>text" ->
           castValue(operand, type);
-      case "int>numeric" ->
-          applyModifiers(decimals.convertInteger(operand.text(), operand.type()), type);
+      case "int>numeric" -> applyModifiers(dialect.convertToNumeric(operand), type);
       case "numeric>numeric" -> applyModifiers(operand, type);
       case "numeric>int" -> castValue(decimals.roundValue(operand, 0), type);
       case "numeric>float8" -> {
         requireSupport(operand.type().precision() <= EXACT_DOUBLE_PRECISION, conversion);
         yield castValue(operand, type);
       }
-      case "timestamp>timestamptz", "timestamptz>timestamp" -> {
-        dialect.requireUtc(Type.TIMESTAMPTZ);
-        yield operand.withType(type);
-      }
-      case "date>timestamp", "date>timestamptz", "timestamp>date", "timestamptz>date" -> {
-        dialect.requireUtc(operand.type());
-        dialect.requireUtc(type);
-        yield dialect.getCalendar().convertValue(operand, type);
-      }
+      case "timestamp>timestamptz" -> zone.convertToInstant(operand);
+      case "timestamptz>timestamp" -> zone.convertToLocal(operand);
+      case "date>timestamp", "timestamp>date" -> dialect.getCalendar().convertValue(operand, type);
+      case "date>timestamptz" -> zone.convertToInstant(translateCast(operand, Type.TIMESTAMP));
+      case "timestamptz>date" -> translateCast(zone.convertToLocal(operand), type);
       default -> throw new UnsupportedPushdownException("the cast " + conversion);
     };
   }

@@ -91,6 +91,26 @@ public abstract class CompensatingDialect extends SqlDialect {
     return formatCast(text, Type.BIGINT);
   }
 
+  /** Formats the offset, in microseconds, of the period of {@code table} that contains a time. */
+  protected String formatOffset(String microseconds, OffsetTable table) {
+    throw new UnsupportedPushdownException("a time zone with several offsets");
+  }
+
+  /** Formats {@code value = ANY (array)} for an array that is not constant. */
+  protected String formatAnyEquals(SqlExpression value, SqlExpression array) {
+    throw new UnsupportedPushdownException("a search in an array that is not constant");
+  }
+
+  protected SqlExpression convertToNumeric(SqlExpression integer) {
+    return getDecimals().convertInteger(integer.text(), integer.type());
+  }
+
+  @Override
+  protected final SqlExpression translateFloorQuotient(
+      SqlExpression dividend, SqlExpression divisor) {
+    return getDecimals().divideAndFloor(dividend, divisor);
+  }
+
   protected SqlExpression widenInteger(SqlExpression value, Type type) {
     return new SqlExpression(formatCast(value.text(), type), type);
   }
@@ -198,9 +218,11 @@ public abstract class CompensatingDialect extends SqlDialect {
     requireScalar(value.type());
     requireScalar(array.type().getElementType());
     requireSupport(!Types.isFloat(value.type()), "a list of floating-point values");
-    Constant list = requireConstant(array);
+    Constant list = array.constant();
     String membership;
-    if (!list.isKnown()) {
+    if (list == null) {
+      membership = formatAnyEquals(value, array);
+    } else if (!list.isKnown()) {
       membership = "(" + value.getStoredText() + " IN " + array.text() + ")";
     } else if (list.value() instanceof List<?> elements) {
       membership = elements.isEmpty() ? "FALSE" : testMembership(value, elements);
@@ -310,6 +332,12 @@ public abstract class CompensatingDialect extends SqlDialect {
             || arguments == null
             || arguments.context().timeZone().normalized().equals(ZoneOffset.UTC),
         "a time zone other than UTC");
+  }
+
+  /** Returns the conversions of the session's time zone, which is UTC while it is unknown. */
+  final ZoneTranslator getSessionZone() {
+    return new ZoneTranslator(
+        this, arguments == null ? ZoneOffset.UTC : arguments.context().timeZone());
   }
 
   final @Nullable String findTemplate(String signature) {

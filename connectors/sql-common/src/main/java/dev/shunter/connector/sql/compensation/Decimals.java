@@ -4,6 +4,8 @@ import static dev.shunter.connector.sql.UnsupportedPushdownException.requireSupp
 
 import dev.shunter.connector.sql.IntegerRange;
 import dev.shunter.connector.sql.SqlExpression;
+import dev.shunter.connector.sql.SqlExpression.Constant;
+import dev.shunter.connector.sql.UnsupportedPushdownException;
 import dev.shunter.core.type.Type;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
@@ -20,6 +22,9 @@ record Decimals(CompensatingDialect dialect) {
 
   /** Room for the sum of a trillion rows. */
   private static final int SUM_DIGIT_COUNT = 12;
+
+  private static final BigDecimal MAXIMUM_FLOOR_OPERAND =
+      BigDecimal.valueOf(19_999_999_999_999_999L);
 
   Type createType(int integerDigitCount, int scale) {
     int precision = dialect.limitPrecision(Math.max(1, integerDigitCount + scale));
@@ -111,16 +116,56 @@ record Decimals(CompensatingDialect dialect) {
 
   /** Rounds half away from zero to {@code scale} digits, which is also the display scale. */
   SqlExpression roundValue(SqlExpression value, int scale) {
+    return roundValue("round", value, scale);
+  }
+
+  /** Rounds with {@code function}, which is floor, ceil or trunc only if {@code scale} is 0. */
+  SqlExpression roundValue(String function, SqlExpression value, int scale) {
     boolean isRounded = scale < value.type().scale();
     Type type = createType(getIntegerDigitCount(value) + (isRounded ? 1 : 0), scale);
     String text =
         isRounded
-            ? "round(%s, %d)"
+            ? (function + (scale == 0 ? "(%s)" : "(%s, %d)"))
                 .formatted(
                     widenValue(value, createType(type.precision() - scale, value.type().scale())),
                     scale)
             : value.text();
     return new SqlExpression(dialect.formatCast(text, type), type);
+  }
+
+  /**
+   * PostgreSQL rounds a quotient to at least 16 significant digits. While the dividend at the
+   * operands' common scale is below 2e16, that never reaches the next integer.
+   */
+  SqlExpression divideAndFloor(SqlExpression dividend, SqlExpression divisor) {
+    dialect.requireScalar(dividend.type());
+    Constant constant = CompensatingDialect.requireConstant(divisor);
+    BigDecimal value = constant.isKnown() ? (BigDecimal) constant.value() : BigDecimal.ONE;
+    if (value == null || value.signum() <= 0) {
+      throw new UnsupportedPushdownException("a divisor that is not positive");
+    }
+    int scale = Math.max(dividend.type().scale(), value.scale());
+    requireSupport(
+        value.movePointRight(scale).compareTo(MAXIMUM_FLOOR_OPERAND) < 0, "a large divisor");
+    SqlExpression factor =
+        dialect.translateConstant(Constant.createLiteral(BigDecimal.TEN.pow(scale)), Type.NUMERIC);
+    String units = dialect.formatCast(applyOperator("*", dividend, factor).text(), Type.BIGINT);
+    long unitCount = value.movePointRight(scale).longValueExact();
+    // Adding a multiple of the divisor makes the dividend positive, so that truncation is the
+    // floor.
+    long shift = MAXIMUM_FLOOR_OPERAND.longValue() / unitCount + 1;
+    String positiveUnits =
+        dialect.formatGuard(
+            "%1$s NOT BETWEEN -%2$s AND %2$s".formatted(units, MAXIMUM_FLOOR_OPERAND),
+            "(" + units + " + " + dialect.formatValue(shift * unitCount, Type.BIGINT) + ")");
+    String quotient =
+        dialect.formatIntegerOperation(
+            "/",
+            positiveUnits,
+            constant.isKnown() ? Long.toString(unitCount) : divisor.text(),
+            Type.BIGINT);
+    return convertInteger(
+        "(" + quotient + " - " + dialect.formatValue(shift, Type.BIGINT) + ")", Type.BIGINT);
   }
 
   Type getSumType(SqlExpression value) {

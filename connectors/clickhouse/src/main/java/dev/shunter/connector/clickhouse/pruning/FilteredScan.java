@@ -1,0 +1,201 @@
+package dev.shunter.connector.clickhouse.pruning;
+
+import dev.shunter.connector.clickhouse.catalog.ClickHouseTable;
+import dev.shunter.connector.clickhouse.dialect.ClickHouseValues;
+import dev.shunter.connector.clickhouse.dialect.KeyRange;
+import dev.shunter.connector.clickhouse.dialect.ScanTranslator;
+import dev.shunter.connector.clickhouse.format.NativeType;
+import dev.shunter.connector.sql.compensation.Calendars;
+import dev.shunter.core.expression.Column;
+import dev.shunter.core.expression.ComparisonOperator;
+import dev.shunter.core.expression.Expression;
+import dev.shunter.core.expression.ExpressionCompiler;
+import dev.shunter.core.expression.Expressions;
+import dev.shunter.core.function.EvaluationContext;
+import dev.shunter.core.plan.PlanNode;
+import dev.shunter.core.plan.PlanNode.Filter;
+import dev.shunter.core.plan.PlanNode.Scan;
+import dev.shunter.core.plan.Plans;
+import dev.shunter.core.type.Type;
+import dev.shunter.core.type.TypeKind;
+import java.time.LocalDate;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** A scan, with the conjuncts of the filters directly above it. */
+public record FilteredScan(Scan scan, List<Expression> conjuncts) {
+  /** From 1971 to 2105, every calendar function keeps the order of dates and times. */
+  private static final long FIRST_ORDERED_DAY = LocalDate.of(1971, 1, 2).toEpochDay();
+
+  private static final long LAST_ORDERED_DAY = LocalDate.of(2105, 1, 1).toEpochDay();
+
+  /**
+   * Covers a conversion, which moves a value by less than a day, and the rounding of a bound to a
+   * day.
+   */
+  private static final long CONVERSION_MARGIN_DAYS = 2;
+
+  private static final long MAXIMUM_DAY = LocalDate.of(9999, 1, 1).toEpochDay();
+  private static final Set<ComparisonOperator> LOWER_BOUND_OPERATORS =
+      Set.of(
+          ComparisonOperator.EQUAL,
+          ComparisonOperator.GREATER,
+          ComparisonOperator.GREATER_OR_EQUAL);
+
+  /**
+   * Lists the scans of {@code fragment}. One that occurs twice has no conjuncts, since a hint
+   * applies to both.
+   */
+  public static List<FilteredScan> listScans(PlanNode fragment) {
+    List<FilteredScan> scans = collectScans(fragment);
+    return scans.stream()
+        .map(
+            scan ->
+                scans.stream().filter(other -> other.scan.equals(scan.scan)).count() > 1
+                    ? new FilteredScan(scan.scan, List.of())
+                    : scan)
+        .toList();
+  }
+
+  private static List<FilteredScan> collectScans(PlanNode fragment) {
+    List<Expression> conjuncts = new ArrayList<>();
+    PlanNode input = fragment;
+    while (input instanceof Filter filter) {
+      conjuncts.addAll(Expressions.splitConjuncts(filter.predicate()));
+      input = filter.input();
+    }
+    return input instanceof Scan scan
+        ? List.of(new FilteredScan(scan, conjuncts))
+        : Plans.getChildren(input).stream().flatMap(child -> collectScans(child).stream()).toList();
+  }
+
+  /**
+   * Lets ClickHouse prune by date and time columns where it cannot use the filter itself: under a
+   * zone conversion, or because a key such as {@code toDate(column)} wraps around. The latter is
+   * exact for a range in which no value wraps.
+   */
+  public void addTemporalRanges(EvaluationContext context, ScanTranslator translator) {
+    for (int position = 0; position < scan.columns().size(); position++) {
+      int columnIndex = scan.columnIndexes().get(position);
+      String storageType =
+          ClickHouseTable.getSqlTable(scan.table()).storageTypes().get(columnIndex);
+      String typeName = NativeType.parse(storageType).name();
+      if (typeName.startsWith("Date")) {
+        Column column = scan.columns().get(position);
+        long dayLength = getDayLength(column.type());
+        KeyRange range = findRange(column, context);
+        boolean canWrap =
+            range.minimumKey() < FIRST_ORDERED_DAY * dayLength
+                || (range.maximumKey() > LAST_ORDERED_DAY * dayLength
+                    && !typeName.equals("DateTime"));
+        boolean isConverted =
+            conjuncts.stream()
+                .flatMap(conjunct -> Expressions.getChildren(conjunct).stream())
+                .anyMatch(operand -> countConversions(operand, column) > 0);
+        if (NativeType.isKeyOperand(storageType)
+            ? !canWrap
+            : isConverted && range.minimumKey() > Long.MIN_VALUE) {
+          translator.addKeyRanges(scan, columnIndex, List.of(range));
+        }
+      }
+    }
+  }
+
+  /** Tests whether a filter reads the table's column with {@code columnIndex}. */
+  boolean isRestricted(int columnIndex) {
+    int position = scan.columnIndexes().indexOf(columnIndex);
+    return position >= 0
+        && conjuncts.stream()
+            .anyMatch(
+                conjunct ->
+                    Expressions.collectColumns(conjunct).contains(scan.columns().get(position)));
+  }
+
+  /**
+   * Returns disjoint, ascending ranges with all values of {@code column} that pass, or null if it
+   * is unbounded.
+   */
+  @Nullable List<KeyRange> findValueRanges(Column column, EvaluationContext context) {
+    for (Expression conjunct : conjuncts) {
+      if (conjunct
+              instanceof
+              Expression.ArrayComparison(
+                  var operator,
+                  var isAll,
+                  Expression.ColumnReference(var operand),
+                  var array)
+          && operator == ComparisonOperator.EQUAL
+          && !isAll
+          && operand.equals(column)
+          && isConstant(array)
+          && ExpressionCompiler.evaluateConstant(array, context) instanceof List<?> values) {
+        return values.stream()
+            .filter(Objects::nonNull)
+            .map(Long.class::cast)
+            .sorted()
+            .distinct()
+            .map(value -> new KeyRange(value, value))
+            .toList();
+      }
+    }
+    KeyRange range = findRange(column, context);
+    return range.equals(new KeyRange(Long.MIN_VALUE, Long.MAX_VALUE)) ? null : List.of(range);
+  }
+
+  /** Returns inclusive bounds of the values of {@code column} that pass the filters. */
+  private KeyRange findRange(Column column, EvaluationContext context) {
+    long minimum = Long.MIN_VALUE;
+    long maximum = Long.MAX_VALUE;
+    for (Expression conjunct : conjuncts) {
+      if (conjunct instanceof Expression.Comparison(var operator, var left, var right)
+          && isConstant(left) != isConstant(right)) {
+        Expression constant = isConstant(left) ? left : right;
+        int conversionCount = countConversions(isConstant(left) ? right : left, column);
+        if (conversionCount >= 0
+            && ExpressionCompiler.evaluateConstant(constant, context) instanceof Long value) {
+          long day = value / getDayLength(constant.type());
+          if (conversionCount > 0 && (day < -MAXIMUM_DAY || day > MAXIMUM_DAY)) {
+            continue;
+          }
+          long bound = conversionCount == 0 ? value : day * getDayLength(column.type());
+          long margin = conversionCount * CONVERSION_MARGIN_DAYS * getDayLength(column.type());
+          ComparisonOperator direction = isConstant(left) ? operator.swapOperands() : operator;
+          if (LOWER_BOUND_OPERATORS.contains(direction)) {
+            minimum = Math.max(minimum, bound - margin);
+          }
+          if (LOWER_BOUND_OPERATORS.contains(direction.swapOperands())) {
+            maximum = Math.min(maximum, bound + margin);
+          }
+        }
+      }
+    }
+    return new KeyRange(minimum, maximum);
+  }
+
+  /**
+   * Counts the casts and zone conversions that lead from {@code column} to {@code operand};
+   * negative if none do.
+   */
+  private static int countConversions(Expression operand, Column column) {
+    return switch (operand) {
+      case Expression.ColumnReference(var referenced) when referenced.equals(column) -> 0;
+      case Expression.Cast(var input, var type)
+          when ClickHouseValues.isTemporal(type) && ClickHouseValues.isTemporal(input.type()) ->
+          1 + countConversions(input, column);
+      case Expression.Call call when call.function().getName().equals("timezone") ->
+          1 + countConversions(call.arguments().getLast(), column);
+      default -> Integer.MIN_VALUE;
+    };
+  }
+
+  private static long getDayLength(Type type) {
+    return type.kind() == TypeKind.DATE ? 1 : Calendars.MICROSECONDS_PER_DAY;
+  }
+
+  private static boolean isConstant(Expression expression) {
+    return expression instanceof Expression.Parameter || expression instanceof Expression.Literal;
+  }
+}

@@ -1,0 +1,43 @@
+# Reading ClickHouse tables as ClickHouse means them
+
+## Settings reach into views
+
+Every statement used to set `join_use_nulls = 1`, `enable_positional_arguments = 0` and more. They also apply inside
+views and row policies, so `ORDER BY 2` in a view sorted by a constant.
+
+| Option | Verdict |
+|---|---|
+| Restore the user's values in a subquery around each scan | Works, for 0.2 ms per scan, but not under `readonly = 1` |
+| Generate SQL that is exact under the defaults | Chosen: `toNullable` below outer joins, no bare integer keys, calendar arithmetic instead of `toStartOfMonth` |
+
+The subquery remains for a profile that departs from the defaults. If such a profile is also read-only, only scans
+are pushed.
+
+## Types and engines between discoveries
+
+A column that changed from `Int32` to `Decimal` was summed as an integer for up to 30 s. Each scan now parses a text
+as a number unless `toTypeName` is as expected, for 0.4 of 6.5 ms. `throwIf` is not folded, so it would not fire when
+a stale literal prunes every row; an unused `WITH` expression is never evaluated.
+
+A table can also be exchanged for one with the same columns and a replacing engine. `final = 1` covers that, and does
+not reach the subqueries of row policies; views get the user's value back. A user who cannot set it pays for a reading
+of `system.tables` instead. An exchange for a `SummingMergeTree` can misjudge rows with zero sums until the next
+discovery.
+
+`DateTime('UTC')` was a `timestamp`, so a comparison with `now()` was off by the session's offset. Treating only
+columns without a zone as local times would keep that fault for the most common declaration. All are instants now,
+and `timestamp_columns` names the exceptions.
+
+## Defects of version 26.7
+
+| Defect | Avoided by |
+|---|---|
+| A count from the primary index includes NULL keys | `NOT ignore(column)` where a key is nullable, a float or an expression. The setting would also slow down every `min` and `max` of a key, and needs the right to change it. `count(materialize(1))` did not help |
+| Decimals of different scales overflow in a comparison | Rounding the constant to the column's scale, or widening both sides |
+| `toDate(column)` as a key wraps around before 1970, and prunes rows away | Comparing `toTimeZone(column, 'UTC')`, which still prunes by the parts' bounds. A range within 1971 to 2105 is also given as a hint |
+| `SummingMergeTree` with `FINAL` drops a row if the *selected* sums are zero | `NOT ignore(*)` |
+| The top-N filter drops NaN and NULL | `isNaN` as the first sort key |
+| `toJSONString` turns NaN into null | Assembling structures with floats from their elements |
+
+Generated schemas found the fourth and the fifth. They also showed that our own `KILL QUERY` raised the counter that
+verifies `Memory` tables; it now follows the verification.

@@ -1,0 +1,57 @@
+# Snapshots in ClickHouse: cuts and pins
+
+## Problem
+
+The first design had four treatments of a table, and three faults:
+
+- A join of two tables at 50 inserts/s failed with 40001 in 11 of 32 runs. It needed two equal readings of
+  `system.parts` within three tries, over every changing table of the database and all inactive parts.
+- A lone statement on a view or on `Distributed` tables was not verified: a child without its parent in 7 of 323.
+- Other statements on such tables were repeated and compared, which misses a change that is reversed.
+
+## The argument
+
+A relation is resolved, at discovery, to *sources*: the stored tables below its views, materialized views and
+row policies. A query's only statement needs nothing if it has one source on one server. Otherwise:
+
+1. **Cut.** Read the sources' tokens until two consecutive readings agree. Every source then had its token from its
+   first read to its second, so all had them between the two readings. If one source differs over three readings and
+   the others do not, the middle reading is a cut. Only the plan's tables take part.
+2. **Pin.** A part is immutable and its name never returns. A statement reads only the parts of the cut, and throws
+   on any other part that holds one of their blocks. That happens while ClickHouse selects parts, before any work,
+   and the session takes a new cut by itself. Once a statement has its parts, merges and mutations are harmless.
+3. **Final reading.** A statement cannot notice a part that is gone, a lightweight `UPDATE`, or a replaced table or
+   view. The final reading can.
+
+A source without a pin must have its token of the cut at the end. If exactly one read saw a change, the snapshot
+is the moment of that read.
+
+A session with one statement skips step 1 if the last two readings agreed. It pins those tokens and throws on *any*
+other part, so the statement is the second reading.
+
+Through a planner, with two writers at 50 inserts/s each on a loaded machine: 160 of 160 short joins succeeded under
+four policies, with 4.6 to 10.3 statements per query, probes included. Joins of 1.5 s and of 5 s succeeded under three
+policies each.
+
+## What was tried
+
+| Option | Result |
+|---|---|
+| Keep inactive parts in the token, to see an insert that was dropped | `DROP PARTITION` removes them at once, so the old token did recur. 1,200 inactive parts also made a reading 70% slower. Only a pin hides such an insert, so every multi-read is now pinned |
+| The pin as a filter on `_part` | Evaluated per row: a sum of 50 million rows took 966 ms instead of 476. Inside `indexHint`, 491 |
+| `indexHint` alone | `count()` from the implicit projection ignored it. The hint is used only with projections off; `readonly = 1` gets the filter |
+| A subquery on `system.parts` in the statement, in place of the final reading | 4.4 ms, against 4.1 for a statement of its own, which sessions can share |
+| `FROM t UUID '...'` to check a table's identity | Parsed and ignored |
+| Inlining a view's definition to pin its tables | Not needed: `additional_table_filters` reaches nested views, subqueries and `DEFINER` views, and applies before `FINAL` |
+| `cluster(c, system.parts)` for shards, `mergeTreeIndex` without the grant | `SELECT _part, count() ... GROUP BY _part` serves both, and comes from metadata: 5 ms for 50 million rows |
+| A throwing pin on shards | The error resets the other shard's connection, which ended the server (26.7 in chDB) with an uncaught exception. Shards get a pin that does not throw, and any merge is a conflict |
+
+## What remains
+
+- Two statements far apart on a table with constant inserts conflict, because a merge has mixed pinned and later
+  rows. The planner then prefers one statement; a version column avoids it.
+- The cut compares active parts. It could be fooled if two tables were each filled and dropped again between two
+  readings, in step with the order in which ClickHouse lists them. A source without a pin can also gain and lose a
+  part unseen.
+- A row policy that the user may not list can read another table unseen, unless the parts are listed through the
+  table. Lightweight updates on a shard whose definition is not on this server are unseen too.

@@ -41,6 +41,8 @@ import org.junit.jupiter.params.provider.ValueSource;
  * The ClickHouse connector on databases as users have them. Each test has a database of its own.
  */
 final class ClickHouseDatabaseTest extends ClickHouseFixture {
+  /** ClickHouse rejects these, so that Shunter maps them. */
+  private static final String UNICODE_17_CASE_PAIRS = "[\\x{a7ce}-\\x{a7d5}\\x{16ea0}-\\x{16ed3}]";
 
   @Test
   void mapsOrdinaryTypesAndMixedCaseNames() throws Exception {
@@ -310,7 +312,8 @@ final class ClickHouseDatabaseTest extends ClickHouseFixture {
         IntStream.rangeClosed(1, 0x1FFFF)
             .filter(point -> Character.getType(point) != Character.SURROGATE)
             .mapToObj(Character::toString)
-            .collect(joining());
+            .collect(joining())
+            .replaceAll(UNICODE_17_CASE_PAIRS, "");
     createDatabase(
         "CREATE TABLE @.t (v String) ENGINE = Memory",
         "INSERT INTO @.t SELECT unhex(h) FROM input('h String') FORMAT TSV\n"

@@ -2,6 +2,7 @@ package dev.shunter.connector.neo4j.bolt;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.shunter.core.concurrent.WorkMeter;
 import java.io.BufferedInputStream;
 import java.io.DataInputStream;
 import java.io.IOException;
@@ -25,6 +26,7 @@ final class PackStreamReader {
   private static final int BUFFER_BYTE_COUNT = 32 << 10;
   private static final int MAXIMUM_MESSAGE_BYTE_COUNT = 1 << 29;
   private static final int MAXIMUM_RETAINED_BYTE_COUNT = 256 << 10;
+  private static final long DECODED_SIZE_FACTOR = 6;
   private static final int MAXIMUM_DEPTH = 32;
   private static final int MINIMUM_TINY_INTEGER = -16;
 
@@ -46,6 +48,7 @@ final class PackStreamReader {
         throw new ProtocolException("a Bolt message exceeds 512 MiB");
       }
       if (size + chunkSize > bytes.length) {
+        WorkMeter.requireTemporaryBytes(DECODED_SIZE_FACTOR * size);
         bytes = Arrays.copyOf(bytes, 2 * (size + chunkSize));
       }
       input.readFully(bytes, size, chunkSize);

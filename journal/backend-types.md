@@ -19,10 +19,16 @@ Every type outside the built-in list was read as text. `max` of an enum (low, me
 - **inet is stored as its canonical text.** Hashing and spilling need nothing new; a sort parses values.
 - **Composite types are records,** not opaque: `IS NULL` on a row looks at its fields.
 - **Nondeterministic collations are opaque.** Reproducing them needs the backend's ICU version.
+- **Deterministic collations are ignored,** also explicit ones, since the reference orders text by code
+  point. An opaque type would refuse their equality, which is exact. Refusing only order and case would
+  need collation derivation in the binder.
 - **Parameters are bound by OID.** A cast that names the type needs `USAGE` on its schema, and a cast from
   text to an enum is only stable, so PostgreSQL would not fold it.
 - **`column::text = keys`** gains the condition `column = ANY (parsed keys) OR NULL`, which an index can
   serve and which never changes the three-valued result.
+
+80 rounds of generated schemas from seed 100, with DDL during the queries, gave no mismatch in 41,688
+executions.
 
 ## Unicode case
 

@@ -139,7 +139,7 @@ final class TypeCatalog {
         Type element = resolveType(row.getRelatedOid(), modifier, collation, usage);
         yield element.kind() == TypeKind.ARRAY
                 || (element.kind() == TypeKind.RECORD && element.containsKind(TypeKind.OPAQUE))
-            ? opaque
+            ? Type.createOpaque(getRow(row.getRelatedOid()).getName() + "[]")
             : Type.createArray(element);
       }
       case "e" -> {

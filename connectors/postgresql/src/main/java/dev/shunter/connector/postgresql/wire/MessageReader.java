@@ -2,6 +2,7 @@ package dev.shunter.connector.postgresql.wire;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.shunter.core.concurrent.WorkMeter;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -88,6 +89,7 @@ final class MessageReader {
     int capacity = Math.max(BUFFER_CAPACITY, Math.max(byteCount, availableCount));
     byte[] previous = buffer.array();
     if (capacity != buffer.capacity()) {
+      WorkMeter.requireTemporaryBytes(3L * (capacity - BUFFER_CAPACITY));
       buffer = ByteBuffer.allocate(capacity);
     }
     System.arraycopy(previous, messageEnd, buffer.array(), 0, availableCount);

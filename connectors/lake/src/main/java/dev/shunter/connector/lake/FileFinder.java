@@ -66,6 +66,9 @@ final class FileFinder {
       List<Directory> nextKeys = new ArrayList<>();
       for (int index = 0; index < keys.size(); index++) {
         Directory key = keys.get(index);
+        if (key.prefix().equals(fragment.getHandle().prefix()) && listings.get(index).isEmpty()) {
+          throw new SqlException(SqlState.UNDEFINED_TABLE, "table " + fragment.getTable() + " was removed or moved");
+        }
         TableEntries entries =
             listings.get(index).getEntries(fragment.getTable(), tableFiles, scope);
         if (entries.hasNewColumn() && fragment.readsAllColumns()) {

@@ -116,8 +116,8 @@ final class FileScan {
         file.fetchRanges(
             selections.stream().flatMap(selection -> selection.byteRanges().stream()).toList(),
             scope);
-    int[] rows = new int[Batch.TARGET_ROW_COUNT];
     for (Selection selection : selections) {
+      int[] rows = new int[computeBatchRowCount(selection.rowGroupIndex())];
       Map<Column, ColumnReader> readers = new HashMap<>();
       sources.forEach(
           (column, source) ->
@@ -143,6 +143,17 @@ final class FileScan {
         }
       }
     }
+  }
+
+  private int computeBatchRowCount(int rowGroupIndex) {
+    long byteCount = 1;
+    for (ColumnSource source : sources.values()) {
+      if (source instanceof ColumnSource.Stored stored) {
+        byteCount += stored.column().getUncompressedByteCount(rowGroupIndex);
+      }
+    }
+    long rowCount = file.getRowCount(rowGroupIndex);
+    return Math.clamp(rowCount * Batch.TARGET_BYTE_COUNT / byteCount, 1, Batch.TARGET_ROW_COUNT);
   }
 
   private @Nullable Batch readMatches(
@@ -214,7 +225,7 @@ final class FileScan {
       }
     }
     return new Selection(
-        rowGroupIndex, rows, byteRanges, byteRanges.stream().mapToLong(ByteRange::length).sum());
+        rowGroupIndex, rows, byteRanges, ByteRange.sumLengths(byteRanges));
   }
 
   private ColumnSource getSource(Column column) {

@@ -152,6 +152,15 @@ final class LayoutTest {
   }
 
   @Test
+  void neverReadsAMovedTableAsEmpty() throws Exception {
+    writeFiles("t.parquet");
+    Scan outdatedScan = createScan(connector, "t");
+    Files.move(directory.resolve("t.parquet"), Files.createDirectory(directory.resolve("t")).resolve("1.parquet"));
+    assertThatThrownBy(() -> readRows(connector, outdatedScan)).hasMessageContaining("moved");
+    assertThat(readTable("t")).containsExactly("0");
+  }
+
+  @Test
   void reliesOnNoDeclaredKey() throws Exception {
     writeFiles("t/1.parquet");
     connector =

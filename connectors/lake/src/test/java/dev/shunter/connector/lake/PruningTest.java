@@ -1,5 +1,7 @@
 package dev.shunter.connector.lake;
 
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import static dev.shunter.connector.lake.LakeFixture.compareColumn;
 import static dev.shunter.connector.lake.LakeFixture.createScan;
 import static dev.shunter.connector.lake.LakeFixture.matchKeys;
@@ -107,6 +109,17 @@ final class PruningTest {
         .hasSize(2);
     assertThat(server.takeReadLengths().stream().mapToLong(Long::longValue).sum())
         .isLessThan(Files.size(directory.resolve("t.parquet")) / 20);
+  }
+
+  @Test
+  void readsALargeRowGroupInWindows() throws Exception {
+    IntFunction<String> createValue = index -> "%05d".formatted(index).repeat(20_000);
+    LakeFixture.writeRecords(
+        directory.resolve("t.parquet"), "required binary s (STRING);", Map.of(), WriterVersion.PARQUET_1_0, 400,
+        (row, index) -> row.append("s", createValue.apply(index)));
+    List<String> rows = readRows(connector, createScan(connector, "t"));
+    assertThat(rows.equals(IntStream.range(0, 400).mapToObj(createValue).toList())).isTrue();
+    assertThat(server.takeReadLengths()).allMatch(length -> length < 30_000_000);
   }
 
   @Test

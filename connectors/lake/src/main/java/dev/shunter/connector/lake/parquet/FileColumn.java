@@ -128,6 +128,14 @@ public final class FileColumn {
     return getPageIndex(rowGroupIndex).ranges();
   }
 
+  public long getUncompressedByteCount(int rowGroupIndex) {
+    long byteCount = 0;
+    for (int leafIndex : leafIndexes) {
+      byteCount += file.getChunk(rowGroupIndex, leafIndex).metaData().totalUncompressedSize();
+    }
+    return byteCount;
+  }
+
   /** Returns the bytes that {@link #openReader} needs for {@code rows}. */
   public List<ByteRange> getByteRanges(int rowGroupIndex, BitSet rows) {
     List<ByteRange> ranges = new ArrayList<>();
@@ -154,6 +162,8 @@ public final class FileColumn {
     return (rowIndexes, rowCount) -> {
       try {
         return reader.readRows(rowIndexes, rowCount);
+      } catch (RangeBuffers.ReadFailure e) {
+ throw e.getError();
       } catch (SqlException | ArithmeticException e) {
         throw new SqlException(
             SqlState.FDW_INVALID_DATA_TYPE,

@@ -29,6 +29,7 @@ import org.jspecify.annotations.Nullable;
  * Hardwood's own readers parse the footer again and start threads for each column on every open.
  */
 final class PageCursor {
+  private static final int MAXIMUM_HEADER_LENGTH = 32 << 20;
   private static final DecompressorFactory DECOMPRESSORS = new HeapDecompressors();
 
   /** Consecutive pages, of which the first data page starts at value {@code firstValueIndex}. */
@@ -43,6 +44,11 @@ final class PageCursor {
   private @Nullable ByteBuffer dictionaryBytes;
   private @Nullable Dictionary dictionary;
   private @Nullable Page page;
+
+  /** The position in the file of {@code remainingBytes}. */
+  private long offset;
+
+  private long segmentEnd;
   private int pageStart;
   private int pageEnd;
   private boolean isDictionaryEncoded;
@@ -86,19 +92,37 @@ final class PageCursor {
   }
 
   private void readNextPage(int targetIndex) throws IOException {
-    if (!remainingBytes.hasRemaining()) {
+    if (offset == segmentEnd) {
       if (!segments.hasNext()) {
         throw new EOFException("column " + schema.name() + " ends before value " + targetIndex);
       }
       Segment segment = segments.next();
-      remainingBytes = buffers.getBytes(segment.range());
+      offset = segment.range().start();
+      segmentEnd = segment.range().end();
       pageEnd = segment.firstValueIndex();
     }
+    if (!remainingBytes.hasRemaining()) {
+      extendWindow(0);
+    }
     ThriftCompactReader headerReader = new ThriftCompactReader(remainingBytes);
-    PageHeader header = PageHeaderReader.read(headerReader);
+    PageHeader header;
+    try {
+      header = PageHeaderReader.read(headerReader);
+    } catch (IOException | RuntimeException e) {
+      if (offset + remainingBytes.limit() == segmentEnd || remainingBytes.limit() > MAXIMUM_HEADER_LENGTH) {
+        throw e;
+      }
+      // The window ends inside the header.
+      extendWindow(2 * remainingBytes.limit());
+      return;
+    }
     int length = headerReader.getBytesRead() + header.compressedPageSize();
+    if (length > remainingBytes.limit()) {
+      extendWindow(length);
+    }
     ByteBuffer pageBytes = remainingBytes.slice(0, length);
     remainingBytes = remainingBytes.slice(length, remainingBytes.remaining() - length);
+    offset += length;
     switch (header.type()) {
       case DICTIONARY_PAGE -> {
         dictionaryHeader = header;
@@ -118,6 +142,10 @@ final class PageCursor {
               targetIndex);
       case INDEX_PAGE -> {}
     }
+  }
+
+  private void extendWindow(int minimumLength) {
+    remainingBytes = buffers.readPrefix(new ByteRange(offset, segmentEnd), minimumLength);
   }
 
   /** Hardwood decodes all levels as RLE, whatever the page declares. */

@@ -130,12 +130,16 @@ public final class ParquetFile {
   /** Fetches the page indexes unless they are present; returns false if the file has none. */
   public boolean loadPageIndexes(ReadScope scope) {
     if (indexBuffers == null && !indexRanges.isEmpty()) {
-      indexBuffers = fetchRanges(indexRanges, scope);
+      indexBuffers = RangeBuffers.fetchRanges(store, object, requireInFile(indexRanges), scope);
     }
     return indexBuffers != null;
   }
 
   public RangeBuffers fetchRanges(List<ByteRange> ranges, ReadScope scope) {
+ return RangeBuffers.openRanges(store, object, requireInFile(ranges), scope);
+}
+
+  private List<ByteRange> requireInFile(List<ByteRange> ranges) {
     for (ByteRange range : ranges) {
       if (range.start() < 0 || range.end() <= range.start() || range.end() > object.size()) {
         throw createReadFailure(
@@ -148,7 +152,7 @@ public final class ParquetFile {
                     + object.size()));
       }
     }
-    return RangeBuffers.fetchRanges(store, object, ranges, scope);
+    return ranges;
   }
 
   FileMetaData getMetadata() {

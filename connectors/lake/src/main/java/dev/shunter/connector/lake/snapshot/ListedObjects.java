@@ -28,6 +28,10 @@ public final class ListedObjects {
     return known.entries();
   }
 
+  public boolean isEmpty() {
+ return objects.isEmpty();
+}
+
   List<StoredObject> getObjects() {
     return objects;
   }

@@ -1,5 +1,6 @@
 package dev.shunter.connector.lake.store;
 
+import dev.shunter.core.error.SqlException;
 import static java.util.Objects.requireNonNull;
 
 import java.nio.ByteBuffer;
@@ -14,26 +15,73 @@ public final class RangeBuffers {
   /** A request costs about as much as transferring this many unneeded bytes. */
   private static final long MAXIMUM_GAP = 512 << 10;
 
-  private static final long MAXIMUM_REQUEST_LENGTH = 16 << 20;
+  /** Ranges of more bytes in total are read in windows, as they are decoded. */
+  private static final int MAXIMUM_REQUEST_LENGTH = 16 << 20;
 
+  private static final int MINIMUM_WINDOW_LENGTH = 256 << 10;
+
+  private final ObjectStore store;
+  private final StoredObject object;
+  private final ReadScope scope;
   private final TreeMap<Long, byte[]> buffersByOffset = new TreeMap<>();
 
-  private RangeBuffers() {}
+  /** Zero if all ranges are in memory. */
+  private final int windowLength;
 
-  public static RangeBuffers fetchRanges(
-      ObjectStore store, StoredObject object, List<ByteRange> ranges, ReadScope scope) {
-    RangeBuffers buffers = new RangeBuffers();
+  private RangeBuffers(ObjectStore store, StoredObject object, ReadScope scope, int windowLength) {
+    this.store = store;
+    this.object = object;
+    this.scope = scope;
+    this.windowLength = windowLength;
+  }
+
+  /** Reads all of {@code ranges} now. */
+  public static RangeBuffers fetchRanges(ObjectStore store, StoredObject object, List<ByteRange> ranges, ReadScope scope) {
+    RangeBuffers buffers = new RangeBuffers(store, object, scope, 0);
     for (ByteRange range : coalesceRanges(ranges)) {
       buffers.buffersByOffset.put(range.start(), store.readRange(object, range, scope));
     }
     return buffers;
   }
 
+  /** As {@link #fetchRanges}, but leaves large ranges to {@link #readPrefix}. */
+  public static RangeBuffers openRanges(ObjectStore store, StoredObject object, List<ByteRange> ranges, ReadScope scope) {
+    return ByteRange.sumLengths(ranges) <= MAXIMUM_REQUEST_LENGTH
+        ? fetchRanges(store, object, ranges, scope)
+        : new RangeBuffers(store, object, scope, Math.max(MINIMUM_WINDOW_LENGTH, MAXIMUM_REQUEST_LENGTH / ranges.size()));
+  }
+
   /** Returns the bytes of one of the fetched ranges. */
   public ByteBuffer getBytes(ByteRange range) {
     Map.Entry<Long, byte[]> entry = requireNonNull(buffersByOffset.floorEntry(range.start()));
-    return ByteBuffer.wrap(entry.getValue())
-        .slice((int) (range.start() - entry.getKey()), range.length());
+    return ByteBuffer.wrap(entry.getValue()).slice((int) (range.start() - entry.getKey()), range.length());
+  }
+
+  /** Returns all of {@code range}, or its first bytes, more than {@code minimumLength}. */
+  public ByteBuffer readPrefix(ByteRange range, int minimumLength) {
+    if (windowLength == 0) {
+      return getBytes(range);
+    }
+    long end = Math.min(range.end(), range.start() + minimumLength + windowLength);
+    try {
+      return ByteBuffer.wrap(store.readRange(object, new ByteRange(range.start(), end), scope));
+    } catch (SqlException e) {
+      throw new ReadFailure(e);
+    }
+  }
+
+  /** Distinguishes the store's error from those of the decoder that it passes through. */
+  public static final class ReadFailure extends RuntimeException {
+    private final SqlException error;
+
+    ReadFailure(SqlException error) {
+      super(error);
+      this.error = error;
+    }
+
+    public SqlException getError() {
+      return error;
+    }
   }
 
   static List<ByteRange> coalesceRanges(List<ByteRange> ranges) {

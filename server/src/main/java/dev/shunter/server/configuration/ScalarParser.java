@@ -1,5 +1,6 @@
 package dev.shunter.server.configuration;
 
+import dev.shunter.core.connector.ByteSize;
 import dev.shunter.pgwire.ScramVerifier;
 import java.io.IOException;
 import java.math.BigDecimal;

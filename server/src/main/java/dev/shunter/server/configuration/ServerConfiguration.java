@@ -1,5 +1,6 @@
 package dev.shunter.server.configuration;
 
+import dev.shunter.core.connector.ByteSize;
 import dev.shunter.cluster.Member;
 import dev.shunter.cluster.TlsFiles;
 import dev.shunter.core.catalog.View;

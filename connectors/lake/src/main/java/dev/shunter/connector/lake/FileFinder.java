@@ -62,7 +62,7 @@ final class FileFinder {
     List<DataFile> files = new ArrayList<>();
     List<Directory> keys = List.of(createKey(fragment.getHandle().prefix(), Set.of(), snapshot));
     while (!keys.isEmpty()) {
-      List<ListedObjects> listings = snapshot.pinListings(keys);
+      List<ListedObjects> listings = snapshot.pinListings(addPredictedKeys(keys, snapshot));
       List<Directory> nextKeys = new ArrayList<>();
       for (int index = 0; index < keys.size(); index++) {
         Directory key = keys.get(index);
@@ -85,6 +85,18 @@ final class FileFinder {
       keys = nextKeys;
     }
     return files;
+  }
+
+  /** Appends the listings that earlier ones led to, so that all levels are listed concurrently. */
+  private List<Directory> addPredictedKeys(List<Directory> keys, LakeSnapshot snapshot) {
+    List<Directory> allKeys = new ArrayList<>(keys);
+    for (int index = 0; index < allKeys.size(); index++) {
+      Directory key = allKeys.get(index);
+      if (!snapshot.getPinnedKeys().contains(key) && snapshot.findPreviousEntries(key, fragment.getTable()) instanceof TableEntries entries) {
+        allKeys.addAll(findInnerKeys(key, entries, snapshot));
+      }
+    }
+    return allKeys;
   }
 
   /** Returns the listings that cover the matching subdirectories which {@code key} omits. */
@@ -116,7 +128,7 @@ final class FileFinder {
     TableHandle handle = fragment.getHandle();
     boolean canPrune =
         handle.isListedByPartition()
-            && !snapshot.getPinnedKeys().contains(recursiveKey)
+            && !snapshot.isFree(recursiveKey)
             && fragment.getPredicate().getConjuncts().stream()
                 .flatMap(conjunct -> conjunct.inputs().stream())
                 .map(column -> fragment.getTableColumn(column).name())

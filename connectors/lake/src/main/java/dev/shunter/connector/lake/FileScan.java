@@ -41,7 +41,7 @@ final class FileScan {
    */
   record Selection(int rowGroupIndex, BitSet rows, List<ByteRange> byteRanges, long byteCount) {}
 
-  private final String backendName;
+  private final LakeResources resources;
   private final LakeFragment fragment;
   private final DataFile dataFile;
   private final ParquetFile file;
@@ -52,13 +52,13 @@ final class FileScan {
   private final List<Column> filterColumns;
 
   FileScan(
-      String backendName,
+      LakeResources resources,
       LakeFragment fragment,
       DataFile dataFile,
       ParquetFile file,
       EvaluationContext context,
       ReadScope scope) {
-    this.backendName = backendName;
+    this.resources = resources;
     this.fragment = fragment;
     this.dataFile = dataFile;
     this.file = file;
@@ -71,15 +71,13 @@ final class FileScan {
       conjunct.inputs().forEach(column -> sources.computeIfAbsent(column, this::createSource));
     }
     filterColumns = List.copyOf(sources.keySet());
-    fragment
-        .getProjectionInputs()
-        .forEach(column -> sources.computeIfAbsent(column, this::createSource));
   }
 
   List<Selection> selectRowGroups(ZoneTest zoneTest) {
     if (!zoneTest.canMatch(column -> getSource(column).getFileRange())) {
       return List.of();
     }
+    fragment.getProjectionInputs().forEach(column -> sources.computeIfAbsent(column, this::createSource));
     List<Selection> selections = new ArrayList<>();
     BitSet deletedRows =
         dataFile.logEntry() == null ? null : dataFile.logEntry().readDeletedRows(file, scope);
@@ -89,7 +87,8 @@ final class FileScan {
       endRow += file.getRowCount(index);
       int rowGroupIndex = index;
       if (file.getRowCount(index) > 0
-          && zoneTest.canMatch(column -> getSource(column).getRowGroupRange(rowGroupIndex))) {
+          && zoneTest.canMatch(column -> getSource(column).getRowGroupRange(rowGroupIndex))
+ && canKeysMatch(zoneTest, rowGroupIndex)) {
         BitSet rows = new BitSet();
         rows.set(0, file.getRowCount(index));
         if (deletedRows != null) {
@@ -114,9 +113,9 @@ final class FileScan {
   void readSelections(List<Selection> selections, Predicate<Batch> consumer) {
     RangeBuffers buffers =
         file.fetchRanges(
-            selections.stream().flatMap(selection -> selection.byteRanges().stream()).toList(),
-            scope);
+            selections.stream().flatMap(selection -> selection.byteRanges().stream()).toList(), resources.copies(), scope);
     for (Selection selection : selections) {
+      boolean hasMatch = false;
       int[] rows = new int[computeBatchRowCount(selection.rowGroupIndex())];
       Map<Column, ColumnReader> readers = new HashMap<>();
       sources.forEach(
@@ -141,8 +140,37 @@ final class FileScan {
         if (batch != null && !consumer.test(batch)) {
           return;
         }
+        hasMatch |= batch != null;
+      }
+      if (!hasMatch) {
+        indexKeys(selection, buffers);
       }
     }
+  }
+
+  private boolean canKeysMatch(ZoneTest zoneTest, int rowGroupIndex) {
+    List<Column> keyColumns = fragment.getPredicate().getKeyColumns();
+    return keyColumns.isEmpty()
+        || zoneTest.canMatch(
+            column ->
+                keyColumns.contains(column) && findIndexedField(column) instanceof FileColumn field
+                    ? field.getRowGroupRange(rowGroupIndex).withHashes(resources.keyIndex().findHashes(field, rowGroupIndex))
+                    : getSource(column).getRowGroupRange(rowGroupIndex));
+  }
+
+  /** Indexes a row group that was read for no match, so that later look-ups can skip it. */
+  private void indexKeys(Selection selection, RangeBuffers buffers) {
+    if (selection.rows().nextClearBit(0) == file.getRowCount(selection.rowGroupIndex())) {
+      for (Column column : fragment.getPredicate().getKeyColumns()) {
+        if (findIndexedField(column) instanceof FileColumn field) {
+          resources.keyIndex().addRowGroup(field, selection.rowGroupIndex(), buffers);
+        }
+      }
+    }
+  }
+
+  private @Nullable FileColumn findIndexedField(Column column) {
+    return getSource(column) instanceof ColumnSource.Stored stored && stored.conversion() == null ? stored.column() : null;
   }
 
   private int computeBatchRowCount(int rowGroupIndex) {
@@ -265,12 +293,12 @@ final class FileScan {
                   tableColumn.name(),
                   tableType,
                   dataFile.object().path(),
-                  backendName,
+                  resources.backendName(),
                   stored.getType()));
     }
     String location =
         "column \"%s\" in file \"%s\" of backend \"%s\""
-            .formatted(tableColumn.name(), dataFile.object().path(), backendName);
+            .formatted(tableColumn.name(), dataFile.object().path(), resources.backendName());
     return new ColumnSource.Stored(
         stored, new ExactCast(stored.getType(), tableType, context, location));
   }

@@ -1,5 +1,6 @@
 package dev.shunter.connector.lake;
 
+import dev.shunter.core.connector.ByteSize;
 import dev.shunter.connector.lake.iceberg.IcebergCatalog;
 import dev.shunter.connector.lake.store.S3Options;
 import java.net.URI;
@@ -25,6 +26,8 @@ import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
  * @param awsCredentialChain whether the AWS SDK finds the credentials; not the default, which would
  *     send the machine's credentials to an endpoint that is configured as anonymous
  * @param authorityFile PEM certificates to trust instead of the JVM's
+ * @param copies whether the planner keeps the most used parts of S3 objects; true if omitted
+ * @param copyMemory the most memory for those
  * @param tables what Parquet files cannot declare, by table name
  */
 public record LakeConfiguration(
@@ -37,6 +40,8 @@ public record LakeConfiguration(
     boolean awsCredentialChain,
     @Nullable Path authorityFile,
     IcebergCatalog.@Nullable Options icebergCatalog,
+    @Nullable Boolean copies,
+    @Nullable ByteSize copyMemory,
     Map<String, TableDeclaration> tables) {
   /**
    * What the configuration says about a table. The keys affect plans, never answers.
@@ -91,6 +96,14 @@ public record LakeConfiguration(
     Map<String, String> paths = new HashMap<>();
     tables.forEach((name, table) -> paths.compute(name, (_, _) -> table.path()));
     return paths;
+  }
+
+  /** The operating system already caches local files. */
+  long getCopyByteCount() {
+    if (!isS3() || Objects.equals(copies, false)) {
+      return 0;
+    }
+    return copyMemory != null ? copyMemory.byteCount() : Math.min(256 << 20, Runtime.getRuntime().maxMemory() / 32);
   }
 
   S3Options createS3Options() {

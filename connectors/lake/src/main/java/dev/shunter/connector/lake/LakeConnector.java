@@ -1,5 +1,7 @@
 package dev.shunter.connector.lake;
 
+import dev.shunter.connector.lake.store.ChunkCopies;
+import dev.shunter.connector.lake.parquet.KeyIndex;
 import com.google.common.collect.Maps;
 import dev.shunter.connector.lake.iceberg.IcebergCatalog;
 import dev.shunter.connector.lake.parquet.FooterCache;
@@ -51,7 +53,7 @@ final class LakeConnector implements Connector {
         configuration.icebergCatalog() == null
             ? null
             : new IcebergCatalog(backendName, configuration.icebergCatalog());
-    resources = new LakeResources(backendName, footers, new SharedListings(store), tableFiles);
+    resources = new LakeResources(backendName, footers, new SharedListings(store), tableFiles, new ChunkCopies(configuration.getCopyByteCount()), new KeyIndex());
   }
 
   @Override

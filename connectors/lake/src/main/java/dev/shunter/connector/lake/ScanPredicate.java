@@ -49,10 +49,12 @@ final class ScanPredicate {
   }
 
   private final List<Expression> expressions;
+  private final List<Column> keyColumns;
   private final List<Conjunct> conjuncts;
 
   ScanPredicate(List<Expression> expressions) {
     this.expressions = expressions;
+    keyColumns = expressions.stream().flatMap(ZoneTestBuilder::streamKeyColumns).distinct().toList();
     conjuncts =
         expressions.stream()
             .sorted(Comparator.comparing(expression -> !isSafeEquality(expression)))
@@ -70,6 +72,11 @@ final class ScanPredicate {
   List<Conjunct> getConjuncts() {
     return conjuncts;
   }
+
+  /** Returns the columns for which the zone test can use {@code KeyHashes}. */
+  List<Column> getKeyColumns() {
+ return keyColumns;
+}
 
   ZoneTest createZoneTest(EvaluationContext context) {
     return new ZoneTestBuilder(context).buildTest(Expressions.combineConjuncts(expressions));

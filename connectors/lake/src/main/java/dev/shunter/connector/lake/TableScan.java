@@ -28,14 +28,11 @@ final class TableScan {
    */
   private static final long MAXIMUM_TASK_BYTE_COUNT = 4 << 20;
 
-  /** Each borrowed connection serves at least this many requests. */
-  private static final int TASK_COUNT_PER_THREAD = 4;
-
   private static final int MAXIMUM_THREAD_COUNT = 16;
 
   private record ReadTask(FileScan fileScan, List<FileScan.Selection> selections) {}
 
-  private final String backendName;
+  private final LakeResources resources;
   private final LakeFragment fragment;
   private final ZoneTest zoneTest;
   private final EvaluationContext context;
@@ -55,7 +52,7 @@ final class TableScan {
       SpareConnections spareConnections,
       ReadScope scope,
       BatchSink sink) {
-    backendName = resources.backendName();
+    this.resources = resources;
     this.fragment = fragment;
     this.zoneTest = zoneTest;
     this.spareConnections = spareConnections;
@@ -94,10 +91,10 @@ final class TableScan {
     }
   }
 
-  /** The planner does not know the number of requests, so many of them borrow connections. */
+  /** The planner does not know the number of requests, so they borrow connections. */
   private void runTasks(int taskCount, ReadScope readScope, IntConsumer task) {
     int missingCount =
-        Math.min(MAXIMUM_THREAD_COUNT, taskCount / TASK_COUNT_PER_THREAD) - threadCount;
+        Math.min(MAXIMUM_THREAD_COUNT, taskCount) - threadCount;
     if (missingCount > 0) {
       spareConnections.borrowConnections(
           missingCount, count -> readScope.runTasks(taskCount, threadCount + count, task));
@@ -115,7 +112,7 @@ final class TableScan {
     readScope.throwIfAborted();
     if (readScope.isDelayed()) {
       throw new BackendOverloadedException(
-          backendName,
+resources.backendName(),
           "the reads of \"" + fragment.getHandle().prefix() + "\" are queued in the store");
     }
   }
@@ -152,7 +149,7 @@ final class TableScan {
     checkProgress(readScope);
     FileScan fileScan =
         new FileScan(
-            backendName,
+            resources,
             fragment,
             file,
             footers.getFile(file.object(), readScope),

@@ -1,5 +1,9 @@
 package dev.shunter.connector.lake;
 
+import dev.shunter.connector.lake.parquet.KeyHashes;
+import java.util.stream.Stream;
+import java.util.function.Supplier;
+import com.google.common.base.Suppliers;
 import dev.shunter.connector.lake.parquet.ValueRange;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.expression.Column;
@@ -103,7 +107,7 @@ final class ZoneTestBuilder {
         constant,
         value -> {
           Comparator<Object> order = ValueOrdering.getComparator(expression.type());
-          return createBoundsTest(
+          ZoneTest boundsTest = createBoundsTest(
               operand,
               (minimum, maximum) -> {
                 int minimumSign = minimum == null ? -1 : order.compare(minimum, value);
@@ -118,6 +122,7 @@ final class ZoneTestBuilder {
                   case DISTINCT, NOT_DISTINCT -> true;
                 };
               });
+          return operator == ComparisonOperator.EQUAL ? addHashTest(boundsTest, expression, List.of(value)) : boundsTest;
         });
   }
 
@@ -132,9 +137,10 @@ final class ZoneTestBuilder {
           Comparator<Object> order = ValueOrdering.getComparator(expression.type());
           Object[] keys = ((List<?>) elements).stream().filter(Objects::nonNull).toArray();
           Arrays.sort(keys, order);
-          return keys.length == 0
-              ? ZoneTest.NEVER
-              : createBoundsTest(
+          if (keys.length == 0) {
+            return ZoneTest.NEVER;
+          }
+          ZoneTest boundsTest = createBoundsTest(
                   operand,
                   (minimum, maximum) -> {
                     int position = minimum == null ? 0 : Arrays.binarySearch(keys, minimum, order);
@@ -142,7 +148,40 @@ final class ZoneTestBuilder {
                     return firstIndex < keys.length
                         && (maximum == null || order.compare(keys[firstIndex], maximum) <= 0);
                   });
+          return addHashTest(boundsTest, expression, Arrays.asList(keys));
         });
+  }
+
+  private static ZoneTest addHashTest(ZoneTest boundsTest, Expression expression, List<Object> keys) {
+    Column column = findHashedColumn(expression);
+    if (column == null) {
+      return boundsTest;
+    }
+    Supplier<KeyHashes> keyHashes = Suppliers.memoize(() -> KeyHashes.hashValues(keys.stream()));
+    return ranges ->
+        boundsTest.canMatch(ranges)
+            && !(ranges.apply(column).hashes() instanceof KeyHashes hashes && !hashes.canIntersect(keyHashes.get()));
+  }
+
+  /** Returns the columns that {@code predicate} looks up by constant keys that can be hashed. */
+  static Stream<Column> streamKeyColumns(Expression predicate) {
+    return switch (predicate) {
+      case And _, Or _ -> Expressions.getChildren(predicate).stream().flatMap(ZoneTestBuilder::streamKeyColumns);
+      case Comparison(var operator, var left, var right) when operator == ComparisonOperator.EQUAL && (isConstant(left) || isConstant(right)) ->
+          Stream.ofNullable(findHashedColumn(isConstant(right) ? left : right));
+      case ArrayComparison(var operator, var isAll, var value, var array) when operator == ComparisonOperator.EQUAL && !isAll && isConstant(array) ->
+          Stream.ofNullable(findHashedColumn(value));
+      default -> Stream.empty();
+    };
+  }
+
+  /** Returns the column whose boxed values {@code expression} leaves as they are, or null. */
+  private static @Nullable Column findHashedColumn(Expression expression) {
+    return switch (expression) {
+      case ColumnReference(var column) when KeyHashes.canHash(column.type()) -> column;
+      case Cast(ColumnReference(var column), var type) when INTEGER_KINDS.contains(column.type().kind()) && type.kind() == TypeKind.BIGINT -> column;
+      default -> null;
+    };
   }
 
   private ZoneTest bindConstant(Expression constant, Function<Object, ZoneTest> testFactory) {

@@ -63,7 +63,7 @@ final class MockS3Server implements AutoCloseable {
   }
 
   Connector openConnector() {
-    return openConnector(Map.of("accessKey", "access", "secretKey", "secret"));
+    return openConnector(Map.of("accessKey", "access", "secretKey", "secret", "copies", false));
   }
 
   Connector openConnector(Map<String, Object> components) {

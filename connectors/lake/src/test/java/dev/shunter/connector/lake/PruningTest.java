@@ -1,5 +1,7 @@
 package dev.shunter.connector.lake;
 
+import dev.shunter.core.connector.BackendUnavailableException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import static dev.shunter.connector.lake.LakeFixture.compareColumn;
@@ -120,6 +122,36 @@ final class PruningTest {
     List<String> rows = readRows(connector, createScan(connector, "t"));
     assertThat(rows.equals(IntStream.range(0, 400).mapToObj(createValue).toList())).isTrue();
     assertThat(server.takeReadLengths()).allMatch(length -> length < 30_000_000);
+  }
+
+  @Test
+  void skipsRowGroupsByAnUnsortedColumnAfterTheFirstLookUp() throws Exception {
+    writeQuery(directory.resolve("t"), "SELECT range * 2 AS id, (range * 2)::TEXT AS s, range % 7 AS p FROM range(60000)", "PARTITION_BY p");
+    Scan scan = createScan(connector, "t");
+    assertThat(readRows(connector, new Filter(scan, new Or(List.of(matchKeys(scan, "id", List.of(501L)), matchKeys(scan, "s", List.of("501"))))))).isEmpty();
+    server.takeReadLengths();
+    assertThat(readRows(connector, new Filter(scan, matchKeys(scan, "id", List.of(700L, 701L, 702L))))).containsExactly("700|700|0", "702|702|1");
+    assertThat(readRows(connector, new Filter(scan, compareColumn(scan, "s", ComparisonOperator.EQUAL, "704")))).containsExactly("704|704|2");
+    assertThat(server.takeReadLengths()).hasSize(3);
+
+    writeQuery(directory.resolve("t/p=0/data_0.parquet"), "SELECT 701::BIGINT AS id");
+    assertThat(readRows(connector, new Filter(scan, matchKeys(scan, "id", List.of(701L))))).containsExactly("701|NULL|0");
+  }
+
+  @Test
+  void usesACopyOnlyForTheListedVersion() throws Exception {
+    writeQuery(directory.resolve("t/1.parquet"), "SELECT 1 AS v");
+    try (Connector copying = server.openConnector(Map.of())) {
+      Scan scan = createScan(copying, "t");
+      readRows(copying, scan);
+      server.takeReadLengths();
+      assertThat(readRows(copying, scan)).containsExactly("1");
+      assertThat(server.takeReadLengths()).isEmpty();
+      writeQuery(directory.resolve("t/1.parquet"), "SELECT 2 AS v");
+      assertThat(readRows(copying, scan)).containsExactly("2");
+      server.close();
+      assertThatThrownBy(() -> readRows(copying, scan)).isInstanceOf(BackendUnavailableException.class);
+    }
   }
 
   @Test

@@ -176,6 +176,14 @@ public final class FileColumn {
     };
   }
 
+  ParquetFile getFile() {
+ return file;
+}
+
+  String getName() {
+ return field.name();
+}
+
   private static ColumnReader openFlatReader(PageCursor cursor, ValueDecoder decoder) {
     return decoder.conversion() == null
         ? new FlatReader(cursor, decoder)

@@ -1,5 +1,6 @@
 package dev.shunter.connector.lake.parquet;
 
+import dev.shunter.connector.lake.store.ChunkCopies;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.hardwood.internal.thrift.FileMetaDataReader;
@@ -130,13 +131,13 @@ public final class ParquetFile {
   /** Fetches the page indexes unless they are present; returns false if the file has none. */
   public boolean loadPageIndexes(ReadScope scope) {
     if (indexBuffers == null && !indexRanges.isEmpty()) {
-      indexBuffers = RangeBuffers.fetchRanges(store, object, requireInFile(indexRanges), scope);
+      indexBuffers = RangeBuffers.fetchRanges(store, object, requireInFile(indexRanges), ChunkCopies.NONE, scope);
     }
     return indexBuffers != null;
   }
 
-  public RangeBuffers fetchRanges(List<ByteRange> ranges, ReadScope scope) {
- return RangeBuffers.openRanges(store, object, requireInFile(ranges), scope);
+  public RangeBuffers fetchRanges(List<ByteRange> ranges, ChunkCopies copies, ReadScope scope) {
+ return RangeBuffers.openRanges(store, object, requireInFile(ranges), copies, scope);
 }
 
   private List<ByteRange> requireInFile(List<ByteRange> ranges) {
@@ -154,6 +155,10 @@ public final class ParquetFile {
     }
     return ranges;
   }
+
+  StoredObject getObject() {
+ return object;
+}
 
   FileMetaData getMetadata() {
     return metadata;

@@ -1,5 +1,8 @@
 package dev.shunter.connector.lake.parquet;
 
+import dev.shunter.core.vector.Batch;
+import dev.shunter.connector.lake.store.ChunkCopies;
+import java.util.Iterator;
 import dev.shunter.connector.lake.store.RangeBuffers;
 import dev.shunter.connector.lake.store.ReadScope;
 import dev.shunter.core.vector.Vector;
@@ -10,7 +13,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Reads whole files row by row, for the metadata and the deletes of table formats. */
+/** Reads whole files or chunks value by value, for metadata, deletes and indexes. */
 public final class RowReader {
   private RowReader() {}
 
@@ -23,30 +26,41 @@ public final class RowReader {
         .flatMap(index -> streamRowGroup(file, index, fields, scope));
   }
 
+  /** Returns the boxed values of a whole chunk, decoding one batch at a time. */
+  static Stream<@Nullable Object> streamValues(FileColumn field, int rowGroupIndex, RangeBuffers buffers) {
+    BitSet rows = selectAllRows(field.getFile(), rowGroupIndex);
+    ColumnReader reader = field.openReader(rowGroupIndex, rows, buffers);
+    return IntStream.iterate(0, start -> start < rows.length(), start -> start + Batch.TARGET_ROW_COUNT)
+        .mapToObj(start -> IntStream.range(start, Math.min(rows.length(), start + Batch.TARGET_ROW_COUNT)).toArray())
+        .map(indexes -> reader.readRows(indexes, indexes.length))
+        .flatMap(vector -> IntStream.range(0, vector.size()).<@Nullable Object>mapToObj(vector::getValue));
+  }
+
   private static Stream<List<@Nullable Object>> streamRowGroup(
       ParquetFile file, int rowGroupIndex, List<@Nullable FileColumn> fields, ReadScope scope) {
-    int rowCount = file.getRowCount(rowGroupIndex);
-    BitSet rows = new BitSet();
-    rows.set(0, rowCount);
-    List<@Nullable Vector> vectors = new ArrayList<>();
+    BitSet rows = selectAllRows(file, rowGroupIndex);
+    List<@Nullable Iterator<@Nullable Object>> columns = new ArrayList<>();
     for (FileColumn field : fields) {
       if (field == null) {
-        vectors.add(null);
+        columns.add(null);
       } else {
         field.requireSupported();
-        RangeBuffers buffers = file.fetchRanges(field.getByteRanges(rowGroupIndex, rows), scope);
-        vectors.add(
-            field
-                .openReader(rowGroupIndex, rows, buffers)
-                .readRows(rows.stream().toArray(), rowCount));
+        RangeBuffers buffers = file.fetchRanges(field.getByteRanges(rowGroupIndex, rows), ChunkCopies.NONE, scope);
+        columns.add(streamValues(field, rowGroupIndex, buffers).iterator());
       }
     }
-    return IntStream.range(0, rowCount)
+    return rows.stream()
         .mapToObj(
-            row -> {
+            _ -> {
               List<@Nullable Object> values = new ArrayList<>();
-              vectors.forEach(vector -> values.add(vector == null ? null : vector.getValue(row)));
+              columns.forEach(column -> values.add(column == null ? null : column.next()));
               return values;
             });
+  }
+
+  private static BitSet selectAllRows(ParquetFile file, int rowGroupIndex) {
+    BitSet rows = new BitSet();
+    rows.set(0, file.getRowCount(rowGroupIndex));
+    return rows;
   }
 }

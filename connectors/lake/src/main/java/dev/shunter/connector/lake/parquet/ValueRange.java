@@ -9,11 +9,19 @@ import org.jspecify.annotations.Nullable;
  * null if unknown.
  */
 public record ValueRange(
-    @Nullable Object minimum, @Nullable Object maximum, boolean canHaveNull, boolean canHaveValue) {
+    @Nullable Object minimum, @Nullable Object maximum, boolean canHaveNull, boolean canHaveValue, @Nullable KeyHashes hashes) {
   public static final ValueRange UNKNOWN = new ValueRange(null, null, true, true);
+
+  public ValueRange(@Nullable Object minimum, @Nullable Object maximum, boolean canHaveNull, boolean canHaveValue) {
+    this(minimum, maximum, canHaveNull, canHaveValue, null);
+  }
 
   public static ValueRange createConstant(@Nullable Object value) {
     return new ValueRange(value, value, value == null, value != null);
+  }
+
+  public ValueRange withHashes(@Nullable KeyHashes newHashes) {
+    return new ValueRange(minimum, maximum, canHaveNull, canHaveValue, newHashes);
   }
 
   /** Returns a range that covers the values of both, which are of {@code type}. */

@@ -1,5 +1,8 @@
 package dev.shunter.connector.lake.snapshot;
 
+import org.jspecify.annotations.Nullable;
+import dev.shunter.core.catalog.Table;
+import dev.shunter.connector.lake.table.TableEntries;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
@@ -48,9 +51,22 @@ public final class LakeSnapshot {
     missingKeys.addAll(expectedKeys);
     missingKeys.removeIf(pinnedListings::containsKey);
     if (!missingKeys.isEmpty()) {
+      // Keys that need two listings go first, so that the others need only one.
+      var _ = fetchListings(missingKeys.stream().filter(key -> !listings.hasRecentListing(key)).toList());
       addListings(fetchListings(missingKeys));
     }
     return keys.stream().map(key -> requireNonNull(pinnedListings.get(key)).objects()).toList();
+  }
+
+  /** Tests whether pinning {@code key} now would cause no request of its own. */
+  public boolean isFree(ListingKey key) {
+    return pinnedListings.containsKey(key) || expectedKeys.contains(key) || (pinnedListings.isEmpty() && expectedKeys.isEmpty() && listings.isRequested(key));
+  }
+
+  /** Returns the entries of an earlier listing. They may be outdated, so they are only a hint. */
+  public @Nullable TableEntries findPreviousEntries(ListingKey key, Table table) {
+    ListedObjects objects = listings.findPreviousObjects(key);
+    return objects == null ? null : objects.findKnownEntries(table);
   }
 
   public Set<ListingKey> getPinnedKeys() {

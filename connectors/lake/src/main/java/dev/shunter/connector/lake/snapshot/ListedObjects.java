@@ -28,6 +28,10 @@ public final class ListedObjects {
     return known.entries();
   }
 
+  @Nullable TableEntries findKnownEntries(Table table) {
+    return interpretation instanceof Interpretation known && known.table().equals(table) ? known.entries() : null;
+  }
+
   public boolean isEmpty() {
  return objects.isEmpty();
 }

@@ -33,7 +33,11 @@ public final class SharedListings {
    * @param sinceNanos the end of the first listing of the run
    * @param untilNanos the start of this listing; before {@code sinceNanos} if it is the first
    */
-  record Listing(ListedObjects objects, long sinceNanos, long untilNanos, long endNanos) {}
+  record Listing(ListedObjects objects, long sinceNanos, long untilNanos, long endNanos) {
+ boolean canBeConfirmedAt(long startNanos) {
+ return startNanos - endNanos <= MAXIMUM_GAP.toNanos();
+}
+}
 
   private final ObjectStore store;
   private final long originNanos = System.nanoTime();
@@ -62,6 +66,20 @@ public final class SharedListings {
     return unstartedListings.computeIfAbsent(key, _ -> new CompletableFuture<>());
   }
 
+  /** Tests whether a request for {@code key} would join another query's, and so cost nothing. */
+  synchronized boolean isRequested(ListingKey key) {
+    return unstartedListings.containsKey(key);
+  }
+
+  /** Tests whether the next listing of {@code key} can confirm the previous one. */
+  boolean hasRecentListing(ListingKey key) {
+    return previousListings.getIfPresent(key) instanceof Listing previous && previous.canBeConfirmedAt(System.nanoTime() - originNanos);
+  }
+
+  @Nullable ListedObjects findPreviousObjects(ListingKey key) {
+    return previousListings.getIfPresent(key) instanceof Listing previous ? previous.objects() : null;
+  }
+
   private void runListings(ListingKey key) {
     for (var request = takeRequest(key); request != null; request = takeRequest(key)) {
       try {
@@ -82,7 +100,7 @@ public final class SharedListings {
     if (previous == null || !previous.objects().getObjects().equals(objects)) {
       return new Listing(new ListedObjects(objects), endNanos, startNanos, endNanos);
     }
-    boolean isSameRun = startNanos - previous.endNanos() <= MAXIMUM_GAP.toNanos();
+    boolean isSameRun = previous.canBeConfirmedAt(startNanos);
     return new Listing(
         previous.objects(), isSameRun ? previous.sinceNanos() : endNanos, startNanos, endNanos);
   }

@@ -1,5 +1,6 @@
 package dev.shunter.connector.lake.store;
 
+import java.util.HashMap;
 import dev.shunter.core.error.SqlException;
 import static java.util.Objects.requireNonNull;
 
@@ -23,7 +24,7 @@ public final class RangeBuffers {
   private final ObjectStore store;
   private final StoredObject object;
   private final ReadScope scope;
-  private final TreeMap<Long, byte[]> buffersByOffset = new TreeMap<>();
+  private final Map<ByteRange, ByteBuffer> contents = new HashMap<>();
 
   /** Zero if all ranges are in memory. */
   private final int windowLength;
@@ -35,31 +36,49 @@ public final class RangeBuffers {
     this.windowLength = windowLength;
   }
 
-  /** Reads all of {@code ranges} now. */
-  public static RangeBuffers fetchRanges(ObjectStore store, StoredObject object, List<ByteRange> ranges, ReadScope scope) {
+  /** Reads all of {@code ranges} now, except those that {@code copies} holds. */
+  public static RangeBuffers fetchRanges(ObjectStore store, StoredObject object, List<ByteRange> ranges, ChunkCopies copies, ReadScope scope) {
     RangeBuffers buffers = new RangeBuffers(store, object, scope, 0);
-    for (ByteRange range : coalesceRanges(ranges)) {
-      buffers.buffersByOffset.put(range.start(), store.readRange(object, range, scope));
+    List<ByteRange> missingRanges = new ArrayList<>();
+    for (ByteRange range : ranges) {
+      if (copies.findCopy(object, range) instanceof ByteBuffer copy) {
+        buffers.contents.put(range, copy);
+      } else {
+        missingRanges.add(range);
+      }
+    }
+    TreeMap<Long, byte[]> responses = new TreeMap<>();
+    for (ByteRange request : coalesceRanges(missingRanges)) {
+      responses.put(request.start(), store.readRange(object, request, scope));
+    }
+    for (ByteRange range : missingRanges) {
+      Map.Entry<Long, byte[]> response = requireNonNull(responses.floorEntry(range.start()));
+      ByteBuffer content = ByteBuffer.wrap(response.getValue()).slice((int) (range.start() - response.getKey()), range.length());
+      buffers.contents.put(range, content);
+      copies.offerCopy(object, range, content);
     }
     return buffers;
   }
 
   /** As {@link #fetchRanges}, but leaves large ranges to {@link #readPrefix}. */
-  public static RangeBuffers openRanges(ObjectStore store, StoredObject object, List<ByteRange> ranges, ReadScope scope) {
+  public static RangeBuffers openRanges(ObjectStore store, StoredObject object, List<ByteRange> ranges, ChunkCopies copies, ReadScope scope) {
     return ByteRange.sumLengths(ranges) <= MAXIMUM_REQUEST_LENGTH
-        ? fetchRanges(store, object, ranges, scope)
+        ? fetchRanges(store, object, ranges, copies, scope)
         : new RangeBuffers(store, object, scope, Math.max(MINIMUM_WINDOW_LENGTH, MAXIMUM_REQUEST_LENGTH / ranges.size()));
+  }
+
+  public boolean isInMemory() {
+    return windowLength == 0;
   }
 
   /** Returns the bytes of one of the fetched ranges. */
   public ByteBuffer getBytes(ByteRange range) {
-    Map.Entry<Long, byte[]> entry = requireNonNull(buffersByOffset.floorEntry(range.start()));
-    return ByteBuffer.wrap(entry.getValue()).slice((int) (range.start() - entry.getKey()), range.length());
+    return requireNonNull(contents.get(range)).duplicate();
   }
 
   /** Returns all of {@code range}, or its first bytes, more than {@code minimumLength}. */
   public ByteBuffer readPrefix(ByteRange range, int minimumLength) {
-    if (windowLength == 0) {
+    if (isInMemory()) {
       return getBytes(range);
     }
     long end = Math.min(range.end(), range.start() + minimumLength + windowLength);

@@ -1,4 +1,4 @@
-package dev.shunter.server.configuration;
+package dev.shunter.core.connector;
 
 import java.util.Locale;
 import java.util.regex.Matcher;

@@ -1,9 +1,9 @@
 package dev.shunter.server.configuration;
 
-import dev.shunter.core.connector.ByteSize;
 import dev.shunter.cluster.Member;
 import dev.shunter.cluster.TlsFiles;
 import dev.shunter.core.catalog.View;
+import dev.shunter.core.connector.ByteSize;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;

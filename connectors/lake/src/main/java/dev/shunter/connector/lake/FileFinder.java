@@ -67,7 +67,8 @@ final class FileFinder {
       for (int index = 0; index < keys.size(); index++) {
         Directory key = keys.get(index);
         if (key.prefix().equals(fragment.getHandle().prefix()) && listings.get(index).isEmpty()) {
-          throw new SqlException(SqlState.UNDEFINED_TABLE, "table " + fragment.getTable() + " was removed or moved");
+          throw new SqlException(
+              SqlState.UNDEFINED_TABLE, "table " + fragment.getTable() + " was removed or moved");
         }
         TableEntries entries =
             listings.get(index).getEntries(fragment.getTable(), tableFiles, scope);
@@ -92,7 +93,9 @@ final class FileFinder {
     List<Directory> allKeys = new ArrayList<>(keys);
     for (int index = 0; index < allKeys.size(); index++) {
       Directory key = allKeys.get(index);
-      if (!snapshot.getPinnedKeys().contains(key) && snapshot.findPreviousEntries(key, fragment.getTable()) instanceof TableEntries entries) {
+      if (!snapshot.getPinnedKeys().contains(key)
+          && snapshot.findPreviousEntries(key, fragment.getTable())
+              instanceof TableEntries entries) {
         allKeys.addAll(findInnerKeys(key, entries, snapshot));
       }
     }

@@ -77,7 +77,9 @@ final class FileScan {
     if (!zoneTest.canMatch(column -> getSource(column).getFileRange())) {
       return List.of();
     }
-    fragment.getProjectionInputs().forEach(column -> sources.computeIfAbsent(column, this::createSource));
+    fragment
+        .getProjectionInputs()
+        .forEach(column -> sources.computeIfAbsent(column, this::createSource));
     List<Selection> selections = new ArrayList<>();
     BitSet deletedRows =
         dataFile.logEntry() == null ? null : dataFile.logEntry().readDeletedRows(file, scope);
@@ -88,7 +90,7 @@ final class FileScan {
       int rowGroupIndex = index;
       if (file.getRowCount(index) > 0
           && zoneTest.canMatch(column -> getSource(column).getRowGroupRange(rowGroupIndex))
- && canKeysMatch(zoneTest, rowGroupIndex)) {
+          && canKeysMatch(zoneTest, rowGroupIndex)) {
         BitSet rows = new BitSet();
         rows.set(0, file.getRowCount(index));
         if (deletedRows != null) {
@@ -113,7 +115,9 @@ final class FileScan {
   void readSelections(List<Selection> selections, Predicate<Batch> consumer) {
     RangeBuffers buffers =
         file.fetchRanges(
-            selections.stream().flatMap(selection -> selection.byteRanges().stream()).toList(), resources.copies(), scope);
+            selections.stream().flatMap(selection -> selection.byteRanges().stream()).toList(),
+            resources.copies(),
+            scope);
     for (Selection selection : selections) {
       boolean hasMatch = false;
       int[] rows = new int[computeBatchRowCount(selection.rowGroupIndex())];
@@ -154,7 +158,9 @@ final class FileScan {
         || zoneTest.canMatch(
             column ->
                 keyColumns.contains(column) && findIndexedField(column) instanceof FileColumn field
-                    ? field.getRowGroupRange(rowGroupIndex).withHashes(resources.keyIndex().findHashes(field, rowGroupIndex))
+                    ? field
+                        .getRowGroupRange(rowGroupIndex)
+                        .withHashes(resources.keyIndex().findHashes(field, rowGroupIndex))
                     : getSource(column).getRowGroupRange(rowGroupIndex));
   }
 
@@ -170,7 +176,9 @@ final class FileScan {
   }
 
   private @Nullable FileColumn findIndexedField(Column column) {
-    return getSource(column) instanceof ColumnSource.Stored stored && stored.conversion() == null ? stored.column() : null;
+    return getSource(column) instanceof ColumnSource.Stored stored && stored.conversion() == null
+        ? stored.column()
+        : null;
   }
 
   private int computeBatchRowCount(int rowGroupIndex) {
@@ -252,8 +260,7 @@ final class FileScan {
         byteRanges.addAll(stored.column().getByteRanges(rowGroupIndex, rows));
       }
     }
-    return new Selection(
-        rowGroupIndex, rows, byteRanges, ByteRange.sumLengths(byteRanges));
+    return new Selection(rowGroupIndex, rows, byteRanges, ByteRange.sumLengths(byteRanges));
   }
 
   private ColumnSource getSource(Column column) {

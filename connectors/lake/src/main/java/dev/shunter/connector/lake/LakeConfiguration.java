@@ -1,8 +1,8 @@
 package dev.shunter.connector.lake;
 
-import dev.shunter.core.connector.ByteSize;
 import dev.shunter.connector.lake.iceberg.IcebergCatalog;
 import dev.shunter.connector.lake.store.S3Options;
+import dev.shunter.core.connector.ByteSize;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -103,7 +103,9 @@ public record LakeConfiguration(
     if (!isS3() || Objects.equals(copies, false)) {
       return 0;
     }
-    return copyMemory != null ? copyMemory.byteCount() : Math.min(256 << 20, Runtime.getRuntime().maxMemory() / 32);
+    return copyMemory != null
+        ? copyMemory.byteCount()
+        : Math.min(256 << 20, Runtime.getRuntime().maxMemory() / 32);
   }
 
   S3Options createS3Options() {

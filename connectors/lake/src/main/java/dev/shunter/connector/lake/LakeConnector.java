@@ -1,11 +1,11 @@
 package dev.shunter.connector.lake;
 
-import dev.shunter.connector.lake.store.ChunkCopies;
-import dev.shunter.connector.lake.parquet.KeyIndex;
 import com.google.common.collect.Maps;
 import dev.shunter.connector.lake.iceberg.IcebergCatalog;
 import dev.shunter.connector.lake.parquet.FooterCache;
+import dev.shunter.connector.lake.parquet.KeyIndex;
 import dev.shunter.connector.lake.snapshot.SharedListings;
+import dev.shunter.connector.lake.store.ChunkCopies;
 import dev.shunter.connector.lake.store.ObjectStore;
 import dev.shunter.connector.lake.table.FileSummaries;
 import dev.shunter.connector.lake.table.LakeLayout;
@@ -53,7 +53,14 @@ final class LakeConnector implements Connector {
         configuration.icebergCatalog() == null
             ? null
             : new IcebergCatalog(backendName, configuration.icebergCatalog());
-    resources = new LakeResources(backendName, footers, new SharedListings(store), tableFiles, new ChunkCopies(configuration.getCopyByteCount()), new KeyIndex());
+    resources =
+        new LakeResources(
+            backendName,
+            footers,
+            new SharedListings(store),
+            tableFiles,
+            new ChunkCopies(configuration.getCopyByteCount()),
+            new KeyIndex());
   }
 
   @Override

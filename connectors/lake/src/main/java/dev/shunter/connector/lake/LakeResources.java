@@ -1,11 +1,16 @@
 package dev.shunter.connector.lake;
 
-import dev.shunter.connector.lake.store.ChunkCopies;
-import dev.shunter.connector.lake.parquet.KeyIndex;
 import dev.shunter.connector.lake.parquet.FooterCache;
+import dev.shunter.connector.lake.parquet.KeyIndex;
 import dev.shunter.connector.lake.snapshot.SharedListings;
+import dev.shunter.connector.lake.store.ChunkCopies;
 import dev.shunter.connector.lake.table.TableFiles;
 
 /** What the sessions of one connector share. */
 record LakeResources(
-    String backendName, FooterCache footers, SharedListings listings, TableFiles tableFiles, ChunkCopies copies, KeyIndex keyIndex) {}
+    String backendName,
+    FooterCache footers,
+    SharedListings listings,
+    TableFiles tableFiles,
+    ChunkCopies copies,
+    KeyIndex keyIndex) {}

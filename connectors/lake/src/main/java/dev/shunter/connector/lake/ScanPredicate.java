@@ -54,7 +54,8 @@ final class ScanPredicate {
 
   ScanPredicate(List<Expression> expressions) {
     this.expressions = expressions;
-    keyColumns = expressions.stream().flatMap(ZoneTestBuilder::streamKeyColumns).distinct().toList();
+    keyColumns =
+        expressions.stream().flatMap(ZoneTestBuilder::streamKeyColumns).distinct().toList();
     conjuncts =
         expressions.stream()
             .sorted(Comparator.comparing(expression -> !isSafeEquality(expression)))
@@ -75,8 +76,8 @@ final class ScanPredicate {
 
   /** Returns the columns for which the zone test can use {@code KeyHashes}. */
   List<Column> getKeyColumns() {
- return keyColumns;
-}
+    return keyColumns;
+  }
 
   ZoneTest createZoneTest(EvaluationContext context) {
     return new ZoneTestBuilder(context).buildTest(Expressions.combineConjuncts(expressions));

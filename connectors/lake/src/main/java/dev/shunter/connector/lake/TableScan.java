@@ -93,8 +93,7 @@ final class TableScan {
 
   /** The planner does not know the number of requests, so they borrow connections. */
   private void runTasks(int taskCount, ReadScope readScope, IntConsumer task) {
-    int missingCount =
-        Math.min(MAXIMUM_THREAD_COUNT, taskCount) - threadCount;
+    int missingCount = Math.min(MAXIMUM_THREAD_COUNT, taskCount) - threadCount;
     if (missingCount > 0) {
       spareConnections.borrowConnections(
           missingCount, count -> readScope.runTasks(taskCount, threadCount + count, task));
@@ -112,7 +111,7 @@ final class TableScan {
     readScope.throwIfAborted();
     if (readScope.isDelayed()) {
       throw new BackendOverloadedException(
-resources.backendName(),
+          resources.backendName(),
           "the reads of \"" + fragment.getHandle().prefix() + "\" are queued in the store");
     }
   }

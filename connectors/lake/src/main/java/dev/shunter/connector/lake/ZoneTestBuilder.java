@@ -1,9 +1,7 @@
 package dev.shunter.connector.lake;
 
-import dev.shunter.connector.lake.parquet.KeyHashes;
-import java.util.stream.Stream;
-import java.util.function.Supplier;
 import com.google.common.base.Suppliers;
+import dev.shunter.connector.lake.parquet.KeyHashes;
 import dev.shunter.connector.lake.parquet.ValueRange;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.expression.Column;
@@ -30,6 +28,8 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Derives the zone test of a predicate for the parameter values of one execution. */
@@ -107,22 +107,25 @@ final class ZoneTestBuilder {
         constant,
         value -> {
           Comparator<Object> order = ValueOrdering.getComparator(expression.type());
-          ZoneTest boundsTest = createBoundsTest(
-              operand,
-              (minimum, maximum) -> {
-                int minimumSign = minimum == null ? -1 : order.compare(minimum, value);
-                int maximumSign = maximum == null ? 1 : order.compare(maximum, value);
-                return switch (operator) {
-                  case EQUAL -> minimumSign <= 0 && maximumSign >= 0;
-                  case NOT_EQUAL -> minimumSign != 0 || maximumSign != 0;
-                  case LESS -> minimumSign < 0;
-                  case LESS_OR_EQUAL -> minimumSign <= 0;
-                  case GREATER -> maximumSign > 0;
-                  case GREATER_OR_EQUAL -> maximumSign >= 0;
-                  case DISTINCT, NOT_DISTINCT -> true;
-                };
-              });
-          return operator == ComparisonOperator.EQUAL ? addHashTest(boundsTest, expression, List.of(value)) : boundsTest;
+          ZoneTest boundsTest =
+              createBoundsTest(
+                  operand,
+                  (minimum, maximum) -> {
+                    int minimumSign = minimum == null ? -1 : order.compare(minimum, value);
+                    int maximumSign = maximum == null ? 1 : order.compare(maximum, value);
+                    return switch (operator) {
+                      case EQUAL -> minimumSign <= 0 && maximumSign >= 0;
+                      case NOT_EQUAL -> minimumSign != 0 || maximumSign != 0;
+                      case LESS -> minimumSign < 0;
+                      case LESS_OR_EQUAL -> minimumSign <= 0;
+                      case GREATER -> maximumSign > 0;
+                      case GREATER_OR_EQUAL -> maximumSign >= 0;
+                      case DISTINCT, NOT_DISTINCT -> true;
+                    };
+                  });
+          return operator == ComparisonOperator.EQUAL
+              ? addHashTest(boundsTest, expression, List.of(value))
+              : boundsTest;
         });
   }
 
@@ -140,7 +143,8 @@ final class ZoneTestBuilder {
           if (keys.length == 0) {
             return ZoneTest.NEVER;
           }
-          ZoneTest boundsTest = createBoundsTest(
+          ZoneTest boundsTest =
+              createBoundsTest(
                   operand,
                   (minimum, maximum) -> {
                     int position = minimum == null ? 0 : Arrays.binarySearch(keys, minimum, order);
@@ -152,7 +156,8 @@ final class ZoneTestBuilder {
         });
   }
 
-  private static ZoneTest addHashTest(ZoneTest boundsTest, Expression expression, List<Object> keys) {
+  private static ZoneTest addHashTest(
+      ZoneTest boundsTest, Expression expression, List<Object> keys) {
     Column column = findHashedColumn(expression);
     if (column == null) {
       return boundsTest;
@@ -160,16 +165,20 @@ final class ZoneTestBuilder {
     Supplier<KeyHashes> keyHashes = Suppliers.memoize(() -> KeyHashes.hashValues(keys.stream()));
     return ranges ->
         boundsTest.canMatch(ranges)
-            && !(ranges.apply(column).hashes() instanceof KeyHashes hashes && !hashes.canIntersect(keyHashes.get()));
+            && !(ranges.apply(column).hashes() instanceof KeyHashes hashes
+                && !hashes.canIntersect(keyHashes.get()));
   }
 
   /** Returns the columns that {@code predicate} looks up by constant keys that can be hashed. */
   static Stream<Column> streamKeyColumns(Expression predicate) {
     return switch (predicate) {
-      case And _, Or _ -> Expressions.getChildren(predicate).stream().flatMap(ZoneTestBuilder::streamKeyColumns);
-      case Comparison(var operator, var left, var right) when operator == ComparisonOperator.EQUAL && (isConstant(left) || isConstant(right)) ->
+      case And _, Or _ ->
+          Expressions.getChildren(predicate).stream().flatMap(ZoneTestBuilder::streamKeyColumns);
+      case Comparison(var operator, var left, var right)
+          when operator == ComparisonOperator.EQUAL && (isConstant(left) || isConstant(right)) ->
           Stream.ofNullable(findHashedColumn(isConstant(right) ? left : right));
-      case ArrayComparison(var operator, var isAll, var value, var array) when operator == ComparisonOperator.EQUAL && !isAll && isConstant(array) ->
+      case ArrayComparison(var operator, var isAll, var value, var array)
+          when operator == ComparisonOperator.EQUAL && !isAll && isConstant(array) ->
           Stream.ofNullable(findHashedColumn(value));
       default -> Stream.empty();
     };
@@ -179,7 +188,9 @@ final class ZoneTestBuilder {
   private static @Nullable Column findHashedColumn(Expression expression) {
     return switch (expression) {
       case ColumnReference(var column) when KeyHashes.canHash(column.type()) -> column;
-      case Cast(ColumnReference(var column), var type) when INTEGER_KINDS.contains(column.type().kind()) && type.kind() == TypeKind.BIGINT -> column;
+      case Cast(ColumnReference(var column), var type)
+          when INTEGER_KINDS.contains(column.type().kind()) && type.kind() == TypeKind.BIGINT ->
+          column;
       default -> null;
     };
   }

@@ -155,7 +155,9 @@ final class LayoutTest {
   void neverReadsAMovedTableAsEmpty() throws Exception {
     writeFiles("t.parquet");
     Scan outdatedScan = createScan(connector, "t");
-    Files.move(directory.resolve("t.parquet"), Files.createDirectory(directory.resolve("t")).resolve("1.parquet"));
+    Files.move(
+        directory.resolve("t.parquet"),
+        Files.createDirectory(directory.resolve("t")).resolve("1.parquet"));
     assertThatThrownBy(() -> readRows(connector, outdatedScan)).hasMessageContaining("moved");
     assertThat(readTable("t")).containsExactly("0");
   }

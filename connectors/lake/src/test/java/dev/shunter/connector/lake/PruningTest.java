@@ -1,9 +1,5 @@
 package dev.shunter.connector.lake;
 
-import dev.shunter.core.connector.BackendUnavailableException;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import java.util.function.IntFunction;
-import java.util.stream.IntStream;
 import static dev.shunter.connector.lake.LakeFixture.compareColumn;
 import static dev.shunter.connector.lake.LakeFixture.createScan;
 import static dev.shunter.connector.lake.LakeFixture.matchKeys;
@@ -11,8 +7,10 @@ import static dev.shunter.connector.lake.LakeFixture.readRows;
 import static dev.shunter.connector.lake.LakeFixture.referenceColumn;
 import static dev.shunter.connector.lake.LakeFixture.writeQuery;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.shunter.core.connector.BackendSession;
+import dev.shunter.core.connector.BackendUnavailableException;
 import dev.shunter.core.connector.Connector;
 import dev.shunter.core.expression.ComparisonOperator;
 import dev.shunter.core.expression.Expression;
@@ -34,6 +32,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.UUID;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.apache.parquet.column.ParquetProperties.WriterVersion;
 import org.junit.jupiter.api.AfterEach;
@@ -117,7 +117,11 @@ final class PruningTest {
   void readsALargeRowGroupInWindows() throws Exception {
     IntFunction<String> createValue = index -> "%05d".formatted(index).repeat(20_000);
     LakeFixture.writeRecords(
-        directory.resolve("t.parquet"), "required binary s (STRING);", Map.of(), WriterVersion.PARQUET_1_0, 400,
+        directory.resolve("t.parquet"),
+        "required binary s (STRING);",
+        Map.of(),
+        WriterVersion.PARQUET_1_0,
+        400,
         (row, index) -> row.append("s", createValue.apply(index)));
     List<String> rows = readRows(connector, createScan(connector, "t"));
     assertThat(rows.equals(IntStream.range(0, 400).mapToObj(createValue).toList())).isTrue();
@@ -126,16 +130,35 @@ final class PruningTest {
 
   @Test
   void skipsRowGroupsByAnUnsortedColumnAfterTheFirstLookUp() throws Exception {
-    writeQuery(directory.resolve("t"), "SELECT range * 2 AS id, (range * 2)::TEXT AS s, range % 7 AS p FROM range(60000)", "PARTITION_BY p");
+    writeQuery(
+        directory.resolve("t"),
+        "SELECT range * 2 AS id, (range * 2)::TEXT AS s, range % 7 AS p FROM range(60000)",
+        "PARTITION_BY p");
     Scan scan = createScan(connector, "t");
-    assertThat(readRows(connector, new Filter(scan, new Or(List.of(matchKeys(scan, "id", List.of(501L)), matchKeys(scan, "s", List.of("501"))))))).isEmpty();
+    assertThat(
+            readRows(
+                connector,
+                new Filter(
+                    scan,
+                    new Or(
+                        List.of(
+                            matchKeys(scan, "id", List.of(501L)),
+                            matchKeys(scan, "s", List.of("501")))))))
+        .isEmpty();
     server.takeReadLengths();
-    assertThat(readRows(connector, new Filter(scan, matchKeys(scan, "id", List.of(700L, 701L, 702L))))).containsExactly("700|700|0", "702|702|1");
-    assertThat(readRows(connector, new Filter(scan, compareColumn(scan, "s", ComparisonOperator.EQUAL, "704")))).containsExactly("704|704|2");
+    assertThat(
+            readRows(connector, new Filter(scan, matchKeys(scan, "id", List.of(700L, 701L, 702L)))))
+        .containsExactly("700|700|0", "702|702|1");
+    assertThat(
+            readRows(
+                connector,
+                new Filter(scan, compareColumn(scan, "s", ComparisonOperator.EQUAL, "704"))))
+        .containsExactly("704|704|2");
     assertThat(server.takeReadLengths()).hasSize(3);
 
     writeQuery(directory.resolve("t/p=0/data_0.parquet"), "SELECT 701::BIGINT AS id");
-    assertThat(readRows(connector, new Filter(scan, matchKeys(scan, "id", List.of(701L))))).containsExactly("701|NULL|0");
+    assertThat(readRows(connector, new Filter(scan, matchKeys(scan, "id", List.of(701L)))))
+        .containsExactly("701|NULL|0");
   }
 
   @Test
@@ -150,7 +173,8 @@ final class PruningTest {
       writeQuery(directory.resolve("t/1.parquet"), "SELECT 2 AS v");
       assertThat(readRows(copying, scan)).containsExactly("2");
       server.close();
-      assertThatThrownBy(() -> readRows(copying, scan)).isInstanceOf(BackendUnavailableException.class);
+      assertThatThrownBy(() -> readRows(copying, scan))
+          .isInstanceOf(BackendUnavailableException.class);
     }
   }
 

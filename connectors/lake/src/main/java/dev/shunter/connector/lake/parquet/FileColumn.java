@@ -162,9 +162,11 @@ public final class FileColumn {
     return (rowIndexes, rowCount) -> {
       try {
         return reader.readRows(rowIndexes, rowCount);
-      } catch (RangeBuffers.ReadFailure e) {
- throw e.getError();
       } catch (SqlException | ArithmeticException e) {
+        // Errors of the store and of the query's limits also pass through the reader.
+        if (e instanceof SqlException error && !error.getState().isDataError()) {
+          throw error;
+        }
         throw new SqlException(
             SqlState.FDW_INVALID_DATA_TYPE,
             "column \"%s\" in file %s holds a value that is not of type %s: %s"
@@ -177,12 +179,12 @@ public final class FileColumn {
   }
 
   ParquetFile getFile() {
- return file;
-}
+    return file;
+  }
 
   String getName() {
- return field.name();
-}
+    return field.name();
+  }
 
   private static ColumnReader openFlatReader(PageCursor cursor, ValueDecoder decoder) {
     return decoder.conversion() == null

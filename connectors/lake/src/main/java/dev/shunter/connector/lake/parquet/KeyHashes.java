@@ -1,13 +1,14 @@
 package dev.shunter.connector.lake.parquet;
 
+import dev.shunter.core.type.Type;
+import dev.shunter.core.type.TypeKind;
 import java.util.Arrays;
 import java.util.EnumSet;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
-import dev.shunter.core.type.Type;
-import dev.shunter.core.type.TypeKind;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The sorted 32-bit hashes of a set of values. Unlike a Bloom filter, it still excludes a row group
  * for the thousands of keys of a bind join.
@@ -15,7 +16,15 @@ import dev.shunter.core.type.TypeKind;
 public final class KeyHashes {
   /** The kinds whose values are equal exactly if their boxes are. */
   private static final Set<TypeKind> KINDS =
-      EnumSet.of(TypeKind.SMALLINT, TypeKind.INTEGER, TypeKind.BIGINT, TypeKind.TEXT, TypeKind.UUID, TypeKind.DATE, TypeKind.TIMESTAMP, TypeKind.TIMESTAMPTZ);
+      EnumSet.of(
+          TypeKind.SMALLINT,
+          TypeKind.INTEGER,
+          TypeKind.BIGINT,
+          TypeKind.TEXT,
+          TypeKind.UUID,
+          TypeKind.DATE,
+          TypeKind.TIMESTAMP,
+          TypeKind.TIMESTAMPTZ);
 
   private final int[] hashes;
 

@@ -15,6 +15,7 @@ import dev.hardwood.metadata.Encoding;
 import dev.hardwood.schema.ColumnSchema;
 import dev.shunter.connector.lake.store.ByteRange;
 import dev.shunter.connector.lake.store.RangeBuffers;
+import dev.shunter.core.concurrent.WorkMeter;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -109,7 +110,8 @@ final class PageCursor {
     try {
       header = PageHeaderReader.read(headerReader);
     } catch (IOException | RuntimeException e) {
-      if (offset + remainingBytes.limit() == segmentEnd || remainingBytes.limit() > MAXIMUM_HEADER_LENGTH) {
+      if (offset + remainingBytes.limit() == segmentEnd
+          || remainingBytes.limit() > MAXIMUM_HEADER_LENGTH) {
         throw e;
       }
       // The window ends inside the header.
@@ -123,6 +125,8 @@ final class PageCursor {
     ByteBuffer pageBytes = remainingBytes.slice(0, length);
     remainingBytes = remainingBytes.slice(length, remainingBytes.remaining() - length);
     offset += length;
+    // A page is in memory both decompressed and decoded.
+    WorkMeter.requireTemporaryBytes(length + 2L * header.uncompressedPageSize());
     switch (header.type()) {
       case DICTIONARY_PAGE -> {
         dictionaryHeader = header;

@@ -1,6 +1,5 @@
 package dev.shunter.connector.lake.parquet;
 
-import dev.shunter.connector.lake.store.ChunkCopies;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.hardwood.internal.thrift.FileMetaDataReader;
@@ -14,6 +13,7 @@ import dev.hardwood.schema.ColumnSchema;
 import dev.hardwood.schema.FileSchema;
 import dev.hardwood.schema.SchemaNode;
 import dev.shunter.connector.lake.store.ByteRange;
+import dev.shunter.connector.lake.store.ChunkCopies;
 import dev.shunter.connector.lake.store.ObjectStore;
 import dev.shunter.connector.lake.store.RangeBuffers;
 import dev.shunter.connector.lake.store.ReadScope;
@@ -131,14 +131,16 @@ public final class ParquetFile {
   /** Fetches the page indexes unless they are present; returns false if the file has none. */
   public boolean loadPageIndexes(ReadScope scope) {
     if (indexBuffers == null && !indexRanges.isEmpty()) {
-      indexBuffers = RangeBuffers.fetchRanges(store, object, requireInFile(indexRanges), ChunkCopies.NONE, scope);
+      indexBuffers =
+          RangeBuffers.fetchRanges(
+              store, object, requireInFile(indexRanges), ChunkCopies.NONE, scope);
     }
     return indexBuffers != null;
   }
 
   public RangeBuffers fetchRanges(List<ByteRange> ranges, ChunkCopies copies, ReadScope scope) {
- return RangeBuffers.openRanges(store, object, requireInFile(ranges), copies, scope);
-}
+    return RangeBuffers.openRanges(store, object, requireInFile(ranges), copies, scope);
+  }
 
   private List<ByteRange> requireInFile(List<ByteRange> ranges) {
     for (ByteRange range : ranges) {
@@ -157,8 +159,8 @@ public final class ParquetFile {
   }
 
   StoredObject getObject() {
- return object;
-}
+    return object;
+  }
 
   FileMetaData getMetadata() {
     return metadata;

@@ -1,13 +1,12 @@
 package dev.shunter.connector.lake.parquet;
 
-import dev.shunter.core.vector.Batch;
 import dev.shunter.connector.lake.store.ChunkCopies;
-import java.util.Iterator;
 import dev.shunter.connector.lake.store.RangeBuffers;
 import dev.shunter.connector.lake.store.ReadScope;
-import dev.shunter.core.vector.Vector;
+import dev.shunter.core.vector.Batch;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -27,13 +26,20 @@ public final class RowReader {
   }
 
   /** Returns the boxed values of a whole chunk, decoding one batch at a time. */
-  static Stream<@Nullable Object> streamValues(FileColumn field, int rowGroupIndex, RangeBuffers buffers) {
+  static Stream<@Nullable Object> streamValues(
+      FileColumn field, int rowGroupIndex, RangeBuffers buffers) {
     BitSet rows = selectAllRows(field.getFile(), rowGroupIndex);
     ColumnReader reader = field.openReader(rowGroupIndex, rows, buffers);
-    return IntStream.iterate(0, start -> start < rows.length(), start -> start + Batch.TARGET_ROW_COUNT)
-        .mapToObj(start -> IntStream.range(start, Math.min(rows.length(), start + Batch.TARGET_ROW_COUNT)).toArray())
+    return IntStream.iterate(
+            0, start -> start < rows.length(), start -> start + Batch.TARGET_ROW_COUNT)
+        .mapToObj(
+            start ->
+                IntStream.range(start, Math.min(rows.length(), start + Batch.TARGET_ROW_COUNT))
+                    .toArray())
         .map(indexes -> reader.readRows(indexes, indexes.length))
-        .flatMap(vector -> IntStream.range(0, vector.size()).<@Nullable Object>mapToObj(vector::getValue));
+        .flatMap(
+            vector ->
+                IntStream.range(0, vector.size()).<@Nullable Object>mapToObj(vector::getValue));
   }
 
   private static Stream<List<@Nullable Object>> streamRowGroup(
@@ -45,7 +51,8 @@ public final class RowReader {
         columns.add(null);
       } else {
         field.requireSupported();
-        RangeBuffers buffers = file.fetchRanges(field.getByteRanges(rowGroupIndex, rows), ChunkCopies.NONE, scope);
+        RangeBuffers buffers =
+            file.fetchRanges(field.getByteRanges(rowGroupIndex, rows), ChunkCopies.NONE, scope);
         columns.add(streamValues(field, rowGroupIndex, buffers).iterator());
       }
     }

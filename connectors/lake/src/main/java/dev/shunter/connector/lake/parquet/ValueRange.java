@@ -9,10 +9,18 @@ import org.jspecify.annotations.Nullable;
  * null if unknown.
  */
 public record ValueRange(
-    @Nullable Object minimum, @Nullable Object maximum, boolean canHaveNull, boolean canHaveValue, @Nullable KeyHashes hashes) {
+    @Nullable Object minimum,
+    @Nullable Object maximum,
+    boolean canHaveNull,
+    boolean canHaveValue,
+    @Nullable KeyHashes hashes) {
   public static final ValueRange UNKNOWN = new ValueRange(null, null, true, true);
 
-  public ValueRange(@Nullable Object minimum, @Nullable Object maximum, boolean canHaveNull, boolean canHaveValue) {
+  public ValueRange(
+      @Nullable Object minimum,
+      @Nullable Object maximum,
+      boolean canHaveNull,
+      boolean canHaveValue) {
     this(minimum, maximum, canHaveNull, canHaveValue, null);
   }
 

@@ -1,13 +1,12 @@
 package dev.shunter.connector.lake.snapshot;
 
-import org.jspecify.annotations.Nullable;
-import dev.shunter.core.catalog.Table;
-import dev.shunter.connector.lake.table.TableEntries;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
 import dev.shunter.connector.lake.snapshot.SharedListings.Listing;
 import dev.shunter.connector.lake.store.ReadScope;
+import dev.shunter.connector.lake.table.TableEntries;
+import dev.shunter.core.catalog.Table;
 import dev.shunter.core.connector.SnapshotChangedException;
 import java.time.Duration;
 import java.util.Collection;
@@ -19,6 +18,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 
 /** The listings of one session, which all describe the store at one instant. Thread-safe. */
 public final class LakeSnapshot {
@@ -52,7 +52,9 @@ public final class LakeSnapshot {
     missingKeys.removeIf(pinnedListings::containsKey);
     if (!missingKeys.isEmpty()) {
       // Keys that need two listings go first, so that the others need only one.
-      var _ = fetchListings(missingKeys.stream().filter(key -> !listings.hasRecentListing(key)).toList());
+      var _ =
+          fetchListings(
+              missingKeys.stream().filter(key -> !listings.hasRecentListing(key)).toList());
       addListings(fetchListings(missingKeys));
     }
     return keys.stream().map(key -> requireNonNull(pinnedListings.get(key)).objects()).toList();
@@ -60,7 +62,9 @@ public final class LakeSnapshot {
 
   /** Tests whether pinning {@code key} now would cause no request of its own. */
   public boolean isFree(ListingKey key) {
-    return pinnedListings.containsKey(key) || expectedKeys.contains(key) || (pinnedListings.isEmpty() && expectedKeys.isEmpty() && listings.isRequested(key));
+    return pinnedListings.containsKey(key)
+        || expectedKeys.contains(key)
+        || (pinnedListings.isEmpty() && expectedKeys.isEmpty() && listings.isRequested(key));
   }
 
   /** Returns the entries of an earlier listing. They may be outdated, so they are only a hint. */

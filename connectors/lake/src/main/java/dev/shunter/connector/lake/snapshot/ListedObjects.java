@@ -29,12 +29,14 @@ public final class ListedObjects {
   }
 
   @Nullable TableEntries findKnownEntries(Table table) {
-    return interpretation instanceof Interpretation known && known.table().equals(table) ? known.entries() : null;
+    return interpretation instanceof Interpretation known && known.table().equals(table)
+        ? known.entries()
+        : null;
   }
 
   public boolean isEmpty() {
- return objects.isEmpty();
-}
+    return objects.isEmpty();
+  }
 
   List<StoredObject> getObjects() {
     return objects;

@@ -34,10 +34,10 @@ public final class SharedListings {
    * @param untilNanos the start of this listing; before {@code sinceNanos} if it is the first
    */
   record Listing(ListedObjects objects, long sinceNanos, long untilNanos, long endNanos) {
- boolean canBeConfirmedAt(long startNanos) {
- return startNanos - endNanos <= MAXIMUM_GAP.toNanos();
-}
-}
+    boolean canBeConfirmedAt(long startNanos) {
+      return startNanos - endNanos <= MAXIMUM_GAP.toNanos();
+    }
+  }
 
   private final ObjectStore store;
   private final long originNanos = System.nanoTime();
@@ -73,11 +73,14 @@ public final class SharedListings {
 
   /** Tests whether the next listing of {@code key} can confirm the previous one. */
   boolean hasRecentListing(ListingKey key) {
-    return previousListings.getIfPresent(key) instanceof Listing previous && previous.canBeConfirmedAt(System.nanoTime() - originNanos);
+    return previousListings.getIfPresent(key) instanceof Listing previous
+        && previous.canBeConfirmedAt(System.nanoTime() - originNanos);
   }
 
   @Nullable ListedObjects findPreviousObjects(ListingKey key) {
-    return previousListings.getIfPresent(key) instanceof Listing previous ? previous.objects() : null;
+    return previousListings.getIfPresent(key) instanceof Listing previous
+        ? previous.objects()
+        : null;
   }
 
   private void runListings(ListingKey key) {

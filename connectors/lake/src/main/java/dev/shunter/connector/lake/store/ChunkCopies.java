@@ -1,9 +1,10 @@
 package dev.shunter.connector.lake.store;
 
-import java.nio.ByteBuffer;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
+
 /**
  * Copies of the most used byte ranges of objects. A copy belongs to one version, which each query
  * takes from its own listing, so none is ever outdated. Thread-safe.
@@ -33,7 +34,10 @@ public final class ChunkCopies {
   }
 
   @Nullable ByteBuffer findCopy(StoredObject object, ByteRange range) {
-    return range.length() <= maximumLength && copies.getIfPresent(new Key(object, range)) instanceof byte[] bytes ? ByteBuffer.wrap(bytes) : null;
+    return range.length() <= maximumLength
+            && copies.getIfPresent(new Key(object, range)) instanceof byte[] bytes
+        ? ByteBuffer.wrap(bytes)
+        : null;
   }
 
   void offerCopy(StoredObject object, ByteRange range, ByteBuffer content) {

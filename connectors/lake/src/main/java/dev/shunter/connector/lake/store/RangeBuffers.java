@@ -1,12 +1,12 @@
 package dev.shunter.connector.lake.store;
 
-import java.util.HashMap;
-import dev.shunter.core.error.SqlException;
 import static java.util.Objects.requireNonNull;
 
+import dev.shunter.core.concurrent.WorkMeter;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -37,7 +37,12 @@ public final class RangeBuffers {
   }
 
   /** Reads all of {@code ranges} now, except those that {@code copies} holds. */
-  public static RangeBuffers fetchRanges(ObjectStore store, StoredObject object, List<ByteRange> ranges, ChunkCopies copies, ReadScope scope) {
+  public static RangeBuffers fetchRanges(
+      ObjectStore store,
+      StoredObject object,
+      List<ByteRange> ranges,
+      ChunkCopies copies,
+      ReadScope scope) {
     RangeBuffers buffers = new RangeBuffers(store, object, scope, 0);
     List<ByteRange> missingRanges = new ArrayList<>();
     for (ByteRange range : ranges) {
@@ -48,12 +53,16 @@ public final class RangeBuffers {
       }
     }
     TreeMap<Long, byte[]> responses = new TreeMap<>();
-    for (ByteRange request : coalesceRanges(missingRanges)) {
+    List<ByteRange> requests = coalesceRanges(missingRanges);
+    WorkMeter.requireTemporaryBytes(ByteRange.sumLengths(requests));
+    for (ByteRange request : requests) {
       responses.put(request.start(), store.readRange(object, request, scope));
     }
     for (ByteRange range : missingRanges) {
       Map.Entry<Long, byte[]> response = requireNonNull(responses.floorEntry(range.start()));
-      ByteBuffer content = ByteBuffer.wrap(response.getValue()).slice((int) (range.start() - response.getKey()), range.length());
+      ByteBuffer content =
+          ByteBuffer.wrap(response.getValue())
+              .slice((int) (range.start() - response.getKey()), range.length());
       buffers.contents.put(range, content);
       copies.offerCopy(object, range, content);
     }
@@ -61,10 +70,19 @@ public final class RangeBuffers {
   }
 
   /** As {@link #fetchRanges}, but leaves large ranges to {@link #readPrefix}. */
-  public static RangeBuffers openRanges(ObjectStore store, StoredObject object, List<ByteRange> ranges, ChunkCopies copies, ReadScope scope) {
+  public static RangeBuffers openRanges(
+      ObjectStore store,
+      StoredObject object,
+      List<ByteRange> ranges,
+      ChunkCopies copies,
+      ReadScope scope) {
     return ByteRange.sumLengths(ranges) <= MAXIMUM_REQUEST_LENGTH
         ? fetchRanges(store, object, ranges, copies, scope)
-        : new RangeBuffers(store, object, scope, Math.max(MINIMUM_WINDOW_LENGTH, MAXIMUM_REQUEST_LENGTH / ranges.size()));
+        : new RangeBuffers(
+            store,
+            object,
+            scope,
+            Math.max(MINIMUM_WINDOW_LENGTH, MAXIMUM_REQUEST_LENGTH / ranges.size()));
   }
 
   public boolean isInMemory() {
@@ -82,25 +100,8 @@ public final class RangeBuffers {
       return getBytes(range);
     }
     long end = Math.min(range.end(), range.start() + minimumLength + windowLength);
-    try {
-      return ByteBuffer.wrap(store.readRange(object, new ByteRange(range.start(), end), scope));
-    } catch (SqlException e) {
-      throw new ReadFailure(e);
-    }
-  }
-
-  /** Distinguishes the store's error from those of the decoder that it passes through. */
-  public static final class ReadFailure extends RuntimeException {
-    private final SqlException error;
-
-    ReadFailure(SqlException error) {
-      super(error);
-      this.error = error;
-    }
-
-    public SqlException getError() {
-      return error;
-    }
+    WorkMeter.requireTemporaryBytes((long) MAXIMUM_REQUEST_LENGTH + minimumLength);
+    return ByteBuffer.wrap(store.readRange(object, new ByteRange(range.start(), end), scope));
   }
 
   static List<ByteRange> coalesceRanges(List<ByteRange> ranges) {

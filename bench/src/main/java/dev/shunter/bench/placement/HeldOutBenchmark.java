@@ -1,6 +1,5 @@
 package dev.shunter.bench.placement;
 
-import static java.util.Objects.requireNonNull;
 
 import dev.shunter.bench.answer.Answer;
 import dev.shunter.bench.environment.BenchEnvironment;
@@ -38,6 +37,7 @@ record HeldOutBenchmark(Options options, Queue<String> failures) {
    *
    * @param sizeFactor the factor on the stand-ins' modelled times
    * @param timeoutMillis the longest run at factor 1
+   * @param explainedRatio the ratio to the oracle above which the plans of a query are printed
    */
   record Options(
       List<String> fixedPolicies,
@@ -45,7 +45,7 @@ record HeldOutBenchmark(Options options, Queue<String> failures) {
       int repetitionCount,
       int trainingSeconds,
       double sizeFactor,
-      double timeoutMillis) {
+      double timeoutMillis, double explainedRatio) {
     double getScaledTimeoutMillis() {
       return Math.max(
           timeoutMillis, Math.min(MAXIMUM_SCALED_TIMEOUT_MILLIS, sizeFactor * timeoutMillis));
@@ -73,22 +73,28 @@ record HeldOutBenchmark(Options options, Queue<String> failures) {
         planner,
         new GeneratedSchema(specification.seed(), specification.scale()).createTrainingQueries());
     try (var runner = new PolicyRunner(planner, expectedAnswers::get, failures)) {
-      Map<Query, List<Timing>> runs = new HashMap<>();
+      var reader = new PlanReader(sandbox.getCluster().planners().getFirst());
+List<List<PlannedRun>> rounds = new ArrayList<>();
       for (int round = 1; round <= RUN_COUNT; round++) {
         System.out.printf("Run %d of %d queries%n", round, queries.size());
         LockSupport.parkNanos(ROUND_INTERVAL.toNanos());
-        for (Query query : queries) {
-          runs.computeIfAbsent(query, _ -> new ArrayList<>())
-              .add(runner.timeQuery(query, PolicyRunner.LEARNED, options.getScaledTimeoutMillis()));
-        }
-      }
+rounds.add(PlannedRun.runQueries(runner, reader, queries, PolicyRunner.LEARNED, options.getScaledTimeoutMillis()));}
       // Probes would change the model, and with it the numbers of the candidates.
       new ClusterControl(environment).setExplorationPaused(true);
       var oracle = new HeldOutOracle(sandbox, runner, options);
       var report = new HeldOutReport(options.fixedPolicies());
-      for (Query query : queries) {
-        report.addQuery(query, requireNonNull(runs.get(query)), oracle.measureQuery(query));
-      }
+for (int index = 0; index < queries.size(); index++) {
+Query query = queries.get(index);
+int queryIndex = index;
+List<PlannedRun> runs = rounds.stream().map(round -> round.get(queryIndex)).toList();
+HeldOutOracle.Result result = oracle.measureQuery(query);
+double ratio = report.addQuery(query, runs.stream().map(PlannedRun::timing).toList(), result);
+if (ratio > options.explainedRatio()) {
+System.out.print(query.text().indent(4));
+runs.getFirst().printPlan("first");
+runs.getLast().printPlan("third");
+new PlannedRun(result.warm(), reader.readPlan(runner.readLastObservationId())).printPlan("oracle");
+}}
       return report.formatResultLine(specification.seed(), options.sizeFactor());
     }
   }

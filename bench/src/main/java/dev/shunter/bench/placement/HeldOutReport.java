@@ -56,7 +56,8 @@ final class HeldOutReport {
     table.printHeadings();
   }
 
-  void addQuery(Query query, List<Timing> runs, HeldOutOracle.Result oracle) {
+  /** Returns the higher of the first and the third run's ratios to the oracle. */
+  double addQuery(Query query, List<Timing> runs, HeldOutOracle.Result oracle) {
     Row row = new Row(runs.getFirst(), runs.getLast(), oracle);
     rows.add(row);
     table.printRow(
@@ -67,6 +68,7 @@ final class HeldOutReport {
         fixedPolicies.stream().map(row::getPolicyTiming).toList(),
         row.getFirstRatio(),
         row.getThirdRatio());
+ return Math.max(row.getFirstRatio(), row.getThirdRatio());
   }
 
   String formatResultLine(long seed, double sizeFactor) {

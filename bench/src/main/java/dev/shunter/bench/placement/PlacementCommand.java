@@ -47,9 +47,6 @@ public final class PlacementCommand implements Callable<Integer> {
   private static final int LEARNING_CONNECTION_COUNT = 2;
   private static final int PRINTED_FAILURE_COUNT = 50;
 
-  /** One execution; {@code plan} is null if it failed or was cut off. */
-  private record Run(Timing timing, @Nullable ExecutedPlan plan) {}
-
   @Mixin private EnvironmentOptions environmentOptions = new EnvironmentOptions();
 
   @Mixin private SuiteOptions suiteOptions = new SuiteOptions();
@@ -165,8 +162,7 @@ public final class PlacementCommand implements Callable<Integer> {
                 candidateLimit,
                 suiteOptions.repetitionCount,
                 trainingSeconds,
-                sizeFactor,
-                getTimeoutMillis());
+                sizeFactor, getTimeoutMillis(), explainedRatio);
         resultLines.add(
             new HeldOutBenchmark(options, failures)
                 .measureQueries(environment, listQueries(environment, Suite.HELD_OUT)));
@@ -216,9 +212,9 @@ public final class PlacementCommand implements Callable<Integer> {
       }
       PlanReader reader =
           new PlanReader(environment.getSandbox().getCluster().planners().getFirst());
-      List<Run> firstRuns = runQueries(runner, reader, queries, PolicyRunner.LEARNED);
+      List<PlannedRun> firstRuns = PlannedRun.runQueries(runner, reader, queries, PolicyRunner.LEARNED, getTimeoutMillis());
       learnSuite(environment, suite, queries, workload);
-      List<Run> learnedRuns = runQueries(runner, reader, queries, PolicyRunner.LEARNED);
+      List<PlannedRun> learnedRuns = PlannedRun.runQueries(runner, reader, queries, PolicyRunner.LEARNED, getTimeoutMillis());
 
       SuiteReport report = new SuiteReport(suite.getLabel(), policies);
       OracleSearch search =
@@ -237,26 +233,7 @@ public final class PlacementCommand implements Callable<Integer> {
     }
   }
 
-  /** Runs each query once. The plans are read afterwards, so that the runs are not disturbed. */
-  private List<Run> runQueries(
-      PolicyRunner runner, PlanReader reader, List<Query> queries, String policy)
-      throws SQLException {
-    List<Timing> timings = new ArrayList<>();
-    List<String> observationIds = new ArrayList<>();
-    for (Query query : queries) {
-      timings.add(runner.timeQuery(query, policy, getTimeoutMillis()));
-      observationIds.add(runner.readLastObservationId());
-    }
-    List<Run> runs = new ArrayList<>();
-    for (int index = 0; index < queries.size(); index++) {
-      Timing timing = timings.get(index);
-      boolean isAnswered = !timing.isLowerBound() && Double.isFinite(timing.millis());
-      runs.add(new Run(timing, isAnswered ? reader.readPlan(observationIds.get(index)) : null));
-    }
-    return runs;
-  }
-
-  private static List<ExecutedPlan> listPlans(List<Run> runs) {
+  private static List<ExecutedPlan> listPlans(List<PlannedRun> runs) {
     return runs.stream().flatMap(run -> Stream.ofNullable(run.plan())).toList();
   }
 
@@ -283,22 +260,16 @@ public final class PlacementCommand implements Callable<Integer> {
   }
 
   private void explainRegret(
-      PolicyRunner runner, PlanReader reader, QueryMeasurement measurement, Run firstRun)
+      PolicyRunner runner, PlanReader reader, QueryMeasurement measurement, PlannedRun firstRun)
       throws SQLException {
     boolean isFirstRunSlow =
         measurement.getOracleRatio(QueryMeasurement.FIRST_RUN) > explainedRatio;
     if (isFirstRunSlow || measurement.getOracleRatio(PolicyRunner.LEARNED) > explainedRatio) {
-      printPlan(QueryMeasurement.FIRST_RUN, firstRun);
+      firstRun.printPlan(QueryMeasurement.FIRST_RUN);
       for (String policy : List.of(PolicyRunner.LEARNED, measurement.oraclePolicy())) {
-        printPlan(
-            policy, runQueries(runner, reader, List.of(measurement.query()), policy).getFirst());
+        PlannedRun.runQueries(runner, reader, List.of(measurement.query()), policy, getTimeoutMillis()).getFirst().printPlan(policy);
       }
     }
-  }
-
-  private static void printPlan(String label, Run run) {
-    List<String> lines = run.plan() == null ? List.of("no answer") : run.plan().formatLines();
-    System.out.println("    " + label + ": " + String.join("\n    ", lines));
   }
 
   private void repeatQueries(BenchEnvironment environment, List<Query> queries) {

@@ -1,6 +1,5 @@
 package dev.shunter.bench.placement;
 
-
 import dev.shunter.bench.answer.Answer;
 import dev.shunter.bench.environment.BenchEnvironment;
 import dev.shunter.bench.environment.ClusterControl;
@@ -45,7 +44,8 @@ record HeldOutBenchmark(Options options, Queue<String> failures) {
       int repetitionCount,
       int trainingSeconds,
       double sizeFactor,
-      double timeoutMillis, double explainedRatio) {
+      double timeoutMillis,
+      double explainedRatio) {
     double getScaledTimeoutMillis() {
       return Math.max(
           timeoutMillis, Math.min(MAXIMUM_SCALED_TIMEOUT_MILLIS, sizeFactor * timeoutMillis));
@@ -74,27 +74,33 @@ record HeldOutBenchmark(Options options, Queue<String> failures) {
         new GeneratedSchema(specification.seed(), specification.scale()).createTrainingQueries());
     try (var runner = new PolicyRunner(planner, expectedAnswers::get, failures)) {
       var reader = new PlanReader(sandbox.getCluster().planners().getFirst());
-List<List<PlannedRun>> rounds = new ArrayList<>();
+      List<List<PlannedRun>> rounds = new ArrayList<>();
       for (int round = 1; round <= RUN_COUNT; round++) {
         System.out.printf("Run %d of %d queries%n", round, queries.size());
         LockSupport.parkNanos(ROUND_INTERVAL.toNanos());
-rounds.add(PlannedRun.runQueries(runner, reader, queries, PolicyRunner.LEARNED, options.getScaledTimeoutMillis()));}
+        rounds.add(
+            PlannedRun.runQueries(
+                runner, reader, queries, PolicyRunner.LEARNED, options.getScaledTimeoutMillis()));
+      }
       // Probes would change the model, and with it the numbers of the candidates.
       new ClusterControl(environment).setExplorationPaused(true);
       var oracle = new HeldOutOracle(sandbox, runner, options);
       var report = new HeldOutReport(options.fixedPolicies());
-for (int index = 0; index < queries.size(); index++) {
-Query query = queries.get(index);
-int queryIndex = index;
-List<PlannedRun> runs = rounds.stream().map(round -> round.get(queryIndex)).toList();
-HeldOutOracle.Result result = oracle.measureQuery(query);
-double ratio = report.addQuery(query, runs.stream().map(PlannedRun::timing).toList(), result);
-if (ratio > options.explainedRatio()) {
-System.out.print(query.text().indent(4));
-runs.getFirst().printPlan("first");
-runs.getLast().printPlan("third");
-new PlannedRun(result.warm(), reader.readPlan(runner.readLastObservationId())).printPlan("oracle");
-}}
+      for (int index = 0; index < queries.size(); index++) {
+        Query query = queries.get(index);
+        int queryIndex = index;
+        List<PlannedRun> runs = rounds.stream().map(round -> round.get(queryIndex)).toList();
+        HeldOutOracle.Result result = oracle.measureQuery(query);
+        double ratio =
+            report.addQuery(query, runs.stream().map(PlannedRun::timing).toList(), result);
+        if (ratio > options.explainedRatio()) {
+          System.out.print(query.text().indent(4));
+          runs.getFirst().printPlan("first");
+          runs.getLast().printPlan("third");
+          new PlannedRun(result.warm(), reader.readPlan(runner.readLastObservationId()))
+              .printPlan("oracle");
+        }
+      }
       return report.formatResultLine(specification.seed(), options.sizeFactor());
     }
   }

@@ -68,7 +68,7 @@ final class HeldOutReport {
         fixedPolicies.stream().map(row::getPolicyTiming).toList(),
         row.getFirstRatio(),
         row.getThirdRatio());
- return Math.max(row.getFirstRatio(), row.getThirdRatio());
+    return Math.max(row.getFirstRatio(), row.getThirdRatio());
   }
 
   String formatResultLine(long seed, double sizeFactor) {

@@ -162,7 +162,9 @@ public final class PlacementCommand implements Callable<Integer> {
                 candidateLimit,
                 suiteOptions.repetitionCount,
                 trainingSeconds,
-                sizeFactor, getTimeoutMillis(), explainedRatio);
+                sizeFactor,
+                getTimeoutMillis(),
+                explainedRatio);
         resultLines.add(
             new HeldOutBenchmark(options, failures)
                 .measureQueries(environment, listQueries(environment, Suite.HELD_OUT)));
@@ -212,9 +214,11 @@ public final class PlacementCommand implements Callable<Integer> {
       }
       PlanReader reader =
           new PlanReader(environment.getSandbox().getCluster().planners().getFirst());
-      List<PlannedRun> firstRuns = PlannedRun.runQueries(runner, reader, queries, PolicyRunner.LEARNED, getTimeoutMillis());
+      List<PlannedRun> firstRuns =
+          PlannedRun.runQueries(runner, reader, queries, PolicyRunner.LEARNED, getTimeoutMillis());
       learnSuite(environment, suite, queries, workload);
-      List<PlannedRun> learnedRuns = PlannedRun.runQueries(runner, reader, queries, PolicyRunner.LEARNED, getTimeoutMillis());
+      List<PlannedRun> learnedRuns =
+          PlannedRun.runQueries(runner, reader, queries, PolicyRunner.LEARNED, getTimeoutMillis());
 
       SuiteReport report = new SuiteReport(suite.getLabel(), policies);
       OracleSearch search =
@@ -267,7 +271,10 @@ public final class PlacementCommand implements Callable<Integer> {
     if (isFirstRunSlow || measurement.getOracleRatio(PolicyRunner.LEARNED) > explainedRatio) {
       firstRun.printPlan(QueryMeasurement.FIRST_RUN);
       for (String policy : List.of(PolicyRunner.LEARNED, measurement.oraclePolicy())) {
-        PlannedRun.runQueries(runner, reader, List.of(measurement.query()), policy, getTimeoutMillis()).getFirst().printPlan(policy);
+        PlannedRun.runQueries(
+                runner, reader, List.of(measurement.query()), policy, getTimeoutMillis())
+            .getFirst()
+            .printPlan(policy);
       }
     }
   }

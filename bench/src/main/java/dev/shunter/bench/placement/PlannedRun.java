@@ -10,7 +10,11 @@ import org.jspecify.annotations.Nullable;
 record PlannedRun(Timing timing, @Nullable ExecutedPlan plan) {
   /** Runs each query once. The plans are read afterwards, so that the runs are not disturbed. */
   static List<PlannedRun> runQueries(
-      PolicyRunner runner, PlanReader reader, List<Query> queries, String policy, double timeoutMillis)
+      PolicyRunner runner,
+      PlanReader reader,
+      List<Query> queries,
+      String policy,
+      double timeoutMillis)
       throws SQLException {
     List<Timing> timings = new ArrayList<>();
     List<String> observationIds = new ArrayList<>();
@@ -22,7 +26,8 @@ record PlannedRun(Timing timing, @Nullable ExecutedPlan plan) {
     for (int index = 0; index < queries.size(); index++) {
       Timing timing = timings.get(index);
       boolean isAnswered = !timing.isLowerBound() && Double.isFinite(timing.millis());
-      runs.add(new PlannedRun(timing, isAnswered ? reader.readPlan(observationIds.get(index)) : null));
+      runs.add(
+          new PlannedRun(timing, isAnswered ? reader.readPlan(observationIds.get(index)) : null));
     }
     return runs;
   }

@@ -47,6 +47,29 @@ public interface Connector extends AutoCloseable {
    */
   @Nullable PreparedFragment prepareFragment(PlanNode fragment);
 
+  /**
+   * Prepares a probe of a table's size whose cost does not grow with the table, or returns null if
+   * the engine has none. Does no I/O.
+   *
+   * <p>The result has one bigint column. Each row estimates the whole table's row count from one
+   * sampled part, such as a page range or a file; a single row is a count without sampling error.
+   * It needs no snapshot, and may include replaced or deleted rows.
+   */
+  default @Nullable PreparedFragment prepareRowEstimate(Table table) {
+    return null;
+  }
+
+  /**
+   * Prepares a read of about {@code rowCount} rows of {@code scan} whose cost does not grow with
+   * the table, or returns null if the engine has none. Does no I/O.
+   *
+   * <p>The rows come in storage order, from runs that are spread evenly from the table's start to
+   * its end. They need no snapshot.
+   */
+  default @Nullable PreparedFragment prepareSample(PlanNode.Scan scan, int rowCount) {
+    return null;
+  }
+
   /** Starts the work of one attempt of one query. Does no I/O. */
   BackendSession openSession(SessionOptions options);
 

@@ -45,4 +45,6 @@ dated tables tomorrow, which suspended their probes for a day.
 | Count model versions | Their rate depends on the traffic |
 | The newest entry's time, plus monotonic time since this node saw it | Chosen. It needs no new field, and continues from a stored model's dates, however wrong |
 
-Model time omits the time during which all planners were stopped. That delays a probe by at most one interval.
+At first model time ignored wall clocks entirely. It then omitted outages and started at 1970, so `shunter.drift_events`
+dated a growth 77 s too early after a fault run. It now also catches up with a wall clock that is ahead. A jump forward ages
+every entry once, which advances each probe by at most one interval.

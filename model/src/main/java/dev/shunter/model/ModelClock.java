@@ -4,16 +4,22 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 
 /**
- * Measures model time: milliseconds that continue from the newest entry of the model at the rate of
- * a monotonic clock. No wall clock affects it, and it stands still while all planners are stopped.
- * Thread-safe.
+ * Measures model time, in milliseconds since 1970. It continues from the newest entry of the model
+ * at the rate of a monotonic clock, and catches up with a wall clock that is ahead. A jump of a
+ * wall clock thus never makes it stand still or go back. Thread-safe.
  */
 public final class ModelClock {
   private final LongSupplier nanoClock;
+  private final LongSupplier wallClock;
   private long anchorTime = -1;
   private long anchorNanos;
 
-  public ModelClock(LongSupplier nanoClock) {
+  public ModelClock() {
+    this(System::nanoTime, System::currentTimeMillis);
+  }
+
+  ModelClock(LongSupplier nanoClock, LongSupplier wallClock) {
+    this.wallClock = wallClock;
     this.nanoClock = nanoClock;
   }
 
@@ -28,6 +34,7 @@ public final class ModelClock {
   /** Returns a time after that of every entry of {@code model}. */
   public synchronized long getTime(Model model) {
     observeModel(model);
-    return anchorTime + 1 + TimeUnit.NANOSECONDS.toMillis(nanoClock.getAsLong() - anchorNanos);
+    long elapsedMillis = TimeUnit.NANOSECONDS.toMillis(nanoClock.getAsLong() - anchorNanos);
+    return Math.max(wallClock.getAsLong(), anchorTime + 1 + elapsedMillis);
   }
 }

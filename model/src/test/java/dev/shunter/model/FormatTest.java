@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.shunter.model.RowSample.Term;
 import dev.shunter.model.codec.ModelCodec;
 import dev.shunter.model.training.Trainer;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
@@ -43,21 +44,24 @@ class FormatTest {
   }
 
   @Test
-  void modelTimeIgnoresTheWallClocksOfObservations() {
+  void modelTimeAdvancesAfterAnyWallClockJump() {
     AtomicLong nanos = new AtomicLong(-5);
-    ModelClock clock = new ModelClock(nanos::get);
+    AtomicLong wallMillis = new AtomicLong();
+    ModelClock clock = new ModelClock(nanos::get, wallMillis::get);
     Model model = Model.EMPTY;
-    assertThat(clock.getTime(model)).isEqualTo(1);
     RowSample sample = new RowSample(1, List.of(new Term(1, 1, 2, false)), 100, false);
-    for (long wallTime : new long[] {Long.MAX_VALUE, 0, 86_400_000}) {
+    Observation observation =
+        new Observation(Long.MAX_VALUE, false, List.of(), List.of(sample), List.of(), List.of());
+    List<Long> times = new ArrayList<>();
+    for (long wallTime : new long[] {5000, 86_400_000, 7000, 0}) {
       nanos.addAndGet(1_000_000_000);
-      Observation observation =
-          new Observation(wallTime, false, List.of(), List.of(sample), List.of(), List.of());
+      wallMillis.set(wallTime);
       model =
           model.applyDelta(
               Trainer.trainModel(model, List.of(observation), clock.getTime(model), 3));
-      assertThat(clock.getTime(model)).isEqualTo(model.time() + 1);
+      clock.observeModel(model);
+      times.add(model.factors().find(1).updateTime());
     }
-    assertThat(model.factors().find(1).updateTime()).isEqualTo(3003);
+    assertThat(times).containsExactly(5000L, 86_400_000L, 86_401_001L, 86_402_002L);
   }
 }

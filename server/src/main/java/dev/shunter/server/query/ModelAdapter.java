@@ -15,7 +15,7 @@ import java.util.function.Function;
 
 /** Lets the cluster, which knows only bytes, train and replicate the model. */
 public final class ModelAdapter implements ModelMachine<Model> {
-  private final ModelClock clock = new ModelClock(System::nanoTime);
+  private final ModelClock clock = new ModelClock();
 
   @Override
   public int getNewestFormat() {

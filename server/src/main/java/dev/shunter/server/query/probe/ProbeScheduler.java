@@ -53,7 +53,7 @@ public final class ProbeScheduler implements AutoCloseable {
 
   private final ClusterNode<Model> cluster;
   private final PlanRunner runner;
-  private final ModelClock clock = new ModelClock(System::nanoTime);
+  private final ModelClock clock = new ModelClock();
   private final Set<Table> usedTables = ConcurrentHashMap.newKeySet();
   private final Set<String> busyBackends = ConcurrentHashMap.newKeySet();
   private final Map<String, Long> earliestProbeNanos = new ConcurrentHashMap<>();

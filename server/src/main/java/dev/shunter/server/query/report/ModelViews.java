@@ -39,7 +39,7 @@ public final class ModelViews {
                         pairCount,
                         pairCount == 0 ? null : Math.exp(plan.comparison().pairedMean()),
                         history.changeCount(),
-                        Instant.ofEpochMilli(plan.updateTime())));
+                        toInstant(model, plan.updateTime())));
               }
             });
     return rows;
@@ -84,7 +84,7 @@ public final class ModelViews {
                     table.name(),
                     table.rowCount(),
                     table.epoch(),
-                    Instant.ofEpochMilli(table.updateTime())))
+                    toInstant(model, table.updateTime())))
         .toList();
   }
 
@@ -96,6 +96,7 @@ public final class ModelViews {
         .forEach(
             (_, table) ->
                 addEvent(
+                    model,
                     events,
                     table.epoch() > 1 ? table.epochTime() : 0,
                     "table",
@@ -106,6 +107,7 @@ public final class ModelViews {
         .forEach(
             (_, site) ->
                 addEvent(
+                    model,
                     events,
                     site.driftTime(),
                     "backend",
@@ -116,6 +118,7 @@ public final class ModelViews {
         .forEach(
             (classKey, history) ->
                 addEvent(
+                    model,
                     events,
                     history.driftTime(),
                     "class",
@@ -126,9 +129,19 @@ public final class ModelViews {
   }
 
   private static void addEvent(
-      List<DriftEvent> events, long time, String kind, String subject, String description) {
+      Model model,
+      List<DriftEvent> events,
+      long time,
+      String kind,
+      String subject,
+      String description) {
     if (time != 0) {
-      events.add(new DriftEvent(Instant.ofEpochMilli(time), kind, subject, description));
+      events.add(new DriftEvent(toInstant(model, time), kind, subject, description));
     }
+  }
+
+  /** Model time stays ahead after a wall clock has been ahead, which a date must not show. */
+  private static Instant toInstant(Model model, long modelTime) {
+    return Instant.ofEpochMilli(modelTime - Math.max(0, model.time() - System.currentTimeMillis()));
   }
 }

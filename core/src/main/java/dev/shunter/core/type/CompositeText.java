@@ -1,5 +1,6 @@
 package dev.shunter.core.type;
 
+import dev.shunter.core.concurrent.WorkMeter;
 import static dev.shunter.core.error.SqlState.INVALID_TEXT_REPRESENTATION;
 
 import dev.shunter.core.error.SqlException;
@@ -32,7 +33,8 @@ final class CompositeText {
       }
       Type elementType = type.getComponentType(index);
       String item = TextCodec.format(elementType, element, timeZone);
-      String specialCharacters = isArray ? "{},\"\\" : "(),\"\\";
+      WorkMeter.chargeLoop(item.length());
+String specialCharacters = isArray ? "{},\"\\" : "(),\"\\";
       boolean needsQuotes =
           item.isEmpty()
               || (isArray && item.equalsIgnoreCase("null"))

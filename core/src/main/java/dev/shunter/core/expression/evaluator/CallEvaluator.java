@@ -1,5 +1,6 @@
 package dev.shunter.core.expression.evaluator;
 
+import java.math.BigDecimal;
 import dev.shunter.core.concurrent.WorkMeter;
 import dev.shunter.core.function.EvaluationContext;
 import dev.shunter.core.function.FunctionDefinitions;
@@ -76,6 +77,7 @@ record CallEvaluator(
     if (argument instanceof byte[] bytes) {
       return 6L * bytes.length;
     }
-    return argument instanceof List<?> elements ? 8L * elements.size() : 0;
+    if (argument instanceof BigDecimal number) { return 32L * number.precision(); }
+return argument instanceof List<?> elements ? 8L * elements.size() : 0;
   }
 }

@@ -136,7 +136,7 @@ public final class Jsonb {
 
   /** Compares canonical texts. A top-level empty array sorts before every scalar. */
   public static int compare(String left, String right) {
-WorkMeter.chargeLoop(left.length() + (long) right.length());
+    WorkMeter.chargeLoop(left.length() + (long) right.length());
     int order = Boolean.compare(right.equals("[]"), left.equals("[]"));
     return order != 0 ? order : compareValues(JsonParser.parse(left), JsonParser.parse(right));
   }

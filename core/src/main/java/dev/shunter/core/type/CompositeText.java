@@ -1,8 +1,8 @@
 package dev.shunter.core.type;
 
-import dev.shunter.core.concurrent.WorkMeter;
 import static dev.shunter.core.error.SqlState.INVALID_TEXT_REPRESENTATION;
 
+import dev.shunter.core.concurrent.WorkMeter;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.text.TextJoiner;
 import dev.shunter.core.text.Texts;
@@ -34,7 +34,7 @@ final class CompositeText {
       Type elementType = type.getComponentType(index);
       String item = TextCodec.format(elementType, element, timeZone);
       WorkMeter.chargeLoop(item.length());
-String specialCharacters = isArray ? "{},\"\\" : "(),\"\\";
+      String specialCharacters = isArray ? "{},\"\\" : "(),\"\\";
       boolean needsQuotes =
           item.isEmpty()
               || (isArray && item.equalsIgnoreCase("null"))

@@ -67,8 +67,11 @@ public final class ValueOrdering {
 
   /** Returns an object whose {@code equals} and {@code hashCode} implement SQL equality. */
   public static Object normalizeKey(Type type, Object value) {
-// Also covers the caller, which hashes and compares the key.
-WorkMeter.chargeLoop(value instanceof String text ? text.length() / 8 : value instanceof byte[] bytes ? bytes.length / 8 : 0);
+    // Also covers the caller, which hashes and compares the key.
+    WorkMeter.chargeLoop(
+        value instanceof String text
+            ? text.length() / 8
+            : value instanceof byte[] bytes ? bytes.length / 8 : 0);
     return switch (type.kind()) {
       case REAL, DOUBLE -> (Double) value == 0 ? (Object) 0.0 : value;
       case NUMERIC -> ((BigDecimal) value).stripTrailingZeros();

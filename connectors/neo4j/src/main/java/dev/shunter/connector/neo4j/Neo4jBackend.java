@@ -7,6 +7,7 @@ import dev.shunter.connector.neo4j.schema.TableDeclaration;
 import dev.shunter.connector.sql.network.ConnectionPool;
 import dev.shunter.connector.sql.network.Endpoint;
 import dev.shunter.core.connector.BackendUnavailableException;
+import dev.shunter.core.vector.ObjectVector;
 import java.io.EOFException;
 import java.io.IOException;
 import java.net.SocketTimeoutException;
@@ -14,9 +15,11 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** What the sessions of one backend share: idle connections and caches. */
 final class Neo4jBackend {
+  private static final long MAXIMUM_SAMPLE_BYTE_COUNT = 64 << 20;
   static final String TRIVIAL_QUERY = "RETURN 1";
 
   private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(1);
@@ -70,11 +73,25 @@ final class Neo4jBackend {
     return sampler;
   }
 
-  /** Runs a statement that belongs to no session. */
+  /**
+   * Runs a statement that belongs to no session. Only a sample can exceed {@link
+   * #MAXIMUM_SAMPLE_BYTE_COUNT}; its further rows are dropped.
+   */
   List<List<?>> queryRows(String text, Map<String, ?> parameters, Duration timeout) {
     List<List<?>> rows = new ArrayList<>();
+    AtomicLong byteCount = new AtomicLong();
     new StatementRunner(this, System.nanoTime() + timeout.toNanos())
-        .runStatement(text, parameters, null, false, (row, _) -> rows.add(row));
+        .runStatement(
+            text,
+            parameters,
+            null,
+            false,
+            (row, _) -> {
+              if (byteCount.getAndAdd(ObjectVector.estimateValueByteCount(row))
+                  < MAXIMUM_SAMPLE_BYTE_COUNT) {
+                rows.add(row);
+              }
+            });
     return rows;
   }
 

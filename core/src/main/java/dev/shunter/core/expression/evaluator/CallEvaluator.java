@@ -1,6 +1,5 @@
 package dev.shunter.core.expression.evaluator;
 
-import java.math.BigDecimal;
 import dev.shunter.core.concurrent.WorkMeter;
 import dev.shunter.core.function.EvaluationContext;
 import dev.shunter.core.function.FunctionDefinitions;
@@ -8,6 +7,7 @@ import dev.shunter.core.type.Type;
 import dev.shunter.core.type.TypeKind.Storage;
 import dev.shunter.core.vector.Vector;
 import dev.shunter.core.vector.VectorBuilder;
+import java.math.BigDecimal;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -77,7 +77,9 @@ record CallEvaluator(
     if (argument instanceof byte[] bytes) {
       return 6L * bytes.length;
     }
-    if (argument instanceof BigDecimal number) { return 32L * number.precision(); }
-return argument instanceof List<?> elements ? 8L * elements.size() : 0;
+    if (argument instanceof BigDecimal number) {
+      return 32L * number.precision();
+    }
+    return argument instanceof List<?> elements ? 8L * elements.size() : 0;
   }
 }

@@ -89,7 +89,8 @@ public final class PropertySampler {
     String unwind = " UNWIND keys(entity) AS name WITH name, entity[name] AS value RETURN name, ";
     addRows(
         schemaKey,
-        queries.queryRows(match + " WITH entity LIMIT " + SAMPLE_SIZE + unwind + "value"));
+        queries.queryRows(
+            match + " WITH entity LIMIT " + SAMPLE_SIZE + unwind + shortenText("value")));
     if (!maySurvey) {
       return;
     }
@@ -113,7 +114,9 @@ public final class PropertySampler {
       return;
     }
     String query =
-        "MATCH %1$s WHERE entity.%2$s IS NOT NULL RETURN $name, entity.%2$s LIMIT "
+        ("MATCH %1$s WHERE entity.%2$s IS NOT NULL RETURN $name, "
+                + shortenText("entity.%2$s")
+                + " LIMIT ")
             .formatted(
                 handle.declaration().formatPattern("entity", "", ""),
                 CypherNames.quoteName(columnName));
@@ -123,6 +126,11 @@ public final class PropertySampler {
     if (tryAddRows(handle.schemaKey(), query + 1, parameters, timeout)) {
       tryAddRows(handle.schemaKey(), query + SAMPLE_SIZE, parameters, Duration.ofSeconds(1));
     }
+  }
+
+  /** Only the type of a text matters. STARTS WITH is null for any other type. */
+  private static String shortenText(String value) {
+    return "CASE WHEN " + value + " STARTS WITH '' THEN '' ELSE " + value + " END";
   }
 
   /** Returns whether {@code query} completed with at least one row. */

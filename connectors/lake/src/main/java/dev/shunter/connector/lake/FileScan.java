@@ -13,6 +13,7 @@ import dev.shunter.connector.lake.table.DataFile;
 import dev.shunter.connector.lake.table.LogEntry;
 import dev.shunter.connector.lake.table.TypeWidening;
 import dev.shunter.core.catalog.TableColumn;
+import dev.shunter.core.concurrent.WorkMeter;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
 import dev.shunter.core.expression.Column;
@@ -113,6 +114,20 @@ final class FileScan {
 
   /** Passes batches of the projection's inputs to {@code consumer} until it returns false. */
   void readSelections(List<Selection> selections, Predicate<Batch> consumer) {
+    long byteCount =
+        Math.min(
+            RangeBuffers.MAXIMUM_REQUEST_LENGTH,
+            selections.stream().mapToLong(Selection::byteCount).sum());
+    WorkMeter meter = WorkMeter.getCurrent();
+    try {
+      meter.chargeBytes(byteCount);
+      decodeSelections(selections, consumer);
+    } finally {
+      meter.releaseBytes(byteCount);
+    }
+  }
+
+  private void decodeSelections(List<Selection> selections, Predicate<Batch> consumer) {
     RangeBuffers buffers =
         file.fetchRanges(
             selections.stream().flatMap(selection -> selection.byteRanges().stream()).toList(),

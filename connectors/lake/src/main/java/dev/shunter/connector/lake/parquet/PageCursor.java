@@ -119,14 +119,14 @@ final class PageCursor {
       return;
     }
     int length = headerReader.getBytesRead() + header.compressedPageSize();
+    // A page is in memory compressed, decompressed and decoded.
+    WorkMeter.requireTemporaryBytes(length + 2L * header.uncompressedPageSize());
     if (length > remainingBytes.limit()) {
       extendWindow(length);
     }
     ByteBuffer pageBytes = remainingBytes.slice(0, length);
     remainingBytes = remainingBytes.slice(length, remainingBytes.remaining() - length);
     offset += length;
-    // A page is in memory both decompressed and decoded.
-    WorkMeter.requireTemporaryBytes(length + 2L * header.uncompressedPageSize());
     switch (header.type()) {
       case DICTIONARY_PAGE -> {
         dictionaryHeader = header;
@@ -187,6 +187,8 @@ final class PageCursor {
       if (isDictionaryEncoded && dictionary == null && dictionaryHeader != null) {
         dictionary = readDictionary(dictionaryHeader, requireNonNull(dictionaryBytes));
       }
+      // The previous page can be large, so it must be collectable meanwhile.
+      page = null;
       page = new PageDecoder(chunk, schema, DECOMPRESSORS).decodePage(pageBytes, dictionary);
     }
   }

@@ -2,7 +2,6 @@ package dev.shunter.connector.lake.store;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.shunter.core.concurrent.WorkMeter;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -17,7 +16,7 @@ public final class RangeBuffers {
   private static final long MAXIMUM_GAP = 512 << 10;
 
   /** Ranges of more bytes in total are read in windows, as they are decoded. */
-  private static final int MAXIMUM_REQUEST_LENGTH = 16 << 20;
+  public static final int MAXIMUM_REQUEST_LENGTH = 16 << 20;
 
   private static final int MINIMUM_WINDOW_LENGTH = 256 << 10;
 
@@ -53,9 +52,7 @@ public final class RangeBuffers {
       }
     }
     TreeMap<Long, byte[]> responses = new TreeMap<>();
-    List<ByteRange> requests = coalesceRanges(missingRanges);
-    WorkMeter.requireTemporaryBytes(ByteRange.sumLengths(requests));
-    for (ByteRange request : requests) {
+    for (ByteRange request : coalesceRanges(missingRanges)) {
       responses.put(request.start(), store.readRange(object, request, scope));
     }
     for (ByteRange range : missingRanges) {
@@ -100,7 +97,6 @@ public final class RangeBuffers {
       return getBytes(range);
     }
     long end = Math.min(range.end(), range.start() + minimumLength + windowLength);
-    WorkMeter.requireTemporaryBytes((long) MAXIMUM_REQUEST_LENGTH + minimumLength);
     return ByteBuffer.wrap(store.readRange(object, new ByteRange(range.start(), end), scope));
   }
 

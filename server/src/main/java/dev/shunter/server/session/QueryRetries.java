@@ -81,7 +81,9 @@ final class QueryRetries implements RequestSource {
     if (error instanceof SnapshotChangedException change && !change.isRetryable()) {
       throw error;
     }
-    if (SCHEMA_CHANGE_STATES.contains(error.getState())
+    // A parameter may be an enum label that was added since the discovery.
+    boolean mayBeNewLabel = !isBound && error.getState() == SqlState.INVALID_TEXT_REPRESENTATION;
+    if ((mayBeNewLabel || SCHEMA_CHANGE_STATES.contains(error.getState()))
         && rebindCount++ < MAXIMUM_REBIND_COUNT
         && handle.hasSchemaChanged(catalogVersion)) {
       catalogVersion = session.getCatalog().getVersion();

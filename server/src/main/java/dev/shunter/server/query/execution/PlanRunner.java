@@ -36,6 +36,10 @@ public final class PlanRunner {
     return backends;
   }
 
+  public QueryExecutor getExecutor() {
+    return executor;
+  }
+
   public long getResultByteLimit() {
     return resultByteLimit;
   }

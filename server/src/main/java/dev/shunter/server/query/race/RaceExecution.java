@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import dev.shunter.cluster.ClusterNode;
 import dev.shunter.cluster.Permit;
 import dev.shunter.core.concurrent.CancellationToken;
-import dev.shunter.core.concurrent.PlanningBudget;
 import dev.shunter.core.connector.SnapshotChangedException;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
@@ -206,10 +205,11 @@ final class RaceExecution implements RaceDriver {
   private void executeRun(Run run, RunState state) {
     try {
       state.rows =
-          PlanningBudget.runStatement(
-              state.cancellation,
-              Duration.ofNanos(Math.max(1, request.deadlineNanos() - System.nanoTime())),
-              state.attempt::run);
+          services
+              .runner()
+              .getExecutor()
+              .runMetered(
+                  request.user(), state.cancellation, request.deadlineNanos(), state.attempt::run);
     } catch (RuntimeException | Error failure) {
       state.failure = failure;
     }

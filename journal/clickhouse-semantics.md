@@ -39,5 +39,16 @@ and `timestamp_columns` names the exceptions.
 | The top-N filter drops NaN and NULL | `isNaN` as the first sort key |
 | `toJSONString` turns NaN into null | Assembling structures with floats from their elements |
 
-Generated schemas found the fourth and the fifth. They also showed that our own `KILL QUERY` raised the counter that
-verifies `Memory` tables; it now follows the verification.
+160 generated schemas found the fourth and the fifth, and that the third also affects equality, which I had argued
+to be safe. They also showed that our own `KILL QUERY` raised the counter that verifies `Memory` tables; it is now
+sent only for a statement that is still running.
+
+## Local times
+
+ClickHouse's time zone database can differ from the JVM's, and would make a result depend on the plan. A statement
+instead carries the zone's transitions up to 2300 as two constant arrays, and finds an offset with `roundDown` and
+`transform`. A filter such as `at::date = ...` cannot prune in that form, so it also gets a hint on the column, two
+days wider for each conversion.
+
+PostgreSQL rounds a numeric quotient to at least 16 digits, so `floor(x / c)` equals an integer division while the
+unscaled `x` is below 2e16. That covers epochs in microseconds until 2603; the statement fails beyond it.

@@ -76,5 +76,59 @@ alternating runs at a load average near 60:
 | 1 | 16.9-18.7 | 7.7-8.5 | 20-21 / 10-12 |
 | 16 | 18.1-20.2 | 4.2-5.7 | 35-40 / 15-22 |
 
-The limit: a table that receives inserts all the time gets no map. The `UNION ALL` form with a check
-of the table's identity would lift it.
+The limit was that a table that receives inserts got no map.
+
+## Zone maps beside writers
+
+Zones are now kept per part. They hold key bounds and no positions, so a merge concatenates its inputs' zones,
+and a look-up maps a new part with one small statement. The look-up is pinned to the parts that the map covers
+([clickhouse-snapshot-cuts](clickhouse-snapshot-cuts.md)). A part counts as mapped only if its zones have all its
+physical rows, which also rules out a map that a row policy has thinned.
+
+| Look-up of 8 columns by id, loaded machine | Median ms |
+|---|---|
+| Without a map | 19.6 |
+| With the hint | 6.5 |
+| And a check that no other part exists | 6.9 |
+| Or a pin that hides later parts | 7.6 |
+| The final reading, if no other session shares it | 4.1 |
+
+The earlier version skipped the reading when it found every declared primary key. That trusted a key that
+ClickHouse does not enforce. Part names alone cannot replace it either, because a table that is exchanged for
+a reloaded one has the same names. So a look-up on static data costs one shared reading more than before.
+
+## A second search for settings
+
+All planning and reading switches that are on by default were turned off one by one, and the best were replayed on 150
+statements of the peak mix (mean of medians of three, ms):
+
+| Variant | ms |
+|---|---|
+| Defaults | 8.23 |
+| `use_statistics = 0` | 7.80 |
+| And no JIT compilation | 7.81 |
+| And `query_plan_remove_unused_columns = 0` | 7.50 |
+| Instead of that, the old analyzer | 7.66 |
+| Instead, no PREWHERE, which had won 10% on two synthetic statements | 8.04 |
+| Instead, no type check | 7.12 |
+
+Small statements on one table get the second and the fourth. A profile of the rest is flat, with 79% in
+ClickHouse's own code.
+
+## Fewer statements
+
+In a trace under overload, 208 of 726 statements were `KILL QUERY`. Aborted statements are now collected for
+200 ms, and killed only if one is still running.
+
+Most statements of the mix are different templates on a few days of one table, so they rarely met a partner
+with the same fragment. Small scans that restrict the sort key now share one statement per table, with the
+disjunction of their filters and the union of their columns. Replayed from the trace:
+
+| Scans | Separately, ms | Merged | Bytes, separately / merged |
+|---|---|---|---|
+| 2 | 11.4 | 8.0 | 18 / 50 kB |
+| 4 | 21.1 | 12.5 | 29 / 131 kB |
+| 8 | 46.6 | 20.5 | 60 / 331 kB |
+
+An aggregate's input size is unknown until it is merged, and a large one would fail the whole statement. So a
+fragment takes part from its fourth statement, and sits out a thousand after it needed over 4,096 rows.

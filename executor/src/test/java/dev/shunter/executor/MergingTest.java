@@ -127,6 +127,47 @@ class MergingTest {
   }
 
   @Test
+  void answersRangesOfASortKeyWithOneDisjunction() {
+    Table original = getTable(names);
+    Table table =
+        new Table(
+            "data",
+            "data",
+            original.name(),
+            original.columns(),
+            List.of(),
+            List.of(List.of(0)),
+            new Table.DisjunctivePruning() {});
+    Scan keyOnly = createScan(table, 0);
+    Scan reversed = createScan(table, 1, 0);
+    ExecutablePlan count =
+        compileFragment(
+            new Aggregate(
+                new Filter(
+                    keyOnly, new Comparison(ComparisonOperator.LESS, referTo(keyOnly, 0), KEY)),
+                List.of(),
+                List.of(builder.createCall("count"))));
+    ExecutablePlan rows =
+        compileFragment(
+            new Filter(
+                reversed, new Comparison(ComparisonOperator.GREATER, referTo(reversed, 1), KEY)));
+    for (int key = 0; key < 3; key++) {
+      startQuery(count, key).join();
+      startQuery(rows, key).join();
+    }
+    statementCount.set(0);
+    queryThreads.clear();
+    CompletableFuture<Void> release = occupyOnlySlot(compileFragment(lookup));
+    CompletableFuture<List<List<Object>>> countResult = startQuery(count, 5);
+    CompletableFuture<List<List<Object>>> rowsResult = startQuery(rows, 38);
+    waitUntilAllWait();
+    release.complete(null);
+    assertThat(countResult.join()).containsExactly(createRow(5L));
+    assertThat(rowsResult.join()).containsExactly(createRow(-39L, 39L));
+    assertThat(statementCount).hasValue(2);
+  }
+
+  @Test
   void answersDifferentFragmentsOfOneTableWithOneStatement() {
     Scan keyOnly = createScan(getTable(events), 0);
     Scan reversed = createScan(getTable(events), 1, 0);

@@ -39,6 +39,13 @@ public record Table(
    */
   public interface UnenforcedKey {}
 
+  /**
+   * A handle of an engine that prunes by a disjunction of conditions on the sort key, and that
+   * analyzes every statement anew, so that one statement for several scans is cheaper than each by
+   * itself.
+   */
+  public interface DisjunctivePruning {}
+
   /** Returns the primary key if results may rely on it, and otherwise no columns. */
   public List<Integer> getEnforcedKey() {
     return handle instanceof UnenforcedKey ? List.of() : primaryKey;

@@ -5,12 +5,13 @@ import dev.shunter.core.connector.PreparedFragment;
 import dev.shunter.core.expression.Column;
 import dev.shunter.core.function.EvaluationContext;
 import dev.shunter.core.plan.PlanNode;
+import dev.shunter.core.vector.Batch;
 import java.util.Collection;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Builds one statement for executions that look up different rows. Thread-safe. */
-sealed interface LookupMerger permits FragmentMerger, TableKeyMerger {
+sealed interface LookupMerger permits FragmentMerger, ScanMerger, TableKeyMerger {
   /** One execution of a fragment; {@code context} holds its parameters. */
   record Lookup(StatementShape shape, EvaluationContext context) {}
 
@@ -23,6 +24,14 @@ sealed interface LookupMerger permits FragmentMerger, TableKeyMerger {
 
   /** Returns null if the connector declines the statement. */
   @Nullable MergedStatement mergeLookups(Connector connector, List<Lookup> lookups);
+
+  /**
+   * Notes the rows, possibly not all, of a merged statement. Returns whether a look-up had too many
+   * to be merged again.
+   */
+  default boolean recordRows(List<Lookup> lookups, List<Column> columns, List<Batch> batches) {
+    return false;
+  }
 
   /** Returns the columns of a merged statement that stand for the lower part's output. */
   List<Column> mapColumns(PlanNode lowerPart);

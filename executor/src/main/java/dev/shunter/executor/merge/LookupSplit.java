@@ -32,7 +32,10 @@ record LookupSplit(
     Expression predicate,
     Function<Expression, PlanNode> lowerPart,
     UnaryOperator<PlanNode> upperPart) {
-  /** Returns null unless a scan is filtered by an equality with a parameter. */
+  /**
+   * Returns null unless a scan is filtered by an equality with a parameter, or suits a {@link
+   * ScanMerger}.
+   */
   static @Nullable LookupSplit findSplit(PlanNode node) {
     if (node instanceof Join || isKeyFilter(node)) {
       return findLowerPart(node);
@@ -49,10 +52,11 @@ record LookupSplit(
 
   /** A look-up tests its predicate on the rows of the others, so that must not fail. */
   private static boolean isKeyFilter(PlanNode node) {
-    return node instanceof Filter(Scan _, Expression predicate)
+    return node instanceof Filter(Scan scan, Expression predicate)
         && ExpressionProperties.getFailureMode(predicate) == FailureMode.NEVER
-        && Expressions.splitConjuncts(predicate).stream()
-            .anyMatch(one -> KeyTest.findTest(one) != null);
+        && (ScanMerger.accepts(scan, predicate)
+            || Expressions.splitConjuncts(predicate).stream()
+                .anyMatch(one -> KeyTest.findTest(one) != null));
   }
 
   private static @Nullable LookupSplit findLowerPart(PlanNode node) {

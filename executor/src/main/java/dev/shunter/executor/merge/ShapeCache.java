@@ -2,6 +2,7 @@ package dev.shunter.executor.merge;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import dev.shunter.core.catalog.Table;
 import dev.shunter.core.plan.PlanNode;
 import dev.shunter.core.plan.PlanNode.Remote;
 import dev.shunter.executor.compiler.PlanProperties;
@@ -14,13 +15,19 @@ public final class ShapeCache {
   private final Cache<TableKeyMerger.TableKey, TableKeyMerger> tableMergers =
       Caffeine.newBuilder().executor(Runnable::run).weakValues().build();
 
+  private final Cache<Table, ScanMerger> scanMergers =
+      Caffeine.newBuilder().executor(Runnable::run).weakValues().build();
+
   /** Returns null if the result depends on more than the parameters, time zone and snapshot. */
   public @Nullable StatementShape findShape(Remote remote) {
     return shapes.get(
         remote.fragment(),
         fragment ->
             remote.tables().isEmpty() && PlanProperties.isImmutable(fragment)
-                ? new StatementShape(remote, key -> tableMergers.get(key, TableKeyMerger::new))
+                ? new StatementShape(
+                    remote,
+                    key -> tableMergers.get(key, TableKeyMerger::new),
+                    table -> scanMergers.get(table, ScanMerger::new))
                 : null);
   }
 }

@@ -111,15 +111,20 @@ final class SharedStatement {
                 shape.getRemote().prepared(), lookups.getFirst().context(), List.of());
     List<Batch> batches = new ArrayList<>();
     long startNanos = System.nanoTime();
-    if (statement == null || !readRows(statement, deadlineNanos, batches)) {
-      if (isMerged && !isAbandoned()) {
+    boolean isComplete = statement != null && readRows(statement, deadlineNanos, batches);
+    long nanos = System.nanoTime() - startNanos;
+    boolean hasLargeLookup =
+        isMerged
+            && statement != null
+            && requireNonNull(shape.getMerger()).recordRows(lookups, statement.columns(), batches);
+    if (statement == null || !isComplete) {
+      if (isMerged && !isAbandoned() && !hasLargeLookup) {
         shape.getTimes().suspendMerging();
-      } else if (byteCount > MAXIMUM_BYTE_COUNT) {
+      } else if (!isMerged && byteCount > MAXIMUM_BYTE_COUNT) {
         shape.recordRowCount(Long.MAX_VALUE);
       }
       return null;
     }
-    long nanos = System.nanoTime() - startNanos;
     long rowCount = batches.stream().mapToLong(Batch::rowCount).sum();
     kind = SiteQueue.classifyStatement(statement.prepared(), rowCount);
     if (isMerged) {
@@ -153,11 +158,11 @@ final class SharedStatement {
           statement.prepared(),
           new FragmentArguments(context, List.of(), 1),
           batch -> {
+            batches.add(batch);
             byteCount += batch.estimateByteCount();
             if (byteCount > MAXIMUM_BYTE_COUNT) {
               throw new SqlException(SqlState.PROGRAM_LIMIT_EXCEEDED, "the shared result is large");
             }
-            batches.add(batch);
           });
       openSession.verifySnapshot();
       snapshotId = openSession.findSnapshotId();

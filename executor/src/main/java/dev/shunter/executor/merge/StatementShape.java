@@ -2,6 +2,7 @@ package dev.shunter.executor.merge;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.shunter.core.catalog.Table;
 import dev.shunter.core.expression.Column;
 import dev.shunter.core.expression.Expression;
 import dev.shunter.core.function.EvaluationContext;
@@ -33,6 +34,8 @@ public final class StatementShape {
   /** Larger key sets gain little from sharing a statement's fixed cost. */
   private static final int MAXIMUM_KEY_COUNT = 256;
 
+  private static final int INITIAL_UNMERGED_STATEMENT_COUNT = 3;
+  private static final int LARGE_UNMERGED_STATEMENT_COUNT = 1000;
   private static final double SMOOTHING = 0.1;
 
   private final Remote remote;
@@ -47,7 +50,16 @@ public final class StatementShape {
   /** A lost update merely drops one sample. */
   private volatile double meanRowCount;
 
-  StatementShape(Remote remote, Function<TableKeyMerger.TableKey, TableKeyMerger> tableMergers) {
+  /** The rows that this fragment last needed from a merged scan. */
+  private volatile long mergedRowCount;
+
+  /** How many more statements run before the fragment is merged with others. */
+  private volatile int unmergedStatementCount;
+
+  StatementShape(
+      Remote remote,
+      Function<TableKeyMerger.TableKey, TableKeyMerger> tableMergers,
+      Function<Table, ScanMerger> scanMergers) {
     this.remote = remote;
     parameterIndexes = List.copyOf(PlanProperties.collectParameterIndexes(remote.fragment()));
     split = LookupSplit.findSplit(remote.fragment());
@@ -60,6 +72,12 @@ public final class StatementShape {
     }
     PlanNode lowerPart = split.lowerPart().apply(split.predicate());
     if (lowerPart instanceof Filter(Scan scan, Expression predicate)
+        && ScanMerger.accepts(scan, predicate)) {
+      tableKeyTest = null;
+      merger = scanMergers.apply(scan.table());
+      // A fragment that does not recur could be a large scan, and would fail its whole statement.
+      unmergedStatementCount = INITIAL_UNMERGED_STATEMENT_COUNT;
+    } else if (lowerPart instanceof Filter(Scan scan, Expression predicate)
         && TableKeyMerger.findSufficientTest(scan, predicate) instanceof KeyTest test) {
       tableKeyTest = test;
       merger = tableMergers.apply(TableKeyMerger.createKey(scan, test));
@@ -74,6 +92,8 @@ public final class StatementShape {
   /** Records a statement that had the values of one execution. */
   public void recordStatement(long nanos, long rowCount) {
     times.recordStatement(nanos, rowCount, 1);
+    int remainingCount = unmergedStatementCount;
+    unmergedStatementCount = Math.max(0, remainingCount - 1);
     recordRowCount(rowCount);
   }
 
@@ -82,8 +102,22 @@ public final class StatementShape {
     meanRowCount = mean + SMOOTHING * (Math.min(rowCount, 4L * Batch.TARGET_ROW_COUNT) - mean);
   }
 
+  /** Returns whether {@code rowCount} is too large for the fragment to be merged again soon. */
+  boolean recordMergedRowCount(long rowCount) {
+    mergedRowCount = rowCount;
+    boolean isLarge = rowCount > Batch.TARGET_ROW_COUNT;
+    if (isLarge) {
+      unmergedStatementCount = LARGE_UNMERGED_STATEMENT_COUNT;
+    }
+    return isLarge;
+  }
+
+  PlanNode getLowerPart() {
+    return requireNonNull(split).lowerPart().apply(split.predicate());
+  }
+
   double getMeanRowCount() {
-    return meanRowCount;
+    return Math.max(meanRowCount, (double) mergedRowCount);
   }
 
   Remote getRemote() {
@@ -119,7 +153,7 @@ public final class StatementShape {
         return null;
       }
     }
-    return merger != null && times.isMergingAllowed(nowNanos)
+    return merger != null && unmergedStatementCount == 0 && times.isMergingAllowed(nowNanos)
         ? new Key(merger, selectValues(context, merger.getSharedParameterIndexes()))
         : createExactKey(context);
   }

@@ -3,7 +3,6 @@ package dev.shunter.executor.merge;
 import static java.util.Objects.requireNonNull;
 
 import dev.shunter.core.catalog.Table;
-import dev.shunter.core.catalog.TableColumn;
 import dev.shunter.core.connector.Connector;
 import dev.shunter.core.connector.PreparedFragment;
 import dev.shunter.core.expression.Column;
@@ -97,7 +96,7 @@ final class TableKeyMerger implements LookupMerger {
       // The templates change over time, so the old combinations make room.
       variants.clear();
     }
-    List<Column> columns = createColumns(columnIndexes);
+    List<Column> columns = createColumns(key.table(), columnIndexes);
     EvaluationContext context =
         lookups.getFirst().context().withParameters(List.of(List.copyOf(requireNonNull(keys))));
     return variants
@@ -112,7 +111,7 @@ final class TableKeyMerger implements LookupMerger {
 
   @Override
   public List<Column> mapColumns(PlanNode lowerPart) {
-    return createColumns(((Scan) ((Filter) lowerPart).input()).columnIndexes());
+    return createColumns(key.table(), ((Scan) ((Filter) lowerPart).input()).columnIndexes());
   }
 
   @Override
@@ -136,14 +135,18 @@ final class TableKeyMerger implements LookupMerger {
             new Parameter(0, Type.createArray(keyColumn.type().withoutModifiers()))));
   }
 
-  private List<Column> createColumns(Collection<Integer> columnIndexes) {
-    return columnIndexes.stream().map(this::createColumn).toList();
+  /** A column's id is its index in the table. */
+  static List<Column> createColumns(Table table, Collection<Integer> columnIndexes) {
+    return columnIndexes.stream()
+        .map(
+            index ->
+                new Column(
+                    index, table.columns().get(index).name(), table.columns().get(index).type()))
+        .toList();
   }
 
-  /** The column's id is its index in the table. */
   private Column createColumn(int columnIndex) {
-    TableColumn column = key.table().columns().get(columnIndex);
-    return new Column(columnIndex, column.name(), column.type());
+    return createColumns(key.table(), List.of(columnIndex)).getFirst();
   }
 
   private static boolean isSufficient(Scan scan, Column keyColumn, Expression predicate) {

@@ -2,6 +2,7 @@ package dev.shunter.planner.graph;
 
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.shunter.core.expression.Column;
+import dev.shunter.core.expression.ComparisonOperator;
 import dev.shunter.core.expression.Expression;
 import dev.shunter.core.expression.Expression.Call;
 import dev.shunter.core.expression.Expression.Cast;
@@ -20,6 +21,8 @@ import dev.shunter.core.plan.PlanNode.Aggregate;
 import dev.shunter.core.plan.PlanNode.Project;
 import dev.shunter.core.type.Type;
 import dev.shunter.core.type.TypeKind;
+import dev.shunter.core.type.Types;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.HashMap;
@@ -31,6 +34,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.IntSupplier;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,6 +49,11 @@ public final class PartialAggregation {
   private static final Set<TypeKind> SUMMABLE_KINDS =
       EnumSet.of(
           TypeKind.SMALLINT, TypeKind.INTEGER, TypeKind.BIGINT, TypeKind.NUMERIC, TypeKind.DOUBLE);
+
+  private static final int MAXIMUM_VARIANCE_PRECISION = 32;
+
+  /** Enough digits that rounding the root of such a variance twice equals rounding it once. */
+  private static final long ROOT_SCALE = 300;
 
   private record Signature(String name, List<Type> argumentTypes) {}
 
@@ -197,9 +206,71 @@ public final class PartialAggregation {
           List.of(
               convert(addMerged("sum", "sum", call), type),
               convert(addMerged("count", "sum", call), type));
-      return new Call(FUNCTIONS.resolveScalar("/", List.of(type, type)).function(), operands, type);
+      return createScalar("/", operands.toArray(Expression[]::new));
     }
-    return null;
+    return name.matches("(var|stddev).*") ? splitVariance(call) : null;
+  }
+
+  /**
+   * Computes the variance or deviation of exact numbers from their count, sum and sum of squares.
+   */
+  private @Nullable Expression splitVariance(AggregateCall call) {
+    Expression argument = getDefinition(call.arguments().getFirst());
+    Type type = argument.type();
+    if (!Types.isInteger(type)
+        && !(type.kind() == TypeKind.NUMERIC
+            && type.scale() >= 0
+            && type.scale() <= type.precision()
+            && type.precision() <= MAXIMUM_VARIANCE_PRECISION)) {
+      return null;
+    }
+    Expression square =
+        createScalar("*", convert(argument, Type.NUMERIC), convert(argument, Type.NUMERIC));
+    Column squareColumn = new Column(columnIds.getAsInt(), "square", Type.NUMERIC);
+    definitions.put(squareColumn, square);
+    Expression count = convert(addMerged("count", "sum", call), Type.NUMERIC);
+    Expression sum = convert(addMerged("sum", "sum", call), Type.NUMERIC);
+    Expression squares =
+        addMerged(
+            "sum",
+            "sum",
+            createCall("sum", List.of(squareColumn), call.filter(), columnIds.getAsInt()));
+    String name = call.function().getName();
+    Expression zero = new Literal(BigDecimal.ZERO, Type.NUMERIC);
+    Expression degrees =
+        name.endsWith("_pop")
+            ? count
+            : createScalar("-", count, new Literal(BigDecimal.ONE, Type.NUMERIC));
+    Expression numerator =
+        createScalar("-", createScalar("*", count, squares), createScalar("*", sum, sum));
+    Expression result = createScalar("/", numerator, createScalar("*", count, degrees));
+    if (name.startsWith("stddev")) {
+      // The deviation has the variance's scale, which sqrt would not choose by itself.
+      Expression root =
+          createScalar(
+              "sqrt", createScalar("round", result, new Literal(ROOT_SCALE, Type.INTEGER)));
+      result =
+          createScalar(
+              "round",
+              root,
+              new Coalesce(
+                  List.of(createScalar("scale", result), new Literal(0L, Type.INTEGER)),
+                  Type.INTEGER));
+    }
+    return new Expression.Case(
+        List.of(
+            new Comparison(ComparisonOperator.LESS_OR_EQUAL, degrees, zero),
+            new Comparison(ComparisonOperator.LESS_OR_EQUAL, numerator, zero)),
+        List.of(new Literal(null, Type.NUMERIC), zero),
+        result,
+        Type.NUMERIC);
+  }
+
+  private static Expression createScalar(String name, Expression... operands) {
+    var resolved =
+        FUNCTIONS.resolveScalar(
+            name, Stream.of(operands).map(operand -> operand.type().withoutModifiers()).toList());
+    return new Call(resolved.function(), List.of(operands), resolved.resultType());
   }
 
   /** Adds a partial call and the call that merges it, and returns the merged value. */

@@ -10,6 +10,7 @@ import dev.shunter.core.connector.BackendSession;
 import dev.shunter.core.connector.BackendUnavailableException;
 import dev.shunter.core.connector.MaintenanceTask;
 import dev.shunter.core.connector.PushdownRejectedException;
+import dev.shunter.core.plan.PlanNode;
 import dev.shunter.sandbox.SandboxSecrets;
 import dev.shunter.systemtest.conformance.ConnectorHarness.BoundFragment;
 import java.io.InputStream;
@@ -332,6 +333,33 @@ final class ClickHouseDatabaseTest extends ClickHouseFixture {
   }
 
   @Test
+  void samplesALargeTableFromFewGranules() throws Exception {
+    createDatabase(
+        "CREATE TABLE @.t ORDER BY () AS SELECT toInt64(number) AS n FROM numbers(3000000)");
+    try (ConnectorHarness own = createHarness(Map.of());
+        BackendSession session = own.openSession(false, 1)) {
+      BoundFragment scan = own.prepareQuery("SELECT n FROM t");
+      long earlierCount = countSelectedRows();
+      assertThat(
+              new BoundFragment(
+                      scan.plan(),
+                      own.getConnector().prepareRowEstimate(own.getTable("t")),
+                      scan.context())
+                  .readRows(session))
+          .containsExactly("3000000");
+      assertThat(
+              new BoundFragment(
+                      scan.plan(),
+                      own.getConnector().prepareSample((PlanNode.Scan) scan.plan(), 640),
+                      scan.context())
+                  .readRows(session))
+          .hasSize(640)
+          .contains("0", "2999999");
+      assertThat(countSelectedRows() - earlierCount).isLessThan(600_000);
+    }
+  }
+
+  @Test
   void refusesAProfileThatForcesStaleResults() throws Exception {
     createDatabase();
     assertThatThrownBy(() -> createHarness(Map.of("user", "read_only_cached")).close())
@@ -345,6 +373,7 @@ final class ClickHouseDatabaseTest extends ClickHouseFixture {
         "CREATE TABLE @.sparse (v Nullable(Int64)) ORDER BY v SETTINGS allow_nullable_key = 1 AS SELECT if(number % 2, NULL, number) FROM numbers(100000)",
         "CREATE TABLE @.wide (v Decimal(38, 0)) ORDER BY () AS SELECT '200000000000000000000'",
         "CREATE TABLE @.daily (v DateTime64(3, 'America/Chicago')) PARTITION BY toDate(v) ORDER BY () AS SELECT 0",
+        "CREATE TABLE @.sorted (k Int8, v DateTime64(3, 'America/Chicago')) ORDER BY (k, toDate(v)) SETTINGS index_granularity = 1 AS SELECT 1, arrayJoin([1, 1700000000])",
         "CREATE TABLE @.hourly (v DateTime64(3)) ORDER BY toStartOfHour(v) AS SELECT 1700000000 + number FROM numbers(500000)");
     try (ConnectorHarness own = createHarness(Map.of("user", user))) {
       assertThat(own.readRows("SELECT count(*) FROM sparse WHERE v <> 2")).containsExactly("49999");
@@ -352,6 +381,10 @@ final class ClickHouseDatabaseTest extends ClickHouseFixture {
           .containsExactly("1");
       assertThat(own.readRows("SELECT count(*) FROM daily WHERE v < '2024-11-03 06:30+00'"))
           .containsExactly("1");
+      for (String condition :
+          List.of("= '1970-01-01 00:00:01+00'", "IN ('1970-01-01 00:00:01+00', '2000-01-01')")) {
+        assertThat(own.readRows("SELECT k FROM sorted WHERE v " + condition)).containsExactly("1");
+      }
       long earlierCount = countSelectedRows();
       assertThat(
               own.readRows(

@@ -232,6 +232,30 @@ final class ClickHouseSnapshotTest extends ClickHouseFixture {
     assertThat(counts).hasSizeGreaterThan(10);
   }
 
+  @Test
+  void movesOnlyTheGroupsOfAVariance() throws Exception {
+    String query = "SELECT stddev(n), var_pop(n) FROM store.series";
+    executeStatement(
+        "CREATE TABLE store.series ORDER BY n AS SELECT toInt32(number) AS n FROM numbers(100000)");
+    try (Connection connection = SharedFixtures.openConnection(sandbox, 0)) {
+      assertThat(String.join(Outcome.SEPARATOR, Queries.readRows(connection, query).getFirst()))
+          .isEqualTo(
+              ConformanceData.getExpectedOutcome(
+                      query.replace("store.series", "generate_series(0, 99999) n"), "UTC")
+                  .rows()
+                  .getFirst());
+      assertThat(
+              Queries.readRows(connection, "EXPLAIN SELECT stddev(n) FROM store.series").toString())
+          .contains("sumOrNull");
+      assertThat(
+              Queries.readRows(connection, "EXPLAIN SELECT stddev(n::float8) FROM store.series")
+                  .toString())
+          .contains("stddevSampStable");
+      assertThat(Queries.readValue(connection, "SELECT round(stddev(n::float8)) FROM store.series"))
+          .isEqualTo("28868");
+    }
+  }
+
   /** Changes of this view are invisible, so only a plan that reads it once can succeed. */
   @ParameterizedTest
   @ValueSource(strings = {"learned", "pull", "push", "bind", "random"})

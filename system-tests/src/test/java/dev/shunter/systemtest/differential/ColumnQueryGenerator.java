@@ -40,6 +40,7 @@ final class ColumnQueryGenerator {
       List.of(
           "SELECT sum(%2$s), avg(%2$s) FROM %1$s",
           "SELECT var_samp(%2$s), stddev_pop(%2$s) FROM %1$s",
+          "SELECT var_pop(%2$s), stddev(%2$s) FILTER (WHERE %2$s <> %4$s) FROM %1$s GROUP BY %2$s > %3$s",
           "SELECT %2$s FROM %1$s WHERE %2$s > 1.000000000000000001",
           "SELECT %2$s FROM %1$s WHERE %2$s < %3$s + 0.5",
           "SELECT %2$s FROM %1$s WHERE %2$s BETWEEN -1e30 AND 1e30",

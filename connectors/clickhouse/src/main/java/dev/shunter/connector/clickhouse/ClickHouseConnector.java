@@ -9,6 +9,7 @@ import dev.shunter.connector.clickhouse.pruning.ZoneMapCache;
 import dev.shunter.connector.clickhouse.snapshot.TokenReader;
 import dev.shunter.connector.sql.SqlStatement;
 import dev.shunter.connector.sql.StatementGenerator;
+import dev.shunter.core.catalog.Table;
 import dev.shunter.core.connector.BackendSession;
 import dev.shunter.core.connector.Connector;
 import dev.shunter.core.connector.Discovery;
@@ -57,6 +58,16 @@ final class ClickHouseConnector implements Connector {
         StatementGenerator.tryGenerate(
             fragment, new ClickHouseDialect(null, new ScanTranslator(settings, Map.of())));
     return statement == null ? null : new ClickHouseFragment(fragment, statement.text());
+  }
+
+  @Override
+  public @Nullable PreparedFragment prepareRowEstimate(Table table) {
+    return ProbeFragment.prepareRowEstimate(table);
+  }
+
+  @Override
+  public @Nullable PreparedFragment prepareSample(PlanNode.Scan scan, int rowCount) {
+    return ProbeFragment.prepareSample(scan, rowCount);
   }
 
   @Override

@@ -29,6 +29,7 @@ import dev.shunter.core.connector.PushdownRejectedException;
 import dev.shunter.core.connector.SessionOptions;
 import dev.shunter.core.plan.PlanNode;
 import dev.shunter.core.plan.PlanNode.Scan;
+import dev.shunter.core.type.Type;
 import dev.shunter.core.vector.BatchSink;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -81,6 +82,10 @@ final class ClickHouseSession implements BackendSession {
   @Override
   public void executeFragment(
       PreparedFragment prepared, FragmentArguments arguments, BatchSink sink) {
+    if (prepared instanceof ProbeFragment probe) {
+      runProbe(probe, arguments, sink);
+      return;
+    }
     PlanNode plan = ((ClickHouseFragment) prepared).plan();
     if (!settings.allowsPushdown() && !(plan instanceof Scan)) {
       throw new PushdownRejectedException(
@@ -144,7 +149,6 @@ final class ClickHouseSession implements BackendSession {
   @Override
   public void close() {
     runner.cancel();
-    runner.killAbortedQueries();
   }
 
   private void expectSources(List<FilteredScan> scans) {
@@ -176,8 +180,34 @@ final class ClickHouseSession implements BackendSession {
         .flatMap(scan -> ClickHouseTable.getHandle(scan.scan().table()).sources().stream());
   }
 
+  private void runProbe(ProbeFragment probe, FragmentArguments arguments, BatchSink sink) {
+    var rowCount = runner.queryRows(probe.rowCountQuery(), Type.BIGINT).getFirst();
+    if (probe.sampledScan() instanceof Scan scan) {
+      ScanTranslator translator = new ScanTranslator(settings, Map.of());
+      translator.setSampleCondition(probe.formatSampleCondition(rowCount.getLong(0)));
+      runPlan(scan, arguments, translator, sink);
+    } else {
+      sink.accept(rowCount.batch());
+    }
+  }
+
+  private void runPlan(
+      PlanNode plan, FragmentArguments arguments, ScanTranslator translator, BatchSink sink) {
+    ClickHouseDialect dialect = new ClickHouseDialect(arguments, translator);
+    SqlStatement statement =
+        StatementGenerator.generateOrReject(plan, dialect, client.getBackendName());
+    runner.runQuery(
+        new Query(
+            dialect.completeStatement(statement),
+            dialect.getExternalTables(),
+            statement.resultTypes(),
+            arguments.splitCount(),
+            !(plan instanceof Scan)),
+        statement.adaptSink(sink));
+  }
+
   private void runStatement(Request request, Map<Source, Pin> pins, BatchSink sink) {
-    PlanNode plan = request.plan;
+
     FragmentArguments arguments = request.arguments;
     ScanTranslator translator = new ScanTranslator(settings, pins);
     if (arguments.splitCount() == 1 && request.scans.size() == 1 && arguments.tables().isEmpty()) {
@@ -195,18 +225,8 @@ final class ClickHouseSession implements BackendSession {
         unmappedLookups.add(lookup);
       }
     }
-    ClickHouseDialect dialect = new ClickHouseDialect(arguments, translator);
-    SqlStatement statement =
-        StatementGenerator.generateOrReject(plan, dialect, client.getBackendName());
     long startNanos = System.nanoTime();
-    runner.runQuery(
-        new Query(
-            dialect.completeStatement(statement),
-            dialect.getExternalTables(),
-            statement.resultTypes(),
-            arguments.splitCount(),
-            !(plan instanceof Scan)),
-        statement.adaptSink(sink));
+    runPlan(request.plan, arguments, translator, sink);
     long elapsedNanos = System.nanoTime() - startNanos;
     unmappedLookups.forEach(lookup -> zoneMaps.recordScan(lookup, elapsedNanos));
   }

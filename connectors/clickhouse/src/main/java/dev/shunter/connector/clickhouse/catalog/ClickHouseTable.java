@@ -22,7 +22,7 @@ public record ClickHouseTable(
     boolean hasExactIndex,
     Set<String> computedColumns,
     List<SourceAccess> sources)
-    implements Table.UnenforcedKey {
+    implements Table.UnenforcedKey, Table.DisjunctivePruning {
   /** How the relation's engine combines the rows with one sort key. */
   public enum RowMerging {
     NONE,

@@ -19,7 +19,12 @@ import org.jspecify.annotations.Nullable;
  * the canonical form is an integer: days or microseconds since 1970. The stored form is used where
  * it is exact, because only that form prunes.
  */
-final class ClickHouseCalendar implements CalendarSyntax {
+public final class ClickHouseCalendar implements CalendarSyntax {
+  /** From 1971 to 2105, every calendar function keeps the order of dates and times. */
+  public static final long FIRST_ORDERED_DAY = LocalDate.of(1971, 1, 2).toEpochDay();
+
+  public static final long LAST_ORDERED_DAY = LocalDate.of(2105, 1, 1).toEpochDay();
+
   private static final int MICROSECOND_PRECISION = 6;
 
   /** Makes every supported timestamp positive, so that a division rounds it down. */
@@ -66,7 +71,8 @@ final class ClickHouseCalendar implements CalendarSyntax {
     return literal == null || storedOperator == null
         ? null
         : "("
-            + formatComparisonOperand(operator, value)
+            + formatComparisonOperand(
+                value, operator == ComparisonOperator.EQUAL && isOrdered(microseconds))
             + " "
             + storedOperator.getSymbol()
             + " "
@@ -79,13 +85,22 @@ final class ClickHouseCalendar implements CalendarSyntax {
    * wraps around before 1970 and after 2149. It does not match that key with a function of the
    * column, but still prunes by the column's own bounds.
    */
-  private static String formatComparisonOperand(ComparisonOperator operator, SqlExpression value) {
-    if (operator == ComparisonOperator.EQUAL
-        || !NativeType.isKeyOperand(Objects.requireNonNull(value.stored()).storageType())) {
+  private static String formatComparisonOperand(SqlExpression value, boolean isPruningExact) {
+    if (isPruningExact || !isKeyOperand(value)) {
       return value.getStoredText();
     }
     return (getStoredType(value).isDate() ? "toDate32(%s)" : "toTimeZone(%s, 'UTC')")
         .formatted(value.getStoredText());
+  }
+
+  static boolean isKeyOperand(SqlExpression value) {
+    return ClickHouseValues.isTemporal(value.type())
+        && NativeType.isKeyOperand(Objects.requireNonNull(value.stored()).storageType());
+  }
+
+  private static boolean isOrdered(long microseconds) {
+    return microseconds >= FIRST_ORDERED_DAY * MICROSECONDS_PER_DAY
+        && microseconds <= LAST_ORDERED_DAY * MICROSECONDS_PER_DAY;
   }
 
   private static String formatFloorQuotient(String dividend, long divisor) {
@@ -98,6 +113,7 @@ final class ClickHouseCalendar implements CalendarSyntax {
     NativeType nativeType = getStoredType(value);
     long microseconds = toMicroseconds(value, constant);
     return microseconds % nativeType.getUnitMicroseconds() == 0
+            && (isOrdered(microseconds) || !isKeyOperand(value))
         ? formatStoredLiteral(nativeType, microseconds)
         : null;
   }

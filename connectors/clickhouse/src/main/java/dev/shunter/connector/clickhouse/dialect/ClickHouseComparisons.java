@@ -57,6 +57,8 @@ final class ClickHouseComparisons {
       return null;
     }
     if (right.stored() != null
+        && !ClickHouseCalendar.isKeyOperand(left)
+        && !ClickHouseCalendar.isKeyOperand(right)
         && NativeType.unmarkKeyOperand(right.stored().storageType())
             .equals(NativeType.unmarkKeyOperand(left.stored().storageType()))) {
       return joinOperands(left.stored().text(), operator, right.stored().text());

@@ -297,6 +297,24 @@ public final class ClickHouseDialect extends CompensatingDialect {
     return super.isScalar(type) || ClickHouseValues.isOrderedByStoredForm(type);
   }
 
+  private SqlExpression translateFloatVariance(Aggregation call) {
+    requireSupport(
+        !call.isDistinct() && call.ordering().isEmpty() && call.overClause().isEmpty(),
+        "this variance");
+    String value = "toFloat64(" + call.arguments().getFirst().text() + ")";
+    String operand =
+        call.filter() == null ? value : "if(" + call.filter().text() + ", " + value + ", NULL)";
+    boolean isPopulation = call.name().endsWith("_pop");
+    String result =
+        "if(count(%1$s) > %2$d, %3$s%4$sStable(%1$s), NULL)"
+            .formatted(
+                operand,
+                isPopulation ? 0 : 1,
+                call.name().startsWith("var") ? "var" : "stddev",
+                isPopulation ? "Pop" : "Samp");
+    return new SqlExpression(formatGuard("NOT isFinite(" + result + ")", result), Type.DOUBLE);
+  }
+
   private static void requireOrder(SqlExpression value) {
     requireSupport(
         value.stored() != null || !ClickHouseValues.isOrderedByStoredForm(value.type()),
@@ -305,6 +323,9 @@ public final class ClickHouseDialect extends CompensatingDialect {
 
   @Override
   protected SqlExpression translateAggregation(Aggregation call) {
+    if (call.name().matches("(var|stddev).*") && call.type().kind() == TypeKind.DOUBLE) {
+      return translateFloatVariance(call);
+    }
     if (!scans.getSettings().rewritesConditionalAggregates()) {
       return super.translateAggregation(call);
     }

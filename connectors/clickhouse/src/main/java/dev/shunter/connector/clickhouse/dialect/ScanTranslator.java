@@ -39,6 +39,7 @@ public final class ScanTranslator {
   private final Map<String, List<String>> outerConditions = new HashMap<>();
   private final Set<String> statementSettings = new LinkedHashSet<>();
   private final Set<String> viewFilters = new LinkedHashSet<>();
+  private @Nullable String sampleCondition;
 
   public ScanTranslator(ServerSettings settings, Map<Source, Pin> pins) {
     this.settings = settings;
@@ -61,6 +62,11 @@ public final class ScanTranslator {
   /** Lets ClickHouse skip the granules outside {@code ranges}, where no row passes the filter. */
   public void addKeyRanges(Scan scan, int columnIndex, List<KeyRange> ranges) {
     hints.computeIfAbsent(scan, _ -> new ArrayList<>()).add(new KeyHint(columnIndex, ranges));
+  }
+
+  /** Restricts the statement's only scan by a condition on its virtual columns. */
+  public void setSampleCondition(String condition) {
+    sampleCondition = condition;
   }
 
   public void addSettings(List<String> assignments) {
@@ -130,6 +136,9 @@ public final class ScanTranslator {
 
   private List<String> listConditions(Scan scan, String alias) {
     List<String> conditions = new ArrayList<>();
+    if (sampleCondition != null) {
+      conditions.add(sampleCondition);
+    }
     if (!scan.columns().isEmpty()) {
       conditions.add(formatTypeCheck(scan, alias));
       if (!getHandle(scan.table()).hasExactIndex()) {

@@ -30,6 +30,7 @@ public final class ClickHouseClient implements AutoCloseable {
   private final Endpoint endpoint;
   private final ConnectionPool<HttpConnection> pool;
   private final String queryIdPrefix = "shunter-" + UUID.randomUUID() + "-";
+  private final QueryKiller killer = new QueryKiller(this);
   private final AtomicLong queryCount = new AtomicLong();
   private volatile ServerSettings settings = ServerSettings.UNKNOWN;
 
@@ -115,6 +116,10 @@ public final class ClickHouseClient implements AutoCloseable {
 
   ConnectionPool<HttpConnection> getPool() {
     return pool;
+  }
+
+  QueryKiller getKiller() {
+    return killer;
   }
 
   String createQueryId() {

@@ -20,18 +20,14 @@ import java.io.InputStream;
 import java.math.BigDecimal;
 import java.net.SocketTimeoutException;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.locks.Lock;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Runs the queries of one session on a bounded number of connections, and cancels them. */
 public final class QueryRunner {
-  private static final Logger LOGGER = LoggerFactory.getLogger(QueryRunner.class);
+
   private static final int CANCELLATION_POLL_MILLIS = 50;
 
   /**
@@ -44,7 +40,7 @@ public final class QueryRunner {
   private final int connectionCount;
   private final long deadlineNanos;
   private final Map<HttpConnection, String> runningQueryIds = new HashMap<>(2);
-  private final Set<String> abortedQueryIds = new HashSet<>(0);
+
   private volatile boolean isCancelled;
 
   /** 0 for a session, which is cancelled when its backend stops responding. */
@@ -201,30 +197,11 @@ public final class QueryRunner {
     };
   }
 
-  /**
-   * ClickHouse notices a closed connection only while it reads or writes. KILL follows after the
-   * verification of the snapshot, because it counts as a change of the tables in memory.
-   */
-  public synchronized void killAbortedQueries() {
-    abortedQueryIds.forEach(this::killQuery);
-    abortedQueryIds.clear();
-  }
-
-  private synchronized void abortQuery(HttpConnection connection, String queryId) {
+  private void abortQuery(HttpConnection connection, String queryId) {
     connection.close();
-    abortedQueryIds.add(queryId);
-  }
-
-  private void killQuery(String queryId) {
-    Thread.startVirtualThread(
-        () -> {
-          try {
-            createAdministrative(client, Endpoint.RESPONSE_TIMEOUT_MILLIS, "")
-                .queryRows("KILL QUERY WHERE query_id = '" + queryId + "' ASYNC FORMAT Null");
-          } catch (SqlException exception) {
-            LOGGER.debug("Could not cancel in backend {}", client.getBackendName(), exception);
-          }
-        });
+    if (administrativeParameters == null) {
+      client.getKiller().scheduleKill(queryId);
+    }
   }
 
   private synchronized HttpConnection acquireConnection(String queryId) {

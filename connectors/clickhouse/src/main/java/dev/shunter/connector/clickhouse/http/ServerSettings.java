@@ -84,8 +84,7 @@ public final class ServerSettings {
 
   /** For a small scan, these cost more than they save (journal/clickhouse-statements.md). */
   private static final Map<String, String> SMALL_SCAN =
-      parseSettings(
-          "use_statistics=0 compile_expressions=0 compile_aggregate_expressions=0 compile_sort_description=0");
+      parseSettings("use_statistics=0 query_plan_remove_unused_columns=0");
 
   /** For a server whose profile was not read yet. */
   static final ServerSettings UNKNOWN = new ServerSettings(Map.of());

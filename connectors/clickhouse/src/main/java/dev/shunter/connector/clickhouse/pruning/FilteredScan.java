@@ -1,6 +1,7 @@
 package dev.shunter.connector.clickhouse.pruning;
 
 import dev.shunter.connector.clickhouse.catalog.ClickHouseTable;
+import dev.shunter.connector.clickhouse.dialect.ClickHouseCalendar;
 import dev.shunter.connector.clickhouse.dialect.ClickHouseValues;
 import dev.shunter.connector.clickhouse.dialect.KeyRange;
 import dev.shunter.connector.clickhouse.dialect.ScanTranslator;
@@ -27,10 +28,6 @@ import org.jspecify.annotations.Nullable;
 
 /** A scan, with the conjuncts of the filters directly above it. */
 public record FilteredScan(Scan scan, List<Expression> conjuncts) {
-  /** From 1971 to 2105, every calendar function keeps the order of dates and times. */
-  private static final long FIRST_ORDERED_DAY = LocalDate.of(1971, 1, 2).toEpochDay();
-
-  private static final long LAST_ORDERED_DAY = LocalDate.of(2105, 1, 1).toEpochDay();
 
   /**
    * Covers a conversion, which moves a value by less than a day, and the rounding of a bound to a
@@ -88,8 +85,8 @@ public record FilteredScan(Scan scan, List<Expression> conjuncts) {
         long dayLength = getDayLength(column.type());
         KeyRange range = findRange(column, context);
         boolean canWrap =
-            range.minimumKey() < FIRST_ORDERED_DAY * dayLength
-                || (range.maximumKey() > LAST_ORDERED_DAY * dayLength
+            range.minimumKey() < ClickHouseCalendar.FIRST_ORDERED_DAY * dayLength
+                || (range.maximumKey() > ClickHouseCalendar.LAST_ORDERED_DAY * dayLength
                     && !typeName.equals("DateTime"));
         boolean isConverted =
             conjuncts.stream()

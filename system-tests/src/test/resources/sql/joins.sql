@@ -49,3 +49,17 @@ with few as materialized (select h.hub_id from routes.hubs h join sales.carriers
 select count(*) from routes.hubs h join sales.carriers c on c.carrier_id = h.hub_id where h.hub_id * 2000000000 > 0;
 -- The same for a join key that can fail.
 select c.carrier_id from routes.hubs h join sales.orders o on o.order_id = h.hub_id + 0 join sales.carriers c on c.carrier_id = 10 / (o.order_id - 9) + 3 where h.hub_id = 2;
+select c.carrier_id, h.hub_id from sales.carriers c left join routes.hubs h on h.hub_id = c.carrier_id or h.hub_id = c.carrier_id * 7 where c.carrier_id % 20 = 0;
+select count(*), count(c.carrier_id) from sales.carriers c right join routes.hubs h on (h.hub_id = c.carrier_id and c.carrier_id > 9) or h.hub_id between c.carrier_id * 5 and c.carrier_id * 5 + 1;
+select c.carrier_id, count(*) from sales.carriers c join warehouse.shipments s on s.shipment_id >= c.carrier_id * 10 and s.shipment_id < c.carrier_id * 11 where c.carrier_id between 30 and 40 group by 1;
+select count(*) from sales.carriers c where not exists (select from events.carrier_events e where e.shipment_id = c.carrier_id * 900 or e.hub_id = c.carrier_id + 1990) and c.carrier_id < 20;
+select count(*) from warehouse.shipments where shipment_id <= (select max(hub_id) from routes.hubs) and shipment_id > (select carrier_id from sales.carriers where carrier_id + 0 = 17);
+select count(*) from events.carrier_events where shipment_id < coalesce((select carrier_id from sales.carriers where carrier_id < 0), 12);
+select count(*) from sales.orders where order_id < (select hub_id from routes.hubs where hub_id < 0 limit 1);
+select count(*) from sales.orders where order_id < (select -hub_id from routes.hubs);
+select count(*) from (values (1.0), (2.5), (3), (1e30), ('nan'), (null)) v(k) join sales.orders o on o.order_id = v.k;
+select v.k, s.shipment_id from (values ('5'), ('05'), ('x'), ('9999999999999999999'), (null)) v(k) left join warehouse.shipments s on s.shipment_id::text = v.k;
+select count(*) from (values ('5'), ('06')) v(k) join sales.orders o on o.order_id = v.k::bigint;
+select h.hub_id, n.order_id from routes.hubs h left join lateral (select order_id from sales.orders where order_id < h.hub_id * 3 - 9 order by order_id desc limit 2) n on true where h.hub_id < 9;
+select hub_id, (select min(shipment_id) from warehouse.shipments where shipment_id > h.hub_id * 1000) from routes.hubs h where hub_id < 4;
+select to_char(occurred_at, 'YYYY Mon'), count(*) from events.carrier_events where md5(hub_id::text) < '4' and shipment_id < 500 group by 1;

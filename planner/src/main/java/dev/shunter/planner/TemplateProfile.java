@@ -40,7 +40,7 @@ final class TemplateProfile {
   TemplateProfile(QueryTemplate template, long templateId) {
     query =
         new LogicalQuery(
-            template.getPlan(),
+            template.getPlan(), template.getPerRowPlan(),
             template.getParameterCount(),
             template.getColumnCount(),
             template.getTables());

@@ -1,5 +1,6 @@
 package dev.shunter.sql;
 
+import dev.shunter.core.expression.Expression;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.shunter.core.function.FunctionRegistry;
@@ -37,10 +38,11 @@ final class TemplateCompiler {
     PlanFactory factory = new PlanFactory(functions, parameters, laziness);
     BindingContext binding = new BindingContext(context, factory, environment.hasViewBarriers());
     BoundQuery bound = new QueryBinder(binding).bindQuery(query);
-    PlanNode plan =
-        PlanNormalizer.normalizePlan(
+    PlanNormalizer.NormalForms forms = PlanNormalizer.normalizePlan(
             bound.projectOutputs(binding), factory, environment.hasFixedOffset());
-    ParameterProgram program = parameters.createProgram(PlanExpressions.getAll(plan));
+    PlanNode plan = forms.plan(); List<Expression> expressions = PlanExpressions.getAll(plan);
+if (forms.perRowPlan() != null) { expressions.addAll(PlanExpressions.getAll(forms.perRowPlan())); }
+ParameterProgram program = parameters.createProgram(expressions);
     LiteralDependencies dependencies = parameters.getDependencies();
     QueryTemplate.Description description =
         new QueryTemplate.Description(
@@ -66,6 +68,6 @@ final class TemplateCompiler {
             ^ laziness.ordinal()
             ^ (ViewBarriers.containsBarrier(plan) ? Long.MIN_VALUE : 0);
     return new Compiled(
-        new QueryTemplate(description, plan, hash, program.getParameterCount()), dependencies);
+        new QueryTemplate(description, plan, forms.perRowPlan(), hash, program.getParameterCount()), dependencies);
   }
 }

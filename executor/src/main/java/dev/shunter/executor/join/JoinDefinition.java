@@ -1,5 +1,6 @@
 package dev.shunter.executor.join;
 
+import dev.shunter.core.expression.Expression.Comparison;
 import dev.shunter.core.expression.Column;
 import dev.shunter.core.expression.Expression;
 import dev.shunter.core.expression.Expression.Literal;
@@ -16,20 +17,24 @@ import org.jspecify.annotations.Nullable;
  *
  * @param conditionKeys the equalities of the condition, by which spilled rows are partitioned
  * @param testKeys the equalities of a mark's test
- * @param allKeys both, for the pairs whose test can be true
- * @param residual the rest of the condition, or null if there is none
+ * @param branches find the pairs that satisfy the condition and whose test can be true
+ * @param residual the condition without its keys, or null if nothing remains
  * @param test a mark's whole test, or null if every pair passes it
+ * @param isPlainMembership whether there is no condition, and the test is one equality
  */
 record JoinDefinition(
     JoinKind kind,
     JoinKeys conditionKeys,
     JoinKeys testKeys,
-    JoinKeys allKeys,
+    List<JoinBranch> branches,
     @Nullable PairPredicate residual,
-    @Nullable PairPredicate test,
+    @Nullable PairPredicate test, boolean isPlainMembership,
     JoinOutput output) {
   /** A key id, a group offset, a row number and a match state. */
   private static final int TABLE_BYTE_COUNT_PER_ROW = 13;
+
+/** Two operands, two nodes of the tree, and the arrays of the sort. */
+private static final int RANGE_BYTE_COUNT_PER_ROW = 44;
 
   static JoinDefinition compile(
       JoinKind kind,
@@ -46,9 +51,9 @@ record JoinDefinition(
         kind,
         conditionKeys,
         testKeys,
-        conditionKeys.concatenate(testKeys),
+        JoinBranch.compileBranches(conditionKeys.concatenate(testKeys), conjuncts, left, right),
         PairPredicate.compile(Expressions.combineConjuncts(conjuncts), left, right),
-        PairPredicate.compile(test, left, right),
+        PairPredicate.compile(test, left, right), condition.equals(Literal.TRUE) && test instanceof Comparison && !testKeys.isEmpty(),
         new JoinOutput(kind, left, right));
   }
 
@@ -73,8 +78,8 @@ record JoinDefinition(
 
   /** Estimates what a table adds to the batches that it is built from: a copy and the indexes. */
   long estimateTableByteCount(long rowCount, long byteCount) {
-    long indexByteCount =
-        KeyIndex.estimateByteCount(allKeys.types(), rowCount) + rowCount * TABLE_BYTE_COUNT_PER_ROW;
+    long indexByteCount = 0;
+for (JoinBranch branch : branches) { indexByteCount += KeyIndex.estimateByteCount(branch.keys().types(), rowCount) + rowCount * (TABLE_BYTE_COUNT_PER_ROW + (branch.bounds().isEmpty() ? 0 : RANGE_BYTE_COUNT_PER_ROW)); }
     return byteCount + indexByteCount * (testKeys.isEmpty() ? 1 : 2);
   }
 }

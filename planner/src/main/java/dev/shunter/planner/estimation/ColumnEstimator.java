@@ -1,5 +1,7 @@
 package dev.shunter.planner.estimation;
 
+import dev.shunter.sql.parameter.Constants;
+import java.util.UUID;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.expression.Column;
 import dev.shunter.core.expression.Expression;
@@ -175,7 +177,7 @@ public final class ColumnEstimator {
     double bound =
         switch (expression) {
           case Expression.Predicate _ -> 2;
-          case Case searched -> searched.results().size() + 1;
+          case Case searched when searched.results().stream().noneMatch(Constants::hasColumns) -> searched.results().size() + 1;
           case Call call when BUCKETING_FUNCTIONS.contains(call.function().getName()) -> 30;
           case Cast cast when cast.type().kind() == TypeKind.DATE -> 100;
           default -> Double.NaN;

@@ -1,5 +1,10 @@
 package dev.shunter.planner.estimation;
 
+import dev.shunter.sql.parameter.Constants;
+import java.util.HashSet;
+import dev.shunter.sql.algebra.Nodes;
+import dev.shunter.sql.algebra.PlanProperties;
+import java.util.Set;
 import dev.shunter.core.expression.Column;
 import dev.shunter.core.expression.ComparisonOperator;
 import dev.shunter.core.expression.Expression;
@@ -81,7 +86,7 @@ public final class WorkCounter {
   /** Counts one operator in Shunter, without its inputs. */
   public void countCentralOperator(PlanNode node) {
     add(WorkFeature.OPERATOR, Quantity.ONE, CENTRAL_OPERATOR_WEIGHT);
-    if (node instanceof Join join && (join.mark() != null || !listEqualities(join).isEmpty())) {
+    if (node instanceof Join join && (join.mark() != null || isSearchable(join.condition()))) {
       Quantity left = getRows(join.left());
       Quantity right = getRows(join.right());
       add(WorkFeature.JOINED_ROW, Quantity.getMinimum(left, right), 1);
@@ -92,7 +97,15 @@ public final class WorkCounter {
     }
   }
 
-  private void countOperator(PlanNode node) {
+  /** Tests whether Shunter's join has an index for {@code condition}, instead of testing all pairs. */
+private static boolean isSearchable(Expression condition) {
+return switch (condition) {
+case Comparison(var operator, var left, var right) -> operator != ComparisonOperator.NOT_EQUAL && operator != ComparisonOperator.DISTINCT && Constants.hasColumns(left) && Constants.hasColumns(right);
+case Expression.And(var operands) -> operands.stream().anyMatch(WorkCounter::isSearchable);
+case Expression.Or(var arms) -> arms.stream().allMatch(WorkCounter::isSearchable);
+default -> false; }; }
+
+private void countOperator(PlanNode node) {
     switch (node) {
       case Join join -> {
         Quantity pairs = getRows(join.left()).multiply(getRows(join.right()));
@@ -144,7 +157,9 @@ public final class WorkCounter {
       }
       case Filter filter -> countSubtree(filter.input(), probeCounts, readShare);
       case Project project -> countSubtree(project.input(), probeCounts, readShare);
-      case Limit(Sort sort, _, _, _) -> {
+      case Limit(Sort sort, _, _, _) when isIndexOrder(sort.input(), sort.keys().getFirst().column()) -> countOrderedRead(node, sort.input());
+case Aggregate(var input, var keys, var calls) when keys.isEmpty() && !calls.isEmpty() && calls.stream().allMatch(call -> Nodes.isExtremum(call) && isIndexOrder(input, call.arguments().getFirst())) -> countOrderedRead(node, input);
+case Limit(Sort sort, _, _, _) -> {
         operatorCount++;
         countOperator(node);
         countSubtree(sort.input(), Map.of(), Quantity.ONE);
@@ -159,7 +174,19 @@ public final class WorkCounter {
     }
   }
 
-  private void countJoin(Join join, Map<Column, Quantity> probeCounts) {
+  /** Tests whether an index holds exactly the rows of {@code input} consecutively, ordered by {@code key}. */
+private boolean isIndexOrder(PlanNode input, Column key) {
+if (!(input instanceof Filter(Scan scan, var predicate))) { return false; }
+Set<Column> fixedColumns = new HashSet<>();
+for (Expression conjunct : Expressions.splitConjuncts(predicate)) {
+if (!(conjunct instanceof Comparison(var operator, ColumnReference(var column), var value)) || Constants.hasColumns(value) || (operator != ComparisonOperator.EQUAL && !column.equals(key))) { return false; }
+fixedColumns.add(column); }
+fixedColumns.remove(key);
+return PlanProperties.listIndexPrefixes(scan, key).contains(fixedColumns); }
+
+private void countOrderedRead(PlanNode node, PlanNode input) { operatorCount++; accessShape += estimator.estimateRows(input).shape(); addIndexedRows(getRows(node), 1); }
+
+private void countJoin(Join join, Map<Column, Quantity> probeCounts) {
     boolean canSwap = join.kind() == JoinKind.INNER || join.kind() == JoinKind.SEMI;
     boolean isRightOuter =
         canSwap && getRows(join.right()).getLogValue() < getRows(join.left()).getLogValue();

@@ -1,5 +1,6 @@
 package dev.shunter.planner.graph;
 
+import dev.shunter.core.expression.Expression.Cast;
 import static dev.shunter.planner.graph.RelationSets.isSubset;
 
 import dev.shunter.core.expression.Column;
@@ -26,33 +27,21 @@ import java.util.Set;
  * @param targets the restricted expression, by relation index
  */
 public record KeyLink(Expression source, Map<Integer, Expression> targets) {
-  private static final Set<TypeKind> UNSUITABLE_KINDS =
+  static final Set<TypeKind> UNSUITABLE_KINDS =
       EnumSet.of(
           TypeKind.ARRAY, TypeKind.RECORD, TypeKind.JSON, TypeKind.UNKNOWN, TypeKind.BOOLEAN);
 
   /** Lists the links from the joined {@code sourceSet} to relations of {@code groupSet}. */
   public static List<KeyLink> listLinks(JoinGraph graph, long sourceSet, long groupSet) {
     List<KeyLink> links = new ArrayList<>();
-    Dependency detachedSource = graph.findDetached(sourceSet);
-    Dependency detachedGroup = graph.findDetached(groupSet);
-    if (detachedSource != null) {
-      if (detachedSource.kind() == JoinKind.SEMI && detachedGroup == null) {
-        addEqualityLinks(graph, detachedSource.condition(), sourceSet, groupSet, links);
-      }
-    } else if (detachedGroup != null) {
-      addEqualityLinks(graph, detachedGroup.condition(), sourceSet, groupSet, links);
-    } else {
-      for (List<Column> equivalence : graph.getEquivalences()) {
+    if (graph.findDetached(sourceSet) == null && graph.findDetached(groupSet) == null) { for (List<Column> equivalence : graph.getEquivalences()) {
         Column source = graph.findRepresentative(equivalence, sourceSet);
         Column target = graph.findRepresentative(equivalence, groupSet);
         if (source != null && target != null) {
           addLink(graph, new ColumnReference(source), new ColumnReference(target), groupSet, links);
         }
       }
-      for (Conjunct conjunct : graph.getConjuncts()) {
-        addEqualityLinks(graph, conjunct.expression(), sourceSet, groupSet, links);
-      }
-    }
+      } for (Expression condition : graph.listRequiredConditions(sourceSet, groupSet)) { addEqualityLinks(graph, condition, sourceSet, groupSet, links); }
     return links;
   }
 
@@ -60,14 +49,7 @@ public record KeyLink(Expression source, Map<Integer, Expression> targets) {
       JoinGraph graph, Expression condition, long sourceSet, long groupSet, List<KeyLink> links) {
     for (Comparison equality : listEqualities(condition)) {
       long leftSet = graph.getRelationSet(equality.left());
-      long targetSet = graph.getRelationSet(equality.right());
-      // Inside a group, removing a dependent relation's rows would pad its partners with NULLs.
-      boolean isRestrictable = targetSet == groupSet || graph.findDetached(targetSet) == null;
-      if (leftSet != 0
-          && isSubset(leftSet, sourceSet)
-          && Long.bitCount(targetSet) == 1
-          && isSubset(targetSet, groupSet)
-          && isRestrictable) {
+      if (leftSet != 0 && isSubset(leftSet, sourceSet) && graph.isRestrictable(equality.right(), groupSet)) {
         addLink(graph, equality.left(), equality.right(), groupSet, links);
       }
     }
@@ -79,7 +61,7 @@ public record KeyLink(Expression source, Map<Integer, Expression> targets) {
     if (UNSUITABLE_KINDS.contains(source.type().kind())) {
       return;
     }
-    Map<Integer, Expression> targets = new HashMap<>();
+    if (target instanceof Cast cast && KeyConversion.invertCast(cast, source) instanceof Expression key) { addLink(graph, key, cast.operand(), groupSet, links); return; } Map<Integer, Expression> targets = new HashMap<>();
     targets.put(Long.numberOfTrailingZeros(graph.getRelationSet(target)), target);
     for (List<Column> equivalence : graph.getEquivalences()) {
       if (target instanceof ColumnReference(Column column) && equivalence.contains(column)) {
@@ -95,7 +77,7 @@ public record KeyLink(Expression source, Map<Integer, Expression> targets) {
       Dependency dependency = graph.getRelations().get(index).dependency();
       if (dependency != null && !targets.containsKey(index)) {
         for (Comparison equality : listEqualities(dependency.condition())) {
-          if (targets.containsValue(equality.left())
+          if (targets.containsValue(equality.left()) && Operators.isMovable(equality)
               && graph.getRelationSet(equality.right()) == 1L << index) {
             targets.put(index, equality.right());
           }
@@ -105,13 +87,12 @@ public record KeyLink(Expression source, Map<Integer, Expression> targets) {
     links.add(new KeyLink(source, targets));
   }
 
-  /** Returns each movable equality of a condition in both orientations. */
+  /** Returns each equality of a condition in both orientations. The join evaluates its operands on all rows of its inputs. */
   private static List<Comparison> listEqualities(Expression condition) {
     List<Comparison> equalities = new ArrayList<>();
     for (Expression conjunct : Expressions.splitConjuncts(condition)) {
       if (conjunct instanceof Comparison equality
-          && equality.operator() == ComparisonOperator.EQUAL
-          && Operators.isMovable(equality)) {
+          && equality.operator() == ComparisonOperator.EQUAL && !Operators.isVolatile(equality)) {
         equalities.add(equality);
         equalities.add(new Comparison(equality.operator(), equality.right(), equality.left()));
       }

@@ -1,5 +1,8 @@
 package dev.shunter.planner.graph;
 
+import dev.shunter.sql.parameter.Constants;
+import dev.shunter.core.expression.ExpressionProperties;
+import dev.shunter.core.function.FailureMode;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.shunter.core.expression.Column;
 import dev.shunter.core.expression.ComparisonOperator;
@@ -102,10 +105,10 @@ public final class PartialAggregation {
   /**
    * Splits the aggregation in {@code operators}, or returns null if that would not be exact.
    *
-   * @param joinColumns the columns that the remaining joins read
+   * @param joinColumns the columns that the remaining joins and filters read
    * @param isNullPadded whether {@code input} is yet to be the right input of a left join
    * @param isPreserved whether the remaining joins, if any, keep every row of {@code input}
-   * @param isPushable a group key that fails this test is computed from its columns by the merge
+   * @param isPushable a group key that fails this test is computed from its parts by the merge
    */
   public static @Nullable Split splitAggregate(
       PlanNode input,
@@ -145,8 +148,7 @@ public final class PartialAggregation {
             && aggregate.keys().isEmpty()
             && aggregate.calls().stream().noneMatch(rewrite.mergeCalls::contains);
     if ((rewrite.partialKeys.isEmpty() && !isGlobal)
-        || !rewrite.partialKeys.stream()
-            .allMatch(key -> aggregate.keys().contains(key) || isExactKey(key))) {
+        || !rewrite.partialKeys.stream().allMatch(key -> (aggregate.keys().contains(key) && !joinColumns.contains(key)) || isExactKey(key))) {
       return null;
     }
     PlanNode partial =
@@ -164,9 +166,10 @@ public final class PartialAggregation {
 
   /** Grouping merges 1.0 with 1.00 and 0 with -0, which later expressions could tell apart. */
   public static boolean isExactKey(Column key) {
-    return switch (key.type().kind()) {
-      case NUMERIC -> key.type().scale() != Type.UNCONSTRAINED;
-      case REAL, DOUBLE, INTERVAL, BPCHAR, CITEXT, OPAQUE, JSON, JSONB, ARRAY, RECORD -> false;
+    return isExactType(key.type()); }
+
+private static boolean isExactType(Type type) { return switch (type.kind()) { case NUMERIC -> type.scale() != Type.UNCONSTRAINED;
+      case BPCHAR -> type.precision() != Type.UNCONSTRAINED; case REAL, DOUBLE, INTERVAL, CITEXT, OPAQUE, JSON, JSONB, ARRAY, RECORD -> false;
       default -> true;
     };
   }
@@ -327,20 +330,27 @@ public final class PartialAggregation {
       partialKeys.add(column);
       mergeInputs.put(column, new ColumnReference(column));
     } else {
-      Expressions.collectColumns(definition).stream()
-          .filter(inputColumns::contains)
-          .forEach(this::addInputKey);
-      mergeInputs.put(column, definition);
-    }
-  }
+      mergeInputs.put(column, extractKeys(definition)); } }
+
+/** Makes keys of the largest pushable parts of {@code expression}, and restates it over them. */
+private Expression extractKeys(Expression expression) {
+if (expression instanceof ColumnReference(var column)) { if (inputColumns.contains(column)) { addInputKey(column); } return expression; }
+if (canBeKey(expression)) { Column key = new Column(columnIds.getAsInt(), "key", expression.type()); partialInputs.put(key, expression); partialKeys.add(key); return new ColumnReference(key); }
+Expression truncated = TimeBuckets.truncateArgument(expression);
+boolean isCoarser = truncated != null && Expressions.getChildren(truncated).stream().anyMatch(this::canBeKey);
+return Expressions.mapChildren(truncated != null && isCoarser ? truncated : expression, this::extractKeys); }
+
+/** A part of an expression may lie in an arm of a CASE, so it must not even overflow. */
+private boolean canBeKey(Expression part) { return Constants.hasColumns(part) && isExactType(part.type()) && ExpressionProperties.getFailureMode(part) == FailureMode.NEVER && isComputableInside(part); }
 
   private void addInputKey(Column column) {
     partialInputs.put(column, new ColumnReference(column));
     partialKeys.add(column);
   }
 
-  private boolean isComputableInside(Column column) {
-    Expression definition = getDefinition(column);
+  private boolean isComputableInside(Column column) { return isComputableInside(getDefinition(column)); }
+
+private boolean isComputableInside(Expression definition) {
     return inputColumns.containsAll(Expressions.collectColumns(definition))
         && Operators.isMovable(definition)
         && isPushable.test(definition)

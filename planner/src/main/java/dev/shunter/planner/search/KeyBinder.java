@@ -1,5 +1,9 @@
 package dev.shunter.planner.search;
 
+import dev.shunter.planner.graph.Relation.Dependency;
+import dev.shunter.planner.graph.ImpliedFilter;
+import dev.shunter.core.plan.PlanNode.Join;
+import dev.shunter.core.expression.Expression.Literal;
 import static dev.shunter.planner.graph.RelationSets.isSubset;
 
 import dev.shunter.core.expression.Column;
@@ -57,14 +61,16 @@ final class KeyBinder {
   private static final double RANGE_DEVIATION = 1.5;
 
   private final SearchContext context;
-  private final JoinGraph graph;
+  private final JoinGraph graph; private final ImpliedFilterBinder filterBinder; private final Map<List<Long>, List<ImpliedFilter>> impliedFilters = new HashMap<>();
   private final Map<List<Long>, Optional<KeyLink>> links = new HashMap<>();
   private final Map<List<Long>, Integer> parameterIndexes = new HashMap<>();
 
   KeyBinder(SearchContext context, JoinGraph graph) {
     this.context = context;
-    this.graph = graph;
-  }
+    this.graph = graph; filterBinder = new ImpliedFilterBinder(context, graph); }
+
+/** Returns the filters that {@link KeyMode#RANGE} sends between two sets without a link. */
+List<ImpliedFilter> listImpliedFilters(long sourceSet, long groupSet) { return impliedFilters.computeIfAbsent(List.of(sourceSet, groupSet), _ -> ImpliedFilter.listFilters(graph, sourceSet, groupSet)); }
 
   /** Returns the link to use between two sets: the most selective, preferably to an index. */
   @Nullable KeyLink findLink(long sourceSet, long groupSet) {
@@ -154,7 +160,10 @@ final class KeyBinder {
       if ((part.relationSet() & draft.step.keySourceSet()) != 0) {
         KeyLink link = findLink(part.relationSet(), draft.step.groupSet());
         KeyMode mode = draft.step.keyMode();
-        if (link == null || (mode == KeyMode.RANGE && !hasRange(link))) {
+        if (link == null && mode == KeyMode.RANGE) {
+SharedPart shared = sharePart(draft, index);
+for (ImpliedFilter filter : listImpliedFilters(part.relationSet(), draft.step.groupSet())) { filterBinder.bindFilter(draft, filter, shared.part(), value -> selectKeys(shared, value)); boundSet |= part.relationSet(); }
+continue; } if (link == null || (mode == KeyMode.RANGE && !hasRange(link))) {
           return false;
         }
         SharedPart earliest =
@@ -227,17 +236,14 @@ final class KeyBinder {
           new Parameter(
               getParameterIndex(draft, source.relationSet(), isLower ? -1 : -2),
               link.source().type().withoutModifiers());
-      PlanNode keys = selectKeys(shared, link.source());
-      AggregateCall extreme =
-          PartialAggregation.createCall(
-              isLower ? "min" : "max", keys.columns(), null, context.allocateColumnId());
+      
       context.estimator.addKeys(bound.index(), isLower ? valueCount : null, link.source());
       context.keysByParameter.put(
           bound.index(),
           new SearchContext.Keys(
               graph,
               source.relationSet(),
-              new Aggregate(keys, List.of(), List.of(extreme)),
+              filterBinder.selectExtreme(selectKeys(shared, link.source()), isLower),
               null,
               source.readyNanos()));
       ComparisonOperator operator =
@@ -291,7 +297,9 @@ final class KeyBinder {
   }
 
   private PlanNode selectKeys(SharedPart shared, Expression source) {
-    Reference reference = createReference(shared, List.copyOf(Expressions.collectColumns(source)));
+    PlanNode reference = createReference(shared, List.copyOf(Expressions.collectColumns(source)));
+Dependency detached = graph.findDetached(shared.part().relationSet());
+if (detached != null && detached.isScalarSubquery()) { reference = new Join(detached.kind(), Nodes.ONE_ROW, reference, Literal.TRUE); }
     if (source instanceof ColumnReference) {
       return reference;
     }

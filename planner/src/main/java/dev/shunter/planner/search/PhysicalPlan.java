@@ -37,11 +37,11 @@ public final class PhysicalPlan {
   private final Work centralWork;
   private @Nullable RowBound rowBound;
 
-  PhysicalPlan(BlockPlan plan) {
+  PhysicalPlan(BlockPlan plan, Placement placement) {
     root = plan.node();
-    planId = plan.placement().getPlanId();
-    recipe = plan.placement().encodeRecipe();
-    hasPartialAggregation = plan.placement().hasPartialAggregation();
+    planId = placement.getPlanId();
+    recipe = placement.encodeRecipe();
+    hasPartialAggregation = placement.hasPartialAggregation();
     costNanos = plan.getCostNanos();
     latencyNanos = plan.readyNanos();
     List<Amount> amounts =

@@ -1,5 +1,7 @@
 package dev.shunter.planner.search;
 
+import java.util.LinkedHashMap;
+import java.util.Map;
 import dev.shunter.core.concurrent.PlanningBudget;
 import dev.shunter.core.connector.Connector;
 import dev.shunter.core.error.SqlException;
@@ -38,16 +40,15 @@ public final class PlanSearch {
   public List<Placement> findPlacements(Preference preference, long samplingSeed, int count) {
     return PlanningBudget.runPlanning(
         () -> {
-          SearchContext context =
-              new SearchContext(
-                  query,
-                  classKey,
-                  valuation.withSamplingSeed(samplingSeed),
-                  pushdowns,
-                  preference,
-                  false);
-          return new BlockSearch(context, createBuilder(context))
-              .findPlans(count).stream().map(BlockPlan::placement).toList();
+          Valuation sampled = valuation.withSamplingSeed(samplingSeed);
+Map<Placement, Double> ranks = new LinkedHashMap<>();
+boolean hasPerRowForm = query.perRowPlan() != null && (preference.isCostBased() || preference.isRandom());
+for (boolean isPerRow : hasPerRowForm ? List.of(false, true) : List.of(false)) {
+LogicalQuery form = query.selectForm(isPerRow);
+SearchContext context = new SearchContext(form, classKey, sampled, pushdowns, preference, false);
+for (BlockPlan plan : new BlockSearch(context, createBuilder(context, form)).findPlans(count)) {
+ranks.put(new Placement(plan.placement().steps(), isPerRow), plan.penalty() + plan.getCostNanos() + (isPerRow ? preference.getPerRowPenalty(plan) : 0)); } }
+return ranks.entrySet().stream().sorted(Map.Entry.comparingByValue()).limit(count).map(Map.Entry::getKey).toList();
         });
   }
 
@@ -57,11 +58,9 @@ public final class PlanSearch {
   }
 
   private @Nullable PhysicalPlan rebuildPlan(Placement placement) {
-    SearchContext context =
-        new SearchContext(
-            query, classKey, valuation, pushdowns, Preference.create(Policy.Kind.LEARNED), true);
-    BlockPlan plan = createBuilder(context).rebuildPlan(placement);
-    return plan == null ? null : new PhysicalPlan(plan);
+    if (placement.isPerRow() && query.perRowPlan() == null) { return null; } LogicalQuery form = query.selectForm(placement.isPerRow()); SearchContext context = new SearchContext(form, classKey, valuation, pushdowns, Preference.create(Policy.Kind.LEARNED), true);
+    BlockPlan plan = createBuilder(context, form).rebuildPlan(placement);
+    return plan == null ? null : new PhysicalPlan(plan, new Placement(plan.placement().steps(), placement.isPerRow()));
   }
 
   /** Returns the best plan under a preference. */
@@ -79,7 +78,7 @@ public final class PlanSearch {
     throw new SqlException(SqlState.INTERNAL_ERROR, "the search found no valid placement");
   }
 
-  private BlockBuilder createBuilder(SearchContext context) {
-    return new BlockBuilder(context, Block.parse(query.plan()), true);
+  private static BlockBuilder createBuilder(SearchContext context, LogicalQuery form) {
+    return new BlockBuilder(context, Block.parse(form.plan()), true);
   }
 }

@@ -1,5 +1,8 @@
 package dev.shunter.planner.search;
 
+import dev.shunter.core.plan.PlanNode.Join;
+import dev.shunter.sql.algebra.PlanExpressions;
+import dev.shunter.sql.algebra.Predicates;
 import dev.shunter.core.connector.PreparedFragment;
 import dev.shunter.core.expression.Column;
 import dev.shunter.core.expression.Expression;
@@ -158,9 +161,7 @@ final class StatementBuilder {
     if (step.reduction() == Reduction.NONE && step.operatorCount() == 0) {
       return joins;
     }
-    if (!residualConjuncts.isEmpty()) {
-      return null;
-    }
+    if (!residualConjuncts.isEmpty() && step.reduction() != Reduction.PARTIAL_AGGREGATION) { return null; }
     if (step.reduction() != Reduction.NONE
         && (step.operatorCount() > 0
             || (draft.parent.isReduced() && step.reduction().isBlockOperator()))) {
@@ -202,14 +203,14 @@ final class StatementBuilder {
     if (detached != null && detached.kind() != JoinKind.LEFT) {
       return null;
     }
-    PartialAggregation.Split split =
+    // A filter that stays in Shunter applies to the groups.
+Set<Column> keyColumns = PlanExpressions.collectColumns(residualConjuncts); keyColumns.addAll(graph.getJoinColumns(relationSet)); PartialAggregation.Split split =
         PartialAggregation.splitAggregate(
             joins,
-            draft.operators,
-            graph.getJoinColumns(relationSet),
+            draft.operators, keyColumns,
             detached != null,
             graph.preservesRows(relationSet),
-            context.pushdowns.getRestrictions().getPushdownLevel(backend)::allowsExpression,
+            value -> context.pushdowns.supportsValue(backend, joins, value),
             context::allocateColumnId);
     if (split == null) {
       return null;
@@ -314,14 +315,23 @@ final class StatementBuilder {
     draft.penalty +=
         context.preference.getStepPenalty(
             step, draft.parent.readSet() == 0, Math.max(rows.getValue(), inputCount), isAvoided);
-    PlanNode result = Operators.addFilter(remote, residualConjuncts);
+    if (context.preference.pushesByRule() && relationSet != graph.getFullSet()) { draft.penalty += Preference.getProductPenalty(countProducts(fragment)); } PlanNode result = Operators.addFilter(remote, residualConjuncts);
     if (!residualConjuncts.isEmpty()) {
       context.trackRows(result, draft.annotations);
     }
     return new Part(relationSet, result, startNanos + nanos);
   }
 
-  /** Steps that differ only in the sources of their inputs are taken to split alike. */
+  /** Counts the joins that match on no indexed column and are expected to return more rows than they read. */
+private int countProducts(PlanNode node) {
+int count = Plans.getChildren(node).stream().mapToInt(this::countProducts).sum();
+return node instanceof Join join && Expressions.splitConjuncts(join.condition()).stream().noneMatch(this::isIndexedEquality)
+&& context.getRows(join).getValue() > context.getRows(join.left()).getValue() + context.getRows(join.right()).getValue() ? count + 1 : count; }
+
+private boolean isIndexedEquality(Expression conjunct) {
+return Predicates.isJoinEquality(conjunct) && Expressions.getChildren(conjunct).stream().map(context.estimator.getColumns()::findOrigin).anyMatch(origin -> origin != null && origin.isIndexed()); }
+
+/** Steps that differ only in the sources of their inputs are taken to split alike. */
   private boolean isSplittable(Remote remote) {
     List<Object> kind =
         List.of(
@@ -342,8 +352,7 @@ final class StatementBuilder {
           fragment,
           node -> {
             if (node instanceof Filter filter) {
-              Expressions.splitConjuncts(filter.predicate())
-                  .forEach(each -> parameterIndexes.add(context.estimator.findKeyParameter(each)));
+              Expressions.visitAll(filter.predicate(), each -> parameterIndexes.add(context.estimator.findKeyParameter(each)));
             }
           });
     }

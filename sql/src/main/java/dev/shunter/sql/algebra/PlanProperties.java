@@ -1,5 +1,6 @@
 package dev.shunter.sql.algebra;
 
+import java.util.ArrayList;
 import dev.shunter.core.expression.Column;
 import dev.shunter.core.expression.Expression;
 import dev.shunter.core.expression.Expression.ColumnReference;
@@ -193,4 +194,13 @@ public final class PlanProperties {
   public static boolean isOrderSensitive(AggregateCall call) {
     return ORDER_SENSITIVE_AGGREGATES.contains(call.function().getName());
   }
+
+
+/** Returns, for each index of {@code scan} that includes {@code key} after scanned columns only, those columns. */
+public static List<Set<Column>> listIndexPrefixes(Scan scan, Column key) {
+List<Set<Column>> prefixes = new ArrayList<>();
+for (List<Integer> path : Nodes.concatenate(scan.table().accessPaths(), List.of(scan.table().primaryKey()))) {
+List<Column> columns = path.stream().takeWhile(scan.columnIndexes()::contains).map(index -> scan.columns().get(scan.columnIndexes().indexOf(index))).toList();
+if (columns.contains(key)) { prefixes.add(Set.copyOf(columns.subList(0, columns.indexOf(key)))); } }
+return prefixes; }
 }

@@ -1,5 +1,6 @@
 package dev.shunter.sql.rewrite;
 
+import org.jspecify.annotations.Nullable;
 import dev.shunter.core.plan.PlanNode;
 import dev.shunter.core.plan.Plans;
 import dev.shunter.sql.Laziness;
@@ -25,14 +26,21 @@ import dev.shunter.sql.lexer.SqlLimit;
  * <p>Joins keep the order of the text; their order and placement are the planner's decisions.
  */
 public final class PlanNormalizer {
-  private PlanNormalizer() {}
+  /**
+ * Two equivalent plans, between which the planner chooses.
+ *
+ * @param perRowPlan searches an index for each outer row of a subquery; null if no subquery allows that
+ */
+public record NormalForms(PlanNode plan, @Nullable PlanNode perRowPlan) {}
+
+private PlanNormalizer() {}
 
   /**
-   * Returns a normalized plan with the output columns of {@code bound}.
+   * Returns normalized plans with the output columns of {@code bound}.
    *
    * @param hasFixedOffset whether the session's time zone has the same offset at all times
    */
-  public static PlanNode normalizePlan(
+  public static NormalForms normalizePlan(
       PlanNode bound, PlanFactory factory, boolean hasFixedOffset) {
     PlanNode plan = ConstantHoister.hoistConstants(bound, factory.getParameters());
     if (factory.getLaziness() == Laziness.OVERFLOWS) {
@@ -47,7 +55,9 @@ public final class PlanNormalizer {
     plan = FilterPushdown.pushFilters(JoinSimplifier.simplifyJoins(plan));
     plan = ScalarSubqueryLifter.liftSubqueries(JoinSimplifier.createAntiJoins(plan, factory));
     plan = LimitPushdown.pushLimits(plan, factory);
-    plan = liftExpressions(Decorrelator.decorrelate(plan, factory), factory);
+    return new NormalForms(finishPlan(Decorrelator.decorrelate(plan, factory, false), factory, hasFixedOffset), Decorrelator.hasIndexSearch(plan) ? finishPlan(Decorrelator.decorrelate(plan, factory, true), factory, hasFixedOffset) : null); }
+
+private static PlanNode finishPlan(PlanNode decorrelated, PlanFactory factory, boolean hasFixedOffset) { PlanNode plan = liftExpressions(decorrelated, factory);
     plan = CastUnwrapper.unwrapCasts(JoinSimplifier.simplifyJoins(plan), factory, hasFixedOffset);
     plan = FilterPushdown.pushFilters(ProjectionLifter.liftProjections(plan));
     plan = WindowTopN.limitWindows(plan, factory.getParameters());

@@ -1,0 +1,60 @@
+package dev.shunter.planner;
+
+import org.junit.jupiter.api.DynamicTest;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestFactory;
+import dev.shunter.core.type.Type;
+import static org.assertj.core.api.Assertions.assertThat;
+import java.util.stream.Gatherers;
+/** Each query would move a table of 400 million rows without the technique that its case names. */
+class PlanSpaceTest {
+  /** Groups of three lines: a policy and a name, a query, and the summary of its plan. */
+  private static final String CASES = """
+      learned sends keys for each arm of a disjunction
+      select * from b.small s left join a.large l on s.id = l.id or s.parent = l.parent
+      Keys+large small
+      learned sends a scalar aggregate as a bound
+      select * from a.large where day > (select max(day) - 7 from files.marks)
+      large+Range marks
+      learned sends a scalar subquery as a bound
+      select * from a.large where id >= (select id from files.marks)
+      large+Range marks
+      learned sends the bounds of intervals
+      select * from a.large l join b.small s on l.id between s.id and s.parent
+      large+Range small
+      learned searches an index for each outer row
+      select * from b.small s, lateral (select * from a.large l where l.id <= s.parent order by l.id desc limit 1) n
+      large+Limit small
+      learned searches an index for a correlated maximum
+      select (select max(id) from a.large l where l.id < s.parent) from b.small s
+      Aggregate+large small
+      learned sends keys that can fail
+      select * from b.small s join a.large l on l.id = s.kind::bigint
+      Keys+large small
+      push declines a join that is nearly a cross product
+      select 1 from b.small s, a.large x, a.large y where s.id = x.id and s.parent = y.id and x.kind = y.kind
+      large large small
+      bind declines a join without an equality
+      select 1 from b.small s, a.large x, a.large y where s.id = x.id and s.parent = y.id and x.kind <> y.kind
+      Keys+large Keys+large small
+      """;
+
+  private final PlannerFixture fixture = new PlannerFixture();
+
+  PlanSpaceTest() { fixture.addTable("a", "large", 400_000_000, 40_000_000); fixture.addTable("b", "small", 200, 100); fixture.addTable("files", "marks", 1, 1); }
+
+  @TestFactory
+  List<DynamicTest> choosesPlans() {
+    return CASES.lines().gather(Gatherers.windowFixed(3)).map(lines -> DynamicTest.dynamicTest(lines.getFirst(), () ->
+      assertThat(PlannerFixture.summarizePlan(fixture.choosePlan(lines.get(1), lines.getFirst().split(" ", 2)[0]).plan())).as(lines.getFirst()).isEqualTo(lines.getLast()))).toList();
+  }
+
+  @Test
+  void convertsKeysToTheTypeOfTheColumn() {
+    for (String condition : List.of("l.id = s.amount", "l.id::text = s.kind")) {
+      assertThat(fixture.choosePlan("select * from b.small s join a.large l on " + condition, "learned").plan().getStatements())
+        .flatMap(statement -> statement.remote().keySets()).map(keys -> keys.source().columns().getFirst().type()).containsExactly(Type.BIGINT);
+    }
+  }
+}

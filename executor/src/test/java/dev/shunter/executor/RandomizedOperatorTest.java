@@ -87,7 +87,7 @@ List<Expression> arms = new ArrayList<>();
 for (int count = random.nextInt(1, 4); count > 0; count--) {
 int lowerIndex = random.nextInt(RandomTable.TYPES.size());
 int upperIndex = random.nextBoolean() ? lowerIndex : random.nextInt(RandomTable.TYPES.size());
-Expression range = new Expression.And(List.of(new Comparison(ComparisonOperator.GREATER_OR_EQUAL, referTo(left.remote(), lowerIndex), referTo(right.remote(), lowerIndex)), new Comparison(ComparisonOperator.LESS_OR_EQUAL, referTo(left.remote(), upperIndex), referTo(right.remote(), upperIndex))));
+Comparison upper = new Comparison(ComparisonOperator.GREATER, referTo(left.remote(), upperIndex), referTo(right.remote(), upperIndex)); Expression range = new Expression.And(List.of(new Comparison(ComparisonOperator.GREATER_OR_EQUAL, referTo(left.remote(), lowerIndex), referTo(right.remote(), lowerIndex)), random.nextBoolean() ? new Comparison(ComparisonOperator.LESS_OR_EQUAL, upper.left(), upper.right()) : new Comparison(ComparisonOperator.DISTINCT, upper, Literal.TRUE)));
 arms.add(random.nextBoolean() ? range : createCondition(left, right, 1)); }
 Mark mark = kind == JoinKind.MARK ? new Mark(builder.createColumn(Type.BOOLEAN), Literal.TRUE) : null;
 Join join = new Join(kind, left.remote(), right.remote(), new Expression.Or(arms), mark);

@@ -73,6 +73,9 @@ class NormalFormTest {
       decorrelates an inequality with a domain join
       select (select max(due) from orders where customer < c.id) from customers c
       Project(LEFT(customers[id], Aggregate(INNER(Aggregate(customers[id]), orders[customer, due]))))
+      joins the nearest row by a range
+      select (select max(id) from orders where id < c.id) from customers c
+      Project(LEFT(customers[id], Window(Project(Filter[id IS NOT NULL](orders[id])))))
       evaluates a volatile subquery for each row
       select (select count(*) from orders where customer = c.id and random() < 0.5) from customers c
       Project(Apply(customers[id], Aggregate(Filter[(customer = $) AND (random() < $)](orders[customer]))))

@@ -28,8 +28,8 @@ record JoinBranch(JoinKeys keys, List<Bound> bounds, @Nullable PairPredicate res
   /** Each branch has an index, and tests the arms before its own. */
   private static final int MAXIMUM_ARM_COUNT = 16;
 
-  /** The condition {@code left <= right} if {@code isLeftLower}, and otherwise {@code left >= right}. */
-  record Bound(CompiledExpression left, CompiledExpression right, Type type, boolean isLeftLower) {
+  /** The condition {@code left <= right} if {@code isLeftLower}, and otherwise {@code left >= right}. With {@code acceptsNull}, a NULL operand satisfies it. */
+  record Bound(CompiledExpression left, CompiledExpression right, Type type, boolean isLeftLower, boolean acceptsNull) {
     Vector evaluateOperand(Side side, Batch batch, EvaluationContext context) { return (side == Side.LEFT ? left : right).evaluate(batch, context); }
   }
 
@@ -56,11 +56,12 @@ record JoinBranch(JoinKeys keys, List<Bound> bounds, @Nullable PairPredicate res
   private static JoinBranch compileBranch(JoinKeys keys, List<Expression> conjuncts, List<Column> left, List<Column> right) {
     List<Bound> bounds = new ArrayList<>();
     for (Expression conjunct : conjuncts) {
-      Comparison comparison = JoinKeys.orientComparison(conjunct, left, right);
+      Comparison negation = conjunct instanceof Comparison(var test, Comparison(var operator, var first, var second), var truth) && test == ComparisonOperator.DISTINCT && truth.equals(Literal.TRUE) ? new Comparison(operator.negate(), first, second) : null;
+Comparison comparison = JoinKeys.orientComparison(negation == null ? conjunct : negation, left, right);
       if (comparison == null || !isMovable(comparison)) { continue; }
       Boolean isLeftLower = switch (comparison.operator()) { case LESS, LESS_OR_EQUAL -> true; case GREATER, GREATER_OR_EQUAL -> false; default -> null; };
       if (isLeftLower != null && bounds.stream().noneMatch(bound -> bound.isLeftLower == isLeftLower)) {
-        bounds.add(new Bound(ExpressionCompiler.compile(comparison.left(), left), ExpressionCompiler.compile(comparison.right(), right), comparison.left().type(), isLeftLower));
+        bounds.add(new Bound(ExpressionCompiler.compile(comparison.left(), left), ExpressionCompiler.compile(comparison.right(), right), comparison.left().type(), isLeftLower, negation != null));
       }
     }
     return new JoinBranch(keys, bounds, PairPredicate.compile(Expressions.combineConjuncts(conjuncts), left, right));

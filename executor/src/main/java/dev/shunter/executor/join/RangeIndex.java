@@ -31,7 +31,7 @@ final class RangeIndex {
     probeSide = side.getOpposite();
     operands = evaluateOperands(side, rows, context);
     for (JoinBranch.Bound bound : bounds) {
-      orders.add(new SortColumn(orders.size(), bound.type(), ValueOrdering.getComparator(bound.type()), bound.isLeftLower() != (side == Side.LEFT), false));
+      orders.add(new SortColumn(orders.size(), bound.type(), ValueOrdering.getComparator(bound.type()), bound.isLeftLower() != (side == Side.LEFT), bound.acceptsNull()));
     }
     int[] sortedRows = index.arrangeByKey(new RowOrdering(orders.subList(0, 1)).sortRows(operands));
     leafCount = sortedRows.length;
@@ -49,7 +49,7 @@ final class RangeIndex {
 
   /** Visits the candidates of {@code probeRow} from position {@code start} to {@code end}, while {@code visitor} returns true. */
   void visitRows(Batch probeOperands, int probeRow, int start, int end, IntPredicate visitor) {
-    if (probeOperands.getColumn(0).isNull(probeRow) || probeOperands.columns().getLast().isNull(probeRow)) { return; }
+    
     int prefixEnd = start;
     for (int high = end; prefixEnd < high; ) {
       int middle = (prefixEnd + high) >>> 1;
@@ -65,8 +65,7 @@ final class RangeIndex {
     return node >= leafCount ? visitor.test(tree[node]) : visitSubtree(2 * node, probeOperands, probeRow, visitor) && visitSubtree(2 * node + 1, probeOperands, probeRow, visitor);
   }
 
-  private boolean satisfiesBound(int index, int row, Batch probeOperands, int probeRow) {
-    return orders.get(index).compareValues(operands.getColumn(index), row, probeOperands.getColumn(index), probeRow) <= 0;
+  private boolean satisfiesBound(int index, int row, Batch probeOperands, int probeRow) { return probeOperands.getColumn(index).isNull(probeRow) ? bounds.get(index).acceptsNull() : orders.get(index).compareValues(operands.getColumn(index), row, probeOperands.getColumn(index), probeRow) <= 0;
   }
 
   private Batch evaluateOperands(Side side, Batch rows, EvaluationContext context) {

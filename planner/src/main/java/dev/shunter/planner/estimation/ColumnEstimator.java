@@ -1,5 +1,7 @@
 package dev.shunter.planner.estimation;
 
+import dev.shunter.core.plan.PlanNode.Window;
+import dev.shunter.core.plan.WindowCall;
 import dev.shunter.sql.parameter.Constants;
 import java.util.UUID;
 import dev.shunter.core.catalog.Table;
@@ -52,7 +54,7 @@ public final class ColumnEstimator {
   private final Map<Column, Quantity> filteredDistinctCounts = new HashMap<>();
   private final Set<Column> restrictedColumns = new HashSet<>();
   private final Map<Column, Long> filterShapes = new HashMap<>();
-  private final Map<Table, Quantity> tableSizes = new HashMap<>();
+  private final Map<Column, Quantity> partitionSizes = new HashMap<>(); private final Map<Table, Quantity> tableSizes = new HashMap<>();
 
   ColumnEstimator(Valuation valuation) {
     this.valuation = valuation;
@@ -97,7 +99,15 @@ public final class ColumnEstimator {
     }
   }
 
-  void addComputed(Column column, Expression expression) {
+  void addWindow(Window window, Quantity rowCount) {
+Quantity partitionCount = Quantity.ONE;
+for (Column key : window.partitionKeys()) { partitionCount = Quantity.getMaximum(partitionCount, getDistinctCount(new ColumnReference(key))); }
+for (WindowCall call : window.calls()) { if (call.name().equals("lead")) { partitionSizes.putIfAbsent(call.output(), Quantity.getMaximum(Quantity.ONE, rowCount.divide(partitionCount)).freezeFactors()); } } }
+
+/** Returns the size of the window's partitions if {@code column} is a result of {@code lead}. */
+@Nullable Quantity findRowsPerPartition(Column column) { return partitionSizes.get(column); }
+
+void addComputed(Column column, Expression expression) {
     if (!facts.containsKey(column)) {
       facts.put(
           column,

@@ -25,8 +25,10 @@ import java.util.stream.DoubleStream;
 final class ImpliedFilterBinder {
   private static final double SELECTIVITY_DEVIATION = 2.5;
 
-  /** The prior share of rows within a bound from one row, and within the extreme of several. */
-  private static final double SCALAR_SELECTIVITY = 0.25;
+  /** The prior share of rows within a bound from one row. It errs low: a running query is planned again if it meets too many rows, whereas a high guess forgoes the bound or the index. */
+private static final double SCALAR_SELECTIVITY = 0.04;
+
+/** The same for the extreme of several rows. */
   private static final double EXTREME_SELECTIVITY = 0.5;
 
   private final SearchContext context;

@@ -1,5 +1,8 @@
 package dev.shunter.sql.rewrite;
 
+import dev.shunter.core.plan.AggregateCall;
+import dev.shunter.sql.parameter.Constants;
+import dev.shunter.core.plan.SortKey;
 import dev.shunter.core.expression.Column;
 import dev.shunter.core.expression.Expression;
 import dev.shunter.core.expression.Expression.ColumnReference;
@@ -50,6 +53,7 @@ final class CorrelationPuller {
   @Nullable PlanNode rewriteJoin(Join join) {
     if (join.right() instanceof Aggregate aggregate && aggregate.keys().isEmpty()) {
       // The decorrelator has made this join an inner join without a condition.
+if (joinNearestValue(join.left(), aggregate) instanceof PlanNode nearest) { return nearest; }
       Pulled groups =
           pullThroughGroups(
               aggregate.input(), (input, keys) -> new Aggregate(input, keys, aggregate.calls()));
@@ -102,6 +106,7 @@ final class CorrelationPuller {
               window.input(), (input, keys) -> PerGroupOperators.addGroupKeys(node, input, keys));
       case Limit limit -> {
         OrderedPlan ordered = OrderedPlan.exposeOrder(limit.input());
+if (!ordered.keys().isEmpty() && limit.tieKeys().isEmpty() && Constants.isNullLiteral(limit.offset()) && Constants.isValue(limit.count()) && pullNearestRows(ordered.plan(), ordered.keys(), limit.count()) instanceof Pulled nearest) { yield nearest; }
         yield pullThroughGroups(
             ordered.plan(),
             (input, keys) ->
@@ -111,7 +116,21 @@ final class CorrelationPuller {
     };
   }
 
-  private @Nullable Pulled pullThroughInnerJoin(Join join) {
+  private @Nullable Pulled pullNearestRows(PlanNode input, List<SortKey> ordering, Expression count) {
+Pulled pulled = pull(input);
+NearestRows nearest = pulled == null ? null : NearestRows.tryCreate(pulled.plan(), pulled.conjuncts(), ordering, count, factory);
+return nearest == null ? null : new Pulled(nearest.plan(), nearest.conjuncts()); }
+
+/** Joins {@code max(x) WHERE x <= outer}, or its mirror image, as the x of the nearest row. */
+private @Nullable PlanNode joinNearestValue(PlanNode left, Aggregate aggregate) {
+if (aggregate.calls().size() != 1 || !Nodes.isExtremum(aggregate.calls().getFirst())) { return null; }
+AggregateCall call = aggregate.calls().getFirst();
+Column value = call.arguments().getFirst();
+boolean isMaximum = call.function().getName().equals("max");
+Pulled nearest = pullNearestRows(aggregate.input(), List.of(new SortKey(value, isMaximum, isMaximum)), Constants.createBigint(1));
+return nearest == null ? null : Nodes.addColumns(new Join(JoinKind.LEFT, left, nearest.plan(), Predicates.combineSafeFirst(nearest.conjuncts())), List.of(new Assignment(call.output(), PlanFactory.convertType(new ColumnReference(value), call.output().type())))); }
+
+private @Nullable Pulled pullThroughInnerJoin(Join join) {
     Pulled left = pull(join.left());
     Pulled right = pull(join.right());
     if (left == null || right == null) {

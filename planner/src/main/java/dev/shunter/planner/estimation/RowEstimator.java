@@ -177,7 +177,7 @@ private RowEstimate computeEstimate(PlanNode node) {
         yield deriveEstimate(node, input.withRows(rows.freezeFactors()));
       }
       case Sort sort -> deriveEstimate(node, estimateRows(sort.input()));
-      case Window window -> deriveEstimate(node, estimateRows(window.input()));
+      case Window window -> { RowEstimate input = estimateRows(window.input()); columns.addWindow(window, input.unkeyedRows()); yield deriveEstimate(node, input); }
       case Expand expand -> scaleByUnknown(node, estimateRows(expand.input()), 20);
       case Apply apply -> { estimateRows(apply.right());
         yield scaleByUnknown(node, estimateRows(apply.left()), 1);

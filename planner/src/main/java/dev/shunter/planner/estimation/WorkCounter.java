@@ -206,6 +206,10 @@ private void countJoin(Join join, Map<Column, Quantity> probeCounts) {
       add(WorkFeature.JOINED_ROW, getRows(outer), 1);
       add(WorkFeature.JOINED_ROW, getRows(join), 1);
       add(WorkFeature.JOIN_SCANNED_ROW, getRows(inner), 1);
+if (equalities.size() < Expressions.splitConjuncts(join.condition()).size()) {
+// An engine tests the other conjuncts on every pair that satisfies the equalities.
+Join pairs = new Join(JoinKind.INNER, outer, inner, Expressions.combineConjuncts(List.copyOf(equalities)));
+add(WorkFeature.JOINED_ROW, getRows(pairs), NESTED_LOOP_WEIGHT); }
     }
     countSubtree(outer, probeCounts, Quantity.ONE);
     countSubtree(inner, innerProbeCounts, Quantity.ONE);

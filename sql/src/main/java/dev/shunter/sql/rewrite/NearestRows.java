@@ -49,7 +49,7 @@ record NearestRows(PlanNode plan, List<Expression> conjuncts) {
     WindowCall next = factory.createLead(key.column(), distance);
     List<SortKey> reversed = ordering.stream().map(each -> new SortKey(each.column(), !each.isDescending(), !each.isNullsFirst())).toList();
     Expression isNextInside = new Comparison(bounds.getFirst().operator(), new ColumnReference(next.output()), bounds.getFirst().right());
-    return new NearestRows(new Window(rows, Nodes.removeDuplicates(groupKeys), reversed, List.of(next)), Nodes.concatenate(correlated, List.of(Predicates.createIsNotTrue(isNextInside))));
+    return new NearestRows(new Window(rows, Nodes.removeDuplicates(groupKeys), reversed, List.of(next)), Nodes.concatenate(List.of(Predicates.createIsNotTrue(isNextInside)), correlated));
   }
 
   /** Converts a limit to an offset of {@code lead}, whose result for NULL keeps every row. */

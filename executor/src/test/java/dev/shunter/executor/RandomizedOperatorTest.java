@@ -80,26 +80,64 @@ class RandomizedOperatorTest {
     assertJoinResult(join, join, left, right);
   }
 
-  @RepeatedTest(300) void joinsOnDisjunctionsAndRangesLikeNestedLoops() {
-RandomTable left = RandomTable.create(builder, random, "a", 150); RandomTable right = RandomTable.create(builder, random, "b", 150);
-JoinKind kind = pickOne(List.of(JoinKind.values()));
-List<Expression> arms = new ArrayList<>();
-for (int count = random.nextInt(1, 4); count > 0; count--) {
-int lowerIndex = random.nextInt(RandomTable.TYPES.size());
-int upperIndex = random.nextBoolean() ? lowerIndex : random.nextInt(RandomTable.TYPES.size());
-Comparison upper = new Comparison(ComparisonOperator.GREATER, referTo(left.remote(), upperIndex), referTo(right.remote(), upperIndex)); Expression range = new Expression.And(List.of(new Comparison(ComparisonOperator.GREATER_OR_EQUAL, referTo(left.remote(), lowerIndex), referTo(right.remote(), lowerIndex)), random.nextBoolean() ? new Comparison(ComparisonOperator.LESS_OR_EQUAL, upper.left(), upper.right()) : new Comparison(ComparisonOperator.DISTINCT, upper, Literal.TRUE)));
-arms.add(random.nextBoolean() ? range : createCondition(left, right, 1)); }
-Mark mark = kind == JoinKind.MARK ? new Mark(builder.createColumn(Type.BOOLEAN), Literal.TRUE) : null;
-Join join = new Join(kind, left.remote(), right.remote(), new Expression.Or(arms), mark);
-assertJoinResult(join, join, left, right); }
+  @RepeatedTest(300)
+  void joinsOnDisjunctionsAndRangesLikeNestedLoops() {
+    RandomTable left = RandomTable.create(builder, random, "a", 150);
+    RandomTable right = RandomTable.create(builder, random, "b", 150);
+    JoinKind kind = pickOne(List.of(JoinKind.values()));
+    List<Expression> arms = new ArrayList<>();
+    for (int count = random.nextInt(1, 4); count > 0; count--) {
+      int lowerIndex = random.nextInt(RandomTable.TYPES.size());
+      int upperIndex = random.nextBoolean() ? lowerIndex : random.nextInt(RandomTable.TYPES.size());
+      Comparison upper =
+          new Comparison(
+              ComparisonOperator.GREATER,
+              referTo(left.remote(), upperIndex),
+              referTo(right.remote(), upperIndex));
+      Expression range =
+          new Expression.And(
+              List.of(
+                  new Comparison(
+                      ComparisonOperator.GREATER_OR_EQUAL,
+                      referTo(left.remote(), lowerIndex),
+                      referTo(right.remote(), lowerIndex)),
+                  random.nextBoolean()
+                      ? new Comparison(
+                          ComparisonOperator.LESS_OR_EQUAL, upper.left(), upper.right())
+                      : new Comparison(ComparisonOperator.DISTINCT, upper, Literal.TRUE)));
+      arms.add(random.nextBoolean() ? range : createCondition(left, right, 1));
+    }
+    Mark mark =
+        kind == JoinKind.MARK ? new Mark(builder.createColumn(Type.BOOLEAN), Literal.TRUE) : null;
+    Join join = new Join(kind, left.remote(), right.remote(), new Expression.Or(arms), mark);
+    assertJoinResult(join, join, left, right);
+  }
 
-@RepeatedTest(150) void marksLikeAnUncorrelatedIn() {
-RandomTable left = RandomTable.create(builder, random, "a", 150); RandomTable right = RandomTable.create(builder, random, "b", 150);
-List<Expression> equalities = random.ints(random.nextInt(1, 3), 0, RandomTable.TYPES.size()).<Expression>mapToObj(index -> new Comparison(ComparisonOperator.EQUAL, referTo(left.remote(), index), referTo(right.remote(), index))).toList();
-Join join = new Join(JoinKind.MARK, left.remote(), right.remote(), Literal.TRUE, new Mark(builder.createColumn(Type.BOOLEAN), Expressions.combineConjuncts(equalities)));
-assertJoinResult(join, join, left, right); }
+  @RepeatedTest(150)
+  void marksLikeAnUncorrelatedIn() {
+    RandomTable left = RandomTable.create(builder, random, "a", 150);
+    RandomTable right = RandomTable.create(builder, random, "b", 150);
+    List<Expression> equalities =
+        random
+            .ints(random.nextInt(1, 3), 0, RandomTable.TYPES.size())
+            .<Expression>mapToObj(
+                index ->
+                    new Comparison(
+                        ComparisonOperator.EQUAL,
+                        referTo(left.remote(), index),
+                        referTo(right.remote(), index)))
+            .toList();
+    Join join =
+        new Join(
+            JoinKind.MARK,
+            left.remote(),
+            right.remote(),
+            Literal.TRUE,
+            new Mark(builder.createColumn(Type.BOOLEAN), Expressions.combineConjuncts(equalities)));
+    assertJoinResult(join, join, left, right);
+  }
 
-@RepeatedTest(100)
+  @RepeatedTest(100)
   void appliesLikeAJoin() {
     RandomTable left = RandomTable.create(builder, random, "a", 60);
     RandomTable right = RandomTable.create(builder, random, "b", 60);

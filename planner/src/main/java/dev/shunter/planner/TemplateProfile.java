@@ -40,7 +40,8 @@ final class TemplateProfile {
   TemplateProfile(QueryTemplate template, long templateId) {
     query =
         new LogicalQuery(
-            template.getPlan(), template.getPerRowPlan(),
+            template.getPlan(),
+            template.getPerRowPlan(),
             template.getParameterCount(),
             template.getColumnCount(),
             template.getTables());

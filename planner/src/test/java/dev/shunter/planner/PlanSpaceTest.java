@@ -1,16 +1,19 @@
 package dev.shunter.planner;
 
-import org.junit.jupiter.api.DynamicTest;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.shunter.core.type.Type;
 import java.util.List;
+import java.util.stream.Gatherers;
+import org.junit.jupiter.api.DynamicTest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestFactory;
-import dev.shunter.core.type.Type;
-import static org.assertj.core.api.Assertions.assertThat;
-import java.util.stream.Gatherers;
+
 /** Each query would move a table of 400 million rows without the technique that its case names. */
 class PlanSpaceTest {
   /** Groups of three lines: a policy and a name, a query, and the summary of its plan. */
-  private static final String CASES = """
+  private static final String CASES =
+      """
       learned sends keys for each arm of a disjunction
       select * from b.small s left join a.large l on s.id = l.id or s.parent = l.parent
       Keys+large small
@@ -42,19 +45,43 @@ class PlanSpaceTest {
 
   private final PlannerFixture fixture = new PlannerFixture();
 
-  PlanSpaceTest() { fixture.addTable("a", "large", 400_000_000, 40_000_000); fixture.addTable("b", "small", 200, 100); fixture.addTable("files", "marks", 1, 1); }
+  PlanSpaceTest() {
+    fixture.addTable("a", "large", 400_000_000, 40_000_000);
+    fixture.addTable("b", "small", 200, 100);
+    fixture.addTable("files", "marks", 1, 1);
+  }
 
   @TestFactory
   List<DynamicTest> choosesPlans() {
-    return CASES.lines().gather(Gatherers.windowFixed(3)).map(lines -> DynamicTest.dynamicTest(lines.getFirst(), () ->
-      assertThat(PlannerFixture.summarizePlan(fixture.choosePlan(lines.get(1), lines.getFirst().split(" ", 2)[0]).plan())).as(lines.getFirst()).isEqualTo(lines.getLast()))).toList();
+    return CASES
+        .lines()
+        .gather(Gatherers.windowFixed(3))
+        .map(
+            lines ->
+                DynamicTest.dynamicTest(
+                    lines.getFirst(),
+                    () ->
+                        assertThat(
+                                PlannerFixture.summarizePlan(
+                                    fixture
+                                        .choosePlan(lines.get(1), lines.getFirst().split(" ", 2)[0])
+                                        .plan()))
+                            .as(lines.getFirst())
+                            .isEqualTo(lines.getLast())))
+        .toList();
   }
 
   @Test
   void convertsKeysToTheTypeOfTheColumn() {
     for (String condition : List.of("l.id = s.amount", "l.id::text = s.kind")) {
-      assertThat(fixture.choosePlan("select * from b.small s join a.large l on " + condition, "learned").plan().getStatements())
-        .flatMap(statement -> statement.remote().keySets()).map(keys -> keys.source().columns().getFirst().type()).containsExactly(Type.BIGINT);
+      assertThat(
+              fixture
+                  .choosePlan("select * from b.small s join a.large l on " + condition, "learned")
+                  .plan()
+                  .getStatements())
+          .flatMap(statement -> statement.remote().keySets())
+          .map(keys -> keys.source().columns().getFirst().type())
+          .containsExactly(Type.BIGINT);
     }
   }
 }

@@ -31,16 +31,23 @@ public final class QueryTemplate {
       List<RelationName> namedRelations) {}
 
   private final Description description;
-  private final PlanNode plan; private final @Nullable PlanNode perRowPlan;
+  private final PlanNode plan;
+  private final @Nullable PlanNode perRowPlan;
   private final long fingerprint;
   private final int parameterCount;
   private final List<Type> outputTypes;
   private final long byteCount;
   private @Nullable QueryTemplate limitedVariant;
 
-  QueryTemplate(Description description, PlanNode plan, @Nullable PlanNode perRowPlan, long fingerprint, int parameterCount) {
+  QueryTemplate(
+      Description description,
+      PlanNode plan,
+      @Nullable PlanNode perRowPlan,
+      long fingerprint,
+      int parameterCount) {
     this.description = description;
-    this.plan = plan; this.perRowPlan = perRowPlan;
+    this.plan = plan;
+    this.perRowPlan = perRowPlan;
     this.fingerprint = fingerprint;
     this.parameterCount = parameterCount;
     outputTypes = plan.columns().stream().map(Column::type).toList();
@@ -59,10 +66,14 @@ public final class QueryTemplate {
     return plan;
   }
 
-  /** Returns an equivalent plan that searches an index for each outer row of a subquery, or null. */
-public @Nullable PlanNode getPerRowPlan() { return perRowPlan; }
+  /**
+   * Returns an equivalent plan that searches an index for each outer row of a subquery, or null.
+   */
+  public @Nullable PlanNode getPerRowPlan() {
+    return perRowPlan;
+  }
 
-/** Returns the text without comments and with a placeholder for every literal. */
+  /** Returns the text without comments and with a placeholder for every literal. */
   public String getNormalizedText() {
     return description.normalizedText();
   }
@@ -130,13 +141,24 @@ public @Nullable PlanNode getPerRowPlan() { return perRowPlan; }
             description.tables(),
             description.namedRelations());
     return new QueryTemplate(
-        extended, shared, null, Long.rotateLeft(fingerprint, 1) ^ backend.hashCode(), parameterCount);
+        extended,
+        shared,
+        null,
+        Long.rotateLeft(fingerprint, 1) ^ backend.hashCode(),
+        parameterCount);
   }
 
   /** Returns the template whose additional last parameter limits the number of rows. */
   synchronized QueryTemplate getLimitedVariant() {
     if (limitedVariant == null) {
-      Parameter count = new Parameter(parameterCount, Type.BIGINT); limitedVariant = new QueryTemplate(description, LimitPushdown.limitRows(plan, count), perRowPlan == null ? null : LimitPushdown.limitRows(perRowPlan, count), ~fingerprint, parameterCount + 1);
+      Parameter count = new Parameter(parameterCount, Type.BIGINT);
+      limitedVariant =
+          new QueryTemplate(
+              description,
+              LimitPushdown.limitRows(plan, count),
+              perRowPlan == null ? null : LimitPushdown.limitRows(perRowPlan, count),
+              ~fingerprint,
+              parameterCount + 1);
     }
     return limitedVariant;
   }

@@ -1,8 +1,8 @@
 package dev.shunter.sql;
 
-import dev.shunter.core.expression.Expression;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.shunter.core.expression.Expression;
 import dev.shunter.core.function.FunctionRegistry;
 import dev.shunter.core.plan.PlanNode;
 import dev.shunter.sql.algebra.PlanExpressions;
@@ -38,11 +38,15 @@ final class TemplateCompiler {
     PlanFactory factory = new PlanFactory(functions, parameters, laziness);
     BindingContext binding = new BindingContext(context, factory, environment.hasViewBarriers());
     BoundQuery bound = new QueryBinder(binding).bindQuery(query);
-    PlanNormalizer.NormalForms forms = PlanNormalizer.normalizePlan(
+    PlanNormalizer.NormalForms forms =
+        PlanNormalizer.normalizePlan(
             bound.projectOutputs(binding), factory, environment.hasFixedOffset());
-    PlanNode plan = forms.plan(); List<Expression> expressions = PlanExpressions.getAll(plan);
-if (forms.perRowPlan() != null) { expressions.addAll(PlanExpressions.getAll(forms.perRowPlan())); }
-ParameterProgram program = parameters.createProgram(expressions);
+    PlanNode plan = forms.plan();
+    List<Expression> expressions = PlanExpressions.getAll(plan);
+    if (forms.perRowPlan() != null) {
+      expressions.addAll(PlanExpressions.getAll(forms.perRowPlan()));
+    }
+    ParameterProgram program = parameters.createProgram(expressions);
     LiteralDependencies dependencies = parameters.getDependencies();
     QueryTemplate.Description description =
         new QueryTemplate.Description(
@@ -68,6 +72,7 @@ ParameterProgram program = parameters.createProgram(expressions);
             ^ laziness.ordinal()
             ^ (ViewBarriers.containsBarrier(plan) ? Long.MIN_VALUE : 0);
     return new Compiled(
-        new QueryTemplate(description, plan, forms.perRowPlan(), hash, program.getParameterCount()), dependencies);
+        new QueryTemplate(description, plan, forms.perRowPlan(), hash, program.getParameterCount()),
+        dependencies);
   }
 }

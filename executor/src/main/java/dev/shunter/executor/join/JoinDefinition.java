@@ -1,8 +1,8 @@
 package dev.shunter.executor.join;
 
-import dev.shunter.core.expression.Expression.Comparison;
 import dev.shunter.core.expression.Column;
 import dev.shunter.core.expression.Expression;
+import dev.shunter.core.expression.Expression.Comparison;
 import dev.shunter.core.expression.Expression.Literal;
 import dev.shunter.core.expression.Expressions;
 import dev.shunter.core.plan.JoinKind;
@@ -28,13 +28,14 @@ record JoinDefinition(
     JoinKeys testKeys,
     List<JoinBranch> branches,
     @Nullable PairPredicate residual,
-    @Nullable PairPredicate test, boolean isPlainMembership,
+    @Nullable PairPredicate test,
+    boolean isPlainMembership,
     JoinOutput output) {
   /** A key id, a group offset, a row number and a match state. */
   private static final int TABLE_BYTE_COUNT_PER_ROW = 13;
 
-/** Two operands, two nodes of the tree, and the arrays of the sort. */
-private static final int RANGE_BYTE_COUNT_PER_ROW = 44;
+  /** Two operands, two nodes of the tree, and the arrays of the sort. */
+  private static final int RANGE_BYTE_COUNT_PER_ROW = 44;
 
   static JoinDefinition compile(
       JoinKind kind,
@@ -53,7 +54,8 @@ private static final int RANGE_BYTE_COUNT_PER_ROW = 44;
         testKeys,
         JoinBranch.compileBranches(conditionKeys.concatenate(testKeys), conjuncts, left, right),
         PairPredicate.compile(Expressions.combineConjuncts(conjuncts), left, right),
-        PairPredicate.compile(test, left, right), condition.equals(Literal.TRUE) && test instanceof Comparison && !testKeys.isEmpty(),
+        PairPredicate.compile(test, left, right),
+        condition.equals(Literal.TRUE) && test instanceof Comparison && !testKeys.isEmpty(),
         new JoinOutput(kind, left, right));
   }
 
@@ -79,7 +81,13 @@ private static final int RANGE_BYTE_COUNT_PER_ROW = 44;
   /** Estimates what a table adds to the batches that it is built from: a copy and the indexes. */
   long estimateTableByteCount(long rowCount, long byteCount) {
     long indexByteCount = 0;
-for (JoinBranch branch : branches) { indexByteCount += KeyIndex.estimateByteCount(branch.keys().types(), rowCount) + rowCount * (TABLE_BYTE_COUNT_PER_ROW + (branch.bounds().isEmpty() ? 0 : RANGE_BYTE_COUNT_PER_ROW)); }
+    for (JoinBranch branch : branches) {
+      indexByteCount +=
+          KeyIndex.estimateByteCount(branch.keys().types(), rowCount)
+              + rowCount
+                  * (TABLE_BYTE_COUNT_PER_ROW
+                      + (branch.bounds().isEmpty() ? 0 : RANGE_BYTE_COUNT_PER_ROW));
+    }
     return byteCount + indexByteCount * (testKeys.isEmpty() ? 1 : 2);
   }
 }

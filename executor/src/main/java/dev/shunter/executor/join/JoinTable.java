@@ -1,24 +1,23 @@
 package dev.shunter.executor.join;
 
-import java.util.ArrayList;
 import dev.shunter.core.error.SqlException;
-import java.util.function.Supplier;
 import dev.shunter.core.function.EvaluationContext;
 import dev.shunter.core.vector.Batch;
 import dev.shunter.core.vector.BatchSink;
 import dev.shunter.executor.batch.Batches;
 import dev.shunter.executor.hash.KeyIndex;
 import dev.shunter.executor.runtime.Scope;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The indexed rows of one input of a join, which any number of threads probe with the other. */
 final class JoinTable {
-/** Testing fewer rows per key is cheaper than sorting and searching them. */
-private static final int MINIMUM_RANGE_GROUP_SIZE = 24;
+  /** Testing fewer rows per key is cheaper than sorting and searching them. */
+  private static final int MINIMUM_RANGE_GROUP_SIZE = 24;
 
-private record BranchIndex(JoinBranch branch, RowIndex keys, @Nullable RangeIndex ranges) {}
-
+  private record BranchIndex(JoinBranch branch, RowIndex keys, @Nullable RangeIndex ranges) {}
 
   private final JoinDefinition definition;
   private final EvaluationContext context;
@@ -41,9 +40,18 @@ private record BranchIndex(JoinBranch branch, RowIndex keys, @Nullable RangeInde
         batches.isEmpty() ? definition.output().getEmptyBatch(side) : Batches.concatenate(batches);
     states = definition.output().createStates(side, rows.rowCount());
     for (JoinBranch branch : definition.branches()) {
-RowIndex index = new RowIndex(branch.keys(), evaluateKeys(branch.keys()), null);
-boolean needsRanges = !branch.bounds().isEmpty() && index.computeMeanGroupSize() >= MINIMUM_RANGE_GROUP_SIZE;
-indexes.add(new BranchIndex(branch, index, needsRanges ? tryEvaluate(() -> new RangeIndex(branch.bounds(), side, getRows(), index, context)) : null)); }
+      RowIndex index = new RowIndex(branch.keys(), evaluateKeys(branch.keys()), null);
+      boolean needsRanges =
+          !branch.bounds().isEmpty() && index.computeMeanGroupSize() >= MINIMUM_RANGE_GROUP_SIZE;
+      indexes.add(
+          new BranchIndex(
+              branch,
+              index,
+              needsRanges
+                  ? tryEvaluate(
+                      () -> new RangeIndex(branch.bounds(), side, getRows(), index, context))
+                  : null));
+    }
     boolean[] nullRows = definition.testKeys().findNullRows(evaluateKeys(definition.testKeys()));
     JoinKeys keys = definition.conditionKeys();
     nullTestIndex =
@@ -76,15 +84,38 @@ indexes.add(new BranchIndex(branch, index, needsRanges ? tryEvaluate(() -> new R
       return;
     }
     for (BranchIndex index : indexes) {
-PairMatcher matcher = new PairMatcher(definition, index.branch.residual(), scope, this, batch, probeStates, sink);
-int[] keyIds = index.keys.findKeys(evaluateProbeKeys(index.branch.keys(), batch));
-RangeIndex ranges = index.ranges;
-Batch operands = ranges == null ? null : tryEvaluate(() -> ranges.evaluateProbeOperands(batch, context));
-if (ranges == null || operands == null) { matcher.matchRows(index.keys, keyIds, JoinOutput.MATCHED); } else { matcher.matchRanges(index.keys, keyIds, ranges, operands); } }
-if (!definition.testKeys().isEmpty()) { matchNullTests(batch, new PairMatcher(definition, definition.residual(), scope, this, batch, probeStates, sink)); } }
+      PairMatcher matcher =
+          new PairMatcher(
+              definition, index.branch.residual(), scope, this, batch, probeStates, sink);
+      int[] keyIds = index.keys.findKeys(evaluateProbeKeys(index.branch.keys(), batch));
+      RangeIndex ranges = index.ranges;
+      Batch operands =
+          ranges == null ? null : tryEvaluate(() -> ranges.evaluateProbeOperands(batch, context));
+      if (ranges == null || operands == null) {
+        matcher.matchRows(index.keys, keyIds, JoinOutput.MATCHED);
+      } else {
+        matcher.matchRanges(index.keys, keyIds, ranges, operands);
+      }
+    }
+    if (!definition.testKeys().isEmpty()) {
+      matchNullTests(
+          batch,
+          new PairMatcher(
+              definition, definition.residual(), scope, this, batch, probeStates, sink));
+    }
+  }
 
-/** Returns null if a bound overflows, which is an error only for a pair that reaches it. */
-private static <T> @Nullable T tryEvaluate(Supplier<T> evaluation) { try { return evaluation.get(); } catch (SqlException error) { if (!error.getState().isDataError()) { throw error; } return null; } }
+  /** Returns null if a bound overflows, which is an error only for a pair that reaches it. */
+  private static <T> @Nullable T tryEvaluate(Supplier<T> evaluation) {
+    try {
+      return evaluation.get();
+    } catch (SqlException error) {
+      if (!error.getState().isDataError()) {
+        throw error;
+      }
+      return null;
+    }
+  }
 
   /** Emits the table's own rows that depend on their match state, after the last probe. */
   void emitRemainingRows(BatchSink sink) {

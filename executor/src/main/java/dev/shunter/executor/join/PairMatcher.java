@@ -1,6 +1,5 @@
 package dev.shunter.executor.join;
 
-import org.jspecify.annotations.Nullable;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.plan.JoinKind;
 import dev.shunter.core.vector.Batch;
@@ -11,11 +10,13 @@ import dev.shunter.executor.batch.Vectors;
 import dev.shunter.executor.hash.KeyIndex;
 import dev.shunter.executor.runtime.Scope;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** Joins one probe batch with a table, a bounded number of candidate pairs at a time. */
 final class PairMatcher {
   private final JoinDefinition definition;
-  private final @Nullable PairPredicate residual; private final Scope scope;
+  private final @Nullable PairPredicate residual;
+  private final Scope scope;
   private final JoinTable table;
   private final Batch probe;
   private final byte[] probeStates;
@@ -26,14 +27,16 @@ final class PairMatcher {
   private int pairCount;
 
   PairMatcher(
-      JoinDefinition definition, @Nullable PairPredicate residual,
+      JoinDefinition definition,
+      @Nullable PairPredicate residual,
       Scope scope,
       JoinTable table,
       Batch probe,
       byte[] probeStates,
       BatchSink sink) {
     this.definition = definition;
-    this.residual = residual; this.scope = scope;
+    this.residual = residual;
+    this.scope = scope;
     this.table = table;
     this.probe = probe;
     this.probeStates = probeStates;
@@ -68,21 +71,42 @@ final class PairMatcher {
     }
   }
 
-  /** Pairs each probe row with those rows of its key that {@code ranges} finds for its {@code operands}. */
-void matchRanges(RowIndex index, int[] keyIds, RangeIndex ranges, Batch operands) {
-boolean needsAllPairs = definition.output().hasPairs();
-// In a test for existence, the first candidate usually decides a probe row.
-boolean[] passes = needsAllPairs || isTableLeft ? new boolean[] {true} : new boolean[] {false, true};
-for (boolean isExhaustive : passes) {
-for (int row = 0; row < keyIds.length; row++) { int probeRow = row;
-if (keyIds[row] == KeyIndex.ABSENT) { continue; }
-scope.checkRunning();
-ranges.visitRows(operands, row, index.getStart(keyIds[row]), index.getStart(keyIds[row] + 1), tableRow -> {
-if (!needsAllPairs && (isTableLeft ? table.getStates()[tableRow] : probeStates[probeRow]) == JoinOutput.MATCHED) { return isTableLeft; }
-addPair(probeRow, tableRow); return isExhaustive; }); }
-flushPairs(false); } }
+  /**
+   * Pairs each probe row with those rows of its key that {@code ranges} finds for its {@code
+   * operands}.
+   */
+  void matchRanges(RowIndex index, int[] keyIds, RangeIndex ranges, Batch operands) {
+    boolean needsAllPairs = definition.output().hasPairs();
+    // In a test for existence, the first candidate usually decides a probe row.
+    boolean[] passes =
+        needsAllPairs || isTableLeft ? new boolean[] {true} : new boolean[] {false, true};
+    for (boolean isExhaustive : passes) {
+      for (int row = 0; row < keyIds.length; row++) {
+        int probeRow = row;
+        if (keyIds[row] == KeyIndex.ABSENT) {
+          continue;
+        }
+        scope.checkRunning();
+        ranges.visitRows(
+            operands,
+            row,
+            index.getStart(keyIds[row]),
+            index.getStart(keyIds[row] + 1),
+            tableRow -> {
+              if (!needsAllPairs
+                  && (isTableLeft ? table.getStates()[tableRow] : probeStates[probeRow])
+                      == JoinOutput.MATCHED) {
+                return isTableLeft;
+              }
+              addPair(probeRow, tableRow);
+              return isExhaustive;
+            });
+      }
+      flushPairs(false);
+    }
+  }
 
-private void addAllPairs(RowIndex index, int probeRow, int start, int end) {
+  private void addAllPairs(RowIndex index, int probeRow, int start, int end) {
     boolean skipsMatchedRows = !definition.output().hasPairs();
     if (end - start > Batch.TARGET_ROW_COUNT) {
       scope.checkRunning();

@@ -1,11 +1,11 @@
 package dev.shunter.executor.join;
 
-import java.util.Arrays;
 import dev.shunter.core.vector.Batch;
 import dev.shunter.executor.batch.RowGroups;
 import dev.shunter.executor.hash.DenseKeyIndex;
 import dev.shunter.executor.hash.KeyIndex;
 import dev.shunter.executor.hash.KeyNumbering;
+import java.util.Arrays;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -55,20 +55,38 @@ final class RowIndex {
     return groups == null ? position : groups.rows()[position];
   }
 
+  /** Returns the mean, over the indexed rows, of the number of rows with the same key. */
+  double computeMeanGroupSize() {
+    if (groups == null || groups.rows().length == 0) {
+      return 1;
+    }
+    double pairCount = 0;
+    for (int keyId = 0; keyId < keyIndex.getSize(); keyId++) {
+      double size = getStart(keyId + 1) - getStart(keyId);
+      pairCount += size * size;
+    }
+    return pairCount / groups.rows().length;
+  }
 
-/** Returns the mean, over the indexed rows, of the number of rows with the same key. */
-double computeMeanGroupSize() { if (groups == null || groups.rows().length == 0) { return 1; }
-double pairCount = 0;
-for (int keyId = 0; keyId < keyIndex.getSize(); keyId++) { double size = getStart(keyId + 1) - getStart(keyId); pairCount += size * size; }
-return pairCount / groups.rows().length; }
-
-/** Returns the indexed rows by position, with each key's rows in the order of {@code orderedRows}. */
-int[] arrangeByKey(int[] orderedRows) {
-int[] keyIds = new int[orderedRows.length]; Arrays.fill(keyIds, KeyIndex.ABSENT);
-int[] nextPositions = new int[keyIndex.getSize()];
-for (int keyId = 0; keyId < nextPositions.length; keyId++) { nextPositions[keyId] = getStart(keyId);
-for (int position = getStart(keyId); position < getStart(keyId + 1); position++) { keyIds[getRow(position)] = keyId; } }
-int[] arranged = new int[getStart(nextPositions.length)];
-for (int row : orderedRows) { if (keyIds[row] != KeyIndex.ABSENT) { arranged[nextPositions[keyIds[row]]++] = row; } }
-return arranged; }
+  /**
+   * Returns the indexed rows by position, with each key's rows in the order of {@code orderedRows}.
+   */
+  int[] arrangeByKey(int[] orderedRows) {
+    int[] keyIds = new int[orderedRows.length];
+    Arrays.fill(keyIds, KeyIndex.ABSENT);
+    int[] nextPositions = new int[keyIndex.getSize()];
+    for (int keyId = 0; keyId < nextPositions.length; keyId++) {
+      nextPositions[keyId] = getStart(keyId);
+      for (int position = getStart(keyId); position < getStart(keyId + 1); position++) {
+        keyIds[getRow(position)] = keyId;
+      }
+    }
+    int[] arranged = new int[getStart(nextPositions.length)];
+    for (int row : orderedRows) {
+      if (keyIds[row] != KeyIndex.ABSENT) {
+        arranged[nextPositions[keyIds[row]]++] = row;
+      }
+    }
+    return arranged;
+  }
 }

@@ -1,10 +1,8 @@
 package dev.shunter.executor.join;
 
-import dev.shunter.executor.batch.Batches;
-import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 import dev.shunter.core.vector.Batch;
 import dev.shunter.core.vector.BatchSink;
+import dev.shunter.executor.batch.Batches;
 import dev.shunter.executor.hash.PartitionedBuffer;
 import dev.shunter.executor.hash.PartitionedBuffer.Partitioning;
 import dev.shunter.executor.memory.BatchBuffer;
@@ -13,14 +11,20 @@ import dev.shunter.executor.runtime.Dispatcher;
 import dev.shunter.executor.runtime.Scope;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Joins inputs of which neither fits in memory, partition by partition. A partition that is still
  * too large is partitioned again; one that hashing cannot split is joined in blocks, with one pass
  * over the other input per block.
  *
- * @param nullTestRows if set, rows are partitioned by a mark's test keys, and every partition is also joined with these right rows, which have a NULL key
- */ record SpilledJoin(JoinDefinition definition, Scope scope, BatchSink sink, @Nullable BatchBuffer nullTestRows) { private static final int MAXIMUM_DEPTH = 4;
+ * @param nullTestRows if set, rows are partitioned by a mark's test keys, and every partition is
+ *     also joined with these right rows, which have a NULL key
+ */
+record SpilledJoin(
+    JoinDefinition definition, Scope scope, BatchSink sink, @Nullable BatchBuffer nullTestRows) {
+  private static final int MAXIMUM_DEPTH = 4;
 
   PartitionedBuffer createBuffer(Side side, int depth, long memoryLimit) {
     JoinKeys keys = getPartitionKeys();
@@ -42,7 +46,8 @@ import java.util.List;
     }
     long fittingCount = scope.getResources().getMemoryLimit() * 3 / 4 / largestByteCount;
     int concurrency =
-        getPartitionKeys().isEmpty() ? 1
+        getPartitionKeys().isEmpty()
+            ? 1
             : (int) Math.min(fittingCount, scope.run().getWorkerCount());
     long totalRowCount = left.getRowCount() + right.getRowCount();
     // With one partition at a time, the workers share its probe batches instead.
@@ -72,43 +77,90 @@ import java.util.List;
       }
       BatchBuffer build = selectBuildInput(left, right);
       boolean isReserved = reservation.tryGrow(estimateByteCount(build));
-      if (!isReserved && getPartitionKeys().isEmpty() && !definition.testKeys().isEmpty() && right.getRowCount() > 0) { splitByTestKeys(left, right, reservation); } else if (!isReserved && canSplit && build.getBatchCount() > 1) {
+      if (!isReserved
+          && getPartitionKeys().isEmpty()
+          && !definition.testKeys().isEmpty()
+          && right.getRowCount() > 0) {
+        splitByTestKeys(left, right, reservation);
+      } else if (!isReserved && canSplit && build.getBatchCount() > 1) {
         splitPartition(left, right, depth + 1);
       } else if (build.equals(left)) {
         joinInBlocks(Side.LEFT, left, right, reservation, isReserved);
       } else {
         boolean hasNullTests = nullTestRows != null && nullTestRows.getRowCount() > 0;
-if (nullTestRows != null) { nullTestRows.forEach(right::addBatch); }
-if (hasNullTests) { reservation.close(); }
-joinInBlocks(Side.RIGHT, right, left, reservation, isReserved && !hasNullTests); } } }
+        if (nullTestRows != null) {
+          nullTestRows.forEach(right::addBatch);
+        }
+        if (hasNullTests) {
+          reservation.close();
+        }
+        joinInBlocks(Side.RIGHT, right, left, reservation, isReserved && !hasNullTests);
+      }
+    }
+  }
 
-private JoinKeys getPartitionKeys() { return nullTestRows == null ? definition.conditionKeys() : definition.testKeys(); }
+  private JoinKeys getPartitionKeys() {
+    return nullTestRows == null ? definition.conditionKeys() : definition.testKeys();
+  }
 
-/** Partitions the inputs of an uncorrelated IN. A row with a NULL key must meet the whole other input. */
-private void splitByTestKeys(BatchBuffer left, BatchBuffer right, Reservation reservation) {
-// With one key and no condition, any one partner makes the test of such a pair unknown.
-boolean isOnePartnerEnough = definition.isPlainMembership();
-try (BatchBuffer leftNulls = new BatchBuffer(scope.getResources(), 0); BatchBuffer rightNulls = new BatchBuffer(scope.getResources(), 0)) {
-SpilledJoin keyed = new SpilledJoin(definition, scope, sink, rightNulls);
-try (PartitionedBuffer leftParts = keyed.createBuffer(Side.LEFT, 0, 0); PartitionedBuffer rightParts = keyed.createBuffer(Side.RIGHT, 0, 0)) {
-separateNullKeys(Side.LEFT, left, leftParts, leftNulls::addBatch);
-separateNullKeys(Side.RIGHT, right, rightParts, batch -> { if (!isOnePartnerEnough || rightNulls.getRowCount() == 0) { rightNulls.addBatch(batch); } });
-if (leftNulls.getRowCount() > 0 && isOnePartnerEnough) {
-JoinTable table = new JoinTable(definition, Side.RIGHT, List.of(right.readBatch(0)), scope.context());
-Dispatcher.replayBuffer(scope, false, leftNulls, batch -> table.joinBatch(scope, batch, sink));
-} else if (leftNulls.getRowCount() > 0) { joinInBlocks(Side.RIGHT, right, leftNulls, reservation, false); }
-left.close(); right.close();
-keyed.joinPartitions(leftParts, rightParts, 0); } } }
+  /**
+   * Partitions the inputs of an uncorrelated IN. A row with a NULL key must meet the whole other
+   * input.
+   */
+  private void splitByTestKeys(BatchBuffer left, BatchBuffer right, Reservation reservation) {
+    // With one key and no condition, any one partner makes the test of such a pair unknown.
+    boolean isOnePartnerEnough = definition.isPlainMembership();
+    try (BatchBuffer leftNulls = new BatchBuffer(scope.getResources(), 0);
+        BatchBuffer rightNulls = new BatchBuffer(scope.getResources(), 0)) {
+      SpilledJoin keyed = new SpilledJoin(definition, scope, sink, rightNulls);
+      try (PartitionedBuffer leftParts = keyed.createBuffer(Side.LEFT, 0, 0);
+          PartitionedBuffer rightParts = keyed.createBuffer(Side.RIGHT, 0, 0)) {
+        separateNullKeys(Side.LEFT, left, leftParts, leftNulls::addBatch);
+        separateNullKeys(
+            Side.RIGHT,
+            right,
+            rightParts,
+            batch -> {
+              if (!isOnePartnerEnough || rightNulls.getRowCount() == 0) {
+                rightNulls.addBatch(batch);
+              }
+            });
+        if (leftNulls.getRowCount() > 0 && isOnePartnerEnough) {
+          JoinTable table =
+              new JoinTable(definition, Side.RIGHT, List.of(right.readBatch(0)), scope.context());
+          Dispatcher.replayBuffer(
+              scope, false, leftNulls, batch -> table.joinBatch(scope, batch, sink));
+        } else if (leftNulls.getRowCount() > 0) {
+          joinInBlocks(Side.RIGHT, right, leftNulls, reservation, false);
+        }
+        left.close();
+        right.close();
+        keyed.joinPartitions(leftParts, rightParts, 0);
+      }
+    }
+  }
 
-private void separateNullKeys(Side side, BatchBuffer input, PartitionedBuffer others, BatchSink nullSink) {
-JoinKeys keys = definition.testKeys();
-Dispatcher.replayBuffer(scope, false, input, batch -> {
-boolean[] isNull = keys.findNullRows(keys.evaluateKeys(side, batch, scope.context()));
-if (isNull == null) { others.addBatch(batch); return; }
-int[] nullRows = IntStream.range(0, isNull.length).filter(row -> isNull[row]).toArray();
-int[] otherRows = IntStream.range(0, isNull.length).filter(row -> !isNull[row]).toArray();
-nullSink.accept(Batches.retainRows(batch, nullRows, nullRows.length));
-if (otherRows.length > 0) { others.addBatch(Batches.retainRows(batch, otherRows, otherRows.length)); } }); }
+  private void separateNullKeys(
+      Side side, BatchBuffer input, PartitionedBuffer others, BatchSink nullSink) {
+    JoinKeys keys = definition.testKeys();
+    Dispatcher.replayBuffer(
+        scope,
+        false,
+        input,
+        batch -> {
+          boolean[] isNull = keys.findNullRows(keys.evaluateKeys(side, batch, scope.context()));
+          if (isNull == null) {
+            others.addBatch(batch);
+            return;
+          }
+          int[] nullRows = IntStream.range(0, isNull.length).filter(row -> isNull[row]).toArray();
+          int[] otherRows = IntStream.range(0, isNull.length).filter(row -> !isNull[row]).toArray();
+          nullSink.accept(Batches.retainRows(batch, nullRows, nullRows.length));
+          if (otherRows.length > 0) {
+            others.addBatch(Batches.retainRows(batch, otherRows, otherRows.length));
+          }
+        });
+  }
 
   private void splitPartition(BatchBuffer left, BatchBuffer right, int depth) {
     try (PartitionedBuffer leftParts = createBuffer(Side.LEFT, depth, 0);

@@ -1,9 +1,5 @@
 package dev.shunter.planner.estimation;
 
-import dev.shunter.core.plan.PlanNode.Window;
-import dev.shunter.core.plan.WindowCall;
-import dev.shunter.sql.parameter.Constants;
-import java.util.UUID;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.expression.Column;
 import dev.shunter.core.expression.Expression;
@@ -17,14 +13,18 @@ import dev.shunter.core.expression.Expression.Literal;
 import dev.shunter.core.expression.Expression.Parameter;
 import dev.shunter.core.expression.Expressions;
 import dev.shunter.core.plan.PlanNode.Scan;
+import dev.shunter.core.plan.PlanNode.Window;
+import dev.shunter.core.plan.WindowCall;
 import dev.shunter.core.type.TypeKind;
 import dev.shunter.model.Hashes;
 import dev.shunter.model.TableStatistics;
 import dev.shunter.model.TableStatistics.ColumnStatistics;
+import dev.shunter.sql.parameter.Constants;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,7 +54,8 @@ public final class ColumnEstimator {
   private final Map<Column, Quantity> filteredDistinctCounts = new HashMap<>();
   private final Set<Column> restrictedColumns = new HashSet<>();
   private final Map<Column, Long> filterShapes = new HashMap<>();
-  private final Map<Column, Quantity> partitionSizes = new HashMap<>(); private final Map<Table, Quantity> tableSizes = new HashMap<>();
+  private final Map<Column, Quantity> partitionSizes = new HashMap<>();
+  private final Map<Table, Quantity> tableSizes = new HashMap<>();
 
   ColumnEstimator(Valuation valuation) {
     this.valuation = valuation;
@@ -100,14 +101,26 @@ public final class ColumnEstimator {
   }
 
   void addWindow(Window window, Quantity rowCount) {
-Quantity partitionCount = Quantity.ONE;
-for (Column key : window.partitionKeys()) { partitionCount = Quantity.getMaximum(partitionCount, getDistinctCount(new ColumnReference(key))); }
-for (WindowCall call : window.calls()) { if (call.name().equals("lead")) { partitionSizes.putIfAbsent(call.output(), Quantity.getMaximum(Quantity.ONE, rowCount.divide(partitionCount)).freezeFactors()); } } }
+    Quantity partitionCount = Quantity.ONE;
+    for (Column key : window.partitionKeys()) {
+      partitionCount =
+          Quantity.getMaximum(partitionCount, getDistinctCount(new ColumnReference(key)));
+    }
+    for (WindowCall call : window.calls()) {
+      if (call.name().equals("lead")) {
+        partitionSizes.putIfAbsent(
+            call.output(),
+            Quantity.getMaximum(Quantity.ONE, rowCount.divide(partitionCount)).freezeFactors());
+      }
+    }
+  }
 
-/** Returns the size of the window's partitions if {@code column} is a result of {@code lead}. */
-@Nullable Quantity findRowsPerPartition(Column column) { return partitionSizes.get(column); }
+  /** Returns the size of the window's partitions if {@code column} is a result of {@code lead}. */
+  @Nullable Quantity findRowsPerPartition(Column column) {
+    return partitionSizes.get(column);
+  }
 
-void addComputed(Column column, Expression expression) {
+  void addComputed(Column column, Expression expression) {
     if (!facts.containsKey(column)) {
       facts.put(
           column,
@@ -187,7 +200,8 @@ void addComputed(Column column, Expression expression) {
     double bound =
         switch (expression) {
           case Expression.Predicate _ -> 2;
-          case Case searched when searched.results().stream().noneMatch(Constants::hasColumns) -> searched.results().size() + 1;
+          case Case searched when searched.results().stream().noneMatch(Constants::hasColumns) ->
+              searched.results().size() + 1;
           case Call call when BUCKETING_FUNCTIONS.contains(call.function().getName()) -> 30;
           case Cast cast when cast.type().kind() == TypeKind.DATE -> 100;
           default -> Double.NaN;

@@ -1,11 +1,11 @@
 package dev.shunter.planner.estimation;
 
-import dev.shunter.core.expression.Expression.Literal;
 import dev.shunter.core.expression.Column;
 import dev.shunter.core.expression.Expression;
 import dev.shunter.core.expression.Expression.ArrayComparison;
 import dev.shunter.core.expression.Expression.ColumnReference;
 import dev.shunter.core.expression.Expression.Comparison;
+import dev.shunter.core.expression.Expression.Literal;
 import dev.shunter.core.expression.Expression.Parameter;
 import dev.shunter.core.expression.Expressions;
 import dev.shunter.core.plan.JoinKind;
@@ -56,7 +56,8 @@ public final class RowEstimator {
   private final Map<PlanNode, RowEstimate> estimates = new IdentityHashMap<>(256);
   private final Map<Expression, List<Restriction>> restrictions = new IdentityHashMap<>();
   private final Map<Integer, PlanNode> definitions = new HashMap<>();
-  private final Map<Integer, Quantity> keySelectivities = new HashMap<>(); private final Map<Integer, Keys> keysByParameter = new HashMap<>();
+  private final Map<Integer, Quantity> keySelectivities = new HashMap<>();
+  private final Map<Integer, Keys> keysByParameter = new HashMap<>();
 
   /** Creates an estimator that knows the columns and table filters of {@code logicalPlan}. */
   public RowEstimator(Valuation valuation, PlanNode logicalPlan) {
@@ -80,15 +81,22 @@ public final class RowEstimator {
   }
 
   /** Sets the selectivity of a key filter whose parameters were added without a count. */
-public void assignKeySelectivity(Expression conjunct, Quantity selectivity) { keySelectivities.put(findKeyParameter(conjunct), selectivity); }
+  public void assignKeySelectivity(Expression conjunct, Quantity selectivity) {
+    keySelectivities.put(findKeyParameter(conjunct), selectivity);
+  }
 
-/** Returns the first parameter of a bind join's filter, or -1 for any other conjunct. */
+  /** Returns the first parameter of a bind join's filter, or -1 for any other conjunct. */
   public int findKeyParameter(Expression conjunct) {
     int parameterIndex =
         switch (conjunct) {
           case ArrayComparison(_, _, _, Parameter(int index, _)) -> index;
           case Comparison(_, _, Parameter(int index, _)) -> index;
-          case Expression.Or(var arms) -> findKeyParameter(Expressions.splitConjuncts(arms.getFirst()).stream().findFirst().orElse(Literal.TRUE)); default -> -1;
+          case Expression.Or(var arms) ->
+              findKeyParameter(
+                  Expressions.splitConjuncts(arms.getFirst()).stream()
+                      .findFirst()
+                      .orElse(Literal.TRUE));
+          default -> -1;
         };
     return keysByParameter.containsKey(parameterIndex) ? parameterIndex : -1;
   }
@@ -130,9 +138,14 @@ public void assignKeySelectivity(Expression conjunct, Quantity selectivity) { ke
 
   private @Nullable Restriction findKeyRestriction(Expression conjunct) {
     int parameterIndex = findKeyParameter(conjunct);
-Quantity assigned = keySelectivities.get(parameterIndex);
-if (assigned != null) { return new Restriction(findSearchedOperand(conjunct), Quantity.getMinimum(assigned, Quantity.ONE), columns.getShape(conjunct)); }
-Keys keys = keysByParameter.get(parameterIndex);
+    Quantity assigned = keySelectivities.get(parameterIndex);
+    if (assigned != null) {
+      return new Restriction(
+          findSearchedOperand(conjunct),
+          Quantity.getMinimum(assigned, Quantity.ONE),
+          columns.getShape(conjunct));
+    }
+    Keys keys = keysByParameter.get(parameterIndex);
     if (keys == null || keys.count() == null) {
       return null;
     }
@@ -143,13 +156,24 @@ Keys keys = keysByParameter.get(parameterIndex);
     return new Restriction(target, selectivity, columns.getShape(conjunct));
   }
 
-  /** Returns an operand of a key filter if an index could serve it, which for a disjunction takes one per arm. */
-private @Nullable Expression findSearchedOperand(Expression filter) {
-if (!(filter instanceof Expression.Or(var arms))) { return Expressions.getChildren(filter).getFirst(); }
-List<Expression> operands = arms.stream().map(arm -> Expressions.getChildren(arm).getFirst()).toList();
-return operands.stream().map(columns::findOrigin).allMatch(origin -> origin != null && origin.isIndexed()) ? operands.getFirst() : null; }
+  /**
+   * Returns an operand of a key filter if an index could serve it, which for a disjunction takes
+   * one per arm.
+   */
+  private @Nullable Expression findSearchedOperand(Expression filter) {
+    if (!(filter instanceof Expression.Or(var arms))) {
+      return Expressions.getChildren(filter).getFirst();
+    }
+    List<Expression> operands =
+        arms.stream().map(arm -> Expressions.getChildren(arm).getFirst()).toList();
+    return operands.stream()
+            .map(columns::findOrigin)
+            .allMatch(origin -> origin != null && origin.isIndexed())
+        ? operands.getFirst()
+        : null;
+  }
 
-private RowEstimate computeEstimate(PlanNode node) {
+  private RowEstimate computeEstimate(PlanNode node) {
     return switch (node) {
       case Scan scan -> {
         columns.addScan(scan);
@@ -177,9 +201,14 @@ private RowEstimate computeEstimate(PlanNode node) {
         yield deriveEstimate(node, input.withRows(rows.freezeFactors()));
       }
       case Sort sort -> deriveEstimate(node, estimateRows(sort.input()));
-      case Window window -> { RowEstimate input = estimateRows(window.input()); columns.addWindow(window, input.unkeyedRows()); yield deriveEstimate(node, input); }
+      case Window window -> {
+        RowEstimate input = estimateRows(window.input());
+        columns.addWindow(window, input.unkeyedRows());
+        yield deriveEstimate(node, input);
+      }
       case Expand expand -> scaleByUnknown(node, estimateRows(expand.input()), 20);
-      case Apply apply -> { estimateRows(apply.right());
+      case Apply apply -> {
+        estimateRows(apply.right());
         yield scaleByUnknown(node, estimateRows(apply.left()), 1);
       }
       case Union union -> estimateUnion(union);

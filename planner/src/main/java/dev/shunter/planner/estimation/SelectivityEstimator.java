@@ -26,7 +26,8 @@ import org.jspecify.annotations.Nullable;
 /** Estimates the share of rows that conjuncts accept. */
 final class SelectivityEstimator {
   private static final double KNOWN_DEVIATION = 0.5;
-  private static final double UNKNOWN_DEVIATION = 1.5; private static final double DEFAULT_SELECTIVITY = 0.25;
+  private static final double UNKNOWN_DEVIATION = 1.5;
+  private static final double DEFAULT_SELECTIVITY = 0.25;
 
   /** Several equalities between two inputs are rarely independent. */
   private static final double EXTRA_EQUALITY_EXPONENT = 0.25;
@@ -69,10 +70,19 @@ final class SelectivityEstimator {
                 null,
                 Quantity.ONE.multiplyByPower(equality.selectivity(), exponent),
                 equality.shape()));
-      } else if (conjunct instanceof Comparison(_, Comparison(_, ColumnReference(Column column), _), _) && columns.findRowsPerPartition(column) instanceof Quantity rowCount) {
-// Of the rows of a partition that satisfy a bound, about one has a successor that does not.
-long shape = columns.getShape(conjunct);
-restrictions.add(new Restriction(null, Quantity.createConstant(1 / DEFAULT_SELECTIVITY).divide(rowCount).multiply(Quantity.createFactor(valuation, shape, KNOWN_DEVIATION)), shape)); } else if (!addBound(ranges, conjunct)) {
+      } else if (conjunct
+              instanceof Comparison(_, Comparison(_, ColumnReference(Column column), _), _)
+          && columns.findRowsPerPartition(column) instanceof Quantity rowCount) {
+        // Of the rows of a partition that satisfy a bound, about one has a successor that does not.
+        long shape = columns.getShape(conjunct);
+        restrictions.add(
+            new Restriction(
+                null,
+                Quantity.createConstant(1 / DEFAULT_SELECTIVITY)
+                    .divide(rowCount)
+                    .multiply(Quantity.createFactor(valuation, shape, KNOWN_DEVIATION)),
+                shape));
+      } else if (!addBound(ranges, conjunct)) {
         restrictions.add(estimateConjunct(conjunct));
       }
     }

@@ -1,10 +1,5 @@
 package dev.shunter.planner.estimation;
 
-import dev.shunter.sql.parameter.Constants;
-import java.util.HashSet;
-import dev.shunter.sql.algebra.Nodes;
-import dev.shunter.sql.algebra.PlanProperties;
-import java.util.Set;
 import dev.shunter.core.expression.Column;
 import dev.shunter.core.expression.ComparisonOperator;
 import dev.shunter.core.expression.Expression;
@@ -28,10 +23,15 @@ import dev.shunter.model.Hashes;
 import dev.shunter.model.WorkFeature;
 import dev.shunter.planner.estimation.SelectivityEstimator.Restriction;
 import dev.shunter.planner.estimation.Work.Amount;
+import dev.shunter.sql.algebra.Nodes;
+import dev.shunter.sql.algebra.PlanProperties;
+import dev.shunter.sql.parameter.Constants;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** Converts operators into the work features of the cost model. One instance counts one site. */
 public final class WorkCounter {
@@ -97,15 +97,23 @@ public final class WorkCounter {
     }
   }
 
-  /** Tests whether Shunter's join has an index for {@code condition}, instead of testing all pairs. */
-private static boolean isSearchable(Expression condition) {
-return switch (condition) {
-case Comparison(var operator, var left, var right) -> operator != ComparisonOperator.NOT_EQUAL && operator != ComparisonOperator.DISTINCT && Constants.hasColumns(left) && Constants.hasColumns(right);
-case Expression.And(var operands) -> operands.stream().anyMatch(WorkCounter::isSearchable);
-case Expression.Or(var arms) -> arms.stream().allMatch(WorkCounter::isSearchable);
-default -> false; }; }
+  /**
+   * Tests whether Shunter's join has an index for {@code condition}, instead of testing all pairs.
+   */
+  private static boolean isSearchable(Expression condition) {
+    return switch (condition) {
+      case Comparison(var operator, var left, var right) ->
+          operator != ComparisonOperator.NOT_EQUAL
+              && operator != ComparisonOperator.DISTINCT
+              && Constants.hasColumns(left)
+              && Constants.hasColumns(right);
+      case Expression.And(var operands) -> operands.stream().anyMatch(WorkCounter::isSearchable);
+      case Expression.Or(var arms) -> arms.stream().allMatch(WorkCounter::isSearchable);
+      default -> false;
+    };
+  }
 
-private void countOperator(PlanNode node) {
+  private void countOperator(PlanNode node) {
     switch (node) {
       case Join join -> {
         Quantity pairs = getRows(join.left()).multiply(getRows(join.right()));
@@ -157,9 +165,19 @@ private void countOperator(PlanNode node) {
       }
       case Filter filter -> countSubtree(filter.input(), probeCounts, readShare);
       case Project project -> countSubtree(project.input(), probeCounts, readShare);
-      case Limit(Sort sort, _, _, _) when isIndexOrder(sort.input(), sort.keys().getFirst().column()) -> countOrderedRead(node, sort.input());
-case Aggregate(var input, var keys, var calls) when keys.isEmpty() && !calls.isEmpty() && calls.stream().allMatch(call -> Nodes.isExtremum(call) && isIndexOrder(input, call.arguments().getFirst())) -> countOrderedRead(node, input);
-case Limit(Sort sort, _, _, _) -> {
+      case Limit(Sort sort, _, _, _)
+          when isIndexOrder(sort.input(), sort.keys().getFirst().column()) ->
+          countOrderedRead(node, sort.input());
+      case Aggregate(var input, var keys, var calls)
+          when keys.isEmpty()
+              && !calls.isEmpty()
+              && calls.stream()
+                  .allMatch(
+                      call ->
+                          Nodes.isExtremum(call)
+                              && isIndexOrder(input, call.arguments().getFirst())) ->
+          countOrderedRead(node, input);
+      case Limit(Sort sort, _, _, _) -> {
         operatorCount++;
         countOperator(node);
         countSubtree(sort.input(), Map.of(), Quantity.ONE);
@@ -174,19 +192,34 @@ case Limit(Sort sort, _, _, _) -> {
     }
   }
 
-  /** Tests whether an index holds exactly the rows of {@code input} consecutively, ordered by {@code key}. */
-private boolean isIndexOrder(PlanNode input, Column key) {
-if (!(input instanceof Filter(Scan scan, var predicate))) { return false; }
-Set<Column> fixedColumns = new HashSet<>();
-for (Expression conjunct : Expressions.splitConjuncts(predicate)) {
-if (!(conjunct instanceof Comparison(var operator, ColumnReference(var column), var value)) || Constants.hasColumns(value) || (operator != ComparisonOperator.EQUAL && !column.equals(key))) { return false; }
-fixedColumns.add(column); }
-fixedColumns.remove(key);
-return PlanProperties.listIndexPrefixes(scan, key).contains(fixedColumns); }
+  /**
+   * Tests whether an index holds exactly the rows of {@code input} consecutively, ordered by {@code
+   * key}.
+   */
+  private boolean isIndexOrder(PlanNode input, Column key) {
+    if (!(input instanceof Filter(Scan scan, var predicate))) {
+      return false;
+    }
+    Set<Column> fixedColumns = new HashSet<>();
+    for (Expression conjunct : Expressions.splitConjuncts(predicate)) {
+      if (!(conjunct instanceof Comparison(var operator, ColumnReference(var column), var value))
+          || Constants.hasColumns(value)
+          || (operator != ComparisonOperator.EQUAL && !column.equals(key))) {
+        return false;
+      }
+      fixedColumns.add(column);
+    }
+    fixedColumns.remove(key);
+    return PlanProperties.listIndexPrefixes(scan, key).contains(fixedColumns);
+  }
 
-private void countOrderedRead(PlanNode node, PlanNode input) { operatorCount++; accessShape += estimator.estimateRows(input).shape(); addIndexedRows(getRows(node), 1); }
+  private void countOrderedRead(PlanNode node, PlanNode input) {
+    operatorCount++;
+    accessShape += estimator.estimateRows(input).shape();
+    addIndexedRows(getRows(node), 1);
+  }
 
-private void countJoin(Join join, Map<Column, Quantity> probeCounts) {
+  private void countJoin(Join join, Map<Column, Quantity> probeCounts) {
     boolean canSwap = join.kind() == JoinKind.INNER || join.kind() == JoinKind.SEMI;
     boolean isRightOuter =
         canSwap && getRows(join.right()).getLogValue() < getRows(join.left()).getLogValue();
@@ -206,10 +239,16 @@ private void countJoin(Join join, Map<Column, Quantity> probeCounts) {
       add(WorkFeature.JOINED_ROW, getRows(outer), 1);
       add(WorkFeature.JOINED_ROW, getRows(join), 1);
       add(WorkFeature.JOIN_SCANNED_ROW, getRows(inner), 1);
-if (equalities.size() < Expressions.splitConjuncts(join.condition()).size()) {
-// An engine tests the other conjuncts on every pair that satisfies the equalities.
-Join pairs = new Join(JoinKind.INNER, outer, inner, Expressions.combineConjuncts(List.copyOf(equalities)));
-add(WorkFeature.JOINED_ROW, getRows(pairs), NESTED_LOOP_WEIGHT); }
+      if (equalities.size() < Expressions.splitConjuncts(join.condition()).size()) {
+        // An engine tests the other conjuncts on every pair that satisfies the equalities.
+        Join pairs =
+            new Join(
+                JoinKind.INNER,
+                outer,
+                inner,
+                Expressions.combineConjuncts(List.copyOf(equalities)));
+        add(WorkFeature.JOINED_ROW, getRows(pairs), NESTED_LOOP_WEIGHT);
+      }
     }
     countSubtree(outer, probeCounts, Quantity.ONE);
     countSubtree(inner, innerProbeCounts, Quantity.ONE);

@@ -152,18 +152,34 @@ public final class JoinGraph {
     return conjuncts.stream().allMatch(conjunct -> isApplied(conjunct, relationSet));
   }
 
-  /** Returns conditions that a row of {@code groupSet} must satisfy with some row of {@code sourceSet} to affect the result. */
-List<Expression> listRequiredConditions(long sourceSet, long groupSet) {
-Dependency source = findDetached(sourceSet);
-Dependency group = findDetached(groupSet);
-if (group != null) { return source == null ? List.of(group.condition()) : List.of(); }
-if (source == null || source.isScalarSubquery()) { return conjuncts.stream().map(Conjunct::expression).toList(); }
-return source.kind() == JoinKind.SEMI ? List.of(source.condition()) : List.of(); }
+  /**
+   * Returns conditions that a row of {@code groupSet} must satisfy with some row of {@code
+   * sourceSet} to affect the result.
+   */
+  List<Expression> listRequiredConditions(long sourceSet, long groupSet) {
+    Dependency source = findDetached(sourceSet);
+    Dependency group = findDetached(groupSet);
+    if (group != null) {
+      return source == null ? List.of(group.condition()) : List.of();
+    }
+    if (source == null || source.isScalarSubquery()) {
+      return conjuncts.stream().map(Conjunct::expression).toList();
+    }
+    return source.kind() == JoinKind.SEMI ? List.of(source.condition()) : List.of();
+  }
 
-/** Tests whether a filter on {@code target} may be applied to its one relation in {@code groupSet}. */
-boolean isRestrictable(Expression target, long groupSet) { long targetSet = getRelationSet(target);
-// Inside a group, removing a dependent relation's rows would pad its partners with NULLs.
-return Long.bitCount(targetSet) == 1 && isSubset(targetSet, groupSet) && (targetSet == groupSet || findDetached(targetSet) == null) && Operators.isMovable(target); }
+  /**
+   * Tests whether a filter on {@code target} may be applied to its one relation in {@code
+   * groupSet}.
+   */
+  boolean isRestrictable(Expression target, long groupSet) {
+    long targetSet = getRelationSet(target);
+    // Inside a group, removing a dependent relation's rows would pad its partners with NULLs.
+    return Long.bitCount(targetSet) == 1
+        && isSubset(targetSet, groupSet)
+        && (targetSet == groupSet || findDetached(targetSet) == null)
+        && Operators.isMovable(target);
+  }
 
   List<List<Column>> getEquivalences() {
     return equivalences;

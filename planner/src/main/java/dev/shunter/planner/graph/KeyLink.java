@@ -1,17 +1,15 @@
 package dev.shunter.planner.graph;
 
-import dev.shunter.core.expression.Expression.Cast;
 import static dev.shunter.planner.graph.RelationSets.isSubset;
 
 import dev.shunter.core.expression.Column;
 import dev.shunter.core.expression.ComparisonOperator;
 import dev.shunter.core.expression.Expression;
+import dev.shunter.core.expression.Expression.Cast;
 import dev.shunter.core.expression.Expression.ColumnReference;
 import dev.shunter.core.expression.Expression.Comparison;
 import dev.shunter.core.expression.Expressions;
-import dev.shunter.core.plan.JoinKind;
 import dev.shunter.core.type.TypeKind;
-import dev.shunter.planner.graph.JoinGraph.Conjunct;
 import dev.shunter.planner.graph.Relation.Dependency;
 import java.util.ArrayList;
 import java.util.EnumSet;
@@ -34,14 +32,18 @@ public record KeyLink(Expression source, Map<Integer, Expression> targets) {
   /** Lists the links from the joined {@code sourceSet} to relations of {@code groupSet}. */
   public static List<KeyLink> listLinks(JoinGraph graph, long sourceSet, long groupSet) {
     List<KeyLink> links = new ArrayList<>();
-    if (graph.findDetached(sourceSet) == null && graph.findDetached(groupSet) == null) { for (List<Column> equivalence : graph.getEquivalences()) {
+    if (graph.findDetached(sourceSet) == null && graph.findDetached(groupSet) == null) {
+      for (List<Column> equivalence : graph.getEquivalences()) {
         Column source = graph.findRepresentative(equivalence, sourceSet);
         Column target = graph.findRepresentative(equivalence, groupSet);
         if (source != null && target != null) {
           addLink(graph, new ColumnReference(source), new ColumnReference(target), groupSet, links);
         }
       }
-      } for (Expression condition : graph.listRequiredConditions(sourceSet, groupSet)) { addEqualityLinks(graph, condition, sourceSet, groupSet, links); }
+    }
+    for (Expression condition : graph.listRequiredConditions(sourceSet, groupSet)) {
+      addEqualityLinks(graph, condition, sourceSet, groupSet, links);
+    }
     return links;
   }
 
@@ -49,7 +51,9 @@ public record KeyLink(Expression source, Map<Integer, Expression> targets) {
       JoinGraph graph, Expression condition, long sourceSet, long groupSet, List<KeyLink> links) {
     for (Comparison equality : listEqualities(condition)) {
       long leftSet = graph.getRelationSet(equality.left());
-      if (leftSet != 0 && isSubset(leftSet, sourceSet) && graph.isRestrictable(equality.right(), groupSet)) {
+      if (leftSet != 0
+          && isSubset(leftSet, sourceSet)
+          && graph.isRestrictable(equality.right(), groupSet)) {
         addLink(graph, equality.left(), equality.right(), groupSet, links);
       }
     }
@@ -61,7 +65,12 @@ public record KeyLink(Expression source, Map<Integer, Expression> targets) {
     if (UNSUITABLE_KINDS.contains(source.type().kind())) {
       return;
     }
-    if (target instanceof Cast cast && KeyConversion.invertCast(cast, source) instanceof Expression key) { addLink(graph, key, cast.operand(), groupSet, links); return; } Map<Integer, Expression> targets = new HashMap<>();
+    if (target instanceof Cast cast
+        && KeyConversion.invertCast(cast, source) instanceof Expression key) {
+      addLink(graph, key, cast.operand(), groupSet, links);
+      return;
+    }
+    Map<Integer, Expression> targets = new HashMap<>();
     targets.put(Long.numberOfTrailingZeros(graph.getRelationSet(target)), target);
     for (List<Column> equivalence : graph.getEquivalences()) {
       if (target instanceof ColumnReference(Column column) && equivalence.contains(column)) {
@@ -77,7 +86,8 @@ public record KeyLink(Expression source, Map<Integer, Expression> targets) {
       Dependency dependency = graph.getRelations().get(index).dependency();
       if (dependency != null && !targets.containsKey(index)) {
         for (Comparison equality : listEqualities(dependency.condition())) {
-          if (targets.containsValue(equality.left()) && Operators.isMovable(equality)
+          if (targets.containsValue(equality.left())
+              && Operators.isMovable(equality)
               && graph.getRelationSet(equality.right()) == 1L << index) {
             targets.put(index, equality.right());
           }
@@ -87,12 +97,16 @@ public record KeyLink(Expression source, Map<Integer, Expression> targets) {
     links.add(new KeyLink(source, targets));
   }
 
-  /** Returns each equality of a condition in both orientations. The join evaluates its operands on all rows of its inputs. */
+  /**
+   * Returns each equality of a condition in both orientations. The join evaluates its operands on
+   * all rows of its inputs.
+   */
   private static List<Comparison> listEqualities(Expression condition) {
     List<Comparison> equalities = new ArrayList<>();
     for (Expression conjunct : Expressions.splitConjuncts(condition)) {
       if (conjunct instanceof Comparison equality
-          && equality.operator() == ComparisonOperator.EQUAL && !Operators.isVolatile(equality)) {
+          && equality.operator() == ComparisonOperator.EQUAL
+          && !Operators.isVolatile(equality)) {
         equalities.add(equality);
         equalities.add(new Comparison(equality.operator(), equality.right(), equality.left()));
       }

@@ -1,8 +1,5 @@
 package dev.shunter.planner.graph;
 
-import dev.shunter.sql.parameter.Constants;
-import dev.shunter.core.expression.ExpressionProperties;
-import dev.shunter.core.function.FailureMode;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.shunter.core.expression.Column;
 import dev.shunter.core.expression.ComparisonOperator;
@@ -13,8 +10,10 @@ import dev.shunter.core.expression.Expression.Coalesce;
 import dev.shunter.core.expression.Expression.ColumnReference;
 import dev.shunter.core.expression.Expression.Comparison;
 import dev.shunter.core.expression.Expression.Literal;
+import dev.shunter.core.expression.ExpressionProperties;
 import dev.shunter.core.expression.Expressions;
 import dev.shunter.core.function.AggregateFunction;
+import dev.shunter.core.function.FailureMode;
 import dev.shunter.core.function.FunctionRegistry;
 import dev.shunter.core.function.Resolved;
 import dev.shunter.core.plan.AggregateCall;
@@ -25,6 +24,7 @@ import dev.shunter.core.plan.PlanNode.Project;
 import dev.shunter.core.type.Type;
 import dev.shunter.core.type.TypeKind;
 import dev.shunter.core.type.Types;
+import dev.shunter.sql.parameter.Constants;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.EnumSet;
@@ -148,7 +148,11 @@ public final class PartialAggregation {
             && aggregate.keys().isEmpty()
             && aggregate.calls().stream().noneMatch(rewrite.mergeCalls::contains);
     if ((rewrite.partialKeys.isEmpty() && !isGlobal)
-        || !rewrite.partialKeys.stream().allMatch(key -> (aggregate.keys().contains(key) && !joinColumns.contains(key)) || isExactKey(key))) {
+        || !rewrite.partialKeys.stream()
+            .allMatch(
+                key ->
+                    (aggregate.keys().contains(key) && !joinColumns.contains(key))
+                        || isExactKey(key))) {
       return null;
     }
     PlanNode partial =
@@ -166,10 +170,14 @@ public final class PartialAggregation {
 
   /** Grouping merges 1.0 with 1.00 and 0 with -0, which later expressions could tell apart. */
   public static boolean isExactKey(Column key) {
-    return isExactType(key.type()); }
+    return isExactType(key.type());
+  }
 
-private static boolean isExactType(Type type) { return switch (type.kind()) { case NUMERIC -> type.scale() != Type.UNCONSTRAINED;
-      case BPCHAR -> type.precision() != Type.UNCONSTRAINED; case REAL, DOUBLE, INTERVAL, CITEXT, OPAQUE, JSON, JSONB, ARRAY, RECORD -> false;
+  private static boolean isExactType(Type type) {
+    return switch (type.kind()) {
+      case NUMERIC -> type.scale() != Type.UNCONSTRAINED;
+      case BPCHAR -> type.precision() != Type.UNCONSTRAINED;
+      case REAL, DOUBLE, INTERVAL, CITEXT, OPAQUE, JSON, JSONB, ARRAY, RECORD -> false;
       default -> true;
     };
   }
@@ -330,27 +338,49 @@ private static boolean isExactType(Type type) { return switch (type.kind()) { ca
       partialKeys.add(column);
       mergeInputs.put(column, new ColumnReference(column));
     } else {
-      mergeInputs.put(column, extractKeys(definition)); } }
+      mergeInputs.put(column, extractKeys(definition));
+    }
+  }
 
-/** Makes keys of the largest pushable parts of {@code expression}, and restates it over them. */
-private Expression extractKeys(Expression expression) {
-if (expression instanceof ColumnReference(var column)) { if (inputColumns.contains(column)) { addInputKey(column); } return expression; }
-if (canBeKey(expression)) { Column key = new Column(columnIds.getAsInt(), "key", expression.type()); partialInputs.put(key, expression); partialKeys.add(key); return new ColumnReference(key); }
-Expression truncated = TimeBuckets.truncateArgument(expression);
-boolean isCoarser = truncated != null && Expressions.getChildren(truncated).stream().anyMatch(this::canBeKey);
-return Expressions.mapChildren(truncated != null && isCoarser ? truncated : expression, this::extractKeys); }
+  /** Makes keys of the largest pushable parts of {@code expression}, and restates it over them. */
+  private Expression extractKeys(Expression expression) {
+    if (expression instanceof ColumnReference(var column)) {
+      if (inputColumns.contains(column)) {
+        addInputKey(column);
+      }
+      return expression;
+    }
+    if (canBeKey(expression)) {
+      Column key = new Column(columnIds.getAsInt(), "key", expression.type());
+      partialInputs.put(key, expression);
+      partialKeys.add(key);
+      return new ColumnReference(key);
+    }
+    Expression truncated = TimeBuckets.truncateArgument(expression);
+    boolean isCoarser =
+        truncated != null && Expressions.getChildren(truncated).stream().anyMatch(this::canBeKey);
+    return Expressions.mapChildren(
+        truncated != null && isCoarser ? truncated : expression, this::extractKeys);
+  }
 
-/** A part of an expression may lie in an arm of a CASE, so it must not even overflow. */
-private boolean canBeKey(Expression part) { return Constants.hasColumns(part) && isExactType(part.type()) && ExpressionProperties.getFailureMode(part) == FailureMode.NEVER && isComputableInside(part); }
+  /** A part of an expression may lie in an arm of a CASE, so it must not even overflow. */
+  private boolean canBeKey(Expression part) {
+    return Constants.hasColumns(part)
+        && isExactType(part.type())
+        && ExpressionProperties.getFailureMode(part) == FailureMode.NEVER
+        && isComputableInside(part);
+  }
 
   private void addInputKey(Column column) {
     partialInputs.put(column, new ColumnReference(column));
     partialKeys.add(column);
   }
 
-  private boolean isComputableInside(Column column) { return isComputableInside(getDefinition(column)); }
+  private boolean isComputableInside(Column column) {
+    return isComputableInside(getDefinition(column));
+  }
 
-private boolean isComputableInside(Expression definition) {
+  private boolean isComputableInside(Expression definition) {
     return inputColumns.containsAll(Expressions.collectColumns(definition))
         && Operators.isMovable(definition)
         && isPushable.test(definition)

@@ -1,7 +1,7 @@
 package dev.shunter.planner.graph;
 
-import dev.shunter.core.expression.Expression.Literal;
 import dev.shunter.core.expression.Expression;
+import dev.shunter.core.expression.Expression.Literal;
 import dev.shunter.core.plan.JoinKind;
 import dev.shunter.core.plan.PlanNode;
 import dev.shunter.core.plan.PlanNode.Mark;
@@ -25,9 +25,11 @@ public record Relation(
   public record Dependency(
       JoinKind kind, Expression condition, @Nullable Mark mark, long requiredSet) {
     /** Tests whether every left row gets the same right rows, or NULLs if there are none. */
-public boolean isScalarSubquery() { return (kind == JoinKind.SINGLE || kind == JoinKind.LEFT) && condition.equals(Literal.TRUE); }
+    public boolean isScalarSubquery() {
+      return (kind == JoinKind.SINGLE || kind == JoinKind.LEFT) && condition.equals(Literal.TRUE);
+    }
 
-/** Tests whether the join only asks if a matching right row exists. */
+    /** Tests whether the join only asks if a matching right row exists. */
     public boolean ignoresDuplicates() {
       return kind == JoinKind.SEMI || kind == JoinKind.ANTI || kind == JoinKind.MARK;
     }

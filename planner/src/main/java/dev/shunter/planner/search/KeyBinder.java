@@ -1,9 +1,5 @@
 package dev.shunter.planner.search;
 
-import dev.shunter.planner.graph.Relation.Dependency;
-import dev.shunter.planner.graph.ImpliedFilter;
-import dev.shunter.core.plan.PlanNode.Join;
-import dev.shunter.core.expression.Expression.Literal;
 import static dev.shunter.planner.graph.RelationSets.isSubset;
 
 import dev.shunter.core.expression.Column;
@@ -12,12 +8,12 @@ import dev.shunter.core.expression.Expression;
 import dev.shunter.core.expression.Expression.ArrayComparison;
 import dev.shunter.core.expression.Expression.ColumnReference;
 import dev.shunter.core.expression.Expression.Comparison;
+import dev.shunter.core.expression.Expression.Literal;
 import dev.shunter.core.expression.Expression.Parameter;
 import dev.shunter.core.expression.Expressions;
-import dev.shunter.core.plan.AggregateCall;
 import dev.shunter.core.plan.Assignment;
 import dev.shunter.core.plan.PlanNode;
-import dev.shunter.core.plan.PlanNode.Aggregate;
+import dev.shunter.core.plan.PlanNode.Join;
 import dev.shunter.core.plan.PlanNode.Project;
 import dev.shunter.core.plan.PlanNode.Reference;
 import dev.shunter.core.type.Type;
@@ -26,10 +22,11 @@ import dev.shunter.planner.estimation.ColumnEstimator;
 import dev.shunter.planner.estimation.ColumnOrigin;
 import dev.shunter.planner.estimation.Gauge;
 import dev.shunter.planner.estimation.Quantity;
+import dev.shunter.planner.graph.ImpliedFilter;
 import dev.shunter.planner.graph.JoinGraph;
 import dev.shunter.planner.graph.KeyLink;
 import dev.shunter.planner.graph.Operators;
-import dev.shunter.planner.graph.PartialAggregation;
+import dev.shunter.planner.graph.Relation.Dependency;
 import dev.shunter.planner.search.SearchState.SharedPart;
 import dev.shunter.planner.search.Step.KeyMode;
 import dev.shunter.sql.algebra.Nodes;
@@ -61,16 +58,23 @@ final class KeyBinder {
   private static final double RANGE_DEVIATION = 1.5;
 
   private final SearchContext context;
-  private final JoinGraph graph; private final ImpliedFilterBinder filterBinder; private final Map<List<Long>, List<ImpliedFilter>> impliedFilters = new HashMap<>();
+  private final JoinGraph graph;
+  private final ImpliedFilterBinder filterBinder;
+  private final Map<List<Long>, List<ImpliedFilter>> impliedFilters = new HashMap<>();
   private final Map<List<Long>, Optional<KeyLink>> links = new HashMap<>();
   private final Map<List<Long>, Integer> parameterIndexes = new HashMap<>();
 
   KeyBinder(SearchContext context, JoinGraph graph) {
     this.context = context;
-    this.graph = graph; filterBinder = new ImpliedFilterBinder(context, graph); }
+    this.graph = graph;
+    filterBinder = new ImpliedFilterBinder(context, graph);
+  }
 
-/** Returns the filters that {@link KeyMode#RANGE} sends between two sets without a link. */
-List<ImpliedFilter> listImpliedFilters(long sourceSet, long groupSet) { return impliedFilters.computeIfAbsent(List.of(sourceSet, groupSet), _ -> ImpliedFilter.listFilters(graph, sourceSet, groupSet)); }
+  /** Returns the filters that {@link KeyMode#RANGE} sends between two sets without a link. */
+  List<ImpliedFilter> listImpliedFilters(long sourceSet, long groupSet) {
+    return impliedFilters.computeIfAbsent(
+        List.of(sourceSet, groupSet), _ -> ImpliedFilter.listFilters(graph, sourceSet, groupSet));
+  }
 
   /** Returns the link to use between two sets: the most selective, preferably to an index. */
   @Nullable KeyLink findLink(long sourceSet, long groupSet) {
@@ -161,9 +165,16 @@ List<ImpliedFilter> listImpliedFilters(long sourceSet, long groupSet) { return i
         KeyLink link = findLink(part.relationSet(), draft.step.groupSet());
         KeyMode mode = draft.step.keyMode();
         if (link == null && mode == KeyMode.RANGE) {
-SharedPart shared = sharePart(draft, index);
-for (ImpliedFilter filter : listImpliedFilters(part.relationSet(), draft.step.groupSet())) { filterBinder.bindFilter(draft, filter, shared.part(), value -> selectKeys(shared, value)); boundSet |= part.relationSet(); }
-continue; } if (link == null || (mode == KeyMode.RANGE && !hasRange(link))) {
+          SharedPart shared = sharePart(draft, index);
+          for (ImpliedFilter filter :
+              listImpliedFilters(part.relationSet(), draft.step.groupSet())) {
+            filterBinder.bindFilter(
+                draft, filter, shared.part(), value -> selectKeys(shared, value));
+            boundSet |= part.relationSet();
+          }
+          continue;
+        }
+        if (link == null || (mode == KeyMode.RANGE && !hasRange(link))) {
           return false;
         }
         SharedPart earliest =
@@ -236,7 +247,7 @@ continue; } if (link == null || (mode == KeyMode.RANGE && !hasRange(link))) {
           new Parameter(
               getParameterIndex(draft, source.relationSet(), isLower ? -1 : -2),
               link.source().type().withoutModifiers());
-      
+
       context.estimator.addKeys(bound.index(), isLower ? valueCount : null, link.source());
       context.keysByParameter.put(
           bound.index(),
@@ -298,8 +309,10 @@ continue; } if (link == null || (mode == KeyMode.RANGE && !hasRange(link))) {
 
   private PlanNode selectKeys(SharedPart shared, Expression source) {
     PlanNode reference = createReference(shared, List.copyOf(Expressions.collectColumns(source)));
-Dependency detached = graph.findDetached(shared.part().relationSet());
-if (detached != null && detached.isScalarSubquery()) { reference = new Join(detached.kind(), Nodes.ONE_ROW, reference, Literal.TRUE); }
+    Dependency detached = graph.findDetached(shared.part().relationSet());
+    if (detached != null && detached.isScalarSubquery()) {
+      reference = new Join(detached.kind(), Nodes.ONE_ROW, reference, Literal.TRUE);
+    }
     if (source instanceof ColumnReference) {
       return reference;
     }

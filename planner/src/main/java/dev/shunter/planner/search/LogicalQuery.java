@@ -1,10 +1,10 @@
 package dev.shunter.planner.search;
 
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.plan.PlanNode;
 import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The input of the search.
@@ -13,9 +13,19 @@ import java.util.List;
  * @param parameterCount the first parameter index that the plan does not use
  * @param columnCount the first column id that the plan does not use
  */
-public record LogicalQuery(PlanNode plan, @Nullable PlanNode perRowPlan, int parameterCount, int columnCount, List<Table> tables) { public LogicalQuery(PlanNode plan, int parameterCount, int columnCount, List<Table> tables) { this(plan, null, parameterCount, columnCount, tables); } 
+public record LogicalQuery(
+    PlanNode plan,
+    @Nullable PlanNode perRowPlan,
+    int parameterCount,
+    int columnCount,
+    List<Table> tables) {
+  public LogicalQuery(PlanNode plan, int parameterCount, int columnCount, List<Table> tables) {
+    this(plan, null, parameterCount, columnCount, tables);
+  }
 
-
-/** Returns the query that has only one of the two plans. */
-LogicalQuery selectForm(boolean isPerRow) { return new LogicalQuery(isPerRow ? Objects.requireNonNull(perRowPlan) : plan, parameterCount, columnCount, tables); }
+  /** Returns the query that has only one of the two plans. */
+  LogicalQuery selectForm(boolean isPerRow) {
+    return new LogicalQuery(
+        isPerRow ? Objects.requireNonNull(perRowPlan) : plan, parameterCount, columnCount, tables);
+  }
 }

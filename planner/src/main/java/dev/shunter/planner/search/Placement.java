@@ -14,10 +14,15 @@ import org.jspecify.annotations.Nullable;
  * no user's value, and any node rebuilds the plan from it. Rebuilding validates every step, so a
  * recipe that no longer fits its query is dropped and cannot give a wrong answer.
  *
- * @param isPerRow whether the steps place {@link LogicalQuery#perRowPlan}; encoded as a trailing byte
- */ public record Placement(List<Step> steps, boolean isPerRow) { private static final byte FORMAT_VERSION = 2;
+ * @param isPerRow whether the steps place {@link LogicalQuery#perRowPlan}; encoded as a trailing
+ *     byte
+ */
+public record Placement(List<Step> steps, boolean isPerRow) {
+  private static final byte FORMAT_VERSION = 2;
 
-public Placement(List<Step> steps) { this(steps, false); }
+  public Placement(List<Step> steps) {
+    this(steps, false);
+  }
 
   /** Independent steps run concurrently, so their order is not part of a plan's identity. */
   public long getPlanId() {
@@ -44,7 +49,10 @@ public Placement(List<Step> steps) { this(steps, false); }
 
   public byte[] encodeRecipe() {
     LongStream.Builder builder = LongStream.builder();
-    writeNumbers(builder); if (isPerRow) { builder.add(1); }
+    writeNumbers(builder);
+    if (isPerRow) {
+      builder.add(1);
+    }
     long[] numbers = builder.build().toArray();
     ByteBuffer output =
         ByteBuffer.allocate(1 + numbers.length * (1 + Long.BYTES)).put(FORMAT_VERSION);
@@ -63,7 +71,9 @@ public Placement(List<Step> steps) { this(steps, false); }
   /** Returns null for a recipe in another release's format; its class then starts afresh. */
   public static @Nullable Placement decodeRecipe(byte[] recipe) {
     ByteBuffer input = ByteBuffer.wrap(recipe);
-    return input.get() == FORMAT_VERSION ? new Placement(readPlacement(input).steps(), input.hasRemaining()) : null;
+    return input.get() == FORMAT_VERSION
+        ? new Placement(readPlacement(input).steps(), input.hasRemaining())
+        : null;
   }
 
   private void writeNumbers(LongConsumer output) {

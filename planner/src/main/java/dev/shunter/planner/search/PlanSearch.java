@@ -1,7 +1,5 @@
 package dev.shunter.planner.search;
 
-import java.util.LinkedHashMap;
-import java.util.Map;
 import dev.shunter.core.concurrent.PlanningBudget;
 import dev.shunter.core.connector.Connector;
 import dev.shunter.core.error.SqlException;
@@ -9,7 +7,9 @@ import dev.shunter.core.error.SqlState;
 import dev.shunter.planner.Policy;
 import dev.shunter.planner.estimation.Valuation;
 import dev.shunter.planner.graph.Block;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -41,14 +41,27 @@ public final class PlanSearch {
     return PlanningBudget.runPlanning(
         () -> {
           Valuation sampled = valuation.withSamplingSeed(samplingSeed);
-Map<Placement, Double> ranks = new LinkedHashMap<>();
-boolean hasPerRowForm = query.perRowPlan() != null && (preference.isCostBased() || preference.isRandom());
-for (boolean isPerRow : hasPerRowForm ? List.of(false, true) : List.of(false)) {
-LogicalQuery form = query.selectForm(isPerRow);
-SearchContext context = new SearchContext(form, classKey, sampled, pushdowns, preference, false);
-for (BlockPlan plan : new BlockSearch(context, createBuilder(context, form)).findPlans(count)) {
-ranks.put(new Placement(plan.placement().steps(), isPerRow), plan.penalty() + plan.getCostNanos() + (isPerRow ? preference.getPerRowPenalty(plan) : 0)); } }
-return ranks.entrySet().stream().sorted(Map.Entry.comparingByValue()).limit(count).map(Map.Entry::getKey).toList();
+          Map<Placement, Double> ranks = new LinkedHashMap<>();
+          boolean hasPerRowForm =
+              query.perRowPlan() != null && (preference.isCostBased() || preference.isRandom());
+          for (boolean isPerRow : hasPerRowForm ? List.of(false, true) : List.of(false)) {
+            LogicalQuery form = query.selectForm(isPerRow);
+            SearchContext context =
+                new SearchContext(form, classKey, sampled, pushdowns, preference, false);
+            for (BlockPlan plan :
+                new BlockSearch(context, createBuilder(context, form)).findPlans(count)) {
+              ranks.put(
+                  new Placement(plan.placement().steps(), isPerRow),
+                  plan.penalty()
+                      + plan.getCostNanos()
+                      + (isPerRow ? preference.getPerRowPenalty(plan) : 0));
+            }
+          }
+          return ranks.entrySet().stream()
+              .sorted(Map.Entry.comparingByValue())
+              .limit(count)
+              .map(Map.Entry::getKey)
+              .toList();
         });
   }
 
@@ -58,9 +71,17 @@ return ranks.entrySet().stream().sorted(Map.Entry.comparingByValue()).limit(coun
   }
 
   private @Nullable PhysicalPlan rebuildPlan(Placement placement) {
-    if (placement.isPerRow() && query.perRowPlan() == null) { return null; } LogicalQuery form = query.selectForm(placement.isPerRow()); SearchContext context = new SearchContext(form, classKey, valuation, pushdowns, Preference.create(Policy.Kind.LEARNED), true);
+    if (placement.isPerRow() && query.perRowPlan() == null) {
+      return null;
+    }
+    LogicalQuery form = query.selectForm(placement.isPerRow());
+    SearchContext context =
+        new SearchContext(
+            form, classKey, valuation, pushdowns, Preference.create(Policy.Kind.LEARNED), true);
     BlockPlan plan = createBuilder(context, form).rebuildPlan(placement);
-    return plan == null ? null : new PhysicalPlan(plan, new Placement(plan.placement().steps(), placement.isPerRow()));
+    return plan == null
+        ? null
+        : new PhysicalPlan(plan, new Placement(plan.placement().steps(), placement.isPerRow()));
   }
 
   /** Returns the best plan under a preference. */

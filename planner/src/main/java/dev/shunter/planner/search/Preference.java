@@ -18,7 +18,7 @@ public final class Preference {
   /** A random plan avoids statements that are expected to move more rows than this. */
   private static final double RANDOM_ROW_CAP = 500_000;
 
-private static final double RANDOM_PER_ROW_NANOS = 1e9;
+  private static final double RANDOM_PER_ROW_NANOS = 1e9;
 
   private final Policy.Kind kind;
   private final SplittableRandom random;
@@ -72,15 +72,21 @@ private static final double RANDOM_PER_ROW_NANOS = 1e9;
     return kind == Policy.Kind.LEARNED || kind == Policy.Kind.PRIOR;
   }
 
-  boolean pushesByRule() { return kind == Policy.Kind.PUSH || kind == Policy.Kind.BIND || kind == Policy.Kind.ORDERED; }
+  boolean pushesByRule() {
+    return kind == Policy.Kind.PUSH || kind == Policy.Kind.BIND || kind == Policy.Kind.ORDERED;
+  }
 
-/** A pushed cross product counts more than the statement that it saves. */
-static double getProductPenalty(int productCount) { return 2 * RULE_PENALTY * productCount; }
+  /** A pushed cross product counts more than the statement that it saves. */
+  static double getProductPenalty(int productCount) {
+    return 2 * RULE_PENALTY * productCount;
+  }
 
-/** The row cap of a random plan does not bound the number of its statements. */
-double getPerRowPenalty(BlockPlan plan) { return isRandom() && plan.readyNanos() > RANDOM_PER_ROW_NANOS ? RULE_PENALTY * Long.SIZE : 0; }
+  /** The row cap of a random plan does not bound the number of its statements. */
+  double getPerRowPenalty(BlockPlan plan) {
+    return isRandom() && plan.readyNanos() > RANDOM_PER_ROW_NANOS ? RULE_PENALTY * Long.SIZE : 0;
+  }
 
-boolean isRandom() {
+  boolean isRandom() {
     return kind == Policy.Kind.RANDOM;
   }
 
@@ -108,7 +114,6 @@ boolean isRandom() {
   double getCentralOperatorPenalty(SearchState state) {
     // The three operators that merge a partial aggregate count less than the aggregate itself.
     double operatorCount = state.operators().size() - (state.isReduced() ? 2.5 : 0);
-    return pushesByRule() ? operatorCount * RULE_PENALTY / 64
-        : 0;
+    return pushesByRule() ? operatorCount * RULE_PENALTY / 64 : 0;
   }
 }

@@ -1,23 +1,23 @@
 package dev.shunter.planner.search;
 
-import java.util.ArrayList;
-import dev.shunter.core.plan.Assignment;
-import dev.shunter.core.expression.Column;
-import dev.shunter.core.plan.Plans;
-import dev.shunter.core.plan.PlanNode.Project;
-import java.util.Set;
 import dev.shunter.core.connector.Connector;
 import dev.shunter.core.connector.PreparedFragment;
+import dev.shunter.core.expression.Column;
 import dev.shunter.core.expression.ComparisonOperator;
 import dev.shunter.core.expression.Expression;
 import dev.shunter.core.expression.Expressions;
+import dev.shunter.core.plan.Assignment;
 import dev.shunter.core.plan.PlanNode;
 import dev.shunter.core.plan.PlanNode.Filter;
+import dev.shunter.core.plan.PlanNode.Project;
 import dev.shunter.core.plan.PlanNode.Scan;
+import dev.shunter.core.plan.Plans;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -30,7 +30,8 @@ final class Pushdowns {
   private final Restrictions restrictions;
   private final Map<List<Object>, Boolean> conjunctSupport = new HashMap<>();
 
-  private final Map<List<Object>, Boolean> valueSupport = new HashMap<>(); private final Map<Object, Boolean> splitSupport = new HashMap<>();
+  private final Map<List<Object>, Boolean> valueSupport = new HashMap<>();
+  private final Map<Object, Boolean> splitSupport = new HashMap<>();
 
   Pushdowns(Function<String, Connector> connectors, Restrictions restrictions) {
     this.connectors = connectors;
@@ -62,16 +63,39 @@ final class Pushdowns {
         : null;
   }
 
-  /** Tests whether the backend computes {@code value}; one over several scans of {@code input} is left to the whole statement. */
-boolean supportsValue(String backend, PlanNode input, Expression value) {
-if (!restrictions.getPushdownLevel(backend).allowsExpression(value)) { return false; }
-return Expressions.getChildren(value).isEmpty() || valueSupport.computeIfAbsent(List.of(backend, value), _ -> {
-Set<Column> columns = Expressions.collectColumns(value);
-List<PlanNode> scans = new ArrayList<>();
-Plans.visitAll(input, node -> { if (node instanceof Scan && node.columns().containsAll(columns)) { scans.add(node); } });
-return scans.isEmpty() || prepareFragment(backend, new Project(scans.getFirst(), List.of(new Assignment(new Column(-1, "value", value.type()), value)))) != null; }); }
+  /**
+   * Tests whether the backend computes {@code value}; one over several scans of {@code input} is
+   * left to the whole statement.
+   */
+  boolean supportsValue(String backend, PlanNode input, Expression value) {
+    if (!restrictions.getPushdownLevel(backend).allowsExpression(value)) {
+      return false;
+    }
+    return Expressions.getChildren(value).isEmpty()
+        || valueSupport.computeIfAbsent(
+            List.of(backend, value),
+            _ -> {
+              Set<Column> columns = Expressions.collectColumns(value);
+              List<PlanNode> scans = new ArrayList<>();
+              Plans.visitAll(
+                  input,
+                  node -> {
+                    if (node instanceof Scan && node.columns().containsAll(columns)) {
+                      scans.add(node);
+                    }
+                  });
+              return scans.isEmpty()
+                  || prepareFragment(
+                          backend,
+                          new Project(
+                              scans.getFirst(),
+                              List.of(
+                                  new Assignment(new Column(-1, "value", value.type()), value))))
+                      != null;
+            });
+  }
 
-/** Translates only the first statement of each {@code kind}, and answers alike for the others. */
+  /** Translates only the first statement of each {@code kind}, and answers alike for the others. */
   boolean isSplittable(Object kind, PlanNode.Remote remote) {
     return splitSupport.computeIfAbsent(
         kind,

@@ -1,8 +1,5 @@
 package dev.shunter.planner.search;
 
-import dev.shunter.core.plan.PlanNode.Join;
-import dev.shunter.sql.algebra.PlanExpressions;
-import dev.shunter.sql.algebra.Predicates;
 import dev.shunter.core.connector.PreparedFragment;
 import dev.shunter.core.expression.Column;
 import dev.shunter.core.expression.Expression;
@@ -12,6 +9,7 @@ import dev.shunter.core.expression.Expressions;
 import dev.shunter.core.plan.JoinKind;
 import dev.shunter.core.plan.PlanNode;
 import dev.shunter.core.plan.PlanNode.Filter;
+import dev.shunter.core.plan.PlanNode.Join;
 import dev.shunter.core.plan.PlanNode.KeySet;
 import dev.shunter.core.plan.PlanNode.Limit;
 import dev.shunter.core.plan.PlanNode.Remote;
@@ -36,6 +34,9 @@ import dev.shunter.planner.graph.RelationSets;
 import dev.shunter.planner.graph.TopRows;
 import dev.shunter.planner.search.PlanAnnotation.RowBound;
 import dev.shunter.planner.search.Step.Reduction;
+import dev.shunter.sql.algebra.PlanExpressions;
+import dev.shunter.sql.algebra.PlanProperties;
+import dev.shunter.sql.algebra.Predicates;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
@@ -44,6 +45,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.function.ToDoubleFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Builds the backend statement of one step. Each instance is used once. */
@@ -161,7 +163,9 @@ final class StatementBuilder {
     if (step.reduction() == Reduction.NONE && step.operatorCount() == 0) {
       return joins;
     }
-    if (!residualConjuncts.isEmpty() && step.reduction() != Reduction.PARTIAL_AGGREGATION) { return null; }
+    if (!residualConjuncts.isEmpty() && step.reduction() != Reduction.PARTIAL_AGGREGATION) {
+      return null;
+    }
     if (step.reduction() != Reduction.NONE
         && (step.operatorCount() > 0
             || (draft.parent.isReduced() && step.reduction().isBlockOperator()))) {
@@ -204,10 +208,13 @@ final class StatementBuilder {
       return null;
     }
     // A filter that stays in Shunter applies to the groups.
-Set<Column> keyColumns = PlanExpressions.collectColumns(residualConjuncts); keyColumns.addAll(graph.getJoinColumns(relationSet)); PartialAggregation.Split split =
+    Set<Column> keyColumns = PlanExpressions.collectColumns(residualConjuncts);
+    keyColumns.addAll(graph.getJoinColumns(relationSet));
+    PartialAggregation.Split split =
         PartialAggregation.splitAggregate(
             joins,
-            draft.operators, keyColumns,
+            draft.operators,
+            keyColumns,
             detached != null,
             graph.preservesRows(relationSet),
             value -> context.pushdowns.supportsValue(backend, joins, value),
@@ -315,23 +322,46 @@ Set<Column> keyColumns = PlanExpressions.collectColumns(residualConjuncts); keyC
     draft.penalty +=
         context.preference.getStepPenalty(
             step, draft.parent.readSet() == 0, Math.max(rows.getValue(), inputCount), isAvoided);
-    if (context.preference.pushesByRule() && relationSet != graph.getFullSet()) { draft.penalty += Preference.getProductPenalty(countProducts(fragment)); } PlanNode result = Operators.addFilter(remote, residualConjuncts);
+    if (context.preference.pushesByRule() && relationSet != graph.getFullSet()) {
+      draft.penalty += Preference.getProductPenalty(countProducts(fragment));
+    }
+    PlanNode result = Operators.addFilter(remote, residualConjuncts);
     if (!residualConjuncts.isEmpty()) {
       context.trackRows(result, draft.annotations);
     }
     return new Part(relationSet, result, startNanos + nanos);
   }
 
-  /** Counts the joins that match on no indexed column and are expected to return more rows than they read. */
-private int countProducts(PlanNode node) {
-int count = Plans.getChildren(node).stream().mapToInt(this::countProducts).sum();
-return node instanceof Join join && Expressions.splitConjuncts(join.condition()).stream().noneMatch(this::isIndexedEquality)
-&& context.getRows(join).getValue() > context.getRows(join.left()).getValue() + context.getRows(join.right()).getValue() ? count + 1 : count; }
+  private int countProducts(PlanNode node) {
+    return (node instanceof Join join && isProduct(join) ? 1 : 0)
+        + Plans.getChildren(node).stream().mapToInt(this::countProducts).sum();
+  }
 
-private boolean isIndexedEquality(Expression conjunct) {
-return Predicates.isJoinEquality(conjunct) && Expressions.getChildren(conjunct).stream().map(context.estimator.getColumns()::findOrigin).anyMatch(origin -> origin != null && origin.isIndexed()); }
+  /**
+   * Tests whether a join has no equality, or only some on unindexed columns that are expected to
+   * multiply rows.
+   */
+  private boolean isProduct(Join join) {
+    List<Expression> operands =
+        PlanExpressions.getOwn(join).stream()
+            .flatMap(condition -> Expressions.splitConjuncts(condition).stream())
+            .filter(Predicates::isJoinEquality)
+            .flatMap(equality -> Expressions.getChildren(equality).stream())
+            .toList();
+    if (operands.isEmpty()) {
+      return Plans.getChildren(join).stream()
+          .noneMatch(input -> PlanProperties.isUnique(input, Set.of()));
+    }
+    ToDoubleFunction<PlanNode> rowCounter =
+        node -> context.estimator.estimateRows(node).unkeyedRows().getValue();
+    return operands.stream()
+            .map(context.estimator.getColumns()::findOrigin)
+            .noneMatch(origin -> origin != null && origin.isIndexed())
+        && rowCounter.applyAsDouble(join)
+            > rowCounter.applyAsDouble(join.left()) + rowCounter.applyAsDouble(join.right());
+  }
 
-/** Steps that differ only in the sources of their inputs are taken to split alike. */
+  /** Steps that differ only in the sources of their inputs are taken to split alike. */
   private boolean isSplittable(Remote remote) {
     List<Object> kind =
         List.of(
@@ -352,7 +382,9 @@ return Predicates.isJoinEquality(conjunct) && Expressions.getChildren(conjunct).
           fragment,
           node -> {
             if (node instanceof Filter filter) {
-              Expressions.visitAll(filter.predicate(), each -> parameterIndexes.add(context.estimator.findKeyParameter(each)));
+              Expressions.visitAll(
+                  filter.predicate(),
+                  each -> parameterIndexes.add(context.estimator.findKeyParameter(each)));
             }
           });
     }

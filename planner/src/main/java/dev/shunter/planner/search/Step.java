@@ -43,7 +43,11 @@ public record Step(
     LATEST,
     /** Those of the first such result, so that several bind joins can run concurrently. */
     EARLIEST,
-    /** Only the lowest and the highest key of the latest result; without an equality, its implied filters. */ RANGE
+    /**
+     * Only the lowest and the highest key of the latest result; without an equality, its implied
+     * filters.
+     */
+    RANGE
   }
 
   /** Creates the step of a statement without keys. */

@@ -226,10 +226,22 @@ final class StepEnumerator {
     steps.add(step);
     Set<Long> sourceSets = new LinkedHashSet<>();
     long allSourceSet = 0;
-    long earlySourceSet = 0; long impliedSourceSet = 0; int impliedSourceCount = 0;
+    long earlySourceSet = 0;
+    long impliedSourceSet = 0;
+    int impliedSourceCount = 0;
     for (Part part : state.parts()) {
       KeyLink link = builder.getBinder().findLink(part.relationSet(), step.groupSet());
-      if (link == null && step.sentSet() == 0 && !builder.getBinder().listImpliedFilters(part.relationSet(), step.groupSet()).isEmpty()) { steps.add(step.withKeys(part.relationSet(), KeyMode.RANGE)); impliedSourceSet |= part.relationSet(); impliedSourceCount++; } if (link != null && !builder.getBinder().isFutile(part, link)) {
+      if (link == null
+          && step.sentSet() == 0
+          && !builder
+              .getBinder()
+              .listImpliedFilters(part.relationSet(), step.groupSet())
+              .isEmpty()) {
+        steps.add(step.withKeys(part.relationSet(), KeyMode.RANGE));
+        impliedSourceSet |= part.relationSet();
+        impliedSourceCount++;
+      }
+      if (link != null && !builder.getBinder().isFutile(part, link)) {
         sourceSets.add(part.relationSet());
         allSourceSet |= part.relationSet();
         if (step.sentSet() == 0 && builder.getBinder().isRangePromising(part, link)) {
@@ -240,7 +252,10 @@ final class StepEnumerator {
         }
       }
     }
-    if (impliedSourceCount > 1) { steps.add(step.withKeys(impliedSourceSet, KeyMode.RANGE)); } if (allSourceSet != 0) {
+    if (impliedSourceCount > 1) {
+      steps.add(step.withKeys(impliedSourceSet, KeyMode.RANGE));
+    }
+    if (allSourceSet != 0) {
       sourceSets.add(allSourceSet);
     }
     for (long sourceSet : sourceSets) {

@@ -119,9 +119,12 @@ public final class Nodes {
   }
 
   /** Tests whether {@code call} is a min or max over all rows. */
-public static boolean isExtremum(AggregateCall call) { return call.filter() == null && (call.function().getName().equals("min") || call.function().getName().equals("max")); }
+  public static boolean isExtremum(AggregateCall call) {
+    return call.filter() == null
+        && (call.function().getName().equals("min") || call.function().getName().equals("max"));
+  }
 
-public static List<Column> getKeyColumns(List<SortKey> keys) {
+  public static List<Column> getKeyColumns(List<SortKey> keys) {
     return keys.stream().map(SortKey::column).toList();
   }
 

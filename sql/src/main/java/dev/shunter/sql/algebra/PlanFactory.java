@@ -115,9 +115,17 @@ public final class PlanFactory {
         createColumn(name, Type.BIGINT), name, null, List.of(), null, DEFAULT_FRAME);
   }
 
-  public WindowCall createLead(Column value, Column distance) { return new WindowCall(createColumn("lead", value.type()), "lead", null, List.of(value, distance), null, DEFAULT_FRAME); }
+  public WindowCall createLead(Column value, Column distance) {
+    return new WindowCall(
+        createColumn("lead", value.type()),
+        "lead",
+        null,
+        List.of(value, distance),
+        null,
+        DEFAULT_FRAME);
+  }
 
-/** Casts {@code expression} to {@code type}, unless only its modifiers would be removed. */
+  /** Casts {@code expression} to {@code type}, unless only its modifiers would be removed. */
   public static Expression convertType(Expression expression, Type type) {
     return expression.type().equals(type) || expression.type().withoutModifiers().equals(type)
         ? expression

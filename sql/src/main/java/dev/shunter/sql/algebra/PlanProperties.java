@@ -1,6 +1,5 @@
 package dev.shunter.sql.algebra;
 
-import java.util.ArrayList;
 import dev.shunter.core.expression.Column;
 import dev.shunter.core.expression.Expression;
 import dev.shunter.core.expression.Expression.ColumnReference;
@@ -25,6 +24,7 @@ import dev.shunter.core.plan.PlanNode.Window;
 import dev.shunter.core.plan.PlanNode.With;
 import dev.shunter.core.plan.Plans;
 import dev.shunter.core.type.Types;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -195,12 +195,23 @@ public final class PlanProperties {
     return ORDER_SENSITIVE_AGGREGATES.contains(call.function().getName());
   }
 
-
-/** Returns, for each index of {@code scan} that includes {@code key} after scanned columns only, those columns. */
-public static List<Set<Column>> listIndexPrefixes(Scan scan, Column key) {
-List<Set<Column>> prefixes = new ArrayList<>();
-for (List<Integer> path : Nodes.concatenate(scan.table().accessPaths(), List.of(scan.table().primaryKey()))) {
-List<Column> columns = path.stream().takeWhile(scan.columnIndexes()::contains).map(index -> scan.columns().get(scan.columnIndexes().indexOf(index))).toList();
-if (columns.contains(key)) { prefixes.add(Set.copyOf(columns.subList(0, columns.indexOf(key)))); } }
-return prefixes; }
+  /**
+   * Returns, for each index of {@code scan} that includes {@code key} after scanned columns only,
+   * those columns.
+   */
+  public static List<Set<Column>> listIndexPrefixes(Scan scan, Column key) {
+    List<Set<Column>> prefixes = new ArrayList<>();
+    for (List<Integer> path :
+        Nodes.concatenate(scan.table().accessPaths(), List.of(scan.table().primaryKey()))) {
+      List<Column> columns =
+          path.stream()
+              .takeWhile(scan.columnIndexes()::contains)
+              .map(index -> scan.columns().get(scan.columnIndexes().indexOf(index)))
+              .toList();
+      if (columns.contains(key)) {
+        prefixes.add(Set.copyOf(columns.subList(0, columns.indexOf(key))));
+      }
+    }
+    return prefixes;
+  }
 }

@@ -1,13 +1,11 @@
 package dev.shunter.sql.rewrite;
 
-import dev.shunter.core.plan.AggregateCall;
-import dev.shunter.sql.parameter.Constants;
-import dev.shunter.core.plan.SortKey;
 import dev.shunter.core.expression.Column;
 import dev.shunter.core.expression.Expression;
 import dev.shunter.core.expression.Expression.ColumnReference;
 import dev.shunter.core.expression.Expression.Comparison;
 import dev.shunter.core.expression.Expressions;
+import dev.shunter.core.plan.AggregateCall;
 import dev.shunter.core.plan.Assignment;
 import dev.shunter.core.plan.JoinKind;
 import dev.shunter.core.plan.PlanNode;
@@ -21,11 +19,13 @@ import dev.shunter.core.plan.PlanNode.Sort;
 import dev.shunter.core.plan.PlanNode.Window;
 import dev.shunter.core.plan.PlanNode.With;
 import dev.shunter.core.plan.Plans;
+import dev.shunter.core.plan.SortKey;
 import dev.shunter.sql.algebra.Nodes;
 import dev.shunter.sql.algebra.OrderedPlan;
 import dev.shunter.sql.algebra.PlanExpressions;
 import dev.shunter.sql.algebra.PlanFactory;
 import dev.shunter.sql.algebra.Predicates;
+import dev.shunter.sql.parameter.Constants;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -53,8 +53,12 @@ final class CorrelationPuller {
   @Nullable PlanNode rewriteJoin(Join join) {
     if (join.right() instanceof Aggregate aggregate && aggregate.keys().isEmpty()) {
       // The decorrelator has made this join an inner join without a condition.
-Pulled rows = pull(aggregate.input()); if (joinNearestValue(join.left(), aggregate, rows) instanceof PlanNode nearest) { return nearest; }
-      Pulled groups = pullThroughGroups(rows, (input, keys) -> new Aggregate(input, keys, aggregate.calls()));
+      Pulled rows = pull(aggregate.input());
+      if (joinNearestValue(join.left(), aggregate, rows) instanceof PlanNode nearest) {
+        return nearest;
+      }
+      Pulled groups =
+          pullThroughGroups(rows, (input, keys) -> new Aggregate(input, keys, aggregate.calls()));
       return groups == null
           ? null
           : PerGroupOperators.joinGroups(
@@ -95,14 +99,26 @@ Pulled rows = pull(aggregate.input()); if (joinNearestValue(join.left(), aggrega
       case Join(var kind, var left, var right, var condition, var mark)
           when kind != JoinKind.FULL && kind != JoinKind.SINGLE && !isCorrelated(right) ->
           pullThrough(left, (input, _) -> new Join(kind, input, right, condition, mark));
-      case Aggregate aggregate when !aggregate.keys().isEmpty() -> pullThroughGroups(pull(aggregate.input()),
+      case Aggregate aggregate when !aggregate.keys().isEmpty() ->
+          pullThroughGroups(
+              pull(aggregate.input()),
               (input, keys) -> PerGroupOperators.addGroupKeys(node, input, keys));
       case Window window ->
-          pullThroughGroups(pull(window.input()), (input, keys) -> PerGroupOperators.addGroupKeys(node, input, keys));
+          pullThroughGroups(
+              pull(window.input()),
+              (input, keys) -> PerGroupOperators.addGroupKeys(node, input, keys));
       case Limit limit -> {
-        OrderedPlan ordered = OrderedPlan.exposeOrder(limit.input()); Pulled rows = pull(ordered.plan());
-if (!ordered.keys().isEmpty() && limit.tieKeys().isEmpty() && Constants.isNullLiteral(limit.offset()) && Constants.isValue(limit.count()) && pullNearestRows(rows, ordered.keys(), limit.count()) instanceof Pulled nearest) { yield nearest; }
-        yield pullThroughGroups(rows,
+        OrderedPlan ordered = OrderedPlan.exposeOrder(limit.input());
+        Pulled rows = pull(ordered.plan());
+        if (!ordered.keys().isEmpty()
+            && limit.tieKeys().isEmpty()
+            && Constants.isNullLiteral(limit.offset())
+            && Constants.isValue(limit.count())
+            && pullNearestRows(rows, ordered.keys(), limit.count()) instanceof Pulled nearest) {
+          yield nearest;
+        }
+        yield pullThroughGroups(
+            rows,
             (input, keys) ->
                 PerGroupOperators.limitGroups(limit, input, keys, ordered.keys(), factory));
       }
@@ -110,20 +126,42 @@ if (!ordered.keys().isEmpty() && limit.tieKeys().isEmpty() && Constants.isNullLi
     };
   }
 
-  private @Nullable Pulled pullNearestRows(@Nullable Pulled pulled, List<SortKey> ordering, Expression count) {
-NearestRows nearest = pulled == null ? null : NearestRows.tryCreate(pulled.plan(), pulled.conjuncts(), ordering, count, factory);
-return nearest == null ? null : new Pulled(nearest.plan(), nearest.conjuncts()); }
+  private @Nullable Pulled pullNearestRows(
+      @Nullable Pulled pulled, List<SortKey> ordering, Expression count) {
+    NearestRows nearest =
+        pulled == null
+            ? null
+            : NearestRows.tryCreate(pulled.plan(), pulled.conjuncts(), ordering, count, factory);
+    return nearest == null ? null : new Pulled(nearest.plan(), nearest.conjuncts());
+  }
 
-/** Joins {@code max(x) WHERE x <= outer}, or its mirror image, as the x of the nearest row. */
-private @Nullable PlanNode joinNearestValue(PlanNode left, Aggregate aggregate, @Nullable Pulled rows) {
-if (aggregate.calls().size() != 1 || !Nodes.isExtremum(aggregate.calls().getFirst())) { return null; }
-AggregateCall call = aggregate.calls().getFirst();
-Column value = call.arguments().getFirst();
-boolean isMaximum = call.function().getName().equals("max");
-Pulled nearest = pullNearestRows(rows, List.of(new SortKey(value, isMaximum, isMaximum)), Constants.createBigint(1));
-return nearest == null ? null : Nodes.addColumns(new Join(JoinKind.LEFT, left, nearest.plan(), Predicates.combineSafeFirst(nearest.conjuncts())), List.of(new Assignment(call.output(), PlanFactory.convertType(new ColumnReference(value), call.output().type())))); }
+  /** Joins {@code max(x) WHERE x <= outer}, or its mirror image, as the x of the nearest row. */
+  private @Nullable PlanNode joinNearestValue(
+      PlanNode left, Aggregate aggregate, @Nullable Pulled rows) {
+    if (aggregate.calls().size() != 1 || !Nodes.isExtremum(aggregate.calls().getFirst())) {
+      return null;
+    }
+    AggregateCall call = aggregate.calls().getFirst();
+    Column value = call.arguments().getFirst();
+    boolean isMaximum = call.function().getName().equals("max");
+    Pulled nearest =
+        pullNearestRows(
+            rows, List.of(new SortKey(value, isMaximum, isMaximum)), Constants.createBigint(1));
+    return nearest == null
+        ? null
+        : Nodes.addColumns(
+            new Join(
+                JoinKind.LEFT,
+                left,
+                nearest.plan(),
+                Predicates.combineSafeFirst(nearest.conjuncts())),
+            List.of(
+                new Assignment(
+                    call.output(),
+                    PlanFactory.convertType(new ColumnReference(value), call.output().type()))));
+  }
 
-private @Nullable Pulled pullThroughInnerJoin(Join join) {
+  private @Nullable Pulled pullThroughInnerJoin(Join join) {
     Pulled left = pull(join.left());
     Pulled right = pull(join.right());
     if (left == null || right == null) {
@@ -163,7 +201,8 @@ private @Nullable Pulled pullThroughInnerJoin(Join join) {
   /**
    * Rebuilds a node per group, if the pulled conjuncts select one whole group for each outer row.
    */
-  private @Nullable Pulled pullThroughGroups(@Nullable Pulled pulled, BiFunction<PlanNode, List<Column>, PlanNode> builder) {
+  private @Nullable Pulled pullThroughGroups(
+      @Nullable Pulled pulled, BiFunction<PlanNode, List<Column>, PlanNode> builder) {
     if (pulled == null || !pulled.conjuncts().stream().allMatch(Predicates::isSafe)) {
       return null;
     }

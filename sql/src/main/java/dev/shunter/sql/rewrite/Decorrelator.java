@@ -1,7 +1,5 @@
 package dev.shunter.sql.rewrite;
 
-import dev.shunter.core.plan.PlanNode.Aggregate;
-import dev.shunter.core.plan.PlanNode.Scan;
 import dev.shunter.core.expression.Column;
 import dev.shunter.core.expression.ComparisonOperator;
 import dev.shunter.core.expression.Expression;
@@ -14,6 +12,7 @@ import dev.shunter.core.expression.Expressions;
 import dev.shunter.core.plan.Assignment;
 import dev.shunter.core.plan.JoinKind;
 import dev.shunter.core.plan.PlanNode;
+import dev.shunter.core.plan.PlanNode.Aggregate;
 import dev.shunter.core.plan.PlanNode.Apply;
 import dev.shunter.core.plan.PlanNode.Correlation;
 import dev.shunter.core.plan.PlanNode.Expand;
@@ -22,6 +21,7 @@ import dev.shunter.core.plan.PlanNode.Join;
 import dev.shunter.core.plan.PlanNode.Limit;
 import dev.shunter.core.plan.PlanNode.Mark;
 import dev.shunter.core.plan.PlanNode.Project;
+import dev.shunter.core.plan.PlanNode.Scan;
 import dev.shunter.core.plan.PlanNode.Sort;
 import dev.shunter.core.plan.Plans;
 import dev.shunter.core.type.Type;
@@ -48,22 +48,48 @@ final class Decorrelator {
 
   private final boolean keepsIndexSearches;
 
-private Decorrelator(PlanFactory factory, boolean keepsIndexSearches) { this.factory = factory; this.keepsIndexSearches = keepsIndexSearches; }
+  private Decorrelator(PlanFactory factory, boolean keepsIndexSearches) {
+    this.factory = factory;
+    this.keepsIndexSearches = keepsIndexSearches;
+  }
 
-/** With {@code keepsIndexSearches}, the joins that {@link #hasIndexSearch} finds are evaluated per row. */
-static PlanNode decorrelate(PlanNode plan, PlanFactory factory, boolean keepsIndexSearches) { return new Decorrelator(factory, keepsIndexSearches).rewriteNode(plan); }
+  /**
+   * With {@code keepsIndexSearches}, the joins that {@link #hasIndexSearch} finds are evaluated per
+   * row.
+   */
+  static PlanNode decorrelate(PlanNode plan, PlanFactory factory, boolean keepsIndexSearches) {
+    return new Decorrelator(factory, keepsIndexSearches).rewriteNode(plan);
+  }
 
-/** Tests whether a correlated subquery of {@code plan} needs only the first rows in the order of an index. */
-static boolean hasIndexSearch(PlanNode plan) {
-return (plan instanceof Join join && isIndexSearch(join.right()) && !PlanExpressions.findCorrelation(join.left(), join.right()).isEmpty()) || Plans.getChildren(plan).stream().anyMatch(Decorrelator::hasIndexSearch); }
+  /**
+   * Tests whether a correlated subquery of {@code plan} needs only the first rows in the order of
+   * an index.
+   */
+  static boolean hasIndexSearch(PlanNode plan) {
+    return (plan instanceof Join join
+            && isIndexSearch(join.right())
+            && !PlanExpressions.findCorrelation(join.left(), join.right()).isEmpty())
+        || Plans.getChildren(plan).stream().anyMatch(Decorrelator::hasIndexSearch);
+  }
 
-private static boolean isIndexSearch(PlanNode subquery) {
-return switch (subquery) {
-case Project project -> isIndexSearch(project.input());
-case Filter filter -> isIndexSearch(filter.input());
-case Limit(Sort(Filter(Scan scan, _), var keys), _, _, _) -> !PlanProperties.listIndexPrefixes(scan, keys.getFirst().column()).isEmpty();
-case Aggregate(Filter(Scan scan, _), var keys, var calls) -> keys.isEmpty() && calls.stream().allMatch(call -> Nodes.isExtremum(call) && !PlanProperties.listIndexPrefixes(scan, call.arguments().getFirst()).isEmpty());
-default -> false; }; }
+  private static boolean isIndexSearch(PlanNode subquery) {
+    return switch (subquery) {
+      case Project project -> isIndexSearch(project.input());
+      case Filter filter -> isIndexSearch(filter.input());
+      case Limit(Sort(Filter(Scan scan, _), var keys), _, _, _) ->
+          !PlanProperties.listIndexPrefixes(scan, keys.getFirst().column()).isEmpty();
+      case Aggregate(Filter(Scan scan, _), var keys, var calls) ->
+          keys.isEmpty()
+              && calls.stream()
+                  .allMatch(
+                      call ->
+                          Nodes.isExtremum(call)
+                              && !PlanProperties.listIndexPrefixes(
+                                      scan, call.arguments().getFirst())
+                                  .isEmpty());
+      default -> false;
+    };
+  }
 
   private PlanNode rewriteNode(PlanNode plan) {
     PlanNode node = Plans.mapChildren(plan, this::rewriteNode);
@@ -78,7 +104,8 @@ default -> false; }; }
     if (correlation.isEmpty()) {
       return join;
     }
-    if (PlanProperties.isVolatile(join.right()) || (keepsIndexSearches && isIndexSearch(join.right()))) {
+    if (PlanProperties.isVolatile(join.right())
+        || (keepsIndexSearches && isIndexSearch(join.right()))) {
       return createApply(join, correlation);
     }
     PlanNode result = moveTopOperator(join, correlation);

@@ -1,6 +1,5 @@
 package dev.shunter.sql.rewrite;
 
-import org.jspecify.annotations.Nullable;
 import dev.shunter.core.plan.PlanNode;
 import dev.shunter.core.plan.Plans;
 import dev.shunter.sql.Laziness;
@@ -9,6 +8,7 @@ import dev.shunter.sql.algebra.PlanExpressions;
 import dev.shunter.sql.algebra.PlanFactory;
 import dev.shunter.sql.algebra.ViewBarriers;
 import dev.shunter.sql.lexer.SqlLimit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Brings a bound plan into the normal form that the planner relies on:
@@ -27,13 +27,14 @@ import dev.shunter.sql.lexer.SqlLimit;
  */
 public final class PlanNormalizer {
   /**
- * Two equivalent plans, between which the planner chooses.
- *
- * @param perRowPlan searches an index for each outer row of a subquery; null if no subquery allows that
- */
-public record NormalForms(PlanNode plan, @Nullable PlanNode perRowPlan) {}
+   * Two equivalent plans, between which the planner chooses.
+   *
+   * @param perRowPlan searches an index for each outer row of a subquery; null if no subquery
+   *     allows that
+   */
+  public record NormalForms(PlanNode plan, @Nullable PlanNode perRowPlan) {}
 
-private PlanNormalizer() {}
+  private PlanNormalizer() {}
 
   /**
    * Returns normalized plans with the output columns of {@code bound}.
@@ -55,9 +56,16 @@ private PlanNormalizer() {}
     plan = FilterPushdown.pushFilters(JoinSimplifier.simplifyJoins(plan));
     plan = ScalarSubqueryLifter.liftSubqueries(JoinSimplifier.createAntiJoins(plan, factory));
     plan = LimitPushdown.pushLimits(plan, factory);
-    return new NormalForms(finishPlan(Decorrelator.decorrelate(plan, factory, false), factory, hasFixedOffset), Decorrelator.hasIndexSearch(plan) ? finishPlan(Decorrelator.decorrelate(plan, factory, true), factory, hasFixedOffset) : null); }
+    return new NormalForms(
+        finishPlan(Decorrelator.decorrelate(plan, factory, false), factory, hasFixedOffset),
+        Decorrelator.hasIndexSearch(plan)
+            ? finishPlan(Decorrelator.decorrelate(plan, factory, true), factory, hasFixedOffset)
+            : null);
+  }
 
-private static PlanNode finishPlan(PlanNode decorrelated, PlanFactory factory, boolean hasFixedOffset) { PlanNode plan = liftExpressions(decorrelated, factory);
+  private static PlanNode finishPlan(
+      PlanNode decorrelated, PlanFactory factory, boolean hasFixedOffset) {
+    PlanNode plan = liftExpressions(decorrelated, factory);
     plan = CastUnwrapper.unwrapCasts(JoinSimplifier.simplifyJoins(plan), factory, hasFixedOffset);
     plan = FilterPushdown.pushFilters(ProjectionLifter.liftProjections(plan));
     plan = WindowTopN.limitWindows(plan, factory.getParameters());

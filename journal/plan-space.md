@@ -1,0 +1,55 @@
+# Closing holes in the plan space
+
+Several ordinary queries had no good plan at all, so no learning could help them. Times are from two
+PostgreSQL databases on a machine shared with other builds: they show orders of magnitude only.
+
+| Query | Before | After | One PostgreSQL |
+|---|---|---|---|
+| `LEFT JOIN ON a.k = b.x OR a.k = b.y`, 100,000 rows each | over 30 s | 26-213 ms | |
+| 100,000 points in 100,000 intervals | all pairs | 73-120 ms | |
+| Nearest row, 200 outer, 2 million indexed inner | 6-8 s | 54-264 ms, 200 rows moved | 8 ms |
+| The same with 100,000 outer rows | all pairs | 1.1-2.0 s | 0.7 s |
+| `at > (SELECT max(at) ...)` | 2 million rows moved | 200 rows, 20-29 ms | 12 ms |
+| 200 keys for a cast `bigint`, `char(n)` or `uuid` column | a scan | 5-13 ms | 3-166 ms |
+| `NOT IN`, 20 million rows each, 2 GB heap | over 60 s | 4.0 s | |
+
+## Disjunctions and ranges in the executor
+
+Rewriting an OR join to a union needs row ids for outer, semi and anti joins, and reads both inputs once
+per arm. Instead the hash table has an index per arm, and an arm rejects the pairs of earlier arms, so
+match flags, spilling and every join kind stay as they were.
+
+For ranges, a running maximum of the upper ends was the simplest index, but one long interval makes it
+quadratic. A tournament tree over rows sorted by the first bound costs 8 bytes per row and has no such
+case. The same structure serves points, intervals and overlaps, with either input as the table.
+
+A spilled `NOT IN` was not partitioned, because a NULL key must meet every row. Only the rows with NULL
+keys now do. With several key columns and many NULLs, that part is still quadratic.
+
+## Bounds between backends
+
+A scalar subquery is just a one-row input of an inequality, so no separate mechanism passes scalars: any
+inequality sends the other side's extreme. These steps reuse the key mode `RANGE`, because a new enum
+ordinal would make an older node throw while decoding; it now finds the step invalid and plans again.
+
+With the general prior of 25% for the bound's selectivity, the planner preferred a parallel full scan
+(82 ms predicted, against 206 ms). The prior is now the 4% of other computed bounds, for their reason: too
+low a guess is corrected by the row cap, too high a guess by nothing.
+
+## Nearest rows
+
+No one form is right. A search per outer row is optimal for 200 rows and takes a round trip for each of a
+million. So a template has both forms, and the search compares them. One pushed `LATERAL` statement would save
+the round trips (about 0.3 ms each), but only in PostgreSQL; it was not built.
+
+The other form was a domain join, which numbers n x m / 2 pairs, so a wrong choice cost 7 s. It is now a
+range join: a row is among the nearest n if `lead(x, n)` lies beyond the bound. That is exact with ties
+and further sort keys, and a wrong choice costs one scan and sort (2 s).
+
+## Cross products under fixed policies
+
+`push` counted statements, so it joined two copies of a 1.9-million-row dimension on `a.status <>
+b.status`. The first rule declined joins that were expected to multiply rows. On TPC-DS data `bind` still
+pushed that join and timed out: the estimate of the join with its keys was below the size of the other input. A
+join without an equality is now always declined, and one on unindexed columns is judged without its keys.
+A fan-out on an indexed foreign key is still pushed, as a rule without statistics would.

@@ -117,7 +117,7 @@ final class ReplicatedNode<M> implements ClusterNode<M> {
   public void appendAsync(byte[] record) {
     checkRecordSize(record);
     if (supervisor.getIncarnation().getQueue().getSize() < MAXIMUM_QUEUE_SIZE_FOR_ASYNC_RECORDS) {
-      submitRequest(new CommitRequest<>(record, null, 0));
+      submitRequest(new CommitRequest<>(record, null));
     }
   }
 
@@ -130,9 +130,9 @@ final class ReplicatedNode<M> implements ClusterNode<M> {
     return record;
   }
 
-  private CommitResult<M> runRequest(byte @Nullable [] record, long startNanos) {
+  private CommitResult<M> runRequest(byte @Nullable [] record) {
     var result = new CompletableFuture<CommitResult<M>>();
-    if (!submitRequest(new CommitRequest<>(record, result, System.nanoTime() - startNanos))) {
+    if (!submitRequest(new CommitRequest<>(record, result))) {
       throw new NoQuorumException("node %s is shutting down".formatted(nodeName));
     }
     try {
@@ -273,16 +273,15 @@ final class ReplicatedNode<M> implements ClusterNode<M> {
 
   /** A statement reads the majority's version in the round that commits its record. */
   private final class Ticket implements StatementTicket<M> {
-    private final long startNanos = System.nanoTime();
 
     @Override
     public CommitResult<M> commit(byte[] record) {
-      return runRequest(checkRecordSize(record), startNanos);
+      return runRequest(checkRecordSize(record));
     }
 
     @Override
     public VersionedModel<M> finish() {
-      return runRequest(null, startNanos).model();
+      return runRequest(null).model();
     }
   }
 

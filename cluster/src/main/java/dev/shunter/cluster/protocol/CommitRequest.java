@@ -8,9 +8,6 @@ import org.jspecify.annotations.Nullable;
  * A record to commit, a version to read, or both.
  *
  * @param result null if nobody waits; its record id is empty if {@code record} is null
- * @param statementNanos how long the waiting statement has run before this request
  */
 public record CommitRequest<M>(
-    byte @Nullable [] record,
-    @Nullable CompletableFuture<CommitResult<M>> result,
-    long statementNanos) {}
+    byte @Nullable [] record, @Nullable CompletableFuture<CommitResult<M>> result) {}

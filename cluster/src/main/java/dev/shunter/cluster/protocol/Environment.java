@@ -18,7 +18,8 @@ public interface Environment {
 
   long nextRandomLong();
 
-  void scheduleTask(long delayNanos, Runnable task);
+  /** Returns an action that cancels the task. */
+  Runnable scheduleTask(long delayNanos, Runnable task);
 
   /** Sends at most once. A recipient may be this node. */
   void sendMessage(Collection<String> recipients, Message message);

@@ -31,7 +31,8 @@ public sealed interface Message {
       long appliedVersion,
       RaftStatus raft,
       Formats readableFormats,
-      Generation generation)
+      Generation generation,
+      double statementRate)
       implements Message {
     public Status {
       generation = Objects.requireNonNullElse(generation, Generation.FIRST);

@@ -84,7 +84,7 @@ public final class Replica<M> {
     store = new BatchStore(environment, durableBatches);
     collector = new BatchCollector(peers, store);
     versions = new VersionTracker<>(peers, applied);
-    pacer = new RoundPacer(environment.getNanoTime());
+    pacer = new RoundPacer(peers, environment.getNanoTime());
     committer = new StreamCommitter<>(peers, environment, queue, versions, pacer);
     trainer = new Trainer<>(peers, environment, machine);
     retention = new BatchRetention(peers, environment);
@@ -219,7 +219,6 @@ public final class Replica<M> {
       peers.sendTo(origin, acknowledgement);
     } else if (store.storeBatch(batch, () -> peers.sendTo(origin, acknowledgement))) {
       permitGrantor.countStatements(batch.statementCount());
-      pacer.countStatements(batch.statementCount());
     }
   }
 
@@ -328,7 +327,8 @@ public final class Replica<M> {
             applied.getVersion(),
             peers.getRaftStatus(),
             peers.getReadableFormats(),
-            view.generation()));
+            view.generation(),
+            pacer.getLocalRate()));
   }
 
   private ReplicaStatus computeStatus() {

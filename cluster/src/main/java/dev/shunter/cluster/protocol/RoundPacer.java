@@ -1,34 +1,30 @@
 package dev.shunter.cluster.protocol;
 
+import dev.shunter.cluster.protocol.Message.Status;
 import java.time.Duration;
 
 /**
- * Spaces an origin's rounds as the cluster's rate or this node's statement latency rises. A round
- * costs every member a wake-up and an fsync whatever its size, so batching trades latency for CPU;
- * journal/cluster-group-commit.md has the measurements.
+ * Spaces an origin's rounds as the cluster's rate rises. A round costs each recipient a wake-up and
+ * an fsync whatever its size, so batching trades latency for CPU; journal/cluster-group-commit.md
+ * has the measurements.
  */
 final class RoundPacer {
   /** Statements per second, over the whole cluster, between which the interval rises linearly. */
   private static final double UNPACED_RATE = 1500;
 
   private static final double FULLY_PACED_RATE = 5000;
-
   private static final long BASE_INTERVAL_NANOS = Duration.ofMillis(4).toNanos();
   private static final long INTERVAL_NANOS_PER_MEMBER = 200_000;
   private static final double SMOOTHING_NANOS = Duration.ofMillis(500).toNanos();
 
-  /** A saturated node's statements are slow whatever its rate, and can afford to wait longer. */
-  private static final double LATENCY_SHARE = 0.25;
-
-  private static final long LONGEST_LATENCY_INTERVAL_NANOS = Duration.ofMillis(15).toNanos();
-  private static final double LATENCY_SMOOTHING = 0.05;
-
-  private double meanLogLatency;
-  private double statementsPerSecond;
+  private final Peers peers;
+  private double localRate;
+  private double clusterRate;
   private long statementCount;
   private long lastTickNanos;
 
-  RoundPacer(long nowNanos) {
+  RoundPacer(Peers peers, long nowNanos) {
+    this.peers = peers;
     lastTickNanos = nowNanos;
   }
 
@@ -36,28 +32,30 @@ final class RoundPacer {
     statementCount += count;
   }
 
-  /** Records how long one of this node's statements ran before it asked for a round. */
-  void recordLatency(long statementNanos) {
-    meanLogLatency += LATENCY_SMOOTHING * (Math.log1p((double) statementNanos) - meanLogLatency);
+  /** Returns this node's statements per second. */
+  double getLocalRate() {
+    return localRate;
   }
 
   void handleTick(long nowNanos) {
     long elapsedNanos = Math.max(1, nowNanos - lastTickNanos);
     double weight = Math.min(1, elapsedNanos / SMOOTHING_NANOS);
-    statementsPerSecond += weight * (statementCount * 1e9 / elapsedNanos - statementsPerSecond);
+    localRate += weight * (statementCount * 1e9 / elapsedNanos - localRate);
+    clusterRate =
+        localRate
+            + peers.getHeartbeats().values().stream().mapToDouble(Status::statementRate).sum();
     statementCount = 0;
     lastTickNanos = nowNanos;
   }
 
   boolean isPacing() {
-    return statementsPerSecond > UNPACED_RATE;
+    return clusterRate > UNPACED_RATE;
   }
 
-  long getIntervalNanos(int memberCount) {
-    double share = (statementsPerSecond - UNPACED_RATE) / (FULLY_PACED_RATE - UNPACED_RATE);
-    long fullIntervalNanos = BASE_INTERVAL_NANOS + INTERVAL_NANOS_PER_MEMBER * memberCount;
-    double latencyIntervalNanos =
-        Math.min(LONGEST_LATENCY_INTERVAL_NANOS, LATENCY_SHARE * Math.expm1(meanLogLatency));
-    return (long) Math.max(Math.clamp(share, 0, 1) * fullIntervalNanos, latencyIntervalNanos);
+  long getIntervalNanos() {
+    double share = (clusterRate - UNPACED_RATE) / (FULLY_PACED_RATE - UNPACED_RATE);
+    long fullIntervalNanos =
+        BASE_INTERVAL_NANOS + INTERVAL_NANOS_PER_MEMBER * peers.getView().members().size();
+    return (long) (Math.clamp(share, 0, 1) * fullIntervalNanos);
   }
 }

@@ -8,6 +8,7 @@ import dev.shunter.cluster.state.RecordBatch;
 import dev.shunter.cluster.state.View;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -15,8 +16,8 @@ import java.util.SequencedMap;
 import java.util.Set;
 
 /**
- * Commits this node's records without a leader: each round sends one batch to every member and ends
- * when a majority has fsynced it.
+ * Commits this node's records without a leader: each round sends one batch, and ends when a
+ * majority has fsynced it.
  *
  * <p>The same round reads and writes the version, as an ABD register does. The append carries the
  * version to report, and each acknowledgement the highest that its sender has seen. Only if one is
@@ -35,6 +36,7 @@ final class StreamCommitter<M> {
   private final CommitQueue<M> queue;
   private final VersionTracker<M> versions;
   private final RoundPacer pacer;
+  private final RoundRouter router;
   private final List<Unconfirmed<M>> unconfirmedGroups = new ArrayList<>();
   private final SequencedMap<Long, Round<M>> rounds = new LinkedHashMap<>();
   private boolean isRoundScheduled;
@@ -51,6 +53,7 @@ final class StreamCommitter<M> {
     final Set<String> acknowledgers = new HashSet<>();
     long highestFloor;
     long sendTick;
+    Runnable cancelHedge = () -> {};
 
     Round(long number, RequestGroup<M> group, VersionedModel<M> model, long startNanos) {
       this.number = number;
@@ -73,6 +76,7 @@ final class StreamCommitter<M> {
       VersionTracker<M> versions,
       RoundPacer pacer) {
     this.pacer = pacer;
+    router = new RoundRouter(peers);
     this.peers = peers;
     this.environment = environment;
     this.queue = queue;
@@ -104,11 +108,7 @@ final class StreamCommitter<M> {
     if (requests.isEmpty() && !needsWriteBack) {
       return;
     }
-    for (CommitRequest<M> request : requests) {
-      if (request.result() != null) {
-        pacer.recordLatency(request.statementNanos());
-      }
-    }
+
     if (versions.getActiveState().control().formats().hasRecordSequences()) {
       nextSequence = Math.max(nextSequence, BatchId.FIRST_RECORD_SEQUENCE);
     }
@@ -120,7 +120,8 @@ final class StreamCommitter<M> {
     if (!round.batch.records().isEmpty()) {
       nextSequence = group.id().getRecordNumber(round.batch.records().size() - 1).sequence() + 1;
     }
-    sendAppend(round);
+    pacer.countStatements(round.batch.statementCount());
+    sendWithHedge(round);
     if (!pacer.isPacing()) {
       queue.markIdleIfEmpty();
     }
@@ -131,13 +132,27 @@ final class StreamCommitter<M> {
     return !pacer.isPacing()
         && rounds.size() < MAXIMUM_ROUND_COUNT
         && environment.getNanoTime() - rounds.lastEntry().getValue().startNanos
-            >= Math.max(SLOW_ROUND_NANOS, pacer.getIntervalNanos(peers.getView().members().size()));
+            >= Math.max(SLOW_ROUND_NANOS, pacer.getIntervalNanos());
   }
 
-  private void sendAppend(Round<M> round) {
+  private void sendWithHedge(Round<M> round) {
+    List<String> recipients = router.selectRecipients();
+    sendAppend(round, recipients);
+    if (recipients.size() < peers.getView().members().size()) {
+      round.cancelHedge =
+          environment.scheduleTask(
+              router.getHedgeDelayNanos(), () -> sendAppendExcept(round, recipients));
+    }
+  }
+
+  private void sendAppendExcept(Round<M> round, Collection<String> excludedNames) {
+    List<String> recipients = new ArrayList<>(peers.getView().getMemberNames());
+    recipients.removeAll(excludedNames);
+    sendAppend(round, recipients);
+  }
+
+  private void sendAppend(Round<M> round, List<String> recipients) {
     View view = peers.getView();
-    List<String> recipients = new ArrayList<>(view.getMemberNames());
-    recipients.removeAll(round.acknowledgers);
     round.sendTick = peers.getTickCount();
     environment.sendMessage(
         recipients, new Append(view.epoch(), round.number, round.model.version(), round.batch));
@@ -154,15 +169,19 @@ final class StreamCommitter<M> {
     round.acknowledgers.add(sender);
     round.highestFloor = Math.max(round.highestFloor, acknowledgement.floor());
     if (round.acknowledgers.size() >= view.getMajority()) {
-      finishRound(round, view);
+      finishRound(round);
     }
   }
 
-  private void finishRound(Round<M> finished, View view) {
+  private void finishRound(Round<M> finished) {
     rounds.remove(finished.number);
+    finished.cancelHedge.run();
+    if (!finished.batch.records().isEmpty()) {
+      router.recordRound(finished.acknowledgers, environment.getNanoTime() - finished.startNanos);
+    }
     // A single sequential client never finds other requests waiting, and so is never delayed.
     if (finished.batch.statementCount() > 1 || queue.getSize() > 0) {
-      earliestStartNanos = finished.startNanos + pacer.getIntervalNanos(view.members().size());
+      earliestStartNanos = finished.startNanos + pacer.getIntervalNanos();
     }
     if (!finished.group.requests().isEmpty()) {
       unconfirmedGroups.add(new Unconfirmed<>(finished.group, finished.highestFloor));
@@ -182,7 +201,7 @@ final class StreamCommitter<M> {
   void handleViewChange() {
     for (Round<M> round : rounds.values()) {
       round.acknowledgers.clear();
-      sendAppend(round);
+      sendAppendExcept(round, round.acknowledgers);
     }
   }
 
@@ -197,7 +216,7 @@ final class StreamCommitter<M> {
         return;
       }
       if (tick - round.sendTick > RESEND_TICKS) {
-        sendAppend(round);
+        sendAppendExcept(round, round.acknowledgers);
       }
     }
     while (!unconfirmedGroups.isEmpty()

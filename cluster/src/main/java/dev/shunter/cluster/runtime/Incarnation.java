@@ -153,8 +153,8 @@ public final class Incarnation<M> implements Environment {
   }
 
   @Override
-  public void scheduleTask(long delayNanos, Runnable task) {
-    transport.scheduleTask(delayNanos, () -> runTask(task));
+  public Runnable scheduleTask(long delayNanos, Runnable task) {
+    return transport.scheduleTask(delayNanos, () -> runTask(task));
   }
 
   @Override

@@ -107,10 +107,13 @@ public final class Transport implements AutoCloseable {
     }
   }
 
-  public void scheduleTask(long delayNanos, Runnable task) {
-    if (!loop.isShuttingDown()) {
-      loop.schedule(task, delayNanos, TimeUnit.NANOSECONDS);
+  /** Returns an action that cancels the task. */
+  public Runnable scheduleTask(long delayNanos, Runnable task) {
+    if (loop.isShuttingDown()) {
+      return () -> {};
     }
+    var scheduled = loop.schedule(task, delayNanos, TimeUnit.NANOSECONDS);
+    return () -> scheduled.cancel(false);
   }
 
   /** Binds the member's address. Blocks, so it must be called on another thread. */

@@ -69,11 +69,9 @@ final class HistoryChecker {
     Generation generation = node.replica.getStatus().view().generation();
     long minimumVersion =
         highestVersions.headMap(generation, true).values().stream().reduce(0L, Math::max);
-    // Slow statements make the node space its rounds.
-    long statementNanos = recordCount % 200 < 100 ? 0 : 100_000_000;
+
     node.submitRequest(
-        new CommitRequest<>(
-            record < 0 ? null : CountingMachine.encodeRecord(record), result, statementNanos));
+        new CommitRequest<>(record < 0 ? null : CountingMachine.encodeRecord(record), result));
     // A future would swallow a violation, so the scheduler runs the checks.
     result.thenAccept(
         value ->

@@ -119,7 +119,8 @@ final class SimulatedNetwork {
         status.appliedVersion(),
         new RaftStatus(raft.term(), raft.lastEntry(), raft.leader(), raft.voterGroups(), claimed),
         status.readableFormats(),
-        status.generation());
+        status.generation(),
+        status.statementRate());
   }
 
   private Message applyBug(Message message) {

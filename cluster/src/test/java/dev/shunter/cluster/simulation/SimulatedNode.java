@@ -23,6 +23,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.SortedMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -197,15 +198,17 @@ final class SimulatedNode implements Environment {
   }
 
   @Override
-  public void scheduleTask(long delayNanos, Runnable task) {
+  public Runnable scheduleTask(long delayNanos, Runnable task) {
     int scheduledCount = incarnationCount;
+    var isCancelled = new AtomicBoolean();
     scheduler.scheduleTask(
         convertToTrueNanos(delayNanos),
         () -> {
-          if (incarnationCount == scheduledCount) {
+          if (incarnationCount == scheduledCount && !isCancelled.get()) {
             runTask(task);
           }
         });
+    return () -> isCancelled.set(true);
   }
 
   @Override

@@ -49,11 +49,15 @@ public interface ClusterNode<M> extends AutoCloseable {
    */
   OptionalLong findRecordVersion(String recordId);
 
-  /** Returns whether this node has recovered, reaches a majority and is not draining. */
+  /**
+   * Returns whether this node has recovered, reaches a majority and is neither draining nor slow.
+   */
   boolean isReady();
 
-  /** Returns why this node is not ready, or empty if it is. */
-  Optional<String> findUnreadyReason();
+  /**
+   * Returns why this node takes no new client. A slow node takes them, although it is not ready.
+   */
+  Optional<String> findConnectionRefusal();
 
   /** Returns, without blocking, whether this node believes that it is the leader. */
   boolean isLeader();

@@ -17,14 +17,21 @@ public record MemberStatus(
     long modelChecksum,
     @Nullable String refusal) {
 
-  /** Only READY and DRAINING members accept statements. */
+  /** Only READY, SLOW and DRAINING members accept statements. */
   public enum State {
     READY,
+
+    /** Is much slower than the other members, and so reports that it is not ready. */
+    SLOW,
     RECOVERING,
     NO_QUORUM,
     /** Has a majority, but its model or the training is too far behind. */
     LAGGING,
     DRAINING,
-    UNREACHABLE
+    UNREACHABLE;
+
+    public boolean acceptsClients() {
+      return this == READY || this == SLOW;
+    }
   }
 }

@@ -8,6 +8,7 @@ import dev.shunter.cluster.protocol.PermitClient.Grant;
 import dev.shunter.cluster.protocol.Replica;
 import dev.shunter.cluster.protocol.ReplicaStatus;
 import dev.shunter.cluster.runtime.Incarnation;
+import dev.shunter.cluster.runtime.LatencyProbe;
 import dev.shunter.cluster.runtime.MemberInspector;
 import dev.shunter.cluster.runtime.Polling;
 import dev.shunter.cluster.runtime.Supervisor;
@@ -53,6 +54,7 @@ final class ReplicatedNode<M> implements ClusterNode<M> {
   private final ExecutorService listenerExecutor =
       Executors.newSingleThreadExecutor(Thread.ofVirtual().factory());
   private final AtomicBoolean isClosed = new AtomicBoolean();
+  private final LatencyProbe latencyProbe = new LatencyProbe(() -> beginStatement().finish());
   private volatile ExplorationBudget budget = ExplorationBudget.NONE;
   private volatile byte[] hashKey = new byte[0];
 
@@ -64,10 +66,12 @@ final class ReplicatedNode<M> implements ClusterNode<M> {
     supervisor = new Supervisor<>(options, machine, this::handleTick);
     inspector = new MemberInspector<>(nodeName, supervisor, machine);
     adminService = new AdminService<>(nodeName, supervisor, inspector, machine);
+    latencyProbe.start();
   }
 
   private void handleTick(Replica<M> replica) {
     replica.getPermitGrantor().setBudget(budget);
+    replica.recordLatency(latencyProbe.getLatencyNanos());
     ReplicaStatus status = replica.getStatus();
     if (!isClosed.get()
         && (lastStatus == null
@@ -165,7 +169,7 @@ final class ReplicatedNode<M> implements ClusterNode<M> {
   }
 
   @Override
-  public Optional<String> findUnreadyReason() {
+  public Optional<String> findConnectionRefusal() {
     ReplicaStatus status = getReplica().getStatus();
     return status.state() == State.DRAINING
         ? Optional.of("node %s is draining".formatted(nodeName))
@@ -261,6 +265,7 @@ final class ReplicatedNode<M> implements ClusterNode<M> {
   public void close() {
     if (isClosed.compareAndSet(false, true)) {
       try {
+        latencyProbe.close();
         adminService.transferLeadership();
         supervisor.close();
       } catch (IOException e) {

@@ -63,7 +63,7 @@ public final class ClusterAdmin implements AutoCloseable {
               findMember(describeCluster(), member.name())
                   .map(MemberStatus::state)
                   .orElse(State.UNREACHABLE);
-          if (state != State.READY) {
+          if (!state.acceptsClients()) {
             throw new IOException("node %s was added, but is %s".formatted(member.name(), state));
           }
           return state;
@@ -114,7 +114,7 @@ public final class ClusterAdmin implements AutoCloseable {
           List<MemberStatus> members =
               waitForResponse(startCall(member, new Drain(), timeout)).members();
           MemberStatus status = requireMember(members, name);
-          if (status.state() == State.READY) {
+          if (status.state().acceptsClients()) {
             throw new IOException("node %s still reports that it is ready".formatted(name));
           }
           if (status.isLeader()
@@ -147,7 +147,7 @@ public final class ClusterAdmin implements AutoCloseable {
         () -> {
           List<MemberStatus> members = describeCluster();
           if (members.stream().noneMatch(MemberStatus::isLeader)
-              || members.stream().anyMatch(status -> status.state() != State.READY)) {
+              || members.stream().anyMatch(status -> !status.state().acceptsClients())) {
             throw new IOException("the recovery has begun, but not all members are ready");
           }
           return members;

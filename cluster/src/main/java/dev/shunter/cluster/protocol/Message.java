@@ -22,7 +22,12 @@ public sealed interface Message {
   /** The first message in each direction of a connection. */
   record Hello(String name) implements Message {}
 
-  /** The heartbeat. */
+  /**
+   * The heartbeat.
+   *
+   * @param statementRate the sender's statements per second
+   * @param latencyNanos the recent latency of an empty statement on the sender
+   */
   record Status(
       long incarnation,
       long clusterId,
@@ -32,7 +37,8 @@ public sealed interface Message {
       RaftStatus raft,
       Formats readableFormats,
       Generation generation,
-      double statementRate)
+      double statementRate,
+      long latencyNanos)
       implements Message {
     public Status {
       generation = Objects.requireNonNullElse(generation, Generation.FIRST);
@@ -84,6 +90,11 @@ public sealed interface Message {
   record FetchRequest(BatchSet batches) implements Message {}
 
   record FetchResponse(List<RecordBatch> batches) implements Message {}
+
+  /** Asks for the committed delta that follows {@code baseVersion}. */
+  record DeltaRequest(long baseVersion) implements Message {}
+
+  record DeltaResponse(Command.Publish publish) implements Message {}
 
   /** Messages between a permit's holder and its grantor. */
   sealed interface PermitMessage extends Message {}

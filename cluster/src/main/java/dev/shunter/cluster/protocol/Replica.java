@@ -8,6 +8,8 @@ import dev.shunter.cluster.protocol.Message.Append;
 import dev.shunter.cluster.protocol.Message.BudgetReport;
 import dev.shunter.cluster.protocol.Message.CallRequest;
 import dev.shunter.cluster.protocol.Message.CallResponse;
+import dev.shunter.cluster.protocol.Message.DeltaRequest;
+import dev.shunter.cluster.protocol.Message.DeltaResponse;
 import dev.shunter.cluster.protocol.Message.FenceRequest;
 import dev.shunter.cluster.protocol.Message.FenceResponse;
 import dev.shunter.cluster.protocol.Message.FetchRequest;
@@ -50,6 +52,8 @@ public final class Replica<M> {
   private final BatchStore store;
   private final BatchCollector collector;
   private final VersionTracker<M> versions;
+  private final VersionRelay<M> relay;
+  private final SlowNodeDetector slowNodeDetector = new SlowNodeDetector();
   private final RoundPacer pacer;
   private final StreamCommitter<M> committer;
   private final Trainer<M> trainer;
@@ -84,6 +88,7 @@ public final class Replica<M> {
     store = new BatchStore(environment, durableBatches);
     collector = new BatchCollector(peers, store);
     versions = new VersionTracker<>(peers, applied);
+    relay = new VersionRelay<>(peers, environment, machine, versions);
     pacer = new RoundPacer(peers, environment.getNanoTime());
     committer = new StreamCommitter<>(peers, environment, queue, versions, pacer);
     trainer = new Trainer<>(peers, environment, machine);
@@ -122,6 +127,11 @@ public final class Replica<M> {
     if (isRecovered) {
       membershipChanger.startChange(change);
     }
+  }
+
+  /** Takes the current latency of an empty statement. Must be called once per tick. */
+  public void recordLatency(long latencyNanos) {
+    slowNodeDetector.handleTick(latencyNanos, status.reachableMembers().values());
   }
 
   /** Takes requests from the commit queue. */
@@ -164,6 +174,7 @@ public final class Replica<M> {
     }
     applied = state;
     versions.stageState(state);
+    relay.handleAppliedState(state);
     adoptView(state.control().view());
     raftRecovery.handleAppliedState(state.control());
     permitGrantor.handleAppliedState(state.control());
@@ -193,6 +204,8 @@ public final class Replica<M> {
       case Inventory inventory -> collector.handleInventory(sender, inventory);
       case FetchRequest request -> collector.handleFetchRequest(sender, request);
       case FetchResponse response -> collector.handleFetchResponse(response);
+      case DeltaRequest request -> relay.handleRequest(sender, request);
+      case DeltaResponse response -> relay.handleResponse(sender, response);
       case PermitRequest request -> permitGrantor.handleRequest(sender, request);
       case PermitRelease release -> permitGrantor.handleRelease(release);
       case PermitResponse response -> permitClient.handleResponse(sender, response);
@@ -269,10 +282,13 @@ public final class Replica<M> {
   /** Must be called once per {@link Ticks#INTERVAL}. */
   public void handleTick() {
     peers.advanceTick();
-    raftRecovery.handleTick(trainer.isStalled());
+    raftRecovery.handleTick(trainer.isStalled() || status.state() == State.SLOW);
     advanceBarrier();
     membershipChanger.handleTick(applied.control().trained());
     versions.handleTick();
+    if (isRecovered) {
+      relay.handleTick();
+    }
     State previousState = status.state();
     status = computeStatus();
     RaftStatus raft = peers.getRaftStatus();
@@ -328,7 +344,8 @@ public final class Replica<M> {
             peers.getRaftStatus(),
             peers.getReadableFormats(),
             view.generation(),
-            pacer.getLocalRate()));
+            pacer.getLocalRate(),
+            slowNodeDetector.getLatencyNanos()));
   }
 
   private ReplicaStatus computeStatus() {
@@ -361,6 +378,10 @@ public final class Replica<M> {
     } else if (versions.isLagging()) {
       state = State.LAGGING;
       refusal = "node %s has not received model version %d".formatted(name, versions.getFloor());
+    } else if (!isDraining
+        && slowNodeDetector.isSlow()
+        && !applied.control().formats().isOldestProtocol()) {
+      state = State.SLOW;
     }
     return new ReplicaStatus(
         state,

@@ -109,7 +109,7 @@ final class StreamCommitter<M> {
       return;
     }
 
-    if (versions.getActiveState().control().formats().hasRecordSequences()) {
+    if (!versions.getActiveState().control().formats().isOldestProtocol()) {
       nextSequence = Math.max(nextSequence, BatchId.FIRST_RECORD_SEQUENCE);
     }
     var group =

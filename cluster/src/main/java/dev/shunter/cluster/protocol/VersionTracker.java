@@ -21,7 +21,7 @@ final class VersionTracker<M> {
   /** Outlasts an election, during which statements wait for a missing version. */
   private static final int LAG_TIMEOUT_TICKS = Ticks.convertMillis(6000);
 
-  private static final int MAXIMUM_STAGED_COUNT = 8;
+  private static final int MAXIMUM_STAGED_COUNT = 16;
 
   private final Peers peers;
   private final NavigableMap<Long, Staged<M>> staged = new TreeMap<>();
@@ -41,22 +41,29 @@ final class VersionTracker<M> {
     return active;
   }
 
+  AppliedState<M> getNewestState() {
+    return staged.isEmpty() ? active : staged.lastEntry().getValue().state();
+  }
+
   /** Returns the highest version that a client may have seen, as far as this node knows. */
   long getFloor() {
     return floor;
   }
 
   boolean isLagging() {
-    return behindTicks > LAG_TIMEOUT_TICKS;
+    long relayLimit = getNewestState().getVersion() + VersionRelay.RETAINED_DELTA_COUNT;
+    return behindTicks > LAG_TIMEOUT_TICKS
+        || peers.getHeartbeats().values().stream()
+            .anyMatch(peer -> peer.appliedVersion() > relayLimit);
   }
 
   void stageState(AppliedState<M> state) {
     if (state.getVersion() == active.getVersion()) {
       active = state;
-      return;
+    } else if (state.getVersion() > active.getVersion()) {
+      staged.putIfAbsent(state.getVersion(), new Staged<>(state, peers.getTickCount()));
+      raiseFloor(staged.size() > MAXIMUM_STAGED_COUNT ? staged.firstKey() : floor);
     }
-    staged.putIfAbsent(state.getVersion(), new Staged<>(state, peers.getTickCount()));
-    raiseFloor(staged.size() > MAXIMUM_STAGED_COUNT ? staged.firstKey() : floor);
   }
 
   /** Activates the lowest version at or above the floor, or else the highest that is staged. */

@@ -19,10 +19,20 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
-/** The immutable result of applying a prefix of the Raft log. */
-public record AppliedState<M>(ControlState control, VersionedModel<M> model) {
+/**
+ * The immutable result of applying a prefix of the Raft log.
+ *
+ * @param publication the last entry, if it published a version
+ */
+public record AppliedState<M>(
+    ControlState control, VersionedModel<M> model, @Nullable Publish publication) {
   private static final long MILLIS_PER_UNVERIFIED_VERSION = 100;
+
+  private AppliedState(ControlState control, VersionedModel<M> model) {
+    this(control, model, null);
+  }
 
   public static <M> AppliedState<M> create(ControlState control, M model) {
     return new AppliedState<>(control, new VersionedModel<>(control.version(), model));
@@ -137,8 +147,8 @@ public record AppliedState<M>(ControlState control, VersionedModel<M> model) {
     ControlState next =
         control.withNextVersion(publish.batches(), control.excluded().add(publish.rejected()));
     byte[] delta = publish.delta();
-    return create(
-        next,
-        delta == null ? model.model() : machine.applyDelta(model.model(), next.version(), delta));
+    M nextModel =
+        delta == null ? model.model() : machine.applyDelta(model.model(), next.version(), delta);
+    return new AppliedState<>(next, new VersionedModel<>(next.version(), nextModel), publish);
   }
 }

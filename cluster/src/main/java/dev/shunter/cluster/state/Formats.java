@@ -22,9 +22,9 @@ public record Formats(int protocol, int application) {
         Math.min(protocol, other.protocol), Math.min(application, other.application));
   }
 
-  /** Returns whether each record has a sequence number of its own; see {@link BatchId}. */
-  public boolean hasRecordSequences() {
-    return protocol >= 2;
+  /** Returns whether a member may still run release 0.1.0. */
+  public boolean isOldestProtocol() {
+    return protocol == OLDEST.protocol;
   }
 
   public boolean includes(Formats other) {

@@ -120,7 +120,8 @@ final class SimulatedNetwork {
         new RaftStatus(raft.term(), raft.lastEntry(), raft.leader(), raft.voterGroups(), claimed),
         status.readableFormats(),
         status.generation(),
-        status.statementRate());
+        status.statementRate(),
+        status.latencyNanos());
   }
 
   private Message applyBug(Message message) {

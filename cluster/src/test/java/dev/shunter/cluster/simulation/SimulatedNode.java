@@ -174,6 +174,7 @@ final class SimulatedNode implements Environment {
     }
     raft.handleTick();
     replica.handleTick();
+    replica.recordLatency(isRaftStalled ? SECOND : 0);
     if (!isRecovered && replica.getStatus().state() != State.RECOVERING) {
       isRecovered = true;
       hasLostDisk = false;

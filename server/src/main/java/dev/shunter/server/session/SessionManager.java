@@ -78,9 +78,9 @@ public final class SessionManager implements SessionFactory, AutoCloseable {
   /** A node that cannot answer refuses the connection, so that the client tries its next host. */
   @Override
   public synchronized Session openSession(ClientConnection connection) {
-    Optional<String> unreadyReason = services.cluster().findUnreadyReason();
-    if (unreadyReason.isPresent()) {
-      throw new SqlException(SqlState.CANNOT_CONNECT_NOW, unreadyReason.get());
+    Optional<String> refusal = services.cluster().findConnectionRefusal();
+    if (refusal.isPresent()) {
+      throw new SqlException(SqlState.CANNOT_CONNECT_NOW, refusal.get());
     }
     String userName = connection.getStartupParameters().getOrDefault("user", "");
     User user = getUsers().findUser(userName);

@@ -1,12 +1,14 @@
 package dev.shunter.core.concurrent;
 
+import dev.shunter.core.error.SqlState;
+import dev.shunter.core.error.SqlException;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Counts the work and the transient memory of one thread of a statement. Every loop whose length a
  * user or the data decides charges it, and any charge may wait for the CPU or throw the statement's
- * cancellation. This class enforces nothing; the executor's subclass does. Not thread-safe.
+ * cancellation. Only the executor's subclass does either. Not thread-safe.
  */
 public class WorkMeter {
   /** A step takes about 10 ns. */
@@ -16,7 +18,11 @@ public class WorkMeter {
   private static final int MINIMUM_CHARGED_STEP_COUNT = 128;
 
   private static final int MEMORY_GRANULE_BYTE_COUNT = 128 << 10;
-  private static final ScopedValue<WorkMeter> CURRENT = ScopedValue.newInstance();
+  
+/** The memory of a thread that works for no single statement, such as a shared backend read. */
+private static final long UNACCOUNTED_BYTE_LIMIT = Runtime.getRuntime().maxMemory() / 8;
+
+private static final ScopedValue<WorkMeter> CURRENT = ScopedValue.newInstance();
 
   private long stepCount;
   private long valueByteCount;
@@ -25,7 +31,7 @@ public class WorkMeter {
 
   protected WorkMeter() {}
 
-  /** Returns this thread's meter, or one without limits outside a statement. */
+  /** Returns this thread's meter, or a new one outside a statement. */
   public static WorkMeter getCurrent() {
     return CURRENT.isBound() ? CURRENT.get() : new WorkMeter();
   }
@@ -86,7 +92,11 @@ public class WorkMeter {
   }
 
   /** Sets the memory that is reserved for this thread. */
-  protected void reserveMemory(long byteCount) {}
+  protected void reserveMemory(long byteCount) {
+if (byteCount > UNACCOUNTED_BYTE_LIMIT) {
+throw new SqlException(SqlState.OUT_OF_MEMORY, "a value needs %d bytes of memory, and the limit is %d".formatted(byteCount, UNACCOUNTED_BYTE_LIMIT));
+}
+}
 
   protected final <T extends @Nullable Object> T runAsCurrent(Supplier<T> action) {
     return ScopedValue.where(CURRENT, this).call(action::get);

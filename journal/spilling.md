@@ -1,5 +1,7 @@
 # Spilling and memory accounting
 
+Superseded by [isolation.md](isolation.md) as to guaranteed memory and spill files.
+
 ## Problem
 
 A 100-million-row join must finish in a 2 GiB heap while look-ups keep their p99 within 2x. The

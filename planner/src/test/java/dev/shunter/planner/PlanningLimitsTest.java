@@ -1,5 +1,7 @@
 package dev.shunter.planner;
 
+import java.util.function.Supplier;
+import dev.shunter.core.concurrent.WorkMeter;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -101,27 +103,22 @@ class PlanningLimitsTest {
   }
 
   @Test
-  void endsOnCancellationOrTimeout() {
+  void endsOnCancellation() {
     String text =
         "select count(*) from b0.t"
             + concatenate(50, index -> " join b1.t t" + index + " using (id)");
-    CancellationToken cancelled = new CancellationToken();
-    cancelled.cancel(new SqlException(SqlState.QUERY_CANCELED, "cancelled"));
-    assertThatThrownBy(
-            () ->
-                PlanningBudget.runStatement(
-                    cancelled, Duration.ZERO, () -> fixture.choosePlan(text, "pull")))
-        .hasMessage("cancelled");
-    // With the template cached, only the search can notice the timeout.
-    fixture.choosePlan(text, "pull");
-    assertThatThrownBy(
-            () ->
-                PlanningBudget.runStatement(
-                    new CancellationToken(),
-                    Duration.ofNanos(1),
-                    () -> fixture.choosePlan(text, "bind")))
-        .hasMessageContaining("statement timeout");
-  }
+    CancelledMeter meter = new CancelledMeter();
+assertThatThrownBy(() -> meter.runAction(() -> fixture.choosePlan(text, "pull"))).hasMessage("cancelled");
+// With the template cached, only the search can notice the cancellation.
+fixture.choosePlan(text, "pull");
+assertThatThrownBy(() -> meter.runAction(() -> fixture.choosePlan(text, "bind"))).hasMessage("cancelled");
+}
+
+private static final class CancelledMeter extends WorkMeter {
+@Override public void checkLimits() { throw new SqlException(SqlState.QUERY_CANCELED, "cancelled"); }
+
+<T> T runAction(Supplier<T> action) { return runAsCurrent(action); }
+}
 
   private static String concatenate(int count, IntFunction<String> item) {
     return IntStream.rangeClosed(1, count).mapToObj(item).collect(Collectors.joining());

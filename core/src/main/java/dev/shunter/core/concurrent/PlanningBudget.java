@@ -17,33 +17,16 @@ public final class PlanningBudget {
   private static final long MAXIMUM_BYTE_COUNT = 128L << 20;
   private static final int NODE_BYTE_COUNT = 32;
   private static final int CHECK_INTERVAL_STEPS = 64;
-  private static final long YIELD_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
-
-  private record StatementLimits(
-      CancellationToken cancellation, long startNanos, Duration timeout) {}
-
-  private static final StatementLimits NO_STATEMENT =
-      new StatementLimits(new CancellationToken(), 0, Duration.ZERO);
-  private static final ScopedValue<StatementLimits> STATEMENT = ScopedValue.newInstance();
   private static final ScopedValue<PlanningBudget> CURRENT = ScopedValue.newInstance();
 
-  private final StatementLimits statement = STATEMENT.orElse(NO_STATEMENT);
+  private final WorkMeter meter = WorkMeter.getCurrent();
   private long stepCount;
   private long byteCount;
-  private long lastYieldNanos = System.nanoTime();
+  
 
   private PlanningBudget() {}
 
-  /**
-   * Runs {@code action}, in which any planning ends on {@code cancellation} or after {@code
-   * timeout}. A zero {@code timeout} is unlimited.
-   */
-  public static <T> T runStatement(
-      CancellationToken cancellation, Duration timeout, Supplier<T> action) {
-    return ScopedValue.where(
-            STATEMENT, new StatementLimits(cancellation, System.nanoTime(), timeout))
-        .call(action::get);
-  }
+  
 
   /** Runs {@code action} under a new budget. */
   public static <T extends @Nullable Object> T runPlanning(Supplier<T> action) {
@@ -72,14 +55,7 @@ public final class PlanningBudget {
   }
 
   private void checkLimits() {
-    WorkMeter.getCurrent().checkLimits();
-    statement.cancellation().throwIfCancelled();
-    long nowNanos = System.nanoTime();
-    if (!statement.timeout().isZero()
-        && nowNanos - statement.startNanos() > statement.timeout().toNanos()) {
-      throw new SqlException(
-          SqlState.QUERY_CANCELED, "canceling statement due to statement timeout");
-    }
+    meter.checkLimits();
     if (byteCount > MAXIMUM_BYTE_COUNT || stepCount > MAXIMUM_STEP_COUNT) {
       throw new SqlException(
           SqlState.PROGRAM_LIMIT_EXCEEDED,
@@ -88,9 +64,6 @@ public final class PlanningBudget {
                   ? MAXIMUM_BYTE_COUNT + " bytes"
                   : MAXIMUM_STEP_COUNT + " steps"));
     }
-    if (nowNanos - lastYieldNanos > YIELD_INTERVAL_NANOS) {
-      Thread.yield();
-      lastYieldNanos = System.nanoTime();
-    }
+    
   }
 }

@@ -16,7 +16,7 @@ public final class QueryResources {
   /** Up to this size a query is never refused, like the buffers of its connection. */
   private static final long MINIMUM_BYTE_COUNT = 32 << 10;
 
-  private static final double SPILLABLE_FRACTION = 0.65;
+  private static final double SPILLABLE_FRACTION = 0.55;
   private static final double REQUIRED_FRACTION = 0.8;
   private static final double SMALL_QUERY_FRACTION = 0.9;
 

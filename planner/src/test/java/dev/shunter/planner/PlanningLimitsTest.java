@@ -1,19 +1,16 @@
 package dev.shunter.planner;
 
-import java.util.function.Supplier;
-import dev.shunter.core.concurrent.WorkMeter;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.shunter.core.concurrent.CancellationToken;
-import dev.shunter.core.concurrent.PlanningBudget;
+import dev.shunter.core.concurrent.WorkMeter;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Named;
@@ -108,17 +105,24 @@ class PlanningLimitsTest {
         "select count(*) from b0.t"
             + concatenate(50, index -> " join b1.t t" + index + " using (id)");
     CancelledMeter meter = new CancelledMeter();
-assertThatThrownBy(() -> meter.runAction(() -> fixture.choosePlan(text, "pull"))).hasMessage("cancelled");
-// With the template cached, only the search can notice the cancellation.
-fixture.choosePlan(text, "pull");
-assertThatThrownBy(() -> meter.runAction(() -> fixture.choosePlan(text, "bind"))).hasMessage("cancelled");
-}
+    assertThatThrownBy(() -> meter.runAction(() -> fixture.choosePlan(text, "pull")))
+        .hasMessage("cancelled");
+    // With the template cached, only the search can notice the cancellation.
+    fixture.choosePlan(text, "pull");
+    assertThatThrownBy(() -> meter.runAction(() -> fixture.choosePlan(text, "bind")))
+        .hasMessage("cancelled");
+  }
 
-private static final class CancelledMeter extends WorkMeter {
-@Override public void checkLimits() { throw new SqlException(SqlState.QUERY_CANCELED, "cancelled"); }
+  private static final class CancelledMeter extends WorkMeter {
+    @Override
+    public void checkLimits() {
+      throw new SqlException(SqlState.QUERY_CANCELED, "cancelled");
+    }
 
-<T> T runAction(Supplier<T> action) { return runAsCurrent(action); }
-}
+    <T> T runAction(Supplier<T> action) {
+      return runAsCurrent(action);
+    }
+  }
 
   private static String concatenate(int count, IntFunction<String> item) {
     return IntStream.rangeClosed(1, count).mapToObj(item).collect(Collectors.joining());

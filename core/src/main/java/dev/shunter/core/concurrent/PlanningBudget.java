@@ -2,8 +2,6 @@ package dev.shunter.core.concurrent;
 
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
-import java.time.Duration;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -22,11 +20,8 @@ public final class PlanningBudget {
   private final WorkMeter meter = WorkMeter.getCurrent();
   private long stepCount;
   private long byteCount;
-  
 
   private PlanningBudget() {}
-
-  
 
   /** Runs {@code action} under a new budget. */
   public static <T extends @Nullable Object> T runPlanning(Supplier<T> action) {
@@ -64,6 +59,5 @@ public final class PlanningBudget {
                   ? MAXIMUM_BYTE_COUNT + " bytes"
                   : MAXIMUM_STEP_COUNT + " steps"));
     }
-    
   }
 }

@@ -1,7 +1,7 @@
 package dev.shunter.core.concurrent;
 
-import dev.shunter.core.error.SqlState;
 import dev.shunter.core.error.SqlException;
+import dev.shunter.core.error.SqlState;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -18,11 +18,11 @@ public class WorkMeter {
   private static final int MINIMUM_CHARGED_STEP_COUNT = 128;
 
   private static final int MEMORY_GRANULE_BYTE_COUNT = 128 << 10;
-  
-/** The memory of a thread that works for no single statement, such as a shared backend read. */
-private static final long UNACCOUNTED_BYTE_LIMIT = Runtime.getRuntime().maxMemory() / 8;
 
-private static final ScopedValue<WorkMeter> CURRENT = ScopedValue.newInstance();
+  /** The memory of a thread that works for no single statement, such as a shared backend read. */
+  private static final long UNACCOUNTED_BYTE_LIMIT = Runtime.getRuntime().maxMemory() / 8;
+
+  private static final ScopedValue<WorkMeter> CURRENT = ScopedValue.newInstance();
 
   private long stepCount;
   private long valueByteCount;
@@ -93,10 +93,13 @@ private static final ScopedValue<WorkMeter> CURRENT = ScopedValue.newInstance();
 
   /** Sets the memory that is reserved for this thread. */
   protected void reserveMemory(long byteCount) {
-if (byteCount > UNACCOUNTED_BYTE_LIMIT) {
-throw new SqlException(SqlState.OUT_OF_MEMORY, "a value needs %d bytes of memory, and the limit is %d".formatted(byteCount, UNACCOUNTED_BYTE_LIMIT));
-}
-}
+    if (byteCount > UNACCOUNTED_BYTE_LIMIT) {
+      throw new SqlException(
+          SqlState.OUT_OF_MEMORY,
+          "a value needs %d bytes of memory, and the limit is %d"
+              .formatted(byteCount, UNACCOUNTED_BYTE_LIMIT));
+    }
+  }
 
   protected final <T extends @Nullable Object> T runAsCurrent(Supplier<T> action) {
     return ScopedValue.where(CURRENT, this).call(action::get);

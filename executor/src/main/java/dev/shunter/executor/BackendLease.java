@@ -353,8 +353,9 @@ final class BackendLease {
   /** Takes over one acquired slot, and adds spare ones up to {@code desiredCount}. */
   private synchronized void adoptSlot(Slot granted, int desiredCount) {
     slot = granted;
-    slotCount =
-        1 + (desiredCount > 1 ? backend.getQueue().widenSlot(granted, desiredCount - 1) : 0);
+    // A wait inside the connector would be measured as the statement's own time.
+    boolean isWidened = desiredCount > 1 && backend.getConnector().allowsConcurrentStatements();
+    slotCount = 1 + (isWidened ? backend.getQueue().widenSlot(granted, desiredCount - 1) : 0);
     connections = new Semaphore(slotCount, true);
   }
 

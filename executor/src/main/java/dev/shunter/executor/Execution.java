@@ -72,6 +72,16 @@ public final class Execution implements AutoCloseable {
     return run == null ? ExecutionStatistics.EMPTY : run.getStatistics();
   }
 
+  /**
+   * Stops the latest run as if {@code fragmentId} had exceeded a cap, unless the run has ended.
+   * Callable from any thread.
+   */
+  public void abandonRun(int fragmentId) {
+    if (latestRun instanceof PlanRun run) {
+      run.reportExceededCap(fragmentId);
+    }
+  }
+
   /** Releases the sessions, slots and results that were kept for another run. */
   @Override
   public void close() {

@@ -10,6 +10,7 @@ import dev.shunter.executor.memory.QueryResources;
 import dev.shunter.executor.queue.SlotRequest;
 import dev.shunter.executor.runtime.CompiledNode;
 import dev.shunter.executor.runtime.FragmentRunner;
+import dev.shunter.executor.runtime.FragmentRunner.FragmentInputs;
 import dev.shunter.executor.runtime.NodeCounters;
 import dev.shunter.executor.runtime.RunContext;
 import dev.shunter.executor.runtime.Scope;
@@ -169,7 +170,7 @@ final class PlanRun implements FragmentRunner {
     context.stopSubtree(rootFlag);
   }
 
-  private void reportExceededCap(int fragmentId) {
+  void reportExceededCap(int fragmentId) {
     if (exceededCap.compareAndSet(null, new CapExceededException(fragmentId))) {
       context.stopSubtree(rootFlag);
     }

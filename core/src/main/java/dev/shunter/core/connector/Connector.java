@@ -16,6 +16,9 @@ public interface Connector extends AutoCloseable {
   /** How long a health check waits. A late response still proves that a busy backend is alive. */
   Duration HEALTH_TIMEOUT = Duration.ofSeconds(3);
 
+  /** The number of parts of a table from which a sample is drawn. */
+  int SAMPLE_RUN_COUNT = 16;
+
   /**
    * Reads the current tables, keys and capabilities from the backend. A relation that cannot be
    * served is reported with its reason, and does not affect the others.
@@ -72,6 +75,11 @@ public interface Connector extends AutoCloseable {
 
   /** Starts the work of one attempt of one query. Does no I/O. */
   BackendSession openSession(SessionOptions options);
+
+  /** Tests whether a session can run statements on several connections at once. */
+  default boolean allowsConcurrentStatements() {
+    return true;
+  }
 
   /** Tests whether sessions report {@link BackendSession#findSnapshotId}. */
   default boolean hasSnapshotIds() {

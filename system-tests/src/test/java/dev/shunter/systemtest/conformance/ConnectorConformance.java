@@ -5,20 +5,25 @@ import static dev.shunter.systemtest.support.Conditions.waitUntil;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.withinPercentage;
 
 import dev.shunter.core.connector.BackendSession;
 import dev.shunter.core.connector.BackendUnavailableException;
+import dev.shunter.core.connector.PreparedFragment;
 import dev.shunter.core.connector.SessionOptions;
 import dev.shunter.core.connector.SnapshotChangedException;
 import dev.shunter.core.error.SqlException;
+import dev.shunter.core.plan.PlanNode;
 import dev.shunter.sandbox.Engines;
 import dev.shunter.sandbox.data.BackendKind;
 import dev.shunter.systemtest.conformance.ConnectorHarness.BoundFragment;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.ZoneOffset;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Callable;
@@ -68,6 +73,58 @@ public abstract class ConnectorConformance extends SemanticsConformance {
   protected void insertEntry(long entryId) throws Exception {
     Path directory = getServer().getAddress().directory().resolve("growth/entry-" + entryId);
     getServer().addRows(ConformanceData.createEntry(kind, entryId, directory));
+  }
+
+  @Test
+  void estimatesTheRowCountWithoutAScan() {
+    PreparedFragment estimate =
+        harness.getConnector().prepareRowEstimate(harness.getTable("numbers"));
+    if (estimate == null) {
+      // The probes then read runs of the index.
+      assertThat(
+              harness
+                  .runPushed(
+                      "SELECT id FROM numbers WHERE id >= 5 ORDER BY id LIMIT 9", ZoneOffset.UTC)
+                  .shortfall())
+          .isNull();
+      return;
+    }
+    BoundFragment count = harness.prepareQuery("SELECT id::bigint FROM numbers");
+    assertThat(readNumbers(count, estimate).getAverage())
+        .isCloseTo(readNumbers(count, count.prepared()).getCount(), withinPercentage(10));
+  }
+
+  @Test
+  void samplesRowsFromTheWholeTable() {
+    BoundFragment ids = harness.prepareQuery("SELECT id FROM numbers");
+    PreparedFragment sample =
+        harness
+            .getConnector()
+            .prepareSample(
+                new PlanNode.Scan(harness.getTable("numbers"), ids.plan().columns(), List.of(0)),
+                4000);
+    if (sample == null) {
+      // The probes then read ranges of the key.
+      assertThat(
+              harness
+                  .runPushed(
+                      "SELECT * FROM numbers WHERE id BETWEEN 5 AND 99 LIMIT 9", ZoneOffset.UTC)
+                  .shortfall())
+          .isNull();
+      return;
+    }
+    LongSummaryStatistics all = readNumbers(ids, ids.prepared());
+    LongSummaryStatistics sampled = readNumbers(ids, sample);
+    assertThat(sampled.getCount()).isBetween(2000L, 6000L);
+    assertThat(sampled.getAverage()).isCloseTo(all.getAverage(), withinPercentage(15));
+  }
+
+  /** Runs {@code prepared} in place of {@code query}, whose one column is an integer. */
+  private LongSummaryStatistics readNumbers(BoundFragment query, PreparedFragment prepared) {
+    try (BackendSession session = harness.openSession(false, 1)) {
+      return new BoundFragment(query.plan(), prepared, query.context())
+          .readRows(session).stream().mapToLong(Long::parseLong).summaryStatistics();
+    }
   }
 
   @Test

@@ -112,6 +112,14 @@ final class FileScan {
     return selections;
   }
 
+  /** Returns the rows of {@code selection} from {@code startRow} and before {@code endRow}. */
+  Selection narrowSelection(Selection selection, int startRow, int endRow) {
+    BitSet rows = selection.rows().get(0, endRow);
+    rows.clear(0, startRow);
+    file.loadPageIndexes(scope);
+    return createSelection(selection.rowGroupIndex(), rows);
+  }
+
   /** Passes batches of the projection's inputs to {@code consumer} until it returns false. */
   void readSelections(List<Selection> selections, Predicate<Batch> consumer) {
     long byteCount =

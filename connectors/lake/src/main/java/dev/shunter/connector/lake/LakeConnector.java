@@ -15,6 +15,7 @@ import dev.shunter.connector.lake.table.TableFiles;
 import dev.shunter.connector.lake.table.TableSchemas;
 import dev.shunter.connector.lake.table.TableVersions;
 import dev.shunter.connector.lake.table.UnfinishedFiles;
+import dev.shunter.core.catalog.Table;
 import dev.shunter.core.connector.BackendSession;
 import dev.shunter.core.connector.Connector;
 import dev.shunter.core.connector.Discovery;
@@ -23,6 +24,7 @@ import dev.shunter.core.connector.RelationFilter;
 import dev.shunter.core.connector.SessionOptions;
 import dev.shunter.core.plan.PlanNode;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -79,6 +81,17 @@ final class LakeConnector implements Connector {
   @Override
   public @Nullable PreparedFragment prepareFragment(PlanNode fragment) {
     return LakeFragment.translateFragment(fragment);
+  }
+
+  @Override
+  public PreparedFragment prepareRowEstimate(Table table) {
+    return prepareSample(new PlanNode.Scan(table, List.of(), List.of()), 0);
+  }
+
+  @Override
+  public PreparedFragment prepareSample(PlanNode.Scan scan, int rowCount) {
+    return new FileSampler.Request(
+        Objects.requireNonNull(LakeFragment.translateFragment(scan)), rowCount);
   }
 
   @Override

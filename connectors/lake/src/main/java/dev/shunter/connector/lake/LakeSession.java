@@ -39,7 +39,8 @@ final class LakeSession implements BackendSession {
   public void executeFragment(
       PreparedFragment prepared, FragmentArguments arguments, BatchSink sink) {
     scope.throwIfAborted();
-    LakeFragment fragment = (LakeFragment) prepared;
+    LakeFragment fragment =
+        prepared instanceof FileSampler.Request request ? request.scan() : (LakeFragment) prepared;
     ZoneTest zoneTest = fragment.getPredicate().createZoneTest(arguments.context());
     if (zoneTest.equals(ZoneTest.NEVER)) {
       return;
@@ -47,6 +48,10 @@ final class LakeSession implements BackendSession {
     List<DataFile> files =
         new FileFinder(fragment, zoneTest, arguments.context())
             .findFiles(snapshot, resources.tableFiles(), scope);
+    if (prepared instanceof FileSampler.Request request) {
+      new FileSampler(resources, scope, files).executeRequest(request, arguments.context(), sink);
+      return;
+    }
     if (!isVerifiedAtEnd) {
       verifySnapshot();
     }

@@ -4,8 +4,10 @@ import com.mongodb.MongoException;
 import com.mongodb.client.MongoClient;
 import com.mongodb.client.MongoDatabase;
 import dev.shunter.connector.mongodb.pipeline.PlanTranslator;
+import dev.shunter.connector.mongodb.schema.CollectionHandle;
 import dev.shunter.connector.mongodb.schema.CollectionSampler;
 import dev.shunter.connector.mongodb.schema.TableDeclaration;
+import dev.shunter.core.catalog.Table;
 import dev.shunter.core.connector.BackendSession;
 import dev.shunter.core.connector.BackendUnavailableException;
 import dev.shunter.core.connector.Connector;
@@ -68,6 +70,13 @@ final class MongoConnector implements Connector {
   @Override
   public @Nullable PreparedFragment prepareFragment(PlanNode fragment) {
     return PlanTranslator.translateFragment(backend, fragment);
+  }
+
+  @Override
+  public @Nullable PreparedFragment prepareRowEstimate(Table table) {
+    return table.handle() instanceof CollectionHandle handle && !handle.isView()
+        ? new MongoSession.DocumentCount(handle.name())
+        : null;
   }
 
   @Override

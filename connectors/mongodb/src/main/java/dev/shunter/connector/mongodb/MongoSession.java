@@ -17,6 +17,7 @@ import dev.shunter.core.connector.FragmentArguments;
 import dev.shunter.core.connector.InferredSchema;
 import dev.shunter.core.connector.PreparedFragment;
 import dev.shunter.core.connector.PushdownRejectedException;
+import dev.shunter.core.connector.RowEstimates;
 import dev.shunter.core.connector.SessionOptions;
 import dev.shunter.core.connector.SnapshotChangedException;
 import dev.shunter.core.error.SqlException;
@@ -42,6 +43,14 @@ import org.jspecify.annotations.Nullable;
  */
 final class MongoSession implements BackendSession {
   private static final BsonDocument EMPTY_QUERY = BsonDocument.parse("{_id: {$in: []}}");
+
+  /** A count without a query, which the server answers without reading documents. */
+  record DocumentCount(String collection) implements PreparedFragment {
+    @Override
+    public String getNativeText() {
+      return "db." + collection + " count";
+    }
+  }
 
   private final String backend;
   private final MongoClient client;
@@ -77,6 +86,10 @@ final class MongoSession implements BackendSession {
   @Override
   public void executeFragment(
       PreparedFragment prepared, FragmentArguments arguments, BatchSink sink) {
+    if (prepared instanceof DocumentCount(String collection)) {
+      sink.accept(RowEstimates.createBatch(countDocuments(collection)));
+      return;
+    }
     MongoFragment fragment = (MongoFragment) prepared;
     List<Command> commands = fragment.createCommands(arguments);
     boolean isSplit = arguments.splitCount() > 1 && fragment.isSplittable() && commands.size() == 1;
@@ -123,6 +136,18 @@ final class MongoSession implements BackendSession {
 
   @Override
   public void close() {}
+
+  private long countDocuments(String collection) {
+    long timeoutMillis = TimeUnit.NANOSECONDS.toMillis(options.deadlineNanos() - System.nanoTime());
+    try {
+      return database
+          .withTimeout(Math.max(1, timeoutMillis), TimeUnit.MILLISECONDS)
+          .getCollection(collection)
+          .estimatedDocumentCount();
+    } catch (MongoException exception) {
+      throw MongoErrors.translate(backend, null, exception);
+    }
+  }
 
   /** The server then discovers the tables, and runs the query again if the column has changed. */
   private void widenColumn(MongoFragment fragment, MismatchException mismatch) {

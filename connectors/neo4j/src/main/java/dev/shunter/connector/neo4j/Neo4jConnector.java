@@ -1,9 +1,11 @@
 package dev.shunter.connector.neo4j;
 
 import dev.shunter.connector.neo4j.cypher.CypherGenerator;
+import dev.shunter.connector.neo4j.schema.GraphTable;
 import dev.shunter.connector.neo4j.schema.SchemaReader;
 import dev.shunter.connector.neo4j.schema.TableDeclaration;
 import dev.shunter.connector.sql.UnsupportedPushdownException;
+import dev.shunter.core.catalog.Table;
 import dev.shunter.core.connector.BackendSession;
 import dev.shunter.core.connector.BackendUnavailableException;
 import dev.shunter.core.connector.Connector;
@@ -16,6 +18,8 @@ import dev.shunter.core.error.SqlException;
 import dev.shunter.core.plan.PlanNode;
 import java.io.IOException;
 import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Access to one Neo4j database, whose labels and relationship types are tables. */
@@ -48,6 +52,19 @@ final class Neo4jConnector implements Connector {
     } catch (UnsupportedPushdownException exception) {
       return null;
     }
+  }
+
+  /** The count store knows one label or relationship type, or a type with one endpoint's label. */
+  @Override
+  public @Nullable PreparedFragment prepareRowEstimate(Table table) {
+    TableDeclaration declaration =
+        ((GraphTable) Objects.requireNonNull(table.handle())).declaration();
+    return declaration.excludedLabel() == null
+        ? new Neo4jSession.StoreCount(
+            declaration.listCountedPatterns().stream()
+                .map(pattern -> "MATCH " + pattern + " RETURN count(*) AS n")
+                .collect(Collectors.joining(" UNION ALL ")))
+        : null;
   }
 
   @Override

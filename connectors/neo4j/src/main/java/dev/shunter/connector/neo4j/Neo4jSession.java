@@ -10,6 +10,7 @@ import dev.shunter.core.connector.BackendSession;
 import dev.shunter.core.connector.FragmentArguments;
 import dev.shunter.core.connector.PreparedFragment;
 import dev.shunter.core.connector.PushdownRejectedException;
+import dev.shunter.core.connector.RowEstimates;
 import dev.shunter.core.connector.SessionOptions;
 import dev.shunter.core.connector.SnapshotChangedException;
 import dev.shunter.core.error.SqlException;
@@ -18,6 +19,7 @@ import dev.shunter.core.plan.PlanNode;
 import dev.shunter.core.vector.BatchSink;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Semaphore;
@@ -32,6 +34,14 @@ import org.jspecify.annotations.Nullable;
 final class Neo4jSession implements BackendSession {
   /** After a cancellation, nothing else ends the verification. */
   private static final long VERIFICATION_TIMEOUT_NANOS = Duration.ofSeconds(2).toNanos();
+
+  /** Counts from the count store, each of which is an upper bound of a table's rows. */
+  record StoreCount(String text) implements PreparedFragment {
+    @Override
+    public String getNativeText() {
+      return text;
+    }
+  }
 
   /** What an earlier attempt of the query has read from one state. */
   private record RetainedState(
@@ -64,6 +74,13 @@ final class Neo4jSession implements BackendSession {
   @Override
   public void executeFragment(
       PreparedFragment prepared, FragmentArguments arguments, BatchSink sink) {
+    if (prepared instanceof StoreCount(String text)) {
+      List<Long> counts = new ArrayList<>();
+      runner.runStatement(
+          text, Map.of(), null, false, (row, _) -> counts.add((Long) row.getFirst()));
+      sink.accept(RowEstimates.createBatch(Collections.min(counts)));
+      return;
+    }
     Neo4jFragment fragment = (Neo4jFragment) prepared;
     FragmentHistory history = backend.getFragmentHistory();
     AtomicLong rowCount = new AtomicLong();

@@ -3,6 +3,7 @@ package dev.shunter.connector.postgresql;
 import dev.shunter.connector.postgresql.wire.Login;
 import dev.shunter.connector.postgresql.wire.WireBackend;
 import dev.shunter.connector.postgresql.wire.WireConnector;
+import dev.shunter.core.catalog.Table;
 import dev.shunter.core.connector.Discovery;
 import dev.shunter.core.connector.PreparedFragment;
 import dev.shunter.core.connector.RelationFilter;
@@ -40,5 +41,20 @@ final class PostgresConnector extends WireConnector {
   public @Nullable PreparedFragment prepareFragment(PlanNode fragment) {
     return PostgresFragment.tryCreate(
         backend.getName(), fragment, Objects.requireNonNull(profile.get()), detector);
+  }
+
+  @Override
+  public @Nullable PreparedFragment prepareRowEstimate(Table table) {
+    PostgresTable handle = PostgresTable.getHandle(table);
+    return PageSampler.canSample(handle) ? new PageSampler.RowEstimate(handle) : null;
+  }
+
+  @Override
+  public @Nullable PreparedFragment prepareSample(PlanNode.Scan scan, int rowCount) {
+    PostgresTable handle = PostgresTable.getHandle(scan.table());
+    return PageSampler.canSample(handle)
+            && prepareFragment(scan) instanceof PostgresFragment fragment
+        ? new PageSampler.Sample(handle, fragment, rowCount)
+        : null;
   }
 }

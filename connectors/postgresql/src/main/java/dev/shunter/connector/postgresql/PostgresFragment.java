@@ -113,6 +113,17 @@ final class PostgresFragment implements WireFragment {
     }
   }
 
+  /** Reads one page range of a bare scan. */
+  void scanRange(
+      WireSession session, PageRange range, FragmentArguments arguments, BatchSink sink) {
+    session.runStatement(
+        bindRange(range, arguments), new RunOptions(false, null, getCheck()), sink);
+  }
+
+  private WireStatement bindRange(PageRange range, FragmentArguments arguments) {
+    return bindStatement(generateStatement(true, range), arguments, range).withoutPreparation();
+  }
+
   private StatementCheck getCheck() {
     StatementCheck existing = check;
     if (existing == null) {
@@ -172,8 +183,7 @@ final class PostgresFragment implements WireFragment {
           new PageRange(
               pageCount * index / rangeCount,
               index == rangeCount - 1 ? null : pageCount * (index + 1) / rangeCount);
-      ranges.add(
-          bindStatement(generateStatement(true, range), arguments, range).withoutPreparation());
+      ranges.add(bindRange(range, arguments));
     }
     new ParallelScan(session, options, sink).runStatements(ranges);
   }

@@ -63,6 +63,12 @@ final class StandinConnector extends WireConnector {
     return statement == null ? null : new Fragment(backend.getName(), fragment, statement.text());
   }
 
+  /** DuckDB cannot share a snapshot between connections. */
+  @Override
+  public boolean allowsConcurrentStatements() {
+    return false;
+  }
+
   private boolean isSupported(PlanNode node) {
     String capability =
         switch (node) {

@@ -98,6 +98,16 @@ public record TableDeclaration(
             + ")";
   }
 
+  /** Returns the narrowest patterns around the table's rows that have at most one node label. */
+  public List<String> listCountedPatterns() {
+    String element = formatElement("", Source.ENTITY);
+    return label != null
+        ? List.of("(" + element + ")")
+        : List.of(
+            "(%s)-[%s]->()".formatted(formatElement("", Source.START), element),
+            "()-[%s]->(%s)".formatted(element, formatElement("", Source.END)));
+  }
+
   private String formatElement(String variable, Source source) {
     String name = getName(source);
     return name == null ? variable : variable + ":" + CypherNames.quoteName(name);

@@ -1,5 +1,6 @@
 package dev.shunter.connector.sql.network;
 
+import dev.shunter.core.catalog.Table;
 import dev.shunter.core.connector.BackendSession;
 import dev.shunter.core.connector.BackendUnavailableException;
 import dev.shunter.core.connector.Connector;
@@ -85,6 +86,21 @@ public final class FailoverConnector implements Connector {
   @Override
   public @Nullable PreparedFragment prepareFragment(PlanNode fragment) {
     return getConnector().prepareFragment(fragment);
+  }
+
+  @Override
+  public @Nullable PreparedFragment prepareRowEstimate(Table table) {
+    return getConnector().prepareRowEstimate(table);
+  }
+
+  @Override
+  public @Nullable PreparedFragment prepareSample(PlanNode.Scan scan, int rowCount) {
+    return getConnector().prepareSample(scan, rowCount);
+  }
+
+  @Override
+  public boolean allowsConcurrentStatements() {
+    return getConnector().allowsConcurrentStatements();
   }
 
   @Override

@@ -12,22 +12,13 @@ public record BlockPlan(
     double penalty,
     List<PlanAnnotation> annotations) {
 
-  /** Up to this much work beyond a plan's latency has the full price. */
-  private static final double SMALL_EXCESS_NANOS = 4e6;
-
-  private static final double SMALL_EXCESS_PRICE = 0.5;
-  private static final double LARGE_EXCESS_PRICE = 0.15;
-
   /**
-   * Returns the objective: the latency, plus a price for the work that runs concurrently. Latency
-   * alone would spend any amount of other queries' capacity to save a microsecond. Short queries
-   * are the many that bound the rate, and long ones set the tail, so the price falls with the size.
+   * Returns the objective: the mean of the latency and the work at all sites. Work is measured in
+   * time at a site's present load, so its price rises with that load. Latency alone would spend any
+   * amount of other queries' capacity to save a microsecond.
    */
   public static double combineCost(double latencyNanos, double workNanos) {
-    double excessNanos = workNanos - latencyNanos;
-    return latencyNanos
-        + SMALL_EXCESS_PRICE * Math.min(excessNanos, SMALL_EXCESS_NANOS)
-        + LARGE_EXCESS_PRICE * Math.max(0, excessNanos - SMALL_EXCESS_NANOS);
+    return (latencyNanos + workNanos) / 2;
   }
 
   public double getCostNanos() {

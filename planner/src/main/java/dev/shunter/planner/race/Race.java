@@ -1,5 +1,8 @@
 package dev.shunter.planner.race;
 
+import dev.shunter.planner.search.PlanAnnotation.Statement;
+import dev.shunter.planner.search.BackendOperator;
+import static dev.shunter.planner.race.RaceTiming.LATE_RATIO;
 import dev.shunter.model.PlanComparison;
 import dev.shunter.model.PlanHistory;
 import dev.shunter.model.PlanRecord;
@@ -28,22 +31,18 @@ import org.jspecify.annotations.Nullable;
  * is late. The first complete result answers the query.
  */
 public final class Race {
-  /** A run is late after this many times its expected duration. */
-  static final double LATE_RATIO = PlanHistory.SLOWDOWN_BOUND;
-
-  /** Shorter delays are scheduling noise, and cancelling a statement costs more than they do. */
-  private static final long SHORTEST_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
-
-  /** The part of an experiment's timeout that is meant for its warm-up and for queues. */
-  private static final long PERMIT_ALLOWANCE_NANOS = TimeUnit.SECONDS.toNanos(1);
-
   private final RaceLimits limits;
   private final RaceDriver driver;
   private final @Nullable QueryClass queryClass;
   private final long startNanos;
   private final Run incumbent;
   private final List<LateRun> lateChallengers = new ArrayList<>(0);
-  private Decision decision;
+  private final List<Statement> stallingStatements;
+
+ /** The main operators of the incumbent's statements that the current hedge was started against. */
+ private List<BackendOperator> lateOperators = List.of();
+
+ private Decision decision;
   private @Nullable Experiment proposal;
   private double proposalPriority;
   private @Nullable Run experiment;
@@ -70,8 +69,9 @@ public final class Race {
     this.driver = driver;
     queryClass = allowsChallengers ? decision.queryClass() : null;
     startNanos = driver.getNanoTime();
-    timerNanos =
-        queryClass == null ? Double.POSITIVE_INFINITY : computeHedgeDelay(decision, queryClass);
+    stallingStatements = limits.hedges().listStallingStatements(decision.plan(), startNanos);
+ double longestNanos = stallingStatements.isEmpty() ? Double.POSITIVE_INFINITY : decision.getExpectedNanos();
+ timerNanos = queryClass == null ? Double.POSITIVE_INFINITY : Math.min(longestNanos, RaceTiming.computeHedgeDelay(decision, queryClass));
     incumbent = new Run(decision.plan(), Role.INCUMBENT, StallSet.EMPTY, 0, timerNanos, 0);
   }
 
@@ -143,7 +143,7 @@ public final class Race {
         startChallenger(
             proposal.challenger(), Role.EXPERIMENT, StallSet.EMPTY, incumbent.lateNanos);
     if (incumbent.result != null) {
-      scheduleCutOff(experiment, incumbent.result.elapsedNanos());
+      timerNanos = RaceTiming.computeCutOff(experiment, incumbent.result.elapsedNanos());
     }
     return true;
   }
@@ -157,17 +157,8 @@ public final class Race {
     if (finisher != null) {
       cancelRun(incumbent);
       cancelRun(challenger);
-    } else if (!isSelectingHedge
-        && incumbent.result == null
-        && isHedgeDue(challenger == null ? incumbent.lateNanos : challenger.lateNanos)) {
-      List<LateRun> lateRuns = new ArrayList<>(lateChallengers);
-      lateRuns.add(describeLateRun(incumbent));
-      if (challenger != null) {
-        lateRuns.add(describeLateRun(challenger));
-      }
-      HedgeSelector selector = new HedgeSelector(decision, queryClass, lateRuns);
-      isSelectingHedge = true;
-      driver.runAsync(() -> handleHedge(selector.selectHedge()));
+    } else if (!isSelectingHedge && incumbent.result == null) {
+      selectHedgeIfDue(queryClass);
     }
   }
 
@@ -177,8 +168,12 @@ public final class Race {
     if (run.getRole() != Role.INCUMBENT) {
       challenger = null;
     }
-    if (run.getRole() == Role.HEDGE) {
-      limits.hedges().recordEnd(hasWon, driver.getNanoTime());
+    if (run.getRole() == Role.HEDGE && !hasWon) {
+      limits.hedges().recordEnd(lateOperators, false, driver.getNanoTime());
+    } else if (finisher != null && finisher.getRole() == Role.HEDGE && finisher.result != null) {
+      // A hedge that only overtook the incumbent in a queue has added load, and counts as lost.
+      boolean isFaster = finisher.result.elapsedNanos() + decision.getExpectedNanos() / 2 < result.elapsedNanos();
+      limits.hedges().recordEnd(lateOperators, isFaster, driver.getNanoTime());
     }
     List<PlanSample> samples =
         RaceSamples.listSamples(decision, run, result, incumbent, experiment);
@@ -203,31 +198,6 @@ public final class Race {
     }
   }
 
-  /**
-   * A hedge that starts after twice its own time keeps the bound even if the incumbent never ends.
-   * An unmeasured plan counts only if it is predicted to be faster by the whole bound.
-   */
-  private static double computeHedgeDelay(Decision decision, QueryClass queryClass) {
-    PlanHistory history = decision.subject().findHistory();
-    if (history == null) {
-      return LATE_RATIO * decision.getExpectedNanos() + PlanSample.WARM_UP_NANOS;
-    }
-    double ratio = LATE_RATIO;
-    for (PlanRecord record : history.getChallengers()) {
-      if (record.runCount() > 0) {
-        ratio = Math.min(ratio, (LATE_RATIO - 1) * Math.exp(history.estimateLogRatio(record)));
-      }
-    }
-    if (queryClass.findCheapestPlan() instanceof PhysicalPlan cheapest
-        && history.findPlan(cheapest.getPlanId()) == null) {
-      double predictedRatio =
-          cheapest.getCostNanos()
-              / Math.min(decision.plan().getCostNanos(), history.getCostNanos());
-      ratio = LATE_RATIO * predictedRatio < 1 ? Math.min(ratio, predictedRatio) : ratio;
-    }
-    return Math.max(SHORTEST_DELAY_NANOS, ratio * decision.getExpectedNanos());
-  }
-
   private synchronized void proposeExperiment(QueryClass sampled) {
     if (finisher != null || proposal != null) {
       return;
@@ -249,7 +219,28 @@ public final class Race {
       proposalPriority = priority;
       driver.requestPermit(
           selected.challenger().plan(),
-          (long) (LATE_RATIO * decision.getExpectedNanos() + PERMIT_ALLOWANCE_NANOS));
+          RaceTiming.computePermitTimeout(decision));
+    }
+  }
+
+  private void selectHedgeIfDue(QueryClass hedged) {
+    LateRun lateIncumbent = describeLateRun(incumbent);
+    if (!stallingStatements.isEmpty() && getElapsedNanos() < RaceTiming.computeHedgeDelay(decision, hedged)) {
+      // After the shortened delay, healthy statements may be pending too.
+      lateIncumbent = new LateRun(lateIncumbent.planId(), stallingStatements);
+    }
+    if (challenger == null || challenger.getRole() != Role.HEDGE) {
+      lateOperators = lateIncumbent.listMainOperators();
+    }
+    if (isHedgeDue(challenger == null ? incumbent.lateNanos : challenger.lateNanos)) {
+      List<LateRun> lateRuns = new ArrayList<>(lateChallengers);
+      lateRuns.add(lateIncumbent);
+      if (challenger != null) {
+        lateRuns.add(describeLateRun(challenger));
+      }
+      HedgeSelector selector = new HedgeSelector(decision, hedged, lateRuns);
+      isSelectingHedge = true;
+      driver.runAsync(() -> handleHedge(selector.selectHedge()));
     }
   }
 
@@ -265,13 +256,12 @@ public final class Race {
       timerNanos = LATE_RATIO * elapsedNanos;
       return;
     }
-    double hedgeNanos = hedge.expectedNanos() + hedge.challenger().getWarmUpNanos();
     if (!isHedgeDue(
-        Math.max(hedgeNanos / LATE_RATIO, challenger == null ? 0 : challenger.lateNanos))) {
+        Math.max(hedge.expectedNanos() / LATE_RATIO, challenger == null ? 0 : challenger.lateNanos))) {
       return;
     }
     if (challenger == null) {
-      limits.hedges().recordStart();
+      limits.hedges().recordStart(lateOperators);
       // Each hedge gets twice the time of all before it, so that underestimated plans finish too.
       double allowedNanos = Math.max(LATE_RATIO * hedge.expectedNanos(), 2.0 * elapsedNanos);
       timerNanos =
@@ -288,7 +278,7 @@ public final class Race {
    */
   private boolean isHedgeDue(double delayNanos) {
     long elapsedNanos = getElapsedNanos();
-    double dueNanos = delayNanos * limits.hedges().getDelayFactor(driver.getNanoTime());
+    double dueNanos = delayNanos * limits.hedges().getDelayFactor(lateOperators, driver.getNanoTime());
     if (elapsedNanos >= dueNanos) {
       return true;
     }
@@ -321,16 +311,10 @@ public final class Race {
         && run.result != null
         && run.result.status() == Status.COMPLETED
         && (loser.getRole() == Role.EXPERIMENT || run.getRole() == Role.EXPERIMENT)) {
-      scheduleCutOff(loser, getElapsedNanos() - run.startNanos);
+      timerNanos = RaceTiming.computeCutOff(loser, getElapsedNanos() - run.startNanos);
     } else {
       cancelRun(loser);
     }
-  }
-
-  /** Lets the slower run of a pair continue, so that the pair measures a ratio, not just a sign. */
-  private void scheduleCutOff(Run loser, long winnerNanos) {
-    double ratio = loser.getRole() == Role.INCUMBENT ? LATE_RATIO : PlanHistory.DRIFT_RATIO;
-    timerNanos = loser.startNanos + ratio * winnerNanos + SHORTEST_DELAY_NANOS + loser.warmUpNanos;
   }
 
   private void cancelRun(@Nullable Run run) {

@@ -1,5 +1,7 @@
 package dev.shunter.server.query;
 
+import java.util.Collections;
+import java.util.concurrent.Callable;
 import static dev.shunter.server.TestNode.catchState;
 import static dev.shunter.server.TestNode.runSql;
 import static dev.shunter.server.TestNode.waitUntil;
@@ -68,6 +70,19 @@ class RaceTest {
     backend.shouldStall = fragment -> containsNode(fragment, PlanNode.Aggregate.class);
     assertThat(runQuery(AGGREGATE)).isEqualTo(EXPECTED);
     assertThat(getLastReason()).isEqualTo("hedge");
+  }
+
+  @Test
+  void aggregatesThatOccupyEveryWorkerAreRequeued() throws Exception {
+    startNode(4, 16);
+    backend.shouldStall = fragment -> containsNode(fragment, PlanNode.Aggregate.class);
+    try (ExecutorService clients = Executors.newVirtualThreadPerTaskExecutor()) {
+      Callable<List<String>> client = () -> runQuery(AGGREGATE);
+      for (Future<List<String>> result : clients.invokeAll(Collections.nCopies(12, client))) {
+        assertThat(result.get()).isEqualTo(EXPECTED);
+      }
+    }
+    assertThat(backend.stallCount).hasPositiveValue();
   }
 
   @Test

@@ -12,6 +12,7 @@ final class FragmentCounters {
   private long rowCount;
   private long byteCount;
   private long backendNanos;
+  private long workNanos;
   private long slotWaitNanos;
   private int executionCount;
   private int completionCount;
@@ -47,7 +48,8 @@ final class FragmentCounters {
     return rowCount;
   }
 
-  synchronized void addStatement(long nanos) {
+  synchronized void addStatement(long nanos, int memberCount) {
+    workNanos += nanos / memberCount;
     statementCount++;
     backendNanos += nanos;
   }
@@ -65,6 +67,7 @@ final class FragmentCounters {
         rowCount,
         byteCount,
         backendNanos,
+        workNanos,
         slotWaitNanos,
         executionCount > 0 && completionCount == executionCount,
         isReused,

@@ -11,6 +11,8 @@ import java.util.List;
  * @param rowCount a lower bound unless {@code isComplete}
  * @param byteCount the estimated heap size of the returned rows
  * @param backendNanos the time in the connector, without slot waits and downstream operators
+ * @param workNanos as {@code backendNanos}, with a shared statement's time divided among its
+ *     members
  * @param isComplete whether the fragment was reached and all its rows were returned
  * @param isReused whether the rows came from an earlier run of the same execution
  * @param isPending whether the fragment was reached and has not returned all its rows
@@ -23,6 +25,7 @@ public record FragmentStatistics(
     long rowCount,
     long byteCount,
     long backendNanos,
+    long workNanos,
     long slotWaitNanos,
     boolean isComplete,
     boolean isReused,

@@ -11,6 +11,7 @@ public final class SharedResult {
   private final List<Batch> batches;
   private final @Nullable List<Column> mergedColumns;
   private final long backendNanos;
+  private final int memberCount;
   private final @Nullable String snapshotId;
 
   /** {@code mergedColumns} is null if the statement was the same for all executions. */
@@ -18,11 +19,13 @@ public final class SharedResult {
       List<Batch> batches,
       @Nullable List<Column> mergedColumns,
       long backendNanos,
+      int memberCount,
       @Nullable String snapshotId) {
     this.snapshotId = snapshotId;
     this.batches = batches;
     this.mergedColumns = mergedColumns;
     this.backendNanos = backendNanos;
+    this.memberCount = memberCount;
   }
 
   /** Returns the rows of the execution of {@code shape} whose parameters {@code scope} holds. */
@@ -32,6 +35,11 @@ public final class SharedResult {
 
   public @Nullable String getSnapshotId() {
     return snapshotId;
+  }
+
+  /** Returns the number of executions that the statement ran for. */
+  public int getMemberCount() {
+    return memberCount;
   }
 
   public long getBackendNanos() {

@@ -132,7 +132,8 @@ final class SharedStatement {
     } else {
       shape.recordStatement(nanos, rowCount);
     }
-    return new SharedResult(batches, isMerged ? statement.columns() : null, nanos, snapshotId);
+    return new SharedResult(
+        batches, isMerged ? statement.columns() : null, nanos, members.size(), snapshotId);
   }
 
   void completeMembers(@Nullable SharedResult result) {

@@ -24,8 +24,7 @@ public final class SiteQueue {
   /** The time after which a statement must leave the short lane. */
   public static final Duration QUANTUM = Duration.ofMillis(200);
 
-
- /** Bounds the client connections that one user's long statements keep waiting. */
+  /** Bounds the client connections that one user's long statements keep waiting. */
   private static final int MAXIMUM_LONG_WAITER_COUNT = 32;
 
   private final String siteName;
@@ -241,15 +240,25 @@ public final class SiteQueue {
       long nowNanos = clock.getAsLong();
       for (Slot slot : List.copyOf(runningSlots)) {
         boolean isOvertaken = newestCompletedStartNanos - slot.startNanos > 0;
-        boolean mayBlockOthers = shortLane.getWaitingCount() > 0 && nowNanos - lastRequeueNanos > QUANTUM.toNanos();
-        if (nowNanos - slot.startNanos < QUANTUM.toNanos() || slot.statementCount == 0 || !(isOvertaken || mayBlockOthers)) {
+        boolean mayBlockOthers =
+            shortLane.getWaitingCount() > 0 && nowNanos - lastRequeueNanos > QUANTUM.toNanos();
+        if (nowNanos - slot.startNanos < QUANTUM.toNanos()
+            || slot.statementCount == 0
+            || !(isOvertaken || mayBlockOthers)) {
           continue;
         }
         runningSlots.remove(slot);
         lastRequeueNanos = nowNanos;
- // Others overtook it at first and now wait too, so slow statements have taken all workers.
- boolean isBlocking = isOvertaken && runningSlots.stream().anyMatch(other -> other.startNanos - newestCompletedStartNanos > 0 && nowNanos - other.startNanos > QUANTUM.toNanos() / 2);
- if (slot.requeueAction == null || (!isBlocking && hasLongCapacity(0) && longLane.getWaitingCount() == 0)) {
+        // Others overtook it at first and now wait too, so slow statements have taken all workers.
+        boolean isBlocking =
+            isOvertaken
+                && runningSlots.stream()
+                    .anyMatch(
+                        other ->
+                            other.startNanos - newestCompletedStartNanos > 0
+                                && nowNanos - other.startNanos > QUANTUM.toNanos() / 2);
+        if (slot.requeueAction == null
+            || (!isBlocking && hasLongCapacity(0) && longLane.getWaitingCount() == 0)) {
           slot.isLong = true;
           longCount++;
           longWidth += slot.width;

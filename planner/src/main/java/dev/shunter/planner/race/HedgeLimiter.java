@@ -42,7 +42,10 @@ public final class HedgeLimiter {
     }
     netWinCounts.values().removeIf(count -> Math.round(count.getValue(nowNanos)) == 0);
     return plan.getStatements().stream()
-        .filter(each -> BackendOperator.listOperators(each.remote()).stream().anyMatch(netWinCounts::containsKey))
+        .filter(
+            each ->
+                BackendOperator.listOperators(each.remote()).stream()
+                    .anyMatch(netWinCounts::containsKey))
         .toList();
   }
 

@@ -21,7 +21,13 @@ final class HedgeSelector {
 
   /** A run that exceeded its expected time while it waited for {@code statements}. */
   record LateRun(long planId, List<Statement> statements) {
- List<BackendOperator> listMainOperators() { return statements.stream().flatMap(each -> BackendOperator.listOperators(each.remote()).stream().limit(1)).distinct().toList(); } }
+    List<BackendOperator> listMainOperators() {
+      return statements.stream()
+          .flatMap(each -> BackendOperator.listOperators(each.remote()).stream().limit(1))
+          .distinct()
+          .toList();
+    }
+  }
 
   /**
    * A plan to run beside the incumbent.
@@ -60,9 +66,15 @@ final class HedgeSelector {
     searches.remove(StallSet.EMPTY);
     List<PhysicalPlan> plans = new ArrayList<>(queryClass.listPlans());
     for (StallSet stalls : searches) {
- if (plans.stream().anyMatch(plan -> estimateSuccess(plan) == 1 && Challenger.create(decision, plan).logRatio() < Math.log(RaceTiming.LATE_RATIO))) {
- // A search would delay the hedge by more than it could gain.
- break; }
+      if (plans.stream()
+          .anyMatch(
+              plan ->
+                  estimateSuccess(plan) == 1
+                      && Challenger.create(decision, plan).logRatio()
+                          < Math.log(RaceTiming.LATE_RATIO))) {
+        // A search would delay the hedge by more than it could gain.
+        break;
+      }
       if (queryClass.findPlanWithout(decision.subject(), stalls) instanceof PhysicalPlan plan) {
         plans.add(plan);
       }
@@ -72,7 +84,8 @@ final class HedgeSelector {
     for (PhysicalPlan plan : plans) {
       Challenger challenger = Challenger.create(decision, plan);
       double nanos = decision.getExpectedNanos() * Math.exp(challenger.logRatio());
-      double rank = (nanos + challenger.getWarmUpNanos() / RaceTiming.LATE_RATIO) / estimateSuccess(plan);
+      double rank =
+          (nanos + challenger.getWarmUpNanos() / RaceTiming.LATE_RATIO) / estimateSuccess(plan);
       if (rank < bestRank) {
         best =
             new Hedge(

@@ -1,8 +1,7 @@
 package dev.shunter.planner.race;
 
-import dev.shunter.planner.search.PlanAnnotation.Statement;
-import dev.shunter.planner.search.BackendOperator;
 import static dev.shunter.planner.race.RaceTiming.LATE_RATIO;
+
 import dev.shunter.model.PlanComparison;
 import dev.shunter.model.PlanHistory;
 import dev.shunter.model.PlanRecord;
@@ -15,12 +14,13 @@ import dev.shunter.planner.race.HedgeSelector.LateRun;
 import dev.shunter.planner.race.Run.Result;
 import dev.shunter.planner.race.Run.Role;
 import dev.shunter.planner.race.Run.Status;
+import dev.shunter.planner.search.BackendOperator;
 import dev.shunter.planner.search.PhysicalPlan;
+import dev.shunter.planner.search.PlanAnnotation.Statement;
 import dev.shunter.planner.search.StallSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletionStage;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,10 +39,12 @@ public final class Race {
   private final List<LateRun> lateChallengers = new ArrayList<>(0);
   private final List<Statement> stallingStatements;
 
- /** The main operators of the incumbent's statements that the current hedge was started against. */
- private List<BackendOperator> lateOperators = List.of();
+  /**
+   * The main operators of the incumbent's statements that the current hedge was started against.
+   */
+  private List<BackendOperator> lateOperators = List.of();
 
- private Decision decision;
+  private Decision decision;
   private @Nullable Experiment proposal;
   private double proposalPriority;
   private @Nullable Run experiment;
@@ -70,8 +72,12 @@ public final class Race {
     queryClass = allowsChallengers ? decision.queryClass() : null;
     startNanos = driver.getNanoTime();
     stallingStatements = limits.hedges().listStallingStatements(decision.plan(), startNanos);
- double longestNanos = stallingStatements.isEmpty() ? Double.POSITIVE_INFINITY : decision.getExpectedNanos();
- timerNanos = queryClass == null ? Double.POSITIVE_INFINITY : Math.min(longestNanos, RaceTiming.computeHedgeDelay(decision, queryClass));
+    double longestNanos =
+        stallingStatements.isEmpty() ? Double.POSITIVE_INFINITY : decision.getExpectedNanos();
+    timerNanos =
+        queryClass == null
+            ? Double.POSITIVE_INFINITY
+            : Math.min(longestNanos, RaceTiming.computeHedgeDelay(decision, queryClass));
     incumbent = new Run(decision.plan(), Role.INCUMBENT, StallSet.EMPTY, 0, timerNanos, 0);
   }
 
@@ -172,7 +178,8 @@ public final class Race {
       limits.hedges().recordEnd(lateOperators, false, driver.getNanoTime());
     } else if (finisher != null && finisher.getRole() == Role.HEDGE && finisher.result != null) {
       // A hedge that only overtook the incumbent in a queue has added load, and counts as lost.
-      boolean isFaster = finisher.result.elapsedNanos() + decision.getExpectedNanos() / 2 < result.elapsedNanos();
+      boolean isFaster =
+          finisher.result.elapsedNanos() + decision.getExpectedNanos() / 2 < result.elapsedNanos();
       limits.hedges().recordEnd(lateOperators, isFaster, driver.getNanoTime());
     }
     List<PlanSample> samples =
@@ -217,15 +224,14 @@ public final class Race {
     if (limits.experiments().isSampled(priority, driver.getNanoTime())) {
       proposal = selected;
       proposalPriority = priority;
-      driver.requestPermit(
-          selected.challenger().plan(),
-          RaceTiming.computePermitTimeout(decision));
+      driver.requestPermit(selected.challenger().plan(), RaceTiming.computePermitTimeout(decision));
     }
   }
 
   private void selectHedgeIfDue(QueryClass hedged) {
     LateRun lateIncumbent = describeLateRun(incumbent);
-    if (!stallingStatements.isEmpty() && getElapsedNanos() < RaceTiming.computeHedgeDelay(decision, hedged)) {
+    if (!stallingStatements.isEmpty()
+        && getElapsedNanos() < RaceTiming.computeHedgeDelay(decision, hedged)) {
       // After the shortened delay, healthy statements may be pending too.
       lateIncumbent = new LateRun(lateIncumbent.planId(), stallingStatements);
     }
@@ -257,7 +263,8 @@ public final class Race {
       return;
     }
     if (!isHedgeDue(
-        Math.max(hedge.expectedNanos() / LATE_RATIO, challenger == null ? 0 : challenger.lateNanos))) {
+        Math.max(
+            hedge.expectedNanos() / LATE_RATIO, challenger == null ? 0 : challenger.lateNanos))) {
       return;
     }
     if (challenger == null) {
@@ -278,7 +285,8 @@ public final class Race {
    */
   private boolean isHedgeDue(double delayNanos) {
     long elapsedNanos = getElapsedNanos();
-    double dueNanos = delayNanos * limits.hedges().getDelayFactor(lateOperators, driver.getNanoTime());
+    double dueNanos =
+        delayNanos * limits.hedges().getDelayFactor(lateOperators, driver.getNanoTime());
     if (elapsedNanos >= dueNanos) {
       return true;
     }

@@ -56,5 +56,4 @@ final class RaceTiming {
     }
     return Math.max(SHORTEST_DELAY_NANOS, ratio * decision.getExpectedNanos());
   }
-
 }

@@ -67,6 +67,7 @@ public final class RunTrace {
     SampleCollector.addBounded(rowSamples, newRowSamples);
     SampleCollector.addBounded(workSamples, collector.collectWorkSamples(isComplete));
     long runWorkNanos = statistics.busyNanos();
+    long busyNanos = runWorkNanos;
     long waitNanos = 0;
     for (Statement statement : plan.getStatements()) {
       FragmentStatistics fragment = statistics.findFragment(statement.remote().fragmentId());
@@ -79,12 +80,13 @@ public final class RunTrace {
             statement.remote().backend(),
             new Usage(fragment.statementCount(), rowCount, fragment.backendNanos()),
             Usage::add);
-        runWorkNanos += fragment.backendNanos();
+        runWorkNanos += fragment.workNanos();
+        busyNanos += fragment.backendNanos();
         waitNanos += fragment.slotWaitNanos();
       }
     }
     // Waiting for a connection says nothing about the plan.
-    long activeNanos = Math.max(runNanos - waitNanos, Math.min(runNanos, runWorkNanos));
+    long activeNanos = Math.max(runNanos - waitNanos, Math.min(runNanos, busyNanos));
     lastRun =
         new Run(plan, statistics.fragments(), collector.collectCounts(), activeNanos, runWorkNanos);
     runCount++;

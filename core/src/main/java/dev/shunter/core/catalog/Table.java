@@ -80,4 +80,12 @@ public record Table(
   public String toString() {
     return getQualifiedName();
   }
+
+  /** The handle of a table in an engine that has secondary indexes. */
+  public interface Indexable {
+    /**
+     * Returns the engine's command that indexes the columns in this order, or null if it cannot.
+     */
+    @Nullable String formatIndexDdl(Table table, List<Integer> columnIndexes);
+  }
 }

@@ -14,7 +14,12 @@ import java.util.function.ToDoubleFunction;
  * @param splitCount the concurrent ranges or threads that share the work
  */
 public record Work(
-    String site, List<Amount> amounts, long shape, long accessShape, int splitCount) {
+    String site,
+    List<Amount> amounts,
+    List<ScanAccess> scans,
+    long shape,
+    long accessShape,
+    int splitCount) {
   /** Ranges are uneven and share memory and cores, so the speedup is less than their number. */
   private static final double SPEEDUP_EXPONENT = 0.7;
 
@@ -27,7 +32,7 @@ public record Work(
   public record Amount(WorkFeature feature, Quantity rows, double weight) {}
 
   public Work withSplitCount(int count) {
-    return new Work(site, amounts, shape, accessShape, count);
+    return new Work(site, amounts, scans, shape, accessShape, count);
   }
 
   /** Returns the features of all splits together, as the search estimated them. */

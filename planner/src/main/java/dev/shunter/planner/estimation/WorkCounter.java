@@ -55,6 +55,7 @@ public final class WorkCounter {
 
   private final RowEstimator estimator;
   private final List<Amount> amounts = new ArrayList<>();
+  private final List<ScanAccess> scans = new ArrayList<>();
   private long accessShape;
   private int operatorCount;
 
@@ -80,7 +81,7 @@ public final class WorkCounter {
     countSubtree(fragment, Map.of(), Quantity.ONE);
     add(WorkFeature.OPERATOR, Quantity.ONE, operatorCount);
     long shape = Hashes.combine(estimator.estimateRows(fragment).shape(), accessShape, columnCount);
-    return new Work(backend, amounts, shape, accessShape, 1);
+    return new Work(backend, amounts, scans, shape, accessShape, 1);
   }
 
   /** Counts one operator in Shunter, without its inputs. */
@@ -298,6 +299,7 @@ public final class WorkCounter {
       add(WorkFeature.JOIN_SCANNED_ROW, rows, 1);
       return size.multiply(probedShare);
     }
+    scans.add(new ScanAccess(scan, selectivities, share, rows));
     if (share.getValue() < LARGEST_INDEXED_SHARE) {
       addIndexedRows(rows, isScattered ? SCATTERED_ROW_WEIGHT : 1);
     } else {

@@ -59,7 +59,7 @@ public final class PhysicalPlan {
         case RowBound bound -> rowBound = bound;
       }
     }
-    centralWork = new Work(SiteCosts.CENTRAL, amounts, shape, 0, 1);
+    centralWork = new Work(SiteCosts.CENTRAL, amounts, List.of(), shape, 0, 1);
     priorNanos =
         centralWork.getPriorNanos()
             + statements.stream().mapToDouble(each -> each.work().getPriorNanos()).sum();

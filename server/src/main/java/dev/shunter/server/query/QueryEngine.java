@@ -17,6 +17,7 @@ import dev.shunter.server.query.execution.PlanRunner;
 import dev.shunter.server.query.execution.RunTrace;
 import dev.shunter.server.query.probe.ProbeScheduler;
 import dev.shunter.server.query.race.RaceRunner;
+import dev.shunter.server.query.report.AdviceRow;
 import dev.shunter.server.query.report.BackendUsage;
 import dev.shunter.server.query.report.CostRow;
 import dev.shunter.server.query.report.DriftEvent;
@@ -141,6 +142,10 @@ public final class QueryEngine implements AutoCloseable {
           _ -> PlanDescriber.summarizePlacement(plan));
     }
     return ModelViews.listPlans(getModel(), placements);
+  }
+
+  public List<AdviceRow> listAdvice() {
+    return AdviceRow.listAdvice(services.log(), getModel());
   }
 
   public List<CostRow> listCosts() {

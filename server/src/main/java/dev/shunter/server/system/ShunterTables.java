@@ -5,6 +5,7 @@ import dev.shunter.server.monitoring.NodeViews;
 import dev.shunter.server.monitoring.NodeViews.BackendRow;
 import dev.shunter.server.monitoring.NodeViews.BudgetRow;
 import dev.shunter.server.monitoring.NodeViews.NodeRow;
+import dev.shunter.server.query.report.AdviceRow;
 import dev.shunter.server.query.report.CostRow;
 import dev.shunter.server.query.report.DriftEvent;
 import dev.shunter.server.query.report.PlanRow;
@@ -29,7 +30,8 @@ final class ShunterTables {
             "drift_events", 14_005, DriftEvent.class, node -> node.engine().listDriftEvents()),
         createTable("backends", 14_006, BackendRow.class, NodeViews::listBackends),
         createTable("nodes", 14_007, NodeRow.class, NodeViews::listNodes),
-        createTable("budget", 14_008, BudgetRow.class, NodeViews::listBudgets));
+        createTable("budget", 14_008, BudgetRow.class, NodeViews::listBudgets),
+        createTable("advice", 14_009, AdviceRow.class, node -> node.engine().listAdvice()));
   }
 
   private static <R extends Record> SystemTable createTable(

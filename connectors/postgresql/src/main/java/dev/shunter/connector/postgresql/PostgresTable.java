@@ -1,6 +1,7 @@
 package dev.shunter.connector.postgresql;
 
 import dev.shunter.connector.sql.SqlTable;
+import dev.shunter.connector.sql.SqlText;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.plan.PlanNode;
 import dev.shunter.core.plan.Plans;
@@ -10,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,7 +26,7 @@ record PostgresTable(
     Map<Type, Integer> typeOids,
     @Nullable String citextSchema,
     boolean isPartition)
-    implements Table.InheritanceMember {
+    implements Table.InheritanceMember, Table.Indexable {
 
   /** The values of {@code pg_class.relkind} whose rows lie in pages of their own. */
   static final Set<String> HEAP_KINDS = Set.of("r", "m");
@@ -54,5 +56,20 @@ record PostgresTable(
         typeOids,
         citextSchema,
         isPartition);
+  }
+
+  @Override
+  public @Nullable String formatIndexDdl(Table table, List<Integer> columnIndexes) {
+    String names =
+        columnIndexes.stream()
+            .map(index -> SqlText.quoteIdentifier(table.columns().get(index).name()))
+            .collect(Collectors.joining(", "));
+    // A partitioned table cannot be indexed concurrently.
+    return switch (sqlTable.kind()) {
+      case "r", "m" ->
+          "CREATE INDEX CONCURRENTLY ON %s (%s)".formatted(definition.sqlName(), names);
+      case "p" -> "CREATE INDEX ON %s (%s)".formatted(definition.sqlName(), names);
+      default -> null;
+    };
   }
 }

@@ -1,7 +1,12 @@
 package dev.shunter.connector.mongodb.schema;
 
+import dev.shunter.core.catalog.Table;
 import java.util.List;
 import java.util.Set;
+import org.bson.BsonArray;
+import org.bson.BsonDocument;
+import org.bson.BsonInt32;
+import org.bson.BsonString;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,8 +33,22 @@ public record CollectionHandle(
     Set<String> trustedPaths,
     boolean hasCollation,
     boolean isView,
-    boolean supportsSnapshots) {
+    boolean supportsSnapshots)
+    implements Table.Indexable {
   public boolean hasIndexStartingWith(String path) {
     return indexes.stream().anyMatch(paths -> paths.getFirst().equals(path));
+  }
+
+  @Override
+  public @Nullable String formatIndexDdl(Table table, List<Integer> columnIndexes) {
+    BsonDocument keys = new BsonDocument();
+    columnIndexes.forEach(index -> keys.put(fields.get(index).path(), new BsonInt32(1)));
+    BsonDocument index =
+        new BsonDocument("key", keys)
+            .append("name", new BsonString(String.join("_", keys.keySet())));
+    BsonDocument command =
+        new BsonDocument("createIndexes", new BsonString(name))
+            .append("indexes", new BsonArray(List.of(index)));
+    return isView ? null : "db.runCommand(" + command.toJson() + ")";
   }
 }

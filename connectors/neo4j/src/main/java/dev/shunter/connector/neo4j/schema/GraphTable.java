@@ -1,6 +1,9 @@
 package dev.shunter.connector.neo4j.schema;
 
+import dev.shunter.core.catalog.Table;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,7 +16,8 @@ public record GraphTable(
     TableDeclaration declaration,
     List<StoredColumn> columns,
     @Nullable String schemaKey,
-    @Nullable UniqueKey uniqueKey) {
+    @Nullable UniqueKey uniqueKey)
+    implements Table.Indexable {
   /**
    * A column's storage.
    *
@@ -38,5 +42,26 @@ public record GraphTable(
           ? "elementId(" + variable + ")"
           : variable + "." + CypherNames.quoteName(property);
     }
+  }
+
+  @Override
+  public @Nullable String formatIndexDdl(Table table, List<Integer> columnIndexes) {
+    if (columnIndexes.stream()
+        .map(columns::get)
+        .anyMatch(column -> column.source() != Source.ENTITY || column.isElementId())) {
+      return null;
+    }
+    String pattern =
+        declaration.label() != null
+            ? "(e:" + CypherNames.quoteName(declaration.label()) + ")"
+            : "()-[e:"
+                + CypherNames.quoteName(Objects.requireNonNull(declaration.relationship()))
+                + "]-()";
+    return "CREATE INDEX FOR %s ON (%s)"
+        .formatted(
+            pattern,
+            columnIndexes.stream()
+                .map(index -> columns.get(index).formatAccess("e"))
+                .collect(Collectors.joining(", ")));
   }
 }

@@ -46,6 +46,15 @@ The other form was a domain join, which numbers n x m / 2 pairs, so a wrong choi
 range join: a row is among the nearest n if `lead(x, n)` lies beyond the bound. That is exact with ties
 and further sort keys, and a wrong choice costs one scan and sort (2 s).
 
+## Group keys that a backend cannot compute
+
+The split of an aggregate never asked the connector about single keys, so one unsupported function moved
+every row. Now the backend groups by the key's largest supported parts, and by the columns of filters that
+stay in Shunter. A raw timestamp rarely reduces anything, so it is truncated as far as its consumer allows.
+Below `AT TIME ZONE`, the unit and the first exact instant come from the zone's rules; a fixed 15 minutes
+would be wrong for St. John's, whose clocks changed at 00:01. `floor(epoch / n)` is not treated so,
+because numeric division can round up to the next bucket.
+
 ## Cross products under fixed policies
 
 `push` counted statements, so it joined two copies of a 1.9-million-row dimension on `a.status <>

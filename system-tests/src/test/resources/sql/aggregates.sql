@@ -52,3 +52,5 @@ select v, count(*) over (order by v range between 'inf' preceding and 'inf' foll
 select v::text, count(*) over (order by v range between 'infinity' preceding and 'infinity' preceding) from unnest('{-infinity,2024-02-01,infinity}'::date[]) v;
 select count(*), sum(o.total_amount) from sales.orders o left join routes.hubs h on h.hub_id = o.customer_id;
 select count(*), max(h.hub_id) from routes.hubs h left join sales.carriers c on h.hub_id = c.carrier_id where h.hub_id < 0;
+select (occurred_at at time zone 'UTC' at time zone 'America/Chicago')::date, count(*) from events.carrier_events where event_id < 3000 group by 1;
+select date_bin('7 hours', occurred_at, '2024-06-01 01:02:03'), count(*) from events.carrier_events where event_id % 9 = 0 group by 1;

@@ -69,6 +69,10 @@ public final class ExpressionProperties {
       return declared;
     }
     List<Expression> arguments = call.arguments();
+    if (call.function().getName().equals("timezone")
+        && arguments.getFirst().equals(new Literal("UTC", Type.TEXT))) {
+      return FailureMode.NEVER;
+    }
     return switch (call.function().getName()) {
       case "/", "%", "mod", "div" ->
           isNeverZero(arguments.getLast()) ? FailureMode.OVERFLOW : declared;

@@ -356,11 +356,8 @@ public final class PartialAggregation {
       partialKeys.add(key);
       return new ColumnReference(key);
     }
-    Expression truncated = TimeBuckets.truncateArgument(expression);
-    boolean isCoarser =
-        truncated != null && Expressions.getChildren(truncated).stream().anyMatch(this::canBeKey);
-    return Expressions.mapChildren(
-        truncated != null && isCoarser ? truncated : expression, this::extractKeys);
+    Expression truncated = TimeBuckets.truncateArgument(expression, this::canBeKey);
+    return Expressions.mapChildren(truncated, this::extractKeys);
   }
 
   /** A part of an expression may lie in an arm of a CASE, so it must not even overflow. */

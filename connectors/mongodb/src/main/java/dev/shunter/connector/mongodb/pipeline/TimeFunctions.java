@@ -54,6 +54,9 @@ record TimeFunctions(ExpressionTranslator expressions) {
   }
 
   Template translateCall(Call call) {
+    if (call.function().getName().equals("date_bin")) {
+      return binTime(call.arguments());
+    }
     require(call.arguments().size() == 2);
     Expression first = call.arguments().getFirst();
     Expression second = call.arguments().getLast();
@@ -61,6 +64,10 @@ record TimeFunctions(ExpressionTranslator expressions) {
     return switch (name) {
       case "+", "-" ->
           addToTime(expressions.translateValue(first), second, name.equals("+") ? 1 : -1);
+      case "timezone" -> {
+        require(first.equals(new Expression.Literal("UTC", Type.TEXT)));
+        yield translateTime(second).getValue();
+      }
       case "date_trunc" -> truncateTime(translateTime(second), readUnit(first));
       case "extract", "date_part" ->
           extractPart(translateTime(second), readUnit(first), call.type());
@@ -72,6 +79,44 @@ record TimeFunctions(ExpressionTranslator expressions) {
     Operand time = expressions.translateValue(expression);
     require(time.field().isTemporal());
     return time;
+  }
+
+  private Template binTime(List<Expression> arguments) {
+    Template stride = createMilliseconds(arguments.getFirst());
+    Template time = translateTime(arguments.get(1)).getValue();
+    Template distance =
+        createCall(
+            "$subtract", createCall("$toLong", time), createMilliseconds(arguments.getLast()));
+    return createCall(
+        "$subtract",
+        time,
+        createCall(
+            "$mod", createCall("$add", createCall("$mod", distance, stride), stride), stride));
+  }
+
+  /** Renders the stride or the origin of {@code date_bin}. */
+  private static Template createMilliseconds(Expression argument) {
+    require(Constant.isConstant(argument));
+    return new Constant(argument)
+        .createTemplate(
+            (value, bindings) -> {
+              if (value instanceof Long origin
+                  && origin % 1000 == 0
+                  && Math.abs(origin / 1000 / MILLISECONDS_PER_DAY) <= MAXIMUM_DAY_COUNT) {
+                return new BsonInt64(origin / 1000);
+              }
+              if (value instanceof Interval stride
+                  && stride.months() == 0
+                  && stride.microseconds() % 1000 == 0) {
+                long milliseconds =
+                    stride.days() * MILLISECONDS_PER_DAY + stride.microseconds() / 1000;
+                if (milliseconds > 0 && milliseconds / MILLISECONDS_PER_DAY <= MAXIMUM_DAY_COUNT) {
+                  return new BsonInt64(milliseconds);
+                }
+              }
+              throw bindings.createRejection(
+                  "date_bin needs a positive stride and an origin in whole milliseconds");
+            });
   }
 
   private Template addToTime(Operand time, Expression addend, int sign) {

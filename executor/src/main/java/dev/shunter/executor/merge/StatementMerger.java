@@ -1,5 +1,7 @@
 package dev.shunter.executor.merge;
 
+import dev.shunter.core.connector.BackendUnavailableException;
+import dev.shunter.core.connector.SnapshotChangedException;
 import dev.shunter.core.connector.Connector;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.function.EvaluationContext;
@@ -143,8 +145,10 @@ public final class StatementMerger {
         result = statement.execute();
         queue.finishStatement(slot, statement.getKind());
       }
-    } catch (SqlException exception) {
-      error = exception;
+    } catch (BackendUnavailableException | SnapshotChangedException exception) { error = exception;
+ } catch (SqlException _) {
+ // It may concern one member only, such as its cancellation, so each runs its own statement.
+
     } catch (RuntimeException exception) {
       LOGGER.warn("A shared statement failed; its queries run their own", exception);
     } finally {

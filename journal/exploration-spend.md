@@ -1,5 +1,7 @@
 # Making exploration end
 
+Superseded by [one-race.md](one-race.md) and [promotion.md](promotion.md).
+
 ## Problem
 
 After four minutes at 1,200 queries/s, experiments still used the whole share of 5% of the queries, and

@@ -1,5 +1,7 @@
 # The guard, second design
 
+Superseded by [one-race.md](one-race.md) and [promotion.md](promotion.md).
+
 ## Problem
 
 The first guard ([plan-changes.md](plan-changes.md)) started one hedge, or replaced the served plan

@@ -1,5 +1,7 @@
 # Changing plans safely
 
+Superseded by [one-race.md](one-race.md) and [promotion.md](promotion.md).
+
 **Problem.** Find better plans without making a client wait for a bad one, and leave a plan quickly
 when it turns bad.
 

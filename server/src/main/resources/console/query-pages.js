@@ -14,10 +14,7 @@ const INDENT_PIXELS = 22;
 const REASON_TEXTS = {
   predicted: "It had the lowest predicted cost, and no plan of its class had been measured",
   best_known: "It is the fastest measured plan of its class",
-  trial: "It was predicted to be much faster than the best-known plan, which stood by",
-  guard: "It is the best-known plan, and took over from another plan that ran too long",
   hedge: "The best-known plan ran too long, and this one finished before it",
-  fallback: "The best-known plan uses an operator that has stalled in its backend",
   forced: "The session's shunter.policy forced it",
   experiment: "It ran as an experiment within the exploration budget; no client waited for it",
 };

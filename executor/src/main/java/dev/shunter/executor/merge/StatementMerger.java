@@ -1,8 +1,8 @@
 package dev.shunter.executor.merge;
 
 import dev.shunter.core.connector.BackendUnavailableException;
-import dev.shunter.core.connector.SnapshotChangedException;
 import dev.shunter.core.connector.Connector;
+import dev.shunter.core.connector.SnapshotChangedException;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.function.EvaluationContext;
 import dev.shunter.executor.merge.LookupMerger.Lookup;
@@ -145,9 +145,10 @@ public final class StatementMerger {
         result = statement.execute();
         queue.finishStatement(slot, statement.getKind());
       }
-    } catch (BackendUnavailableException | SnapshotChangedException exception) { error = exception;
- } catch (SqlException _) {
- // It may concern one member only, such as its cancellation, so each runs its own statement.
+    } catch (BackendUnavailableException | SnapshotChangedException exception) {
+      error = exception;
+    } catch (SqlException _) {
+      // It may concern one member only, such as its cancellation, so each runs its own statement.
 
     } catch (RuntimeException exception) {
       LOGGER.warn("A shared statement failed; its queries run their own", exception);

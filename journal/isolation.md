@@ -32,6 +32,14 @@ Each cell is idle, then loaded, in milliseconds.
 | `pg_sleep` in parallel batches | 4.0, 7.7 | 84, 88 | 23 |
 | A regular expression | 5.8, 5.6 | 95, 149 | 3 |
 
+`ExecutorBenchmark` on 10 million rows at load 25, in seconds, three runs in one JVM each:
+
+| Plan | Worker pool | Time slices |
+|---|---|---|
+| `join` | 1.82, 1.06, 1.08 | 1.89, 0.93, 0.90 |
+| `many-groups` | 2.06, 1.37, 1.21 | 2.41, 1.47, 1.55 |
+| `sort` | 2.03, 1.45, 1.54 | 1.98, 1.59, 1.44 |
+
 `SELECT *` of 1,500 values of 1 MB returned all rows from each of the five engines (the lake as a directory).
 
 ## What the tests found

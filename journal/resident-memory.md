@@ -13,7 +13,8 @@ load average was 100 to 210 on 32 cores, which lengthens pauses. Each row is one
 |---|---|---|---|---|
 | 1b18e1a, `GCTimeRatio=99` | 11.7 GB | 2.7 GB | 52 | 3.1 ms |
 | 1b18e1a, `GCTimeRatio=1` | 2.0 GB | 1.2 GB | 108 | 3.0 ms |
-| The present options, with writers; overloaded | 3.2 GB | 1.7 GB | 135 | 5.1 ms |
+| The present options, with writers, at load 210: p99 45 s and one error | 3.2 GB | 1.7 GB | 135 | 5.1 ms |
+| The same at load 94: p99 168 ms and no error | 0.8 GB | 1.2 GB | 67 | 3.2 ms |
 
 `bin/shunter` sets the ratio to 48 GB divided by the heap's limit, since a fixed 1 would let a small heap spend much of
 its time in pauses. Marking starts at a fixed 45% of the heap, so that promoted garbage does not look like a reason to

@@ -6,10 +6,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.fail;
 
+import dev.shunter.core.catalog.UnservedRelation;
 import dev.shunter.core.connector.BackendSession;
 import dev.shunter.core.connector.BackendUnavailableException;
 import dev.shunter.core.connector.MaintenanceTask;
 import dev.shunter.core.connector.PushdownRejectedException;
+import dev.shunter.core.connector.RelationFilter;
 import dev.shunter.core.plan.PlanNode;
 import dev.shunter.sandbox.SandboxSecrets;
 import dev.shunter.systemtest.conformance.ConnectorHarness.BoundFragment;
@@ -356,6 +358,42 @@ final class ClickHouseDatabaseTest extends ClickHouseFixture {
           .hasSize(640)
           .contains("0", "2999999");
       assertThat(countSelectedRows() - earlierCount).isLessThan(600_000);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"default", "read_only"})
+  void readsFinalRowsThroughOtherEngines(String user) throws Exception {
+    createDatabase();
+    for (String table : List.of("@.t", "shard1.@", "shard2.@")) {
+      executeStatements(
+          "CREATE DATABASE IF NOT EXISTS " + table.substring(0, table.indexOf('.')),
+          "CREATE TABLE " + table + " (k UInt64, v Int32) ENGINE = ReplacingMergeTree ORDER BY k",
+          "SYSTEM STOP MERGES " + table,
+          "INSERT INTO " + table + " VALUES (1, 100)",
+          "INSERT INTO " + table + " VALUES (1, 120)");
+    }
+    executeStatements(
+        "CREATE TABLE @.merged AS @.t ENGINE = Merge(@, '^t$')",
+        "CREATE TABLE @.plain ORDER BY k AS SELECT * FROM @.t FINAL",
+        "CREATE TABLE @.merged_plain AS @.t ENGINE = Merge(@, '^plain')",
+        "CREATE TABLE @.sharded AS @.t ENGINE = Distributed(shards, '', @)",
+        "CREATE MATERIALIZED VIEW @.summed ENGINE = SummingMergeTree ORDER BY k AS SELECT * FROM @.t",
+        "INSERT INTO @.summed VALUES (1, 100)",
+        "INSERT INTO @.summed VALUES (1, 20)",
+        "CREATE VIEW @.parameterized AS SELECT * FROM @.t WHERE k = {k:Int32}");
+    try (ConnectorHarness own = createHarness(Map.of("user", user))) {
+      for (String relation : List.of("merged", "merged_plain", "sharded", "summed")) {
+        assertThat(own.readRows("SELECT min(v) FROM " + relation))
+            .as(relation)
+            .containsExactly("120");
+        assertThat(own.readRows("SELECT min(r.v) FROM t JOIN " + relation + " r USING (k)"))
+            .as(relation)
+            .containsExactly("120");
+      }
+      assertThat(own.getConnector().discoverRelations(RelationFilter.ALL).unservedRelations())
+          .extracting(UnservedRelation::name)
+          .containsExactly("parameterized");
     }
   }
 

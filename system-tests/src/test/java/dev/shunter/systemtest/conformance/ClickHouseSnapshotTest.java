@@ -65,7 +65,8 @@ final class ClickHouseSnapshotTest extends ClickHouseFixture {
     "read_only, t",
     "default, latest",
     "unprivileged, latest",
-    "default, materialized"
+    "default, materialized",
+    "read_only, materialized"
   })
   void hidesLaterInsertsAndReplacements(String user, String relation) throws Exception {
     createDatabase(

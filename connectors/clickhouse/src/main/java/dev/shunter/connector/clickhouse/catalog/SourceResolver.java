@@ -11,6 +11,7 @@ import dev.shunter.connector.clickhouse.snapshot.SourceAccess.Route;
 import dev.shunter.connector.clickhouse.snapshot.TableName;
 import dev.shunter.connector.sql.RowCollector.Row;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -85,6 +86,14 @@ final class SourceResolver {
     if (!FORWARDING_ENGINES.contains(relation.engine())) {
       return relation.getRowMerging();
     }
+    if (relation.engine().equals("Merge")
+        && listMergedTables(relation)
+            .noneMatch(table -> FORWARDING_ENGINES.contains(table.engine()))) {
+      return listMergedTables(relation)
+          .map(TableDefinition::getRowMerging)
+          .max(Comparator.naturalOrder())
+          .orElse(RowMerging.NONE);
+    }
     if (findTarget(relation) instanceof TableDefinition target && target.isMergeTree()) {
       return target.getRowMerging();
     }
@@ -145,10 +154,7 @@ final class SourceResolver {
    */
   private @Nullable String findPartExpression(TableDefinition table) {
     return switch (table.engine()) {
-      case "Merge" ->
-          listMergedTables(table).allMatch(SourceResolver::hasOnlyVisibleParts)
-              ? Source.ScannedParts.MERGE
-              : null;
+      case "Merge" -> isPinnableMerge(table) ? Source.ScannedParts.MERGE : null;
       case "Distributed" -> {
         boolean hasParts =
             findTarget(table) instanceof TableDefinition shard
@@ -160,6 +166,13 @@ final class SourceResolver {
       }
       default -> hasOnlyVisibleParts(table) ? Source.ScannedParts.LOCAL : null;
     };
+  }
+
+  /** A Merge table applies a condition on its virtual columns only after FINAL. */
+  private boolean isPinnableMerge(TableDefinition table) {
+    return listMergedTables(table)
+        .allMatch(
+            merged -> hasOnlyVisibleParts(merged) && merged.getRowMerging() == RowMerging.NONE);
   }
 
   /** Lightweight updates need this setting, and their parts appear only in {@code system.parts}. */
@@ -215,6 +228,11 @@ final class SourceResolver {
       } else if (relation.engine().equals("View")) {
         addSource(new Source.Definition(name, relation.fingerprint()), route);
         addQuery(relation.query(), route == Route.DIRECT ? Route.VIEW : route);
+      } else if (relation.engine().equals("Merge") && !isPinnableMerge(relation)) {
+        addSource(new Source.Definition(name, relation.fingerprint()), route);
+        listMergedTables(relation)
+            .toList()
+            .forEach(table -> addRelation(table.name(), Route.INDIRECT));
       } else {
         addStorage(relation, route);
       }

@@ -2,7 +2,6 @@ package dev.shunter.connector.clickhouse.dialect;
 
 import static dev.shunter.connector.clickhouse.format.Quoting.quoteName;
 import static dev.shunter.connector.sql.UnsupportedPushdownException.requireSupport;
-import static java.util.Map.entry;
 import static java.util.stream.Collectors.joining;
 
 import dev.shunter.connector.clickhouse.catalog.ClickHouseTable;
@@ -48,49 +47,13 @@ public final class ClickHouseDialect extends CompensatingDialect {
   private static final int MINIMUM_STRING_KEY_COUNT = 20;
   private static final int MAXIMUM_STRING_KEY_COUNT = 2000;
 
-  /** ClickHouse knows the case pairs that Unicode 17 added, and the reference does not. */
-  private static final String HAS_NEWER_CASE_PAIR =
-      "match(#0, '[\\\\x{a7ce}-\\\\x{a7d5}\\\\x{16ea0}-\\\\x{16ed3}]')";
-
   private static final CalendarSyntax CALENDAR = new ClickHouseCalendar();
-  private static final Map<String, String> TEMPLATES =
-      Map.ofEntries(
-          entry("||(text,text)", "concat(#0, #1)"),
-          entry("length(text)", "toInt32(lengthUTF8(#0))"),
-          entry("char_length(text)", "toInt32(lengthUTF8(#0))"),
-          entry("octet_length(text)", "toInt32(length(#0))"),
-          // ClickHouse applies Unicode's full case mapping, which differs from the simple one for
-          // these two letters in lower case, and where it adds letters in upper case.
-          entry(
-              "lower(text)",
-              "lowerUTF8(replaceAll(replaceAll(substring(#0, 1 + throwIf("
-                  + HAS_NEWER_CASE_PAIR
-                  + ")), 'İ', 'i'), 'Σ', 'σ'))"),
-          entry(
-              "upper(text)",
-              "substring(upperUTF8(#0), 1 + throwIf(lengthUTF8(upperUTF8(#0)) <> lengthUTF8(#0) OR "
-                  + HAS_NEWER_CASE_PAIR
-                  + "))"),
-          entry("reverse(text)", "reverseUTF8(#0)"),
-          entry("md5(text)", "lower(hex(MD5(#0)))"),
-          entry("btrim(text)", "trimBoth(#0)"),
-          entry("ltrim(text)", "trimLeft(#0)"),
-          entry("rtrim(text)", "trimRight(#0)"),
-          entry("left(text,int)", "leftUTF8(#0, #1)"),
-          entry("right(text,int)", "rightUTF8(#0, #1)"),
-          entry("strpos(text,text)", "toInt32(positionUTF8(#0, #1))"),
-          entry("position(text,text)", "toInt32(positionUTF8(#0, #1))"),
-          entry("starts_with(text,text)", "startsWith(#0, #1)"),
-          entry("replace(text,text,text)", "replaceAll(#0, #1, #2)"),
-          entry("substring_in_range(text,int)", "substringUTF8(#0, #1)"),
-          entry("substring_in_range(text,int,int)", "substringUTF8(#0, #1, #2)"));
-
   private final ScanTranslator scans;
   private final Map<OffsetTable, String> offsetTableNames = new LinkedHashMap<>();
   private final List<ExternalTable> externalTables = new ArrayList<>();
 
   public ClickHouseDialect(@Nullable FragmentArguments arguments, ScanTranslator scans) {
-    super(arguments, TEMPLATES, CALENDAR);
+    super(arguments, ClickHouseFunctions.TEMPLATES, CALENDAR);
     this.scans = scans;
   }
 

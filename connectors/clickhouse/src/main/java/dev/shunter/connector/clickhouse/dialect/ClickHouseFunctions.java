@@ -2,6 +2,7 @@ package dev.shunter.connector.clickhouse.dialect;
 
 import static dev.shunter.connector.clickhouse.format.Quoting.quoteText;
 import static dev.shunter.connector.sql.UnsupportedPushdownException.requireSupport;
+import static java.util.Map.entry;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 
@@ -10,14 +11,52 @@ import dev.shunter.connector.sql.SqlExpression;
 import dev.shunter.connector.sql.SqlText;
 import dev.shunter.core.type.Types;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** The functions of text, arrays and maps whose exactness depends on their arguments. */
+/** The functions of text, arrays and maps that ClickHouse evaluates exactly. */
 final class ClickHouseFunctions {
   /** The types whose text and equality are the same in both engines. */
   private static final Pattern PLAIN_TYPE = Pattern.compile("String|Int(8|16|32|64)|UInt(8|16|32)");
+
+  /** ClickHouse knows the case pairs that Unicode 17 added, and the reference does not. */
+  private static final String HAS_NEWER_CASE_PAIR =
+      "match(#0, '[\\\\x{a7ce}-\\\\x{a7d5}\\\\x{16ea0}-\\\\x{16ed3}]')";
+
+  /** By signature, the functions that are exact for any arguments. */
+  static final Map<String, String> TEMPLATES =
+      Map.ofEntries(
+          entry("||(text,text)", "concat(#0, #1)"),
+          entry("length(text)", "toInt32(lengthUTF8(#0))"),
+          entry("char_length(text)", "toInt32(lengthUTF8(#0))"),
+          entry("octet_length(text)", "toInt32(length(#0))"),
+          // ClickHouse applies Unicode's full case mapping, which differs from the simple one for
+          // these two letters in lower case, and where it adds letters in upper case.
+          entry(
+              "lower(text)",
+              "lowerUTF8(replaceAll(replaceAll(substring(#0, 1 + throwIf("
+                  + HAS_NEWER_CASE_PAIR
+                  + ")), 'İ', 'i'), 'Σ', 'σ'))"),
+          entry(
+              "upper(text)",
+              "substring(upperUTF8(#0), 1 + throwIf(lengthUTF8(upperUTF8(#0)) <> lengthUTF8(#0) OR "
+                  + HAS_NEWER_CASE_PAIR
+                  + "))"),
+          entry("reverse(text)", "reverseUTF8(#0)"),
+          entry("md5(text)", "lower(hex(MD5(#0)))"),
+          entry("btrim(text)", "trimBoth(#0)"),
+          entry("ltrim(text)", "trimLeft(#0)"),
+          entry("rtrim(text)", "trimRight(#0)"),
+          entry("left(text,int)", "leftUTF8(#0, #1)"),
+          entry("right(text,int)", "rightUTF8(#0, #1)"),
+          entry("strpos(text,text)", "toInt32(positionUTF8(#0, #1))"),
+          entry("position(text,text)", "toInt32(positionUTF8(#0, #1))"),
+          entry("starts_with(text,text)", "startsWith(#0, #1)"),
+          entry("replace(text,text,text)", "replaceAll(#0, #1, #2)"),
+          entry("substring_in_range(text,int)", "substringUTF8(#0, #1)"),
+          entry("substring_in_range(text,int,int)", "substringUTF8(#0, #1, #2)"));
 
   private ClickHouseFunctions() {}
 

@@ -103,14 +103,15 @@ public final class ScanTranslator {
     if (readsAllColumns) {
       conditions.add("NOT ignore(*)");
     }
-    // A hint is evaluated once per part, and a filter also once per row. PREWHERE precedes FINAL.
+    // A hint is evaluated once per part, and a filter also once per row.
     if (pin != null) {
       if (pin.source().isAtomic()
           && !pin.token().parts().isEmpty()
           && settings.findExactHintSettings() instanceof List<String> assignments) {
         statementSettings.addAll(assignments);
         conditions.add("indexHint(" + pin.formatCondition() + ")");
-      } else if (table.isFinal()) {
+      } else if (table.isFinal() && !pin.source().isAtomic()) {
+        // A condition with the shard's name selects no parts, and WHERE would follow FINAL.
         item += " PREWHERE " + pin.formatCondition();
       } else {
         conditions.add(pin.formatCondition());

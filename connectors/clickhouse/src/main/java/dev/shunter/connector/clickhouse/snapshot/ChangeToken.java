@@ -57,11 +57,7 @@ public record ChangeToken(String revision, List<Part> parts) {
       List<Part> inputs = earlier.listPartsInside(part);
       coveredCount += inputs.size();
       boolean hasLaterBlock = inputs.isEmpty() || inputs.getLast().lastBlock() != part.lastBlock();
-      if (part.isPatch()
-          ? hasLaterBlock
-          : mergesKeepRows
-              && part.rowCount() < Part.countRows(inputs)
-              && !isMutated(part, inputs)) {
+      if (part.isPatch() ? hasLaterBlock : hasOtherRowCount(part, inputs, mergesKeepRows)) {
         return false;
       }
     }
@@ -92,6 +88,14 @@ public record ChangeToken(String revision, List<Part> parts) {
       end++;
     }
     return parts.subList(start, end);
+  }
+
+  /** The count of a part that was listed through its table changes with a row policy. */
+  private static boolean hasOtherRowCount(Part part, List<Part> inputs, boolean mergesKeepRows) {
+    boolean isSamePart = !inputs.isEmpty() && inputs.getFirst().name().equals(part.name());
+    return isSamePart
+        ? inputs.getFirst().rowCount() != part.rowCount()
+        : mergesKeepRows && part.rowCount() < Part.countRows(inputs) && !isMutated(part, inputs);
   }
 
   /** A mutation takes a block number, and applies to the parts with lower ones. */

@@ -41,6 +41,7 @@ final class ChangeTokenTest {
       strings = {
         "all_3_3_0=5",
         "all_1_3_1=14",
+        "all_1_1_0=11 all_3_3_0=5",
         "all_4_4_0=15",
         "all_1_3_1=15 patch-a-all_4_4_0_3=1"
       })

@@ -28,7 +28,7 @@ final class ModelFixture {
 
   void trainRowCount(String table, long rowCount) {
     TableStatistics probe =
-        new TableStatistics(table, rowCount, 0, rowCount, time, 5, List.of(), time, time);
+        new TableStatistics(table, rowCount, 0, 0, rowCount, time, 5, List.of(), time, time);
     train(new Observation(time, false, List.of(), List.of(), List.of(), List.of(probe)));
   }
 

@@ -53,7 +53,7 @@ class ModelTest {
         new ColumnStatistics(
             1, 2, 0.5f, 3, 4, new long[] {5}, new float[] {0.25f}, true, new float[] {0, 0.75f, 1});
     TableStatistics probe =
-        new TableStatistics("sales.orders", 9, 0, 9, 1, 1, List.of(column), 1, 1);
+        new TableStatistics("sales.orders", 9, 0, 0, 9, 1, 1, List.of(column), 1, 1);
     fixture.train(new Observation(1, false, List.of(), List.of(), List.of(), List.of(probe)));
     assertThat(fixture.getModel().tables().find(Hashes.hashText("sales.orders")).findColumn(1))
         .usingRecursiveComparison()

@@ -43,7 +43,7 @@ import java.util.stream.Collectors;
  * id and day follow the storage order, with a model that the test sets directly. The backend {@code
  * files} can only filter and project.
  */
-final class PlannerFixture implements Catalog, Connector {
+public final class PlannerFixture implements Catalog, Connector {
   static final long HOT_PARENT = 7;
   static final int MAXIMUM_CONJUNCT_COUNT = 64;
   private static final ValueHasher HASHER = new ValueHasher(new byte[16]);
@@ -54,7 +54,7 @@ final class PlannerFixture implements Catalog, Connector {
   private Model model = Model.EMPTY;
 
   /** Adds a table in which {@link #HOT_PARENT} owns half the rows. */
-  void addTable(String backend, String name, long rowCount, long parentCount) {
+  public void addTable(String backend, String name, long rowCount, long parentCount) {
     List<TableColumn> columns =
         List.of(
             new TableColumn("id", Type.BIGINT, false),
@@ -87,7 +87,7 @@ final class PlannerFixture implements Catalog, Connector {
         .put(
             key,
             new TableStatistics(
-                table.getQualifiedName(), rowCount, epoch, rowCount, 1, 1, statistics, 1, 1));
+                table.getQualifiedName(), rowCount, 0, epoch, rowCount, 1, 1, statistics, 1, 1));
     model = model.applyDelta(delta);
   }
 
@@ -133,14 +133,17 @@ final class PlannerFixture implements Catalog, Connector {
     model = model.applyDelta(Trainer.trainModel(model, List.of(observation)));
   }
 
-  Decision choosePlan(String text, String policy) {
+  public Model getModel() { return model; }
+
+  Decision choosePlan(String text, String policy) { return choosePlan(planner, model, text, Policy.parse(policy), 0); }
+
+  public Decision choosePlan(Planner nodePlanner, Model nodeModel, String text, Policy policy, long nowNanos) {
     AnalysisContext context = new AnalysisContext(this, List.of(), ZoneOffset.UTC, List.of());
     PreparedQuery query =
         ((Statement.Query) analyzer.analyze(new StatementText(text), context)).query();
     EvaluationContext bound =
         query.bindParameters(List.of(), new EvaluationContext(List.of(), ZoneOffset.UTC, 0, null));
-    return planner.choosePlan(
-        query.getTemplate(), bound.parameters(), model, HASHER, Policy.parse(policy), 0);
+    return nodePlanner.choosePlan(query.getTemplate(), bound.parameters(), nodeModel, HASHER, policy, nowNanos);
   }
 
   /** Describes each statement by its tables and operators, in alphabetical order. */

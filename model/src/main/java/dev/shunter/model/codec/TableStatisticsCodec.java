@@ -5,6 +5,11 @@ import dev.shunter.model.TableStatistics.ColumnStatistics;
 
 /** The encoding of table statistics, in both observations and models. */
 final class TableStatisticsCodec {
+/** Format 2 marks with this duration a row count that was guessed after a timeout. */
+private static final long TIMED_OUT_COUNT_MILLIS = 600_000;
+
+private static final float TIMED_OUT_LOG_DEVIATION = 2;
+
   private TableStatisticsCodec() {}
 
   static void writeTable(BinaryWriter output, TableStatistics table) {
@@ -14,6 +19,7 @@ final class TableStatisticsCodec {
     output.writeCount(table.epochRowCount());
     output.writeCount(table.epochTime());
     output.writeCount(table.countMillis());
+if (output.getFormatVersion() >= 3) {output.writeFloat(table.logDeviation());}
     output.writeList(
         table.columns(),
         column -> {
@@ -32,13 +38,14 @@ final class TableStatisticsCodec {
   }
 
   static TableStatistics readTable(BinaryReader input) {
-    return new TableStatistics(
-        input.readText(),
-        input.readCount(),
-        input.readSmallCount(),
-        input.readCount(),
-        input.readCount(),
-        input.readCount(),
+String name = input.readText();
+long rowCount = input.readCount();
+int epoch = input.readSmallCount();
+long epochRowCount = input.readCount();
+long epochTime = input.readCount();
+long countMillis = input.readCount();
+float logDeviation = input.getFormatVersion() >= 3 ? input.readFloat() : countMillis < TIMED_OUT_COUNT_MILLIS ? 0 : TIMED_OUT_LOG_DEVIATION;
+return new TableStatistics(name, rowCount, logDeviation, epoch, epochRowCount, epochTime, countMillis,
         input.readList(
             () ->
                 new ColumnStatistics(

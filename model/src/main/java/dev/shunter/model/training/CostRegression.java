@@ -1,5 +1,6 @@
 package dev.shunter.model.training;
 
+import java.util.stream.IntStream;
 import dev.shunter.model.Bounds;
 import dev.shunter.model.SiteCosts;
 import dev.shunter.model.WorkFeature;
@@ -18,21 +19,26 @@ import org.apache.commons.math3.linear.RealMatrix;
  * starts from the previous round's costs, so a few steps suffice.
  */
 final class CostRegression {
-  private static final int STEP_COUNT = 3;
+  private static final int MAXIMUM_STEP_COUNT = 12;
+private static final double CONVERGED_LOG_STEP = 0.05;
   private static final int STRATUM_CAPACITY = 24;
   private static final double NOISE_VARIANCE = 0.25;
   private static final double OUTLIER_LOG_ERROR = 0.7;
   private static final double IMPLAUSIBLE_LOG_ERROR = 4 * SiteCosts.PRIOR_LOG_DEVIATION;
   private static final double MAXIMUM_LOG_STEP = 1;
   private static final double STALE_WEIGHT = 0.15;
+private static final RealMatrix PRIOR_PRECISION = invertMatrix(createPriorCovariance());
 
   private CostRegression() {}
 
   static SiteCosts fitUnitCosts(SiteCosts site, List<WorkSummary> summaries) {
     List<WorkSummary> recent = selectRecent(site, summaries);
     SiteCosts fitted = site;
-    for (int step = 0; step < STEP_COUNT; step++) {
+    for (int step = 0; step < MAXIMUM_STEP_COUNT; step++) {
+float[] before = fitted.unitNanos();
       fitted = takeStep(fitted, recent);
+float[] after = fitted.unitNanos();
+if (IntStream.range(0, WorkFeature.COUNT).allMatch(index -> Math.abs(Math.log(after[index] / before[index])) < CONVERGED_LOG_STEP)) {break;}
     }
     return fitted;
   }
@@ -68,12 +74,7 @@ final class CostRegression {
     int size = WorkFeature.COUNT;
     double[][] precision = new double[size][size];
     double[] gradient = new double[size];
-    float[] priorNanos = SiteCosts.createPrior(site.name()).unitNanos();
-    for (int index = 0; index < size; index++) {
-      precision[index][index] = 1 / Math.pow(SiteCosts.PRIOR_LOG_DEVIATION, 2);
-      gradient[index] =
-          precision[index][index] * Math.log((double) priorNanos[index] / site.unitNanos()[index]);
-    }
+addPrior(site, precision, gradient);
     double[] shares = new double[size];
     for (WorkSummary summary : summaries) {
       double predictedNanos = site.predictNanos(summary.features());
@@ -88,10 +89,7 @@ final class CostRegression {
         }
       }
     }
-    RealMatrix covariance =
-        new CholeskyDecomposition(new Array2DRowRealMatrix(precision, false))
-            .getSolver()
-            .getInverse();
+    RealMatrix covariance =invertMatrix(precision);
     double[] logSteps = covariance.operate(gradient);
     float[] unitNanos = new float[size];
     float[] logDeviations = new float[size];
@@ -102,6 +100,38 @@ final class CostRegression {
     }
     return new SiteCosts(
         site.name(), unitNanos, logDeviations, site.logLoad(), site.driftTime(), site.updateTime());
+  }
+
+  /**
+   * The fixed costs of a site share one unknown factor, and its other costs another. Without that,
+   * the operators that a slow engine has not run yet would look like its fastest.
+   */
+  private static void addPrior(SiteCosts site, double[][] precision, double[] gradient) {
+    float[] priorNanos = SiteCosts.createPrior(site.name()).unitNanos();
+    for (int row = 0; row < WorkFeature.COUNT; row++) {
+      for (int column = 0; column < WorkFeature.COUNT; column++) {
+        // Rounding leaves the inverse slightly asymmetric.
+precision[row][column] = PRIOR_PRECISION.getEntry(Math.max(row, column), Math.min(row, column));
+        gradient[row] += precision[row][column] * Math.log((double) priorNanos[column] / site.unitNanos()[column]);
+      }
+    }
+  }
+
+  private static double[][] createPriorCovariance() {
+    double[][] covariance = new double[WorkFeature.COUNT][WorkFeature.COUNT];
+    double totalVariance = Math.pow(SiteCosts.PRIOR_LOG_DEVIATION, 2);
+    double sharedVariance = totalVariance - Math.pow(SiteCosts.UNMEASURED_LOG_DEVIATION, 2);
+    for (WorkFeature row : WorkFeature.values()) {
+      for (WorkFeature column : WorkFeature.values()) {
+        covariance[row.ordinal()][column.ordinal()] =
+            row == column ? totalVariance : row.isFixed() == column.isFixed() ? sharedVariance : 0;
+      }
+    }
+    return covariance;
+  }
+
+  private static RealMatrix invertMatrix(double[][] matrix) {
+    return new CholeskyDecomposition(new Array2DRowRealMatrix(matrix, false)).getSolver().getInverse();
   }
 
   private static double getWeight(SiteCosts site, WorkSummary summary, double error) {

@@ -12,7 +12,7 @@ import java.util.List;
 
 /** Folds one round of observations into a model. A pure function of its arguments. */
 public final class Trainer {
-  /** The change of a table's row count that starts a new epoch. */
+  /** The change of a table's row count, beyond its sampling error, that starts a new epoch. */
   private static final double DRIFT_RATIO = 1.5;
 
   private Trainer() {}
@@ -71,8 +71,9 @@ public final class Trainer {
     boolean isSameEpoch =
         known != null
             && known.columns().isEmpty() == columnSource.columns().isEmpty()
+&& known.isLowerBound() == probe.isLowerBound()
             && Math.abs(Math.log1p(probe.rowCount()) - Math.log1p(known.epochRowCount()))
-                < Math.log(DRIFT_RATIO);
+< Math.log(DRIFT_RATIO) + probe.logDeviation();
     TableStatistics epochSource = known != null && isSameEpoch ? known : probe;
     delta
         .tables()
@@ -80,7 +81,7 @@ public final class Trainer {
             key,
             new TableStatistics(
                 probe.name(),
-                probe.rowCount(),
+probe.rowCount(), probe.logDeviation(),
                 (known == null ? 0 : known.epoch()) + (isSameEpoch ? 0 : 1),
                 epochSource.epochRowCount(),
                 Math.min(time, epochSource.epochTime()),

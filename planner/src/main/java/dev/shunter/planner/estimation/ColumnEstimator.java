@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  * Shapes name tables and columns, not aliases, so all queries share what is learned under them.
  */
 public final class ColumnEstimator {
-  /** Errs high, so that an unprobed table is read by keys rather than in full. */
+  /** Errs high, so that a table of unknown size is read by keys rather than in full. */
   private static final double ASSUMED_ROW_COUNT = 4e6;
 
   private static final double UNKNOWN_DEVIATION = 2;
@@ -40,7 +40,7 @@ public final class ColumnEstimator {
   private static final double PROBED_DISTINCT_DEVIATION = 0.5;
   private static final long DISTINCT_SALT = Hashes.hashText("distinct");
   private static final Set<String> BUCKETING_FUNCTIONS =
-      Set.of("date_trunc", "extract", "date_part", "to_char", "width_bucket");
+      Set.of("date_trunc", "date_bin", "extract", "date_part", "to_char", "width_bucket");
 
   /**
    * What is known about a column.
@@ -71,12 +71,12 @@ public final class ColumnEstimator {
         _ -> {
           TableStatistics statistics = valuation.findStatistics(table);
           long key = Hashes.hashText(table.getQualifiedName());
-          return statistics == null
+          return statistics == null || statistics.isLowerBound()
               ? createCorrected(ASSUMED_ROW_COUNT, key, UNKNOWN_DEVIATION)
               : createCorrected(
                   Math.max(1, statistics.rowCount()),
                   Hashes.combine(key, statistics.epoch()),
-                  PROBED_SIZE_DEVIATION);
+Math.min(UNKNOWN_DEVIATION, Math.hypot(PROBED_SIZE_DEVIATION, statistics.logDeviation())));
         });
   }
 
@@ -194,7 +194,7 @@ public final class ColumnEstimator {
       return filteredDistinctCounts.getOrDefault(column, getFacts(column).distinctCount());
     }
     Quantity largest = Quantity.ONE;
-    for (Expression child : Expressions.getChildren(expression)) {
+    for (Expression child : expression instanceof Case searched && searched.results().stream().anyMatch(Constants::hasColumns) ? searched.results() : Expressions.getChildren(expression)) {
       largest = Quantity.getMaximum(largest, getDistinctCount(child));
     }
     double bound =

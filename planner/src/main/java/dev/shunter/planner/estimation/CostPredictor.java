@@ -38,7 +38,7 @@ public final class CostPredictor {
   }
 
   /** Serving ranks plans by an upper quantile: this many deviations above the median. */
-  private static final double PESSIMISM = 0.4;
+  private static final double RANKING_DEVIATION_COUNT = 0.4;
 
   /**
    * The further uncertainty of a statement with a join or a sent table that its site has never been
@@ -70,7 +70,7 @@ public final class CostPredictor {
   /** Returns the time by which the search ranks a statement of which it has {@code belief}. */
   public double getRankingNanos(Work work, Belief belief) {
     return valuation.samplingSeed() == 0
-        ? belief.getQuantile(PESSIMISM)
+        ? belief.getQuantile(RANKING_DEVIATION_COUNT)
         : belief.median() * Math.exp(valuation.sampleNoise(work.shape(), belief.logDeviation()));
   }
 
@@ -123,7 +123,7 @@ public final class CostPredictor {
   private static boolean hasUnseenOperator(SiteCosts site, float[] features) {
     for (WorkFeature feature : RISKY_FEATURES) {
       if (features[feature.ordinal()] > 0
-          && site.logDeviations()[feature.ordinal()] > 0.95 * SiteCosts.PRIOR_LOG_DEVIATION) {
+          && site.logDeviations()[feature.ordinal()] > SiteCosts.UNMEASURED_LOG_DEVIATION) {
         return true;
       }
     }

@@ -54,11 +54,11 @@ public abstract sealed class Quantity {
   }
 
   public static Quantity getMinimum(Quantity first, Quantity second) {
-    return new Extreme(first, second, false);
+    return new Extreme(first.limitSize(), second.limitSize(), false);
   }
 
   public static Quantity getMaximum(Quantity first, Quantity second) {
-    return new Extreme(first, second, true);
+    return new Extreme(first.limitSize(), second.limitSize(), true);
   }
 
   public Quantity multiply(Quantity other) {
@@ -199,43 +199,31 @@ public abstract sealed class Quantity {
   }
 
   private static final class Extreme extends Quantity {
-    /** Operands that were this far apart are not compared again, which bounds the evaluation. */
-    private static final double DECISIVE_LOG_DISTANCE = 6;
-
-    private final Quantity chosen;
-    private final Quantity other;
+    private final Quantity first;
+    private final Quantity second;
     private final boolean isMaximum;
 
     Extreme(Quantity first, Quantity second, boolean isMaximum) {
-      super(
-          isMaximum
-              ? Math.max(first.logValue, second.logValue)
-              : Math.min(first.logValue, second.logValue),
-          1 + Math.max(first.size, second.size));
-      boolean isFirstChosen = first.logValue == getLogValue();
-      chosen = isFirstChosen ? first : second;
-      other = isFirstChosen ? second : first;
+      super(select(first.logValue, second.logValue, isMaximum), 1 + first.size + second.size);
+      this.first = first;
+      this.second = second;
       this.isMaximum = isMaximum;
     }
 
     @Override
     double evaluateLog(Valuation valuation) {
-      double value = chosen.evaluateLog(valuation);
-      return isOvertaken(value) ? other.logValue : value;
+      return select(first.evaluateLog(valuation), second.evaluateLog(valuation), isMaximum);
     }
 
     @Override
     void addTo(LinearForm form, double coefficient) {
-      boolean isClose = Math.abs(chosen.logValue - other.logValue) < DECISIVE_LOG_DISTANCE;
-      if (isClose && isOvertaken(chosen.evaluateLog(form.getValuation()))) {
-        form.addConstant(coefficient * other.logValue);
-      } else {
-        chosen.addTo(form, coefficient);
-      }
+      double firstValue = first.evaluateLog(form.getValuation());
+      double value = select(firstValue, second.evaluateLog(form.getValuation()), isMaximum);
+      (value == firstValue ? first : second).addTo(form, coefficient);
     }
 
-    private boolean isOvertaken(double value) {
-      return isMaximum ? other.logValue > value : other.logValue < value;
+    private static double select(double first, double second, boolean isMaximum) {
+      return isMaximum ? Math.max(first, second) : Math.min(first, second);
     }
   }
 

@@ -76,6 +76,13 @@ public final class RowEstimator {
     estimates.put(node, estimate);
   }
 
+  /** Sets the known selectivity of a filter that has a single restriction. */
+  public void assignSelectivity(Filter filter, double selectivity) {
+    estimateRows(filter.input());
+    Restriction estimated = listPlainRestrictions(filter.predicate()).getFirst();
+    restrictions.put(filter.predicate(), List.of(new Restriction(estimated.operand(), Quantity.createConstant(selectivity), estimated.shape())));
+  }
+
   public void addKeys(int parameterIndex, @Nullable Quantity count, Expression source) {
     keysByParameter.put(parameterIndex, new Keys(count, source));
   }

@@ -119,6 +119,12 @@ final class SelectivityEstimator {
       case ArrayComparison(var operator, boolean isAll, var value, var array)
           when operator == ComparisonOperator.EQUAL && !isAll && isConstant(array) ->
           estimateMembership(value, array, shape);
+      case Comparison(var operator, var left, var right)
+          when operator == ComparisonOperator.NOT_EQUAL && isConstant(right) && findSampledOrigin(left) instanceof ColumnOrigin origin ->
+          estimateExclusion(origin, right, shape);
+      case ArrayComparison(var operator, boolean isAll, var value, var array)
+          when operator == ComparisonOperator.NOT_EQUAL && isAll && isConstant(array) && findSampledOrigin(value) instanceof ColumnOrigin origin ->
+          estimateExclusion(origin, array, shape);
       case ColumnReference flag -> estimateMembership(flag, Literal.TRUE, shape);
       case Not(ColumnReference flag) -> estimateMembership(flag, Literal.FALSE, shape);
       default -> estimateOpaque(conjunct, shape);
@@ -134,6 +140,15 @@ final class SelectivityEstimator {
     return new Restriction(operand, limitToOne(selectivity), shape);
   }
 
+  private Restriction estimateExclusion(ColumnOrigin origin, Expression values, long shape) {
+    return new Restriction(null, limitToOne(Quantity.createValueDependent(valuation, new ValueProfile.Exclusion(shape, origin, values))), shape);
+  }
+
+  private @Nullable ColumnOrigin findSampledOrigin(Expression operand) {
+    ColumnOrigin origin = columns.findOrigin(operand);
+    return origin == null || origin.findStatistics(valuation) == null ? null : origin;
+  }
+
   private Restriction estimateRange(Expression operand, Bounds bounds) {
     long shape =
         Hashes.combine(
@@ -147,7 +162,7 @@ final class SelectivityEstimator {
       constants.add(bounds.upper == null ? Literal.TRUE : bounds.upper);
       selectivity = createOpaque(0.15, shape, constants);
     } else {
-      boolean isKnown = origin != null && origin.findStatistics(valuation) != null;
+      boolean isKnown = findSampledOrigin(operand) != null;
       selectivity =
           Quantity.createValueDependent(
                   valuation,

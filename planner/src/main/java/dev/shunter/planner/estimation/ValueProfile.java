@@ -74,6 +74,24 @@ sealed interface ValueProfile {
     }
   }
 
+  /** The share of a column that is neither null nor one of some values. */
+  record Exclusion(long key, ColumnOrigin origin, Expression values) implements ValueProfile {
+    /** A sample can miss values that are rare, or confined to a part of the table. */
+    private static final double UNSEEN_FRACTION = 1e-3;
+
+    @Override
+    public Effect examineValues(Valuation valuation) {
+      Object constant = valuation.findConstant(values);
+      ColumnStatistics statistics = origin.findStatistics(valuation);
+      if (constant == null || statistics == null) {
+        return new Effect(0, null);
+      }
+      double excludedCount = Math.exp(new Membership(key, origin, values).examineValues(valuation).logPrior());
+      double fraction = 1 - statistics.nullFraction() - excludedCount / Math.max(1, statistics.distinctCount());
+      return Effect.create(Math.log(Math.max(fraction, UNSEEN_FRACTION)), key, valuation.hasher().hashValue(constant), EQUALITY_VARIANCE);
+    }
+  }
+
   /** The share of a numeric or temporal column that lies between two optional bounds. */
   record Range(
       long key,
@@ -87,12 +105,11 @@ sealed interface ValueProfile {
     private static final double DEFAULT_FRACTION = 0.2;
 
     /**
-     * The guess for a computed value, such as a HAVING clause tests. It errs low, since a running
-     * query is planned again if it meets too many keys, but not if it meets too few.
+     * The guess for a computed value, such as a HAVING clause tests. It errs low, since too many keys are noticed before they are sent.
      */
     private static final double COMPUTED_FRACTION = 0.04;
 
-    private static final double MINIMUM_FRACTION = 1e-7;
+    private static final double MINIMUM_FRACTION = 1e-10;
 
     /** The table may have grown past its probed maximum, so no range counts as quite empty. */
     private static final double OUTSIDE_FRACTION = 1e-3;

@@ -38,6 +38,7 @@ public final class WorkCounter {
   private static final double NESTED_LOOP_WEIGHT = 0.2;
   private static final double CENTRAL_OPERATOR_WEIGHT = 0.5;
   private static final double PROBE_WEIGHT = 4;
+private static final double HASH_LOOKUP_WEIGHT = 0.5;
   private static final double TOP_ROWS_WEIGHT = 0.3;
 
   /**
@@ -58,6 +59,7 @@ public final class WorkCounter {
   private final List<ScanAccess> scans = new ArrayList<>();
   private long accessShape;
   private int operatorCount;
+private int indexJoinCount;
 
   public WorkCounter(RowEstimator estimator) {
     this.estimator = estimator;
@@ -126,7 +128,7 @@ public final class WorkCounter {
       case Limit(Sort sort, _, _, _) -> {
         // A top-N compares most rows only with its last one, instead of sorting them.
         add(WorkFeature.SORTED_ROW, getRows(node), 1);
-        add(WorkFeature.AGGREGATED_ROW, getRows(sort), TOP_ROWS_WEIGHT);
+        add(WorkFeature.SORTED_ROW, getRows(sort), TOP_ROWS_WEIGHT);
       }
       case Aggregate aggregate -> {
         double width = 0.5 + 0.25 * (aggregate.keys().size() + aggregate.calls().size());
@@ -236,10 +238,8 @@ public final class WorkCounter {
     if (equalities.isEmpty()) {
       countOperator(join);
     } else {
-      // The inner input is counted by its scan, since an engine may or may not read all of it.
       add(WorkFeature.JOINED_ROW, getRows(outer), 1);
       add(WorkFeature.JOINED_ROW, getRows(join), 1);
-      add(WorkFeature.JOIN_SCANNED_ROW, getRows(inner), 1);
       if (equalities.size() < Expressions.splitConjuncts(join.condition()).size()) {
         // An engine tests the other conjuncts on every pair that satisfies the equalities.
         Join pairs =
@@ -252,7 +252,11 @@ public final class WorkCounter {
       }
     }
     countSubtree(outer, probeCounts, Quantity.ONE);
+    int earlierIndexJoinCount = indexJoinCount;
     countSubtree(inner, innerProbeCounts, Quantity.ONE);
+    if (indexJoinCount == earlierIndexJoinCount && !equalities.isEmpty()) {
+      add(WorkFeature.JOINED_ROW, getRows(inner), HASH_LOOKUP_WEIGHT);
+    }
   }
 
   /** Returns the rows that the scan reads. */
@@ -295,6 +299,7 @@ public final class WorkCounter {
     }
     Quantity rows = size.multiply(share).multiply(readShare);
     if (probedShare.getLogValue() < share.getLogValue() - 2) {
+indexJoinCount++;
       addIndexedRows(size.multiply(probedShare), 1);
       add(WorkFeature.JOIN_SCANNED_ROW, rows, 1);
       return size.multiply(probedShare);
@@ -303,6 +308,7 @@ public final class WorkCounter {
     if (share.getValue() < LARGEST_INDEXED_SHARE) {
       addIndexedRows(rows, isScattered ? SCATTERED_ROW_WEIGHT : 1);
     } else {
+      rows = isScattered ? size.multiply(readShare) : rows;
       add(WorkFeature.SCANNED_ROW, rows, 1);
     }
     return rows;

@@ -1,5 +1,6 @@
 package dev.shunter.planner.probe;
 
+import dev.shunter.core.connector.Connector;
 import dev.shunter.core.type.TypeKind;
 import dev.shunter.core.vector.Vector;
 import dev.shunter.model.TableStatistics.ColumnStatistics;
@@ -19,20 +20,13 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Derives a column's statistics from the table's first rows. Those are a fair sample only of a
+ * Derives a column's statistics from runs of consecutive rows. Those are a fair sample only of a
  * column that is independent of the storage order, so the other kind is detected and extrapolated.
  */
 public final class ColumnSample {
   private static final int MAXIMUM_FREQUENT_COUNT = 64;
   private static final int MINIMUM_FREQUENT_OCCURRENCES = 8;
 
-  /** The first rows of a clustered column span at most this many times their share of its range. */
-  private static final double CLUSTERED_SPAN_RATIO = 4;
-
-  /** A span below this share of the range is narrow whatever the share of the rows. */
-  private static final double NARROW_SPAN = 0.05;
-
-  private static final int MAXIMUM_KEY_ROW_COUNT = 8;
   private static final double GRADUAL_DISTANCE_RATIO = 0.2;
   private static final int MINIMUM_SPAN_COUNT = 100;
   private static final int HISTOGRAM_INTERVAL_COUNT = 64;
@@ -52,11 +46,12 @@ public final class ColumnSample {
   private final Map<Long, Long> occurrences = new HashMap<>();
   private final DoubleSummaryStatistics range = new DoubleSummaryStatistics();
   private final List<Double> numbers = new ArrayList<>();
-  private final Map<Long, Long> frequencies = new HashMap<>();
+private final boolean isSpread;
   private int nullCount;
-  private boolean hasExtremes;
 
-  public ColumnSample(ColumnOrigin origin, ValueHasher hasher) {
+/** {@code isSpread} means that the runs reach from the table's first rows to its last. */
+  public ColumnSample(ColumnOrigin origin, ValueHasher hasher, boolean isSpread) {
+this.isSpread = isSpread;
     this.origin = origin;
     this.hasher = hasher;
   }
@@ -82,13 +77,6 @@ public final class ColumnSample {
     }
   }
 
-  /** Sets the lowest and the highest value of the whole table, which are boxed. */
-  public void setExtremes(@Nullable Object minimum, @Nullable Object maximum) {
-    widenRange(minimum);
-    widenRange(maximum);
-    hasExtremes = true;
-  }
-
   /** Ignores infinities and values that are not numbers. */
   private void widenRange(@Nullable Object value) {
     if (value instanceof Number number
@@ -97,51 +85,18 @@ public final class ColumnSample {
     }
   }
 
-  /** Tests whether the range of the sample says too little about the range of the column. */
-  public boolean needsExtremes() {
-    return isOrdinal() && !hasExtremes;
-  }
-
-  public boolean isIndexed() {
-    return origin.isIndexed();
-  }
-
-  /** Tests whether the column is an indexed number or time with few rows per value. */
-  public boolean isSelectiveKey(long tableRowCount) {
-    return isIndexed()
-        && isOrdinal()
-        && MAXIMUM_KEY_ROW_COUNT * buildStatistics(tableRowCount).distinctCount() > tableRowCount;
-  }
-
-  /** Returns the most rows that the table can have, judging by the range of its key. */
-  public double getRowCountBound() {
-    return origin.isUnique() && hasExtremes && range.getCount() > 0
-        ? range.getMax() - range.getMin() + 1
-        : Double.POSITIVE_INFINITY;
-  }
-
   private boolean isOrdinal() {
     return ColumnOrigin.isOrdinal(origin.getColumn().type());
-  }
-
-  /** Tests whether the column may be a partition key, whose first rows hold only a few values. */
-  public boolean needsFrequencies() {
-    return isIndexed() && !isOrdinal() && occurrences.size() <= MAXIMUM_FREQUENT_COUNT;
-  }
-
-  /** Adds the table's exact number of rows with a boxed value. */
-  public void addFrequency(Object value, long rowCount) {
-    frequencies.put(hasher.hashValue(value), rowCount);
   }
 
   public ColumnStatistics buildStatistics(long tableRowCount) {
     double sampleRowCount = Math.max(1, hashes.size() + nullCount);
     double scale = Math.max(1, tableRowCount / sampleRowCount);
-    boolean isCounted = !frequencies.isEmpty();
-    boolean isExtrapolated = !isCounted && scale > 1 && repeatsOnlyNearby();
+boolean hasLocalValues = scale > 1 && repeatsOnlyNearby();
+// Values that each span several runs, such as partition keys, leave few others unseen.
+boolean isExtrapolated = hasLocalValues && !(isSpread && occurrences.size() < Connector.SAMPLE_RUN_COUNT);
     List<Map.Entry<Long, Long>> frequent =
-        (isCounted ? frequencies : occurrences)
-            .entrySet().stream()
+        occurrences.entrySet().stream()
                 .filter(
                     entry ->
                         !isExtrapolated
@@ -154,14 +109,11 @@ public final class ColumnSample {
     float[] fractions = new float[frequent.size()];
     for (int index = 0; index < fractions.length; index++) {
       fractions[index] =
-          (float) (frequent.get(index).getValue() / (sampleRowCount * (isCounted ? scale : 1)));
+          (float) (frequent.get(index).getValue() / sampleRowCount);
     }
-    double distinctCount =
-        isCounted
-            ? frequencies.size()
-            : isExtrapolated ? occurrences.size() * scale : estimateDistinctCount(scale);
+double distinctCount = isExtrapolated ? occurrences.size() * scale : estimateDistinctCount(scale);
     double[] values = numbers.stream().mapToDouble(Double::doubleValue).toArray();
-    boolean isRangeGuessed = needsExtremes() && scale > 1 && isRising(values);
+    boolean isRangeGuessed = isOrdinal() && !isSpread && scale > 1 && isRising(values);
     double maximum = range.getMax();
     if (isRangeGuessed) {
       Span span = Span.measureSpan(values);
@@ -169,15 +121,12 @@ public final class ColumnSample {
     }
     // One value in the first rows says nothing about the others, least of all for a date.
     boolean hasRange =
-        range.getCount() > 0 && (hasExtremes || scale == 1 || occurrences.size() > 1);
+        range.getCount() > 0 && (isSpread || scale == 1 || occurrences.size() > 1);
     if (hasRange && origin.getColumn().type().kind().getStorage() == TypeKind.Storage.LONG) {
       distinctCount = Math.min(distinctCount, maximum - range.getMin() + 1);
     }
     boolean isGradual = scale > 1 && changesGradually(values);
-    boolean isClustered =
-        isOrdinal()
-            ? isGradual || isRangeGuessed || spansNarrowRange(values, scale)
-            : isExtrapolated || frequencies.size() > 2 * occurrences.size();
+boolean isClustered = isOrdinal() ? isGradual || isRangeGuessed : hasLocalValues;
     boolean hasHistogram =
         !isClustered
             && !isGradual
@@ -211,18 +160,8 @@ public final class ColumnSample {
     return fractions;
   }
 
-  private boolean spansNarrowRange(double[] values, double scale) {
-    double largestShare = Math.max(NARROW_SPAN, CLUSTERED_SPAN_RATIO / scale);
-    if (values.length < MINIMUM_SPAN_COUNT || largestShare > 0.8) {
-      return false;
-    }
-    Span span = Span.measureSpan(values);
-    return span.high() - span.low() < largestShare * (range.getMax() - range.getMin());
-  }
-
   /**
-   * Tests whether adjacent values are far closer than arbitrary ones. That holds even if the first
-   * rows are runs from several parts of the range, as after a parallel load.
+   * Tests whether adjacent values are far closer than arbitrary ones. 
    */
   private static boolean changesGradually(double[] values) {
     if (values.length < MINIMUM_SPAN_COUNT) {

@@ -38,6 +38,8 @@ final class Pushdowns {
     this.restrictions = restrictions;
   }
 
+boolean allowsConcurrentStatements(String backend) {return connectors.apply(backend).allowsConcurrentStatements();}
+
   Restrictions getRestrictions() {
     return restrictions;
   }

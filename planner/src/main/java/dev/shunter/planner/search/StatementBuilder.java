@@ -56,6 +56,8 @@ final class StatementBuilder {
   /** An early grouping that keeps more of its rows than this gains less than its cost can err. */
   private static final double LARGEST_USEFUL_GROUP_SHARE = 0.6;
 
+private static final double MINIMUM_SEND_PROBABILITY = 0.2;
+
   private final SearchContext context;
   private final Block block;
   private final JoinGraph graph;
@@ -307,7 +309,7 @@ final class StatementBuilder {
       work = work.withSplitCount(splitCount);
       time = context.predictor.predictStatementNanos(work);
     }
-    double nanos = context.predictor.getRankingNanos(work, time);
+    double nanos = context.predictor.getRankingNanos(work, time) * estimateSendProbability(keySets);
     double inputCount =
         keyCounts.stream().mapToDouble(Quantity::getValue).sum()
             + sentTables.stream().mapToDouble(table -> context.getRows(table).getValue()).sum();
@@ -329,7 +331,7 @@ final class StatementBuilder {
     if (!residualConjuncts.isEmpty()) {
       context.trackRows(result, draft.annotations);
     }
-    return new Part(relationSet, result, startNanos + nanos);
+    return new Part(relationSet, result, Math.max(startNanos, sumQueuedNanos(backend)) + nanos);
   }
 
   private int countProducts(PlanNode node) {
@@ -359,6 +361,37 @@ final class StatementBuilder {
             .noneMatch(origin -> origin != null && origin.isIndexed())
         && rowCounter.applyAsDouble(join)
             > rowCounter.applyAsDouble(join.left()) + rowCounter.applyAsDouble(join.right());
+  }
+
+  /**
+   * A statement without keys is not sent. The square root allows for the error of an estimate below
+   * one key.
+   */
+  private double estimateSendProbability(List<KeySet> keySets) {
+    double keyCount = 1;
+    for (KeySet keySet : keySets) {
+      if (keySet.isPartitionable()
+          && context.keysByParameter.get(keySet.parameterIndex()) instanceof SearchContext.Keys keys
+          && keys.count() != null) {
+        keyCount = Math.min(keyCount, keys.count().getValue());
+      }
+    }
+    return Math.max(MINIMUM_SEND_PROBABILITY, Math.sqrt(keyCount));
+  }
+
+  /** Returns the time of the earlier steps' statements that need the same connection. */
+  private double sumQueuedNanos(String backend) {
+    double nanos = 0;
+    if (!context.pushdowns.allowsConcurrentStatements(backend)) {
+      for (SearchState state = draft.parent; state != null; state = state.parent()) {
+        for (PlanAnnotation annotation : state.annotations()) {
+          if (annotation instanceof PlanAnnotation.Statement earlier && earlier.remote().backend().equals(backend)) {
+            nanos += earlier.nanos();
+          }
+        }
+      }
+    }
+    return nanos;
   }
 
   /** Steps that differ only in the sources of their inputs are taken to split alike. */

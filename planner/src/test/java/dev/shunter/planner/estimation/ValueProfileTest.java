@@ -2,6 +2,7 @@ package dev.shunter.planner.estimation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.shunter.core.vector.VectorBuilder;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.catalog.TableColumn;
 import dev.shunter.core.expression.Expression;
@@ -68,14 +69,15 @@ class ValueProfileTest {
   }
 
   private static Model createModel(double minimum, double maximum) {
-    ColumnSample sample = new ColumnSample(ORIGIN, HASHER);
-    sample.setExtremes(minimum, maximum);
+    ColumnSample sample = new ColumnSample(ORIGIN, HASHER, true);
+VectorBuilder values = new VectorBuilder(Type.DOUBLE, 2);
+values.appendDouble(minimum);values.appendDouble(maximum);sample.addValues(values.build(), 2);
     ModelDelta delta = ModelDelta.createEmpty();
     delta
         .tables()
         .put(
             Hashes.hashText("b.t"),
-            new TableStatistics("b.t", 9, 1, 9, 1, 1, List.of(sample.buildStatistics(9)), 1, 1));
+            new TableStatistics("b.t", 9, 0, 1, 9, 1, 1, List.of(sample.buildStatistics(9)), 1, 1));
     Model model = Model.EMPTY.applyDelta(delta);
     assertThat(model.tables().toMap()).hasSize(1);
     return model;

@@ -20,7 +20,7 @@ class ColumnSampleTest {
   private static final long TABLE_ROW_COUNT = 1_000_000;
   private static final ValueHasher HASHER = new ValueHasher(new byte[16]);
 
-  private static ColumnSample createSample(Type type, IntFunction<Object> values) {
+  private static ColumnSample createSample(Type type, boolean isSpread, IntFunction<Object> values) {
     Table table =
         new Table(
             "b",
@@ -30,7 +30,7 @@ class ColumnSampleTest {
             List.of(),
             List.of(List.of(0)),
             null);
-    ColumnSample sample = new ColumnSample(ColumnOrigin.create(table, 0), HASHER);
+    ColumnSample sample = new ColumnSample(ColumnOrigin.create(table, 0), HASHER, isSpread);
     Object[] rows = IntStream.range(0, SAMPLE_ROW_COUNT).mapToObj(values).toArray();
     sample.addValues(new ObjectVector(rows, rows.length), rows.length);
     return sample;
@@ -38,23 +38,22 @@ class ColumnSampleTest {
 
   @Test
   void risingColumnIsClusteredDespiteStrayValues() {
-    ColumnSample sample = createSample(Type.BIGINT, row -> row % 500 == 0 ? TABLE_ROW_COUNT : row);
+    ColumnSample sample = createSample(Type.BIGINT, false, row -> row % 500 == 0 ? TABLE_ROW_COUNT : row);
     assertThat(sample.buildStatistics(TABLE_ROW_COUNT).isClustered()).isTrue();
   }
 
   @Test
   void rangeOfARisingColumnIsExtrapolatedUnlessItWasMeasured() {
-    ColumnSample guessed = createSample(Type.BIGINT, row -> (long) row);
+    ColumnSample guessed = createSample(Type.BIGINT, false, row -> (long) row);
     assertThat(guessed.buildStatistics(TABLE_ROW_COUNT).maximum()).isBetween(0.9e6, 1.1e6);
 
-    ColumnSample measured = createSample(Type.BIGINT, row -> (long) row);
-    measured.setExtremes(0L, 300_000L);
+    ColumnSample measured = createSample(Type.BIGINT, true, row -> 150L * (row + 1));
     assertThat(measured.buildStatistics(TABLE_ROW_COUNT).maximum()).isEqualTo(300_000);
   }
 
   @Test
   void runsFromSeveralPartsOfTheRangeAreClustered() {
-    ColumnSample sample = createSample(Type.BIGINT, row -> row / 100 % 4 * 250_000L + row);
+    ColumnSample sample = createSample(Type.BIGINT, false, row -> row / 100 % 4 * 250_000L + row);
     assertThat(sample.buildStatistics(TABLE_ROW_COUNT).isClustered()).isTrue();
   }
 
@@ -62,7 +61,7 @@ class ColumnSampleTest {
   void scatteredColumnGetsAHistogram() {
     ColumnSample sample =
         createSample(
-            Type.BIGINT, row -> (long) Math.pow(new SplittableRandom(row).nextInt(1000), 2));
+            Type.BIGINT, false, row -> (long) Math.pow(new SplittableRandom(row).nextInt(1000), 2));
     ColumnStatistics statistics = sample.buildStatistics(TABLE_ROW_COUNT);
     assertThat(statistics.isClustered()).isFalse();
     assertThat(statistics.getShareBelow(0.25)).isBetween(0.46, 0.54);
@@ -70,11 +69,8 @@ class ColumnSampleTest {
   }
 
   @Test
-  void countedFrequenciesReplaceThoseOfTheFirstRows() {
-    ColumnSample sample = createSample(Type.TEXT, _ -> "month0");
-    assertThat(sample.needsFrequencies()).isTrue();
-    IntStream.range(0, 10)
-        .forEach(month -> sample.addFrequency("month" + month, TABLE_ROW_COUNT / 10));
+  void partitionKeyHasTheFrequenciesOfASpreadSample() {
+    ColumnSample sample = createSample(Type.TEXT, true, row -> "month" + row / 200);
     ColumnStatistics statistics = sample.buildStatistics(TABLE_ROW_COUNT);
     assertThat(statistics.isClustered()).isTrue();
     assertThat(statistics.distinctCount()).isEqualTo(10);

@@ -1,5 +1,9 @@
 package dev.shunter.server.query.execution;
 
+import dev.shunter.core.plan.PlanNode;
+import dev.shunter.core.plan.Plans;
+import dev.shunter.model.TableStatistics;
+import dev.shunter.model.WorkFeature;
 import dev.shunter.core.plan.PlanNode.KeySet;
 import dev.shunter.executor.ExecutionStatistics;
 import dev.shunter.executor.FragmentStatistics;
@@ -60,7 +64,9 @@ final class SampleCollector {
       FragmentStatistics fragment = statistics.findFragment(statement.remote().fragmentId());
       if (fragment != null && fragment.statementCount() > 0) {
         long nanos = fragment.backendNanos() / getRepetitions(statement, fragment);
-        samples.add(statement.work().createSample(valuation, nanos, !fragment.isComplete()));
+        WorkSample sample = statement.work().createSample(valuation, nanos, !fragment.isComplete());
+boolean isGuessed = sample.features()[WorkFeature.SCANNED_ROW.ordinal()] > 0 && hasUnknownTableSize(statement.remote().fragment());
+samples.add(isGuessed ? sample.excludeFromRegression() : sample);
       }
     }
     if (isComplete) {
@@ -78,6 +84,9 @@ final class SampleCollector {
     }
     return counts;
   }
+
+private boolean hasUnknownTableSize(PlanNode node) {
+return node instanceof PlanNode.Scan scan ? !(valuation.findStatistics(scan.table()) instanceof TableStatistics table) || table.isLowerBound() : Plans.getChildren(node).stream().anyMatch(this::hasUnknownTableSize);}
 
   private @Nullable Reading readGauge(Gauge gauge) {
     return switch (gauge) {

@@ -1,119 +1,122 @@
 package dev.shunter.server.query.probe;
 
-import dev.shunter.core.concurrent.CancellationToken;
-import dev.shunter.core.error.SqlException;
-import dev.shunter.core.error.SqlState;
-import dev.shunter.core.function.EvaluationContext;
+import java.util.ArrayList;
+import dev.shunter.executor.Backend;
+import dev.shunter.core.connector.BackendUnavailableException;
 import dev.shunter.core.vector.Batch;
 import dev.shunter.core.vector.BatchSource;
-import dev.shunter.executor.CapExceededException;
+import dev.shunter.core.concurrent.CancellationToken;
+import dev.shunter.core.connector.Connector;
+import java.time.Duration;
+import dev.shunter.core.function.EvaluationContext;
+import dev.shunter.executor.Execution;
+import dev.shunter.executor.ExecutionRequest;
 import dev.shunter.executor.FragmentControl;
-import dev.shunter.model.Hashes;
-import dev.shunter.model.ModelDelta;
-import dev.shunter.model.TableStatistics;
-import dev.shunter.model.WorkSample;
-import dev.shunter.planner.PlanningSubject;
-import dev.shunter.planner.Policy;
-import dev.shunter.planner.estimation.Valuation;
-import dev.shunter.planner.search.LogicalQuery;
-import dev.shunter.planner.search.PhysicalPlan;
-import dev.shunter.planner.search.Placement;
-import dev.shunter.planner.search.Restrictions;
-import dev.shunter.server.query.execution.Attempt;
-import dev.shunter.server.query.execution.PlanRunner;
-import dev.shunter.server.query.execution.RunTrace;
-import java.time.ZoneOffset;
-import java.util.ArrayList;
+import java.util.stream.IntStream;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-
-/** Plans and runs the queries of one probe, and keeps their traces. Not thread-safe. */
+import dev.shunter.core.plan.PlanNode;
+import dev.shunter.core.plan.Plans;
+import dev.shunter.core.connector.PreparedFragment;
+import dev.shunter.executor.QueryExecutor;
+import dev.shunter.core.plan.PlanNode.Remote;
+import dev.shunter.core.error.SqlException;
+import dev.shunter.core.error.SqlState;
+import java.util.function.Supplier;
+import java.time.ZoneOffset;
+/** Runs the statements of one probe in one backend, until one deadline. Not thread-safe. */
 final class ProbeExecutor {
   /** A probe ignores the rows of a result beyond this size. */
   static final long MAXIMUM_BYTE_COUNT = 64 << 20;
 
-  private static final Policy PUSH = new Policy(Policy.Kind.PUSH, 0);
-  private static final EvaluationContext CONTEXT =
-      new EvaluationContext(List.of(), ZoneOffset.UTC, 0, null);
+  /** The rows of a plan, and the time of its last statement. */
+  record Result(List<Batch> batches, long backendNanos) {
+    int getRowCount() {
+      return batches.stream().mapToInt(Batch::rowCount).sum();
+    }
 
-  private final PlanRunner runner;
-  private final List<RunTrace> traces = new ArrayList<>();
-  private Valuation valuation;
-
-  ProbeExecutor(PlanRunner runner, Valuation valuation) {
-    this.runner = runner;
-    this.valuation = valuation;
+    /** Returns the first column, which must hold integers or times and no null. */
+    long[] readNumbers() {
+      return batches.stream()
+          .flatMap(batch -> IntStream.range(0, batch.rowCount()).mapToObj(batch.getColumn(0)::getValue))
+          .mapToLong(Long.class::cast)
+          .toArray();
+    }
   }
 
-  List<RunTrace> getTraces() {
-    return traces;
+  private final QueryExecutor executor;
+  private final Backend backend;
+  private final long deadlineNanos;
+  private long busyNanos;
+
+  ProbeExecutor(QueryExecutor executor, Backend backend, long deadlineNanos) {
+    this.executor = executor;
+    this.backend = backend;
+    this.deadlineNanos = deadlineNanos;
   }
 
-  List<WorkSample> getLastWorkSamples() {
-    return traces.getLast().createObservation(false, List.of()).workSamples();
+  Connector getConnector() {
+    return backend.getConnector();
   }
 
-  /** Makes later queries count their work with statistics that the model does not have yet. */
-  void assumeStatistics(TableStatistics statistics) {
-    ModelDelta delta = ModelDelta.createEmpty();
-    delta.tables().put(Hashes.hashText(statistics.name()), statistics);
-    valuation = new Valuation(valuation.model().applyDelta(delta), List.of(), valuation.hasher());
+  /** Returns the time that all statements so far have taken in the backend. */
+  Duration getBusyTime() {
+    return Duration.ofNanos(busyNanos);
   }
 
-  /** Returns the plan that pushes as much of a query as its backend takes. */
-  PhysicalPlan pushQuery(LogicalQuery query) {
-    return createSubject(query).replan(PUSH, Restrictions.NONE);
+  boolean canPush(PlanNode fragment) {
+    return getConnector().prepareFragment(fragment) != null;
   }
 
-  @Nullable PhysicalPlan buildPlan(LogicalQuery query, Placement placement) {
-    return createSubject(query).createSearch(Restrictions.NONE).buildPlan(placement);
+  /** Pushes as much of a chain of unary operators as the backend takes. */
+  PlanNode pushDown(PlanNode node) {
+    return getConnector().prepareFragment(node) instanceof PreparedFragment prepared
+        ? createRemote(node, prepared, List.of())
+        : Plans.mapChildren(node, this::pushDown);
   }
 
-  /** Returns the batches that have rows, or null if the deadline passed. */
-  @Nullable List<Batch> runQuery(LogicalQuery query, long deadlineNanos) {
-    try {
-      return runPlan(query, pushQuery(query), deadlineNanos, FragmentControl.NO_CAP);
-    } catch (SqlException failure) {
-      if (failure.getState() == SqlState.QUERY_CANCELED) {
-        return null;
+  PlanNode createRemote(PlanNode fragment, PreparedFragment prepared, List<PlanNode> sentTables) {
+    return new Remote(sentTables.size(), backend.getName(), fragment, prepared, List.of(), sentTables);
+  }
+
+  /** Throws 53000 instead of waiting for a connection, and 57014 at the deadline. */
+  Result runPlan(PlanNode plan, Object... parameters) {
+    ExecutionRequest request =
+        new ExecutionRequest(
+            new EvaluationContext(List.of(parameters), ZoneOffset.UTC, 0, null),
+            _ -> backend,
+            deadlineNanos,
+            new CancellationToken(),
+            Long.MAX_VALUE,
+            true);
+    Execution execution = executor.createExecution(request);
+    try (execution;
+        BatchSource rows = execution.run(executor.compile(plan), _ -> FragmentControl.DEFAULT)) {
+      List<Batch> batches = new ArrayList<>();
+      long byteCount = 0;
+      for (var iterator = rows.readBatches(); byteCount < MAXIMUM_BYTE_COUNT && iterator.hasNext(); ) {
+        batches.add(iterator.next());
+        byteCount += batches.getLast().estimateByteCount();
       }
-      throw failure;
+      return new Result(batches, execution.getStatistics().fragments().getLast().backendNanos());
+    } finally {
+      execution.getStatistics().fragments().forEach(fragment -> busyNanos += fragment.backendNanos());
     }
   }
 
   /**
-   * Runs a plan that only refines the statistics. Returns null after any failure, since a busy
-   * backend, a concurrent write or one bad value must not cost a table its row count.
+   * Returns null if the backend cannot run one method of measuring, so that the next can be tried.
+   * An overload or an outage is thrown, since a later probe can then still use this method.
    */
-  @Nullable List<Batch> tryPlan(
-      LogicalQuery query, PhysicalPlan plan, long deadlineNanos, long rowCap) {
+  static <T> @Nullable T tryMethod(Supplier<@Nullable T> method) {
     try {
-      return runPlan(query, plan, deadlineNanos, rowCap);
-    } catch (CapExceededException | SqlException _) {
+      return method.get();
+    } catch (SqlException failure) {
+      if (failure instanceof BackendUnavailableException
+          || failure.getState() == SqlState.INSUFFICIENT_RESOURCES) {
+        throw failure;
+      }
       return null;
     }
-  }
-
-  private List<Batch> runPlan(
-      LogicalQuery query, PhysicalPlan plan, long deadlineNanos, long rowCap) {
-    Attempt.Limits limits = new Attempt.Limits(deadlineNanos, new CancellationToken(), rowCap);
-    Attempt attempt = new Attempt(runner, createSubject(query), plan, CONTEXT, PUSH, limits);
-    traces.add(attempt.getTrace());
-    try (BatchSource rows = attempt.run()) {
-      List<Batch> batches = new ArrayList<>();
-      long byteCount = 0;
-      for (var iterator = rows.readBatches();
-          byteCount < MAXIMUM_BYTE_COUNT && iterator.hasNext(); ) {
-        batches.add(iterator.next());
-        byteCount += batches.getLast().estimateByteCount();
-      }
-      batches.removeIf(batch -> batch.rowCount() == 0);
-      return batches;
-    }
-  }
-
-  private PlanningSubject createSubject(LogicalQuery query) {
-    return new PlanningSubject(
-        query, 0, 0, valuation, name -> runner.getBackends().getBackend(name).getConnector());
   }
 }

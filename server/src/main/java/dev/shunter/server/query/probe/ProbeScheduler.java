@@ -1,180 +1,196 @@
 package dev.shunter.server.query.probe;
 
+import static dev.shunter.server.query.probe.ProbeSchedule.findStatistics;
+
+import java.util.ArrayList;
+import dev.shunter.executor.Backend;
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.shunter.cluster.ClusterNode;
-import dev.shunter.cluster.Permit;
-import dev.shunter.core.catalog.Table;
-import dev.shunter.core.error.SqlException;
-import dev.shunter.model.Model;
-import dev.shunter.model.ModelClock;
-import dev.shunter.model.Observation;
-import dev.shunter.model.TableStatistics;
-import dev.shunter.model.WorkSample;
-import dev.shunter.model.codec.ObservationCodec;
-import dev.shunter.planner.estimation.Valuation;
-import dev.shunter.planner.estimation.ValueHasher;
-import dev.shunter.server.query.execution.PlanRunner;
-import dev.shunter.server.query.execution.RunTrace;
-import java.time.Duration;
+import java.util.Collections;
 import java.util.Comparator;
+import java.util.concurrent.ConcurrentHashMap;
+import java.time.Duration;
+import dev.shunter.model.Formats;
+import java.util.function.Function;
 import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Optional;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import java.util.Map;
+import dev.shunter.model.Model;
+import dev.shunter.model.ModelClock;
+import org.jspecify.annotations.Nullable;
+import dev.shunter.model.Observation;
+import dev.shunter.model.codec.ObservationCodec;
+import java.util.Optional;
+import dev.shunter.server.PeriodicTask;
+import dev.shunter.cluster.Permit;
+import dev.shunter.server.query.execution.PlanRunner;
+import dev.shunter.planner.probe.ProbeQueries;
+import java.util.Set;
+import dev.shunter.core.error.SqlException;
+import dev.shunter.core.catalog.Table;
+import dev.shunter.model.TableStatistics;
+import java.util.concurrent.ThreadLocalRandom;
+import dev.shunter.planner.estimation.ValueHasher;
+import dev.shunter.model.WorkSample;
+import com.github.benmanes.caffeine.cache.Expiry;
 
-/**
- * On the leader, probes each table once, and counts it again from time to time, which is how drift
- * is detected. Every probe needs a permit from the exploration budget.
- */
+/** Runs the due probes, one per backend at a time, each under an exploration permit. */
 public final class ProbeScheduler implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(ProbeScheduler.class);
   private static final Duration TICK = Duration.ofMillis(200);
-  private static final Duration REQUESTED_TIMEOUT = Duration.ofMinutes(1);
-  private static final Duration SHORTEST_INTERVAL = Duration.ofSeconds(10);
-  private static final Duration UNUSED_INTERVAL = Duration.ofHours(1);
-
-  /** A backend's tables tend to change together, so all count as used for this long after one. */
-  private static final Duration DRIFT_PERIOD = Duration.ofMinutes(1);
-
+  private static final Duration REQUESTED_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration DENIAL_PAUSE = Duration.ofSeconds(1);
+  private static final Duration FAILURE_PAUSE = Duration.ofSeconds(5);
 
-  /** Counting a table takes at most the reciprocal of this share of one connection. */
-  private static final int INTERVAL_PER_DURATION = 40;
+  /** Covers the time until a result is in the model. */
+  private static final Duration RESULT_PAUSE = Duration.ofMillis(ProbeSchedule.SHORTEST_INTERVAL_MILLIS);
 
-  /** In a larger catalog, a table is probed only once a query has read it. */
-  private static final int MAXIMUM_UNUSED_TABLE_COUNT = 200;
+  /** The time for the first sizes to reach the model, by which a cost probe chooses its table. */
+  private static final Duration FIRST_SIZE_DELAY = Duration.ofMillis(1500);
 
   private final ClusterNode<Model> cluster;
   private final PlanRunner runner;
   private final ModelClock clock = new ModelClock();
-  private final Set<Table> usedTables = ConcurrentHashMap.newKeySet();
+  private final ProbeSchedule schedule = new ProbeSchedule(ThreadLocalRandom.current().nextLong(2_000, 8_000));
   private final Set<String> busyBackends = ConcurrentHashMap.newKeySet();
-  private final Map<String, Long> earliestProbeNanos = new ConcurrentHashMap<>();
-  private final Map<String, Long> driftTimes = new HashMap<>();
-  private final ScheduledExecutorService ticker =
-      Executors.newSingleThreadScheduledExecutor(
-          Thread.ofPlatform().name("probe-scheduler").daemon().factory());
+
+  /** By table, or for cost probes by backend name. */
+  private final Cache<Object, Duration> pauses =
+      Caffeine.newBuilder().expireAfter(Expiry.<Object, Duration>writing((_, pause) -> pause)).build();
+
+  private final PeriodicTask ticker = new PeriodicTask("probe-scheduler");
+  private volatile boolean isClosed;
 
   public ProbeScheduler(ClusterNode<Model> cluster, PlanRunner runner) {
     this.cluster = cluster;
     this.runner = runner;
-    var _ =
-        ticker.scheduleWithFixedDelay(
-            this::startDueProbes, 0, TICK.toMillis(), TimeUnit.MILLISECONDS);
+    ticker.start(TICK, this::startDueProbes);
   }
 
   public void markUsed(List<Table> tables) {
     for (Table table : tables) {
-      if (!usedTables.contains(table)) {
-        usedTables.add(table);
-      }
+      schedule.markUsed(table);
     }
   }
 
   @Override
   public void close() {
-    ticker.shutdownNow();
+    isClosed = true;
+    ticker.close();
   }
 
   private void startDueProbes() {
-    try {
-      if (!cluster.isLeader() || !cluster.isReady()) {
-        usedTables.clear();
-        return;
-      }
-      Valuation valuation =
-          new Valuation(
-              cluster.getCurrentModel().model(), List.of(), new ValueHasher(cluster.getHashKey()));
-      List<Table> tables = runner.getBackends().listTables();
-      boolean probesUnused = tables.size() <= MAXIMUM_UNUSED_TABLE_COUNT;
-      for (Table table : tables) {
-        if (valuation.findStatistics(table) instanceof TableStatistics statistics
-            && statistics.epoch() > 1) {
-          driftTimes.merge(table.backend(), statistics.epochTime(), Math::max);
-        }
-      }
-      tables.stream()
-          .filter(table -> isDue(table, valuation.findStatistics(table), probesUnused))
-          .sorted(Comparator.comparingLong(this::getEarliestProbeNanos))
-          .filter(table -> busyBackends.add(table.backend()))
-          .forEach(table -> Thread.startVirtualThread(() -> probeTable(table, valuation)));
-    } catch (RuntimeException failure) {
-      LOGGER.warn("could not schedule table probes", failure);
+    if (!cluster.isReady()) {
+      return;
+    }
+    Model model = cluster.getCurrentModel().model();
+    List<Table> tables = runner.getBackends().listTables();
+    List<Table> dueTables =
+        new ArrayList<>(schedule.listDueTables(tables, model, cluster.isLeader(), getModelTime()));
+    // Tables whose probes keep failing must not starve the others.
+    Collections.shuffle(dueTables);
+    for (Table table : dueTables) {
+      startProbe(table, table.backend(), executor -> probeTable(executor, table, findStatistics(model, table)));
+    }
+    if (cluster.isLeader()) {
+      startCostProbes(tables, model);
     }
   }
 
-  private boolean isDue(Table table, @Nullable TableStatistics statistics, boolean probesUnused) {
+  /** Prefers each backend's largest table with an index. */
+  private void startCostProbes(List<Table> tables, Model model) {
     long time = getModelTime();
-    if (System.nanoTime() < getEarliestProbeNanos(table)) {
-      return false;
+    Map<Table, TableStatistics> candidates = new HashMap<>();
+    for (Table table : tables) {
+      if (schedule.isCostProbeDue(table.backend(), model, time)
+          && findStatistics(model, table) instanceof TableStatistics statistics
+          && !statistics.columns().isEmpty()
+          && !statistics.isLowerBound()) {
+        candidates.put(table, statistics);
+      }
     }
-    if (statistics == null) {
-      return probesUnused || usedTables.contains(table);
-    }
-    boolean isWatched =
-        usedTables.contains(table)
-            || time - driftTimes.getOrDefault(table.backend(), 0L) < DRIFT_PERIOD.toMillis();
-    Duration shortestInterval = isWatched ? SHORTEST_INTERVAL : UNUSED_INTERVAL;
-    return (isWatched || probesUnused)
-        && time - statistics.updateTime()
-            > Math.max(
-                shortestInterval.toMillis(), INTERVAL_PER_DURATION * statistics.countMillis());
+    candidates.entrySet().stream()
+        .sorted(
+            Comparator.comparing((Map.Entry<Table, TableStatistics> entry) -> ProbeQueries.listKeyColumns(entry.getKey()).isEmpty())
+                .thenComparingLong(entry -> -entry.getValue().rowCount()))
+        .forEach(
+            entry -> {
+              String backend = entry.getKey().backend();
+              startProbe(backend, backend, executor -> probeCosts(executor, entry.getKey(), entry.getValue()));
+            });
   }
 
-  private void probeTable(Table table, Valuation valuation) {
-    Duration pause = DENIAL_PAUSE;
+  /** {@code probe} returns the pause before the next probe of {@code target}. */
+  private void startProbe(Object target, String backend, Function<ProbeExecutor, Duration> probe) {
+    if (pauses.getIfPresent(target) == null && busyBackends.add(backend)) {
+      Thread.startVirtualThread(
+          () -> {
+            try {
+              pauses.put(target, runProbe(target, backend, probe));
+            } finally {
+              busyBackends.remove(backend);
+            }
+          });
+    }
+  }
+
+  private Duration runProbe(Object target, String backendName, Function<ProbeExecutor, Duration> probe) {
     try {
-      Optional<Permit> permit =
-          cluster.requestPermit(Set.of(table.backend()), REQUESTED_TIMEOUT).join();
-      if (permit.isPresent()) {
-        TableProbe probe =
-            new TableProbe(
-                runner, table, valuation, permit.get().getDeadlineNanos(), this::getModelTime);
-        try {
-          publishProbe(probe.measureTable(), probe.getWorkSamples());
-          usedTables.remove(table);
-          pause = SHORTEST_INTERVAL;
-        } finally {
-          permit.get().release(RunTrace.sumBusyTime(probe.getTraces()));
-        }
+      Backend backend = runner.getBackends().getBackend(backendName);
+      Optional<Permit> permit = cluster.requestPermit(Set.of(backendName), REQUESTED_TIMEOUT).join();
+      if (permit.isEmpty()) {
+        return DENIAL_PAUSE;
+      }
+      ProbeExecutor executor = new ProbeExecutor(runner.getExecutor(), backend, permit.get().getDeadlineNanos());
+      try {
+        return probe.apply(executor);
+      } finally {
+        permit.get().release(Map.of(backendName, executor.getBusyTime()));
+        LOGGER.debug("the probe of {} took {} ms", target, executor.getBusyTime().toMillis());
       }
     } catch (SqlException failure) {
-      LOGGER.info("could not probe table {}: SQLSTATE {}", table, failure.getState().getCode());
-      pause = SHORTEST_INTERVAL.dividedBy(2);
+      LOGGER.info("could not probe {}: SQLSTATE {}", target, failure.getState().getCode());
     } catch (RuntimeException failure) {
-      if (!ticker.isShutdown()) {
-        LOGGER.warn("the probe of table {} failed unexpectedly", table, failure);
+      if (!isClosed) {
+        LOGGER.warn("the probe of {} failed unexpectedly", target, failure);
       }
-    } finally {
-      earliestProbeNanos.put(table.getQualifiedName(), System.nanoTime() + pause.toNanos());
-      busyBackends.remove(table.backend());
     }
+    return FAILURE_PAUSE;
   }
 
-  private void publishProbe(TableStatistics statistics, List<WorkSample> workSamples) {
+  private Duration probeTable(ProbeExecutor executor, Table table, @Nullable TableStatistics known) {
+    TableStatistics statistics = new TableProbe(executor, table, known, createHasher()).measureTable(this::getModelTime);
+    if (statistics.isLowerBound() && cluster.getWriteFormat() == Formats.OLDEST) {
+      // That format would store the bound as the table's size.
+      return TableProbe.COLUMN_LIFETIME;
+    }
+    publishResult(List.of(), List.of(statistics));
+    if (known == null) {
+      pauses.put(table.backend(), FIRST_SIZE_DELAY);
+    }
+    return RESULT_PAUSE;
+  }
+
+  private Duration probeCosts(ProbeExecutor executor, Table table, TableStatistics statistics) {
+    publishResult(new CostProbe(executor, table, statistics, createHasher()).measureOperators(), List.of());
+    schedule.recordCostProbe(table.backend(), getModelTime());
+    return RESULT_PAUSE;
+  }
+
+  private void publishResult(List<WorkSample> workSamples, List<TableStatistics> tables) {
     Observation observation =
-        new Observation(
-            System.currentTimeMillis(),
-            false,
-            List.of(),
-            List.of(),
-            workSamples,
-            List.of(statistics));
+        new Observation(System.currentTimeMillis(), false, List.of(), List.of(), workSamples, tables);
     cluster.appendAsync(ObservationCodec.encodeObservation(observation, cluster.getWriteFormat()));
+  }
+
+  private ValueHasher createHasher() {
+    return new ValueHasher(cluster.getHashKey());
   }
 
   private long getModelTime() {
     return clock.getTime(cluster.getCurrentModel().model());
-  }
-
-  private long getEarliestProbeNanos(Table table) {
-    return earliestProbeNanos.getOrDefault(table.getQualifiedName(), Long.MIN_VALUE);
   }
 }

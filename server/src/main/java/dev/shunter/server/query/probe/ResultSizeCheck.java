@@ -8,7 +8,7 @@ import dev.shunter.model.TableStatistics;
 import dev.shunter.planner.PlanningSubject;
 import java.time.Duration;
 
-/** Refuses a query that returns a whole table which was recently counted as too large. */
+/** Refuses a query that returns a whole table which was recently measured as too large. */
 public final class ResultSizeCheck {
   /** The least that any value takes in a result. */
   private static final int VALUE_BYTE_COUNT = 4;
@@ -28,9 +28,8 @@ public final class ResultSizeCheck {
             ? subject.valuation().findStatistics(scan.table())
             : null;
     if (table != null
-        && table.countMillis() < TableProbe.TIMED_OUT_COUNT_DURATION.toMillis()
         && subject.valuation().model().time() - table.updateTime() < COUNT_LIFETIME.toMillis()
-        && table.rowCount() * root.columns().size() * VALUE_BYTE_COUNT > byteLimit) {
+        && table.rowCount() * Math.exp(-3 * table.logDeviation()) * root.columns().size() * VALUE_BYTE_COUNT > byteLimit) {
       throw new SqlException(
               SqlState.PROGRAM_LIMIT_EXCEEDED,
               "the %d rows of table %s exceed the result limit of %d bytes"

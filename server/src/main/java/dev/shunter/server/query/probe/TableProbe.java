@@ -1,248 +1,241 @@
 package dev.shunter.server.query.probe;
 
-import dev.shunter.core.catalog.Table;
-import dev.shunter.core.type.TypeKind.Storage;
-import dev.shunter.core.vector.Batch;
-import dev.shunter.executor.FragmentControl;
-import dev.shunter.model.TableStatistics;
-import dev.shunter.model.TableStatistics.ColumnStatistics;
-import dev.shunter.model.WorkSample;
-import dev.shunter.planner.estimation.ColumnOrigin;
-import dev.shunter.planner.estimation.Valuation;
-import dev.shunter.planner.probe.ColumnSample;
-import dev.shunter.planner.probe.ProbeQueries;
-import dev.shunter.planner.search.LogicalQuery;
-import dev.shunter.planner.search.PhysicalPlan;
-import dev.shunter.server.query.execution.PlanRunner;
-import dev.shunter.server.query.execution.RunTrace;
-import java.time.Duration;
+import dev.shunter.server.query.probe.ProbeExecutor.Result;
+import dev.shunter.core.plan.PlanNode.Filter;
+import dev.shunter.model.Hashes;
 import java.util.ArrayList;
+import dev.shunter.core.vector.Batch;
+import dev.shunter.core.expression.Column;
+import dev.shunter.planner.estimation.ColumnOrigin;
+import dev.shunter.planner.probe.ColumnSample;
+import dev.shunter.model.TableStatistics.ColumnStatistics;
+import java.time.Duration;
+import dev.shunter.planner.probe.KeyDistribution;
 import java.util.List;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
+import java.util.Optional;
+import dev.shunter.core.plan.PlanNode;
+import dev.shunter.core.connector.PreparedFragment;
+import dev.shunter.planner.probe.ProbeQueries;
+import dev.shunter.core.connector.PushdownRejectedException;
+import dev.shunter.core.plan.PlanNode.Scan;
+import dev.shunter.core.type.TypeKind.Storage;
+import java.util.function.Supplier;
+import com.google.common.base.Suppliers;
+import dev.shunter.core.catalog.Table;
+import dev.shunter.planner.probe.TableSize;
+import dev.shunter.model.TableStatistics;
+import dev.shunter.planner.estimation.ValueHasher;
+import static dev.shunter.core.connector.Connector.SAMPLE_RUN_COUNT;
+import static dev.shunter.planner.probe.ProbeQueries.countRows;
+import static dev.shunter.planner.probe.ProbeQueries.createScan;
+import static dev.shunter.planner.probe.ProbeQueries.filterRange;
+import static dev.shunter.planner.probe.ProbeQueries.limitRows;
+import static dev.shunter.planner.probe.ProbeQueries.sortRows;
+import static dev.shunter.server.query.probe.ProbeExecutor.tryMethod;
 
-/** Measures one table within one permit's deadline. Used once. */
+/**
+ * Measures the size and the columns of one table, at a cost that does not grow with the table. It
+ * prefers the connector's physical sampling, then ranges of an indexed key, then the first rows.
+ * Used once.
+ */
 final class TableProbe {
-  private static final Duration COLUMN_LIFETIME = Duration.ofMinutes(15);
+  static final Duration COLUMN_LIFETIME = Duration.ofMinutes(15);
+  static final int SAMPLE_ROW_COUNT = 20_000;
+
+  /** A table that cannot be sampled is counted up to this many rows. */
+  static final int MAXIMUM_COUNTED_ROW_COUNT = 1_000_000;
+
+  /** Counting this many rows costs less than the statements of a {@link KeyDistribution}. */
+  private static final int SMALL_ROW_COUNT = 5_000;
+
   private static final double RESAMPLING_LOG_RATIO = Math.log(1.2);
 
-  /** A table that cannot be counted in time is taken to hold this many rows per second waited. */
-  private static final long ASSUMED_ROWS_PER_SECOND = 30_000_000;
-
-  /** Reported as the duration of a count that timed out, which makes the next one rare. */
-  static final Duration TIMED_OUT_COUNT_DURATION = Duration.ofMinutes(10);
-
-  /** The share of the remaining time that reading the ends of indexes, or look-ups, may take. */
-  private static final double INDEX_TIME_SHARE = 0.3;
-
-  /**
-   * The rows whose keys are looked up. The first run of a statement is cold, so each is repeated.
-   */
-  private static final int[] LOOKUP_ROW_COUNTS = {200, 200, 5000, 5000};
-
-  private static final int MAXIMUM_LOOKUP_COLUMN_COUNT = 2;
-  private static final long LOOKUP_ROW_CAP = 100_000;
-
-  /** The rows from which the width of a table with text columns is estimated. */
   private static final int WIDTH_ROW_COUNT = 16;
+private static final int TIMED_ROW_COUNT = 500;
+private static final Duration SAMPLE_DURATION = Duration.ofSeconds(1);
 
   private final ProbeExecutor executor;
   private final Table table;
-  private final Valuation valuation;
-  private final long deadlineNanos;
-  private final LongSupplier modelClock;
-  private final List<WorkSample> workSamples = new ArrayList<>();
-  private int sampleRowLimit = ProbeQueries.SAMPLE_ROW_COUNT;
+private final @Nullable TableStatistics known;
+  private final Scan scan;
+  private final ValueHasher hasher;
+  private final Supplier<Optional<KeyDistribution>> keys =
+      Suppliers.memoize(() -> Optional.ofNullable(tryMethod(this::measureKeys)));
 
-  TableProbe(
-      PlanRunner runner,
-      Table table,
-      Valuation valuation,
-      long deadlineNanos,
-      LongSupplier modelClock) {
-    this.modelClock = modelClock;
-    executor = new ProbeExecutor(runner, valuation);
+  TableProbe(ProbeExecutor executor, Table table, @Nullable TableStatistics known, ValueHasher hasher) {
+this.known = known;
+    this.executor = executor;
     this.table = table;
-    this.valuation = valuation;
-    this.deadlineNanos = deadlineNanos;
+    this.hasher = hasher;
+    scan = createScan(table, ProbeQueries.listProbedColumns(table));
   }
 
-  List<RunTrace> getTraces() {
-    return executor.getTraces();
-  }
-
-  /**
-   * Returns the times of the probe's full scan and of its look-ups of many keys, which teach a
-   * backend's costs per row and per key before any query has to. A count would mislead, since
-   * several engines answer it from metadata.
-   */
-  List<WorkSample> getWorkSamples() {
-    return workSamples;
-  }
-
-  TableStatistics measureTable() {
-    TableStatistics known = valuation.findStatistics(table);
-    List<ColumnSample> samples = known == null ? sampleColumns() : List.of();
-    long startNanos = System.nanoTime();
-    List<Batch> count = executor.runQuery(ProbeQueries.createCount(table), deadlineNanos);
-    Duration duration = Duration.ofNanos(System.nanoTime() - startNanos);
-    long rowCount;
-    if (count != null && count.getFirst().getColumn(0).getValue(0) instanceof Long counted) {
-      rowCount = counted;
-    } else {
-      double assumedCount = ASSUMED_ROWS_PER_SECOND * (1.0 + duration.toSeconds());
-      rowCount =
-          known == null
-              ? (long)
-                  samples.stream()
-                      .mapToDouble(ColumnSample::getRowCountBound)
-                      .reduce(assumedCount, Math::min)
-              : known.rowCount();
-      duration = known == null ? TIMED_OUT_COUNT_DURATION : duration;
+  /** Returns statistics without columns if the known ones still apply. */
+  TableStatistics measureTable(LongSupplier modelClock) {
+    TableSize size = measureSize(known == null || known.rowCount() < SMALL_ROW_COUNT);
+    if (known != null && size.isLowerBound() && size.rowCount() <= known.rowCount()) {
+      size = new TableSize(known.rowCount(), known.logDeviation());
     }
-    if (known != null && count != null && needsNewSample(known, rowCount)) {
-      samples = sampleColumns();
-    }
-    if (count != null && rowCount > sampleRowLimit) {
-      samples.stream().filter(ColumnSample::needsFrequencies).forEach(this::measureFrequencies);
-      executor.assumeStatistics(createStatistics(rowCount, duration, samples));
-      long lookupDeadlineNanos = getIndexDeadlineNanos();
-      samples.stream()
-          .filter(
-              sample ->
-                  sampleRowLimit >= LOOKUP_ROW_COUNTS[LOOKUP_ROW_COUNTS.length - 1]
-                      && sample.isSelectiveKey(rowCount))
-          .limit(MAXIMUM_LOOKUP_COLUMN_COUNT)
-          .forEach(sample -> measureLookups(sample.getColumnIndex(), lookupDeadlineNanos));
-      measureExtremes(samples.stream().filter(ColumnSample::needsExtremes).toList());
-    }
-    return createStatistics(rowCount, duration, samples);
-  }
-
-  private TableStatistics createStatistics(
-      long rowCount, Duration countDuration, List<ColumnSample> samples) {
+    long sizeMillis = executor.getBusyTime().toMillis();
+    long rowCount = size.rowCount();
     List<ColumnStatistics> columns =
-        samples.stream().map(sample -> sample.buildStatistics(rowCount)).toList();
+        known == null || needsNewSample(known, rowCount, modelClock.getAsLong())
+            ? tryMethod(() -> sampleColumns(rowCount))
+            : null;
     long time = modelClock.getAsLong();
     return new TableStatistics(
-        table.getQualifiedName(),
-        rowCount,
-        0,
-        rowCount,
-        time,
-        countDuration.toMillis(),
-        columns,
-        time,
-        time);
+        table.getQualifiedName(), rowCount, size.logDeviation(), 0, rowCount, time, sizeMillis,
+        columns == null ? List.of() : columns, time, time);
   }
 
-  private boolean needsNewSample(TableStatistics known, long rowCount) {
+  private static boolean needsNewSample(TableStatistics known, long rowCount, long time) {
     return known.columns().isEmpty()
-        || modelClock.getAsLong() - known.columnTime() > COLUMN_LIFETIME.toMillis()
-        || Math.abs(Math.log1p(rowCount) - Math.log1p(known.rowCount())) > RESAMPLING_LOG_RATIO;
+        || time - known.columnTime() > COLUMN_LIFETIME.toMillis()
+        || Math.abs(Math.log1p(rowCount) - Math.log1p(known.rowCount()))
+            > RESAMPLING_LOG_RATIO + known.logDeviation();
   }
 
-  /** Returns the row count of a sample that fits in {@link ProbeExecutor#MAXIMUM_BYTE_COUNT}. */
-  private int chooseSampleRowLimit() {
-    boolean hasBoxedColumn =
-        ProbeQueries.listProbedColumns(table).stream()
-            .anyMatch(
-                index -> table.columns().get(index).type().kind().getStorage() == Storage.OBJECT);
-    List<Batch> batches =
-        hasBoxedColumn ? tryQuery(ProbeQueries.createSample(table, WIDTH_ROW_COUNT)) : null;
-    long byteCount =
-        batches == null ? 0 : batches.stream().mapToLong(Batch::estimateByteCount).sum();
-    return Math.clamp(
-        ProbeExecutor.MAXIMUM_BYTE_COUNT * WIDTH_ROW_COUNT / (byteCount + 1),
-        1,
-        ProbeQueries.SAMPLE_ROW_COUNT);
-  }
-
-  private List<ColumnSample> sampleColumns() {
-    sampleRowLimit = chooseSampleRowLimit();
-    List<Batch> batches =
-        executor.runQuery(ProbeQueries.createSample(table, sampleRowLimit), deadlineNanos);
-    List<ColumnSample> samples = new ArrayList<>();
-    if (batches != null) {
-      for (int columnIndex : ProbeQueries.listProbedColumns(table)) {
-        ColumnSample sample =
-            new ColumnSample(ColumnOrigin.create(table, columnIndex), valuation.hasher());
-        batches.forEach(
-            batch -> sample.addValues(batch.getColumn(samples.size()), batch.rowCount()));
-        samples.add(sample);
-      }
-      if (batches.stream().mapToInt(Batch::rowCount).sum() == sampleRowLimit) {
-        long endNanos = getIndexDeadlineNanos();
-        samples.stream()
-            .filter(sample -> sample.isIndexed() && sample.needsExtremes())
-            .forEach(sample -> readIndexEnds(sample, endNanos));
-      }
-    }
-    return samples;
-  }
-
-  /** Finds a range without a scan, which a large table would not finish within the permit. */
-  private void readIndexEnds(ColumnSample sample, long endNanos) {
-    List<@Nullable Object> ends = new ArrayList<>();
-    for (boolean isHighest : new boolean[] {false, true}) {
-      LogicalQuery query = ProbeQueries.createIndexEnd(table, sample.getColumnIndex(), isHighest);
-      PhysicalPlan plan = executor.pushQuery(query);
-      boolean isSortPushed = plan.getLargestTransfer() < 2;
-      List<Batch> batches =
-          isSortPushed ? executor.tryPlan(query, plan, endNanos, FragmentControl.NO_CAP) : null;
-      if (batches == null || batches.isEmpty()) {
-        return;
-      }
-      ends.add(batches.getFirst().getColumn(0).getValue(0));
-    }
-    sample.setExtremes(ends.getFirst(), ends.getLast());
-  }
-
-  private void measureExtremes(List<ColumnSample> samples) {
-    List<Integer> columnIndexes = samples.stream().map(ColumnSample::getColumnIndex).toList();
-    if (samples.isEmpty()) {
-      return;
-    }
-    List<Batch> extremes = tryQuery(ProbeQueries.createExtremes(table, columnIndexes));
-    workSamples.addAll(executor.getLastWorkSamples());
-    for (int index = 0; extremes != null && index < samples.size(); index++) {
-      Batch row = extremes.getFirst();
-      samples
-          .get(index)
-          .setExtremes(
-              row.getColumn(2 * index).getValue(0), row.getColumn(2 * index + 1).getValue(0));
-    }
-  }
-
-  private void measureFrequencies(ColumnSample sample) {
-    List<Batch> batches = tryQuery(ProbeQueries.createFrequencies(table, sample.getColumnIndex()));
-    for (Batch batch : batches == null ? List.<Batch>of() : batches) {
-      for (int row = 0; row < batch.rowCount(); row++) {
-        Object value = batch.getColumn(0).getValue(row);
-        if (value != null && batch.getColumn(1).getValue(row) instanceof Long rowCount) {
-          sample.addFrequency(value, rowCount);
+  private TableSize measureSize(boolean mayBeSmall) {
+    List<Supplier<@Nullable TableSize>> methods =
+        List.of(
+            this::estimatePhysically,
+            () -> mayBeSmall ? countFirstRows(SMALL_ROW_COUNT) : null,
+            () -> keys.get().map(KeyDistribution::estimateSize).orElse(null),
+            () -> countFirstRows(MAXIMUM_COUNTED_ROW_COUNT));
+    long lowerBound = 0;
+    for (Supplier<@Nullable TableSize> method : methods) {
+      if (tryMethod(method) instanceof TableSize size) {
+        if (!size.isLowerBound()) {
+          return size;
         }
+        lowerBound = Math.max(lowerBound, size.rowCount());
       }
     }
+    return TableSize.createLowerBound(lowerBound);
   }
 
-  private void measureLookups(int columnIndex, long endNanos) {
-    for (int rowCount : LOOKUP_ROW_COUNTS) {
-      LogicalQuery query = ProbeQueries.createLookups(table, columnIndex, rowCount);
-      PhysicalPlan plan = executor.buildPlan(query, ProbeQueries.LOOKUP_PLACEMENT);
-      if (plan == null || executor.tryPlan(query, plan, endNanos, LOOKUP_ROW_CAP) == null) {
-        return;
-      }
-      workSamples.addAll(executor.getLastWorkSamples());
+  private @Nullable TableSize estimatePhysically() {
+    PreparedFragment prepared = executor.getConnector().prepareRowEstimate(table);
+    if (prepared == null) {
+      return null;
     }
+    PlanNode count = countRows(createScan(table, List.of()), List.of());
+    long[] estimates = executor.runPlan(executor.createRemote(count, prepared, List.of())).readNumbers();
+    TableSize size = TableSize.combineEstimates(estimates);
+    // Sampled parts that are all empty do not show that the table is.
+    return estimates.length > 1 && size.rowCount() == 0 ? null : size;
   }
 
-  private long getIndexDeadlineNanos() {
-    return deadlineNanos - (long) ((1 - INDEX_TIME_SHARE) * (deadlineNanos - System.nanoTime()));
+  private TableSize countFirstRows(int rowLimit) {
+    PlanNode count = countRows(limitRows(createScan(table, List.of()), rowLimit), List.of());
+    long rowCount = executor.runPlan(executor.pushDown(count)).readNumbers()[0];
+    return rowCount < rowLimit ? new TableSize(rowCount, 0) : TableSize.createLowerBound(rowCount);
   }
 
-  private @Nullable List<Batch> tryQuery(LogicalQuery query) {
-    return executor.tryPlan(
-        query, executor.pushQuery(query), deadlineNanos, FragmentControl.NO_CAP);
+  private @Nullable KeyDistribution measureKeys() {
+    List<Integer> keyColumns = ProbeQueries.listKeyColumns(table);
+    if (keyColumns.isEmpty()) {
+      return null;
+    }
+    Scan keyScan = createScan(table, keyColumns.subList(0, 1));
+    PlanNode range = filterRange(keyScan, keyScan.columns().getFirst());
+    long[] lowest = readIndexEnd(keyScan, false);
+    long[] highest = readIndexEnd(keyScan, true);
+    return lowest.length == 0 || highest.length == 0 || lowest[0] > highest[0]
+        ? null
+        : new KeyDistribution(
+            (low, high, isDescending) ->
+                readIndex(range, isDescending, KeyDistribution.RUN_LENGTH, low, high),
+            lowest[0],
+            highest[0]);
+  }
+
+  /** Searches beyond the known end first, which spares an engine with zone maps most of a block. */
+  private long[] readIndexEnd(Scan keyScan, boolean isHighest) {
+    Column key = keyScan.columns().getFirst();
+    if (known != null
+        && known.findColumn(Hashes.hashText(key.name())) instanceof ColumnStatistics column
+        && column.maximum() > column.minimum()) {
+      long knownEnd = (long) (isHighest ? column.maximum() : column.minimum());
+      long[] end = readIndex(new Filter(keyScan, ProbeQueries.createBound(key, isHighest, 0)), isHighest, 1, knownEnd);
+      if (end.length > 0) {
+        return end;
+      }
+    }
+    return readIndex(ProbeQueries.removeNulls(keyScan), isHighest, 1);
+  }
+
+  private long[] readIndex(PlanNode input, boolean isDescending, int rowLimit, Object... bounds) {
+    PlanNode query = limitRows(sortRows(input, input.columns().getFirst(), isDescending), rowLimit);
+    if (!executor.canPush(query)) {
+      throw new PushdownRejectedException(table.backend(), "it cannot sort by the key of " + table);
+    }
+    return executor.runPlan(executor.pushDown(query), bounds).readNumbers();
+  }
+
+  private List<ColumnStatistics> sampleColumns(long rowCount) {
+    int rowLimit = chooseSampleRowLimit(rowCount);
+    List<Batch> spreadRows = rowCount > rowLimit ? tryMethod(() -> readSpreadRows(rowLimit, rowCount)) : null;
+    List<Batch> batches = spreadRows == null ? readFirstRows(rowLimit).batches() : spreadRows;
+    List<ColumnStatistics> columns = new ArrayList<>();
+    for (int columnIndex : scan.columnIndexes()) {
+      ColumnSample sample =
+          new ColumnSample(ColumnOrigin.create(table, columnIndex), hasher, spreadRows != null);
+      batches.forEach(batch -> sample.addValues(batch.getColumn(columns.size()), batch.rowCount()));
+      columns.add(sample.buildStatistics(rowCount));
+    }
+    return columns;
+  }
+
+  /** Returns the row count of a sample that fits the limits on its bytes and on its time. */
+  private int chooseSampleRowLimit(long rowCount) {
+    Result few = readHead(WIDTH_ROW_COUNT, rowCount);
+    long byteCount = few.batches().stream().mapToLong(Batch::estimateByteCount).sum();
+    int rowLimit = Math.clamp(ProbeExecutor.MAXIMUM_BYTE_COUNT * WIDTH_ROW_COUNT / (byteCount + 1), 1, SAMPLE_ROW_COUNT);
+    if (Math.min(rowLimit, rowCount) <= 2 * TIMED_ROW_COUNT) {
+      return rowLimit;
+    }
+    long nanos = Math.max(1, readHead(TIMED_ROW_COUNT, rowCount).backendNanos() - few.backendNanos());
+    return Math.clamp(TIMED_ROW_COUNT * SAMPLE_DURATION.toNanos() / nanos, 2 * TIMED_ROW_COUNT, rowLimit);
+  }
+
+  private Result readHead(int rowLimit, long rowCount) {
+    return rowCount >= SMALL_ROW_COUNT && findSampledKeys() instanceof KeyDistribution distribution
+        ? readKeyRange(distribution, 0, rowLimit, rowCount)
+        : readFirstRows(rowLimit);
+  }
+
+  private Result readFirstRows(int rowLimit) {
+    return executor.runPlan(executor.pushDown(limitRows(scan, rowLimit)));
+  }
+
+  /** Returns null if the table has no ranges to sample, or most of them are empty. */
+  private @Nullable List<Batch> readSpreadRows(int rowLimit, long rowCount) {
+    List<Batch> batches = new ArrayList<>();
+    if (findSampledKeys() instanceof KeyDistribution distribution) {
+      for (int index = 0; index < SAMPLE_RUN_COUNT; index++) {
+        batches.addAll(readKeyRange(distribution, index / (SAMPLE_RUN_COUNT - 1.0), Math.ceilDiv(rowLimit, SAMPLE_RUN_COUNT), rowCount).batches());
+      }
+    } else if (executor.getConnector().prepareSample(scan, rowLimit) instanceof PreparedFragment prepared) {
+      batches.addAll(executor.runPlan(executor.createRemote(scan, prepared, List.of())).batches());
+    }
+    return batches.stream().mapToInt(Batch::rowCount).sum() > rowLimit / 4 ? batches : null;
+  }
+
+  private @Nullable KeyDistribution findSampledKeys() {
+    return executor.getConnector().prepareSample(scan, SAMPLE_ROW_COUNT) == null ? keys.get().orElse(null) : null;
+  }
+
+  /** Reads about {@code runLength} rows at a {@code position} from 0 to 1, in key order. */
+  private Result readKeyRange(KeyDistribution distribution, double position, int runLength, long rowCount) {
+    int keyIndex = ProbeQueries.listKeyColumns(table).getFirst();
+    Column key = scan.columns().get(scan.columnIndexes().indexOf(keyIndex));
+    // The range should end before the limit, which keeps the rows that the backend stores first.
+    PlanNode run = limitRows(filterRange(scan, key), runLength + runLength / 4);
+    double runShare = (double) runLength / rowCount;
+    double startShare = position * (1 - runShare);
+    return executor.runPlan(sortRows(executor.pushDown(run), key, false), distribution.findQuantile(startShare), distribution.findQuantile(startShare + runShare));
   }
 }

@@ -1,0 +1,112 @@
+package dev.shunter.server.query.probe;
+
+import java.util.concurrent.ConcurrentHashMap;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import dev.shunter.model.Hashes;
+import java.util.List;
+import java.util.Map;
+import dev.shunter.model.Model;
+import org.jspecify.annotations.Nullable;
+import java.util.Set;
+import dev.shunter.model.SiteCosts;
+import dev.shunter.core.catalog.Table;
+import dev.shunter.model.TableStatistics;
+/**
+ * Decides which probes are due on one node. Any node measures the tables that its queries read, but
+ * a follower waits a little longer, so that usually another node's result arrives first.
+ * Thread-safe. Times are model times.
+ */
+final class ProbeSchedule {
+  static final long SHORTEST_INTERVAL_MILLIS = 10_000;
+  private static final long UNUSED_INTERVAL_MILLIS = Duration.ofHours(1).toMillis();
+
+  /** A backend's tables tend to change together, so all count as used for this long after one. */
+  private static final long DRIFT_PERIOD_MILLIS = Duration.ofMinutes(1).toMillis();
+
+  /** Measuring a table's size takes at most the reciprocal of this share of one connection. */
+  private static final int INTERVAL_PER_DURATION = 100;
+
+  /** In a larger catalog, a table is probed only once a query has read it. */
+  private static final int MAXIMUM_UNUSED_TABLE_COUNT = 200;
+
+  private static final long SHORTEST_COST_INTERVAL_MILLIS = Duration.ofMinutes(2).toMillis();
+  private static final long LONGEST_COST_INTERVAL_MILLIS = Duration.ofMinutes(15).toMillis();
+
+  private final long followerDelayMillis;
+  private final Set<Table> newlyUsedTables = ConcurrentHashMap.newKeySet();
+
+  /** The first use of each table since its last probe. */
+  private final Map<Table, Long> useTimes = new HashMap<>();
+
+  private final Map<String, Long> costProbeTimes = new ConcurrentHashMap<>();
+
+  ProbeSchedule(long followerDelayMillis) {
+    this.followerDelayMillis = followerDelayMillis;
+  }
+
+  static @Nullable TableStatistics findStatistics(Model model, Table table) {
+    return model.tables().find(Hashes.hashText(table.getQualifiedName()));
+  }
+
+  void markUsed(Table table) {
+    // A write to the set would make all queries of a table contend for one lock.
+    if (!newlyUsedTables.contains(table)) {
+      newlyUsedTables.add(table);
+    }
+  }
+
+  synchronized List<Table> listDueTables(List<Table> tables, Model model, boolean isLeader, long time) {
+    for (Table table : newlyUsedTables) {
+      newlyUsedTables.remove(table);
+      useTimes.putIfAbsent(table, time);
+    }
+    useTimes.keySet().retainAll(new HashSet<>(tables));
+    Set<String> driftedBackends = new HashSet<>();
+    for (Table table : tables) {
+      if (findStatistics(model, table) instanceof TableStatistics statistics) {
+        useTimes.computeIfPresent(table, (_, useTime) -> useTime < statistics.updateTime() ? null : useTime);
+        if (isLeader && statistics.epoch() > 1 && time - statistics.epochTime() < DRIFT_PERIOD_MILLIS) {
+          driftedBackends.add(table.backend());
+        }
+      }
+    }
+    boolean probesUnused = isLeader && tables.size() <= MAXIMUM_UNUSED_TABLE_COUNT;
+    long delayedTime = isLeader ? time : time - followerDelayMillis;
+    return tables.stream()
+        .filter(
+            table -> {
+              boolean isWatched =
+                  useTimes.getOrDefault(table, Long.MAX_VALUE) <= delayedTime
+                      || driftedBackends.contains(table.backend());
+              TableStatistics statistics = findStatistics(model, table);
+              return (isWatched || probesUnused)
+                  && (statistics == null
+                      || delayedTime - statistics.updateTime() > getIntervalMillis(statistics, isWatched));
+            })
+        .toList();
+  }
+
+  /** Tests whether a backend's operators were never timed, or long ago, or before a drift. */
+  boolean isCostProbeDue(String backend, Model model, long time) {
+    Long probeTime = costProbeTimes.get(backend);
+    SiteCosts site = model.sites().find(Hashes.hashText(backend));
+    return probeTime == null
+        || time - probeTime
+            > (site == null || site.driftTime() > probeTime
+                ? SHORTEST_COST_INTERVAL_MILLIS
+                : LONGEST_COST_INTERVAL_MILLIS);
+  }
+
+  void recordCostProbe(String backend, long time) {
+    costProbeTimes.put(backend, time);
+  }
+
+  private static long getIntervalMillis(TableStatistics statistics, boolean isWatched) {
+    long watchedMillis =
+        statistics.isLowerBound() ? TableProbe.COLUMN_LIFETIME.toMillis() : SHORTEST_INTERVAL_MILLIS;
+    return Math.max(
+        isWatched ? watchedMillis : UNUSED_INTERVAL_MILLIS, INTERVAL_PER_DURATION * statistics.countMillis());
+  }
+}

@@ -25,8 +25,8 @@ public record SiteCosts(
 
   public static final float PRIOR_LOG_DEVIATION = 1.5f;
 
-/** What remains of that for a unit cost without measurements, once the others are known. */
-public static final float UNMEASURED_LOG_DEVIATION = 1.1f;
+  /** What remains of that for a unit cost without measurements, once the others are known. */
+  public static final float UNMEASURED_LOG_DEVIATION = 1.1f;
 
   private static final double CENTRAL_STATEMENT_NANOS = 20_000;
   private static final double CENTRAL_SPEEDUP = 2;

@@ -7,17 +7,19 @@ import org.jspecify.annotations.Nullable;
 /**
  * What Shunter's own probes found in a table.
  *
- * @param logDeviation the standard deviation of the logarithm of {@code rowCount}; infinite if that is only a lower bound
+ * @param logDeviation the standard deviation of the logarithm of {@code rowCount}; infinite if that
+ *     is only a lower bound
  * @param epoch increases when the row count drifts, which retires the table's query classes
  * @param epochRowCount the row count at the start of the epoch
  * @param epochTime the time at which the epoch started
- * @param countMillis the duration of the last measurement of {@code rowCount}, which sets the interval to the next one
+ * @param countMillis the duration of the last measurement of {@code rowCount}, which sets the
+ *     interval to the next one
  * @param columnTime the time at which {@code columns} were measured
  */
 public record TableStatistics(
     String name,
     long rowCount,
- float logDeviation,
+    float logDeviation,
     int epoch,
     long epochRowCount,
     long epochTime,
@@ -72,7 +74,8 @@ public record TableStatistics(
   }
 
   public boolean isLowerBound() {
-return Float.isInfinite(logDeviation);}
+    return Float.isInfinite(logDeviation);
+  }
 
   public @Nullable ColumnStatistics findColumn(long nameHash) {
     for (ColumnStatistics column : columns) {
@@ -90,7 +93,8 @@ return Float.isInfinite(logDeviation);}
 
   @Override
   public boolean isValid() {
-    return rowCount >= 0 && logDeviation >= 0
+    return rowCount >= 0
+        && logDeviation >= 0
         && epochRowCount >= 0
         && columns.stream().allMatch(ColumnStatistics::isValid);
   }

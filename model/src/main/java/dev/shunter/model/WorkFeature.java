@@ -42,8 +42,10 @@ public enum WorkFeature {
     };
   }
 
-/** Tests whether the feature is independent of the amount of data. */
-public boolean isFixed() {return this == STATEMENT || this == OPERATOR || this == INPUT;}
+  /** Tests whether the feature is independent of the amount of data. */
+  public boolean isFixed() {
+    return this == STATEMENT || this == OPERATOR || this == INPUT;
+  }
 
   public double getPriorNanos() {
     return priorNanos;

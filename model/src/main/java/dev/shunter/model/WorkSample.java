@@ -4,7 +4,8 @@ package dev.shunter.model;
  * The measured time of one statement in a backend, or of one query's central operators.
  *
  * @param shapeKey identifies the operators and the order of magnitude of their work
- * @param accessKey identifies only how the tables are accessed; shared by many shapes. The regression skips the summary under this key
+ * @param accessKey identifies only how the tables are accessed; shared by many shapes. The
+ *     regression skips the summary under this key
  * @param features the amount of each {@link WorkFeature}
  * @param isLowerBound whether the statement was cancelled
  */
@@ -19,6 +20,8 @@ public record WorkSample(
     return nanos >= 0 && Bounds.areFeatures(features);
   }
 
-/** Returns a sample that trains only its shape's summary, because its features are guesses. */
-public WorkSample excludeFromRegression() {return new WorkSample(site, shapeKey, shapeKey, features, nanos, isLowerBound);}
+  /** Returns a sample that trains only its shape's summary, because its features are guesses. */
+  public WorkSample excludeFromRegression() {
+    return new WorkSample(site, shapeKey, shapeKey, features, nanos, isLowerBound);
+  }
 }

@@ -77,4 +77,8 @@ public record PlanningSubject(
   public PlanningSubject withValuation(Valuation newValuation) {
     return new PlanningSubject(query, templateId, classKey, newValuation, connectors);
   }
+
+  public PlanningSubject withQuery(LogicalQuery newQuery) {
+    return new PlanningSubject(newQuery, templateId, classKey, valuation, connectors);
+  }
 }

@@ -133,17 +133,23 @@ public final class PlannerFixture implements Catalog, Connector {
     model = model.applyDelta(Trainer.trainModel(model, List.of(observation)));
   }
 
-  public Model getModel() { return model; }
+  public Model getModel() {
+    return model;
+  }
 
-  Decision choosePlan(String text, String policy) { return choosePlan(planner, model, text, Policy.parse(policy), 0); }
+  Decision choosePlan(String text, String policy) {
+    return choosePlan(planner, model, text, Policy.parse(policy), 0);
+  }
 
-  public Decision choosePlan(Planner nodePlanner, Model nodeModel, String text, Policy policy, long nowNanos) {
+  public Decision choosePlan(
+      Planner nodePlanner, Model nodeModel, String text, Policy policy, long nowNanos) {
     AnalysisContext context = new AnalysisContext(this, List.of(), ZoneOffset.UTC, List.of());
     PreparedQuery query =
         ((Statement.Query) analyzer.analyze(new StatementText(text), context)).query();
     EvaluationContext bound =
         query.bindParameters(List.of(), new EvaluationContext(List.of(), ZoneOffset.UTC, 0, null));
-    return nodePlanner.choosePlan(query.getTemplate(), bound.parameters(), nodeModel, HASHER, policy, nowNanos);
+    return nodePlanner.choosePlan(
+        query.getTemplate(), bound.parameters(), nodeModel, HASHER, policy, nowNanos);
   }
 
   /** Describes each statement by its tables and operators, in alphabetical order. */

@@ -5,10 +5,10 @@ import dev.shunter.model.TableStatistics.ColumnStatistics;
 
 /** The encoding of table statistics, in both observations and models. */
 final class TableStatisticsCodec {
-/** Format 2 marks with this duration a row count that was guessed after a timeout. */
-private static final long TIMED_OUT_COUNT_MILLIS = 600_000;
+  /** Format 2 marks with this duration a row count that was guessed after a timeout. */
+  private static final long TIMED_OUT_COUNT_MILLIS = 600_000;
 
-private static final float TIMED_OUT_LOG_DEVIATION = 2;
+  private static final float TIMED_OUT_LOG_DEVIATION = 2;
 
   private TableStatisticsCodec() {}
 
@@ -19,7 +19,9 @@ private static final float TIMED_OUT_LOG_DEVIATION = 2;
     output.writeCount(table.epochRowCount());
     output.writeCount(table.epochTime());
     output.writeCount(table.countMillis());
-if (output.getFormatVersion() >= 3) {output.writeFloat(table.logDeviation());}
+    if (output.getFormatVersion() >= 3) {
+      output.writeFloat(table.logDeviation());
+    }
     output.writeList(
         table.columns(),
         column -> {
@@ -38,14 +40,24 @@ if (output.getFormatVersion() >= 3) {output.writeFloat(table.logDeviation());}
   }
 
   static TableStatistics readTable(BinaryReader input) {
-String name = input.readText();
-long rowCount = input.readCount();
-int epoch = input.readSmallCount();
-long epochRowCount = input.readCount();
-long epochTime = input.readCount();
-long countMillis = input.readCount();
-float logDeviation = input.getFormatVersion() >= 3 ? input.readFloat() : countMillis < TIMED_OUT_COUNT_MILLIS ? 0 : TIMED_OUT_LOG_DEVIATION;
-return new TableStatistics(name, rowCount, logDeviation, epoch, epochRowCount, epochTime, countMillis,
+    String name = input.readText();
+    long rowCount = input.readCount();
+    int epoch = input.readSmallCount();
+    long epochRowCount = input.readCount();
+    long epochTime = input.readCount();
+    long countMillis = input.readCount();
+    float logDeviation =
+        input.getFormatVersion() >= 3
+            ? input.readFloat()
+            : countMillis < TIMED_OUT_COUNT_MILLIS ? 0 : TIMED_OUT_LOG_DEVIATION;
+    return new TableStatistics(
+        name,
+        rowCount,
+        logDeviation,
+        epoch,
+        epochRowCount,
+        epochTime,
+        countMillis,
         input.readList(
             () ->
                 new ColumnStatistics(

@@ -42,10 +42,13 @@ public final class CardinalityTrainer {
 
   /**
    * Adds a sample of the running query, which is certain for that query whatever the model has seen
-   * before. The error goes to the factors that are least certain a priori.
+   * before. The error goes to the factors that are least certain a priori, and that the query has
+   * not measured yet.
+   *
+   * @return the logarithm of the ratio of the row count to its estimate
    */
-  public void addOverridingSample(RowSample sample) {
-    updateFactors(sample, 0, true);
+  public double addOverridingSample(RowSample sample) {
+    return updateFactors(sample, 0, true);
   }
 
   /** Returns the variance of the logarithm of a row count before {@code sample} is added. */
@@ -61,20 +64,25 @@ public final class CardinalityTrainer {
     return NOISE_VARIANCE + 1 / (1.0 + sample.rowCount());
   }
 
-  private void updateFactors(RowSample sample, long costMillis, boolean isOverriding) {
+  private double updateFactors(RowSample sample, long costMillis, boolean isOverriding) {
     if (!sample.isValid()) {
-      return;
+      return 0;
     }
     List<Term> terms = sample.terms();
     Factor[] factors = new Factor[terms.size()];
     double logEstimate = sample.logPrior();
-    double totalVariance = getNoiseVariance(sample);
+    double totalVariance = isOverriding ? 0 : getNoiseVariance(sample);
     for (int index = 0; index < factors.length; index++) {
       Term term = terms.get(index);
       Factor known = getFactor(term);
+      boolean isMeasured = !sample.isLowerBound() && updates.containsKey(term.key());
       factors[index] =
           isOverriding
-              ? new Factor(known.mean(), term.priorVariance(), known.costMillis(), time)
+              ? new Factor(
+                  known.mean(),
+                  (float) (term.priorVariance() * (isMeasured ? VARIANCE_FLOOR_SHARE : 1)),
+                  known.costMillis(),
+                  time)
               : known;
       logEstimate += term.coefficient() * factors[index].mean();
       totalVariance += term.coefficient() * term.coefficient() * factors[index].variance();
@@ -82,16 +90,17 @@ public final class CardinalityTrainer {
     double logRowCount = Math.log(Math.max(0.5, sample.rowCount()));
     if (sample.isLowerBound()) {
       if (logRowCount <= logEstimate || sample.rowCount() == 0) {
-        return;
+        return 0;
       }
       logRowCount += Math.log(LOWER_BOUND_MULTIPLIER);
     } else if (sample.rowCount() == 0 && logEstimate < 0) {
-      return;
+      return 0;
     }
     double error = logRowCount - logEstimate;
     boolean isSignificant =
-        Math.abs(error) > SIGNIFICANT_LOG_ERROR
-            && Math.max(logRowCount, logEstimate) > SIGNIFICANT_LOG_ROW_COUNT;
+        isOverriding
+            || (Math.abs(error) > SIGNIFICANT_LOG_ERROR
+                && Math.max(logRowCount, logEstimate) > SIGNIFICANT_LOG_ROW_COUNT);
     for (int index = 0; index < factors.length; index++) {
       Term term = terms.get(index);
       Factor factor = factors[index];
@@ -110,6 +119,7 @@ public final class CardinalityTrainer {
           new Factor(
               (float) mean, (float) variance, Math.max(costMillis, factor.costMillis()), time));
     }
+    return error;
   }
 
   private Factor getFactor(Term term) {

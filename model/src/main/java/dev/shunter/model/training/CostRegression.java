@@ -1,6 +1,5 @@
 package dev.shunter.model.training;
 
-import java.util.stream.IntStream;
 import dev.shunter.model.Bounds;
 import dev.shunter.model.SiteCosts;
 import dev.shunter.model.WorkFeature;
@@ -9,6 +8,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.apache.commons.math3.linear.Array2DRowRealMatrix;
 import org.apache.commons.math3.linear.CholeskyDecomposition;
 import org.apache.commons.math3.linear.RealMatrix;
@@ -20,14 +20,14 @@ import org.apache.commons.math3.linear.RealMatrix;
  */
 final class CostRegression {
   private static final int MAXIMUM_STEP_COUNT = 12;
-private static final double CONVERGED_LOG_STEP = 0.05;
+  private static final double CONVERGED_LOG_STEP = 0.05;
   private static final int STRATUM_CAPACITY = 24;
   private static final double NOISE_VARIANCE = 0.25;
   private static final double OUTLIER_LOG_ERROR = 0.7;
   private static final double IMPLAUSIBLE_LOG_ERROR = 4 * SiteCosts.PRIOR_LOG_DEVIATION;
   private static final double MAXIMUM_LOG_STEP = 1;
   private static final double STALE_WEIGHT = 0.15;
-private static final RealMatrix PRIOR_PRECISION = invertMatrix(createPriorCovariance());
+  private static final RealMatrix PRIOR_PRECISION = invertMatrix(createPriorCovariance());
 
   private CostRegression() {}
 
@@ -35,10 +35,14 @@ private static final RealMatrix PRIOR_PRECISION = invertMatrix(createPriorCovari
     List<WorkSummary> recent = selectRecent(site, summaries);
     SiteCosts fitted = site;
     for (int step = 0; step < MAXIMUM_STEP_COUNT; step++) {
-float[] before = fitted.unitNanos();
+      float[] before = fitted.unitNanos();
       fitted = takeStep(fitted, recent);
-float[] after = fitted.unitNanos();
-if (IntStream.range(0, WorkFeature.COUNT).allMatch(index -> Math.abs(Math.log(after[index] / before[index])) < CONVERGED_LOG_STEP)) {break;}
+      float[] after = fitted.unitNanos();
+      if (IntStream.range(0, WorkFeature.COUNT)
+          .allMatch(
+              index -> Math.abs(Math.log(after[index] / before[index])) < CONVERGED_LOG_STEP)) {
+        break;
+      }
     }
     return fitted;
   }
@@ -74,7 +78,7 @@ if (IntStream.range(0, WorkFeature.COUNT).allMatch(index -> Math.abs(Math.log(af
     int size = WorkFeature.COUNT;
     double[][] precision = new double[size][size];
     double[] gradient = new double[size];
-addPrior(site, precision, gradient);
+    addPrior(site, precision, gradient);
     double[] shares = new double[size];
     for (WorkSummary summary : summaries) {
       double predictedNanos = site.predictNanos(summary.features());
@@ -89,7 +93,7 @@ addPrior(site, precision, gradient);
         }
       }
     }
-    RealMatrix covariance =invertMatrix(precision);
+    RealMatrix covariance = invertMatrix(precision);
     double[] logSteps = covariance.operate(gradient);
     float[] unitNanos = new float[size];
     float[] logDeviations = new float[size];
@@ -111,8 +115,11 @@ addPrior(site, precision, gradient);
     for (int row = 0; row < WorkFeature.COUNT; row++) {
       for (int column = 0; column < WorkFeature.COUNT; column++) {
         // Rounding leaves the inverse slightly asymmetric.
-precision[row][column] = PRIOR_PRECISION.getEntry(Math.max(row, column), Math.min(row, column));
-        gradient[row] += precision[row][column] * Math.log((double) priorNanos[column] / site.unitNanos()[column]);
+        precision[row][column] =
+            PRIOR_PRECISION.getEntry(Math.max(row, column), Math.min(row, column));
+        gradient[row] +=
+            precision[row][column]
+                * Math.log((double) priorNanos[column] / site.unitNanos()[column]);
       }
     }
   }
@@ -131,7 +138,9 @@ precision[row][column] = PRIOR_PRECISION.getEntry(Math.max(row, column), Math.mi
   }
 
   private static RealMatrix invertMatrix(double[][] matrix) {
-    return new CholeskyDecomposition(new Array2DRowRealMatrix(matrix, false)).getSolver().getInverse();
+    return new CholeskyDecomposition(new Array2DRowRealMatrix(matrix, false))
+        .getSolver()
+        .getInverse();
   }
 
   private static double getWeight(SiteCosts site, WorkSummary summary, double error) {

@@ -71,9 +71,9 @@ public final class Trainer {
     boolean isSameEpoch =
         known != null
             && known.columns().isEmpty() == columnSource.columns().isEmpty()
-&& known.isLowerBound() == probe.isLowerBound()
+            && known.isLowerBound() == probe.isLowerBound()
             && Math.abs(Math.log1p(probe.rowCount()) - Math.log1p(known.epochRowCount()))
-< Math.log(DRIFT_RATIO) + probe.logDeviation();
+                < Math.log(DRIFT_RATIO) + probe.logDeviation();
     TableStatistics epochSource = known != null && isSameEpoch ? known : probe;
     delta
         .tables()
@@ -81,7 +81,8 @@ public final class Trainer {
             key,
             new TableStatistics(
                 probe.name(),
-probe.rowCount(), probe.logDeviation(),
+                probe.rowCount(),
+                probe.logDeviation(),
                 (known == null ? 0 : known.epoch()) + (isSameEpoch ? 0 : 1),
                 epochSource.epochRowCount(),
                 Math.min(time, epochSource.epochTime()),

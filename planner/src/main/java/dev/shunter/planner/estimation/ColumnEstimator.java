@@ -76,7 +76,9 @@ public final class ColumnEstimator {
               : createCorrected(
                   Math.max(1, statistics.rowCount()),
                   Hashes.combine(key, statistics.epoch()),
-Math.min(UNKNOWN_DEVIATION, Math.hypot(PROBED_SIZE_DEVIATION, statistics.logDeviation())));
+                  Math.min(
+                      UNKNOWN_DEVIATION,
+                      Math.hypot(PROBED_SIZE_DEVIATION, statistics.logDeviation())));
         });
   }
 
@@ -194,7 +196,11 @@ Math.min(UNKNOWN_DEVIATION, Math.hypot(PROBED_SIZE_DEVIATION, statistics.logDevi
       return filteredDistinctCounts.getOrDefault(column, getFacts(column).distinctCount());
     }
     Quantity largest = Quantity.ONE;
-    for (Expression child : expression instanceof Case searched && searched.results().stream().anyMatch(Constants::hasColumns) ? searched.results() : Expressions.getChildren(expression)) {
+    for (Expression child :
+        expression instanceof Case searched
+                && searched.results().stream().anyMatch(Constants::hasColumns)
+            ? searched.results()
+            : Expressions.getChildren(expression)) {
       largest = Quantity.getMaximum(largest, getDistinctCount(child));
     }
     double bound =

@@ -80,7 +80,11 @@ public final class RowEstimator {
   public void assignSelectivity(Filter filter, double selectivity) {
     estimateRows(filter.input());
     Restriction estimated = listPlainRestrictions(filter.predicate()).getFirst();
-    restrictions.put(filter.predicate(), List.of(new Restriction(estimated.operand(), Quantity.createConstant(selectivity), estimated.shape())));
+    restrictions.put(
+        filter.predicate(),
+        List.of(
+            new Restriction(
+                estimated.operand(), Quantity.createConstant(selectivity), estimated.shape())));
   }
 
   public void addKeys(int parameterIndex, @Nullable Quantity count, Expression source) {

@@ -120,10 +120,15 @@ final class SelectivityEstimator {
           when operator == ComparisonOperator.EQUAL && !isAll && isConstant(array) ->
           estimateMembership(value, array, shape);
       case Comparison(var operator, var left, var right)
-          when operator == ComparisonOperator.NOT_EQUAL && isConstant(right) && findSampledOrigin(left) instanceof ColumnOrigin origin ->
+          when operator == ComparisonOperator.NOT_EQUAL
+              && isConstant(right)
+              && findSampledOrigin(left) instanceof ColumnOrigin origin ->
           estimateExclusion(origin, right, shape);
       case ArrayComparison(var operator, boolean isAll, var value, var array)
-          when operator == ComparisonOperator.NOT_EQUAL && isAll && isConstant(array) && findSampledOrigin(value) instanceof ColumnOrigin origin ->
+          when operator == ComparisonOperator.NOT_EQUAL
+              && isAll
+              && isConstant(array)
+              && findSampledOrigin(value) instanceof ColumnOrigin origin ->
           estimateExclusion(origin, array, shape);
       case ColumnReference flag -> estimateMembership(flag, Literal.TRUE, shape);
       case Not(ColumnReference flag) -> estimateMembership(flag, Literal.FALSE, shape);
@@ -141,7 +146,12 @@ final class SelectivityEstimator {
   }
 
   private Restriction estimateExclusion(ColumnOrigin origin, Expression values, long shape) {
-    return new Restriction(null, limitToOne(Quantity.createValueDependent(valuation, new ValueProfile.Exclusion(shape, origin, values))), shape);
+    return new Restriction(
+        null,
+        limitToOne(
+            Quantity.createValueDependent(
+                valuation, new ValueProfile.Exclusion(shape, origin, values))),
+        shape);
   }
 
   private @Nullable ColumnOrigin findSampledOrigin(Expression operand) {

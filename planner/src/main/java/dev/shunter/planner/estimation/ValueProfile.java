@@ -86,9 +86,15 @@ sealed interface ValueProfile {
       if (constant == null || statistics == null) {
         return new Effect(0, null);
       }
-      double excludedCount = Math.exp(new Membership(key, origin, values).examineValues(valuation).logPrior());
-      double fraction = 1 - statistics.nullFraction() - excludedCount / Math.max(1, statistics.distinctCount());
-      return Effect.create(Math.log(Math.max(fraction, UNSEEN_FRACTION)), key, valuation.hasher().hashValue(constant), EQUALITY_VARIANCE);
+      double excludedCount =
+          Math.exp(new Membership(key, origin, values).examineValues(valuation).logPrior());
+      double fraction =
+          1 - statistics.nullFraction() - excludedCount / Math.max(1, statistics.distinctCount());
+      return Effect.create(
+          Math.log(Math.max(fraction, UNSEEN_FRACTION)),
+          key,
+          valuation.hasher().hashValue(constant),
+          EQUALITY_VARIANCE);
     }
   }
 
@@ -105,7 +111,8 @@ sealed interface ValueProfile {
     private static final double DEFAULT_FRACTION = 0.2;
 
     /**
-     * The guess for a computed value, such as a HAVING clause tests. It errs low, since too many keys are noticed before they are sent.
+     * The guess for a computed value, such as a HAVING clause tests. It errs low, since too many
+     * keys are noticed before they are sent.
      */
     private static final double COMPUTED_FRACTION = 0.04;
 

@@ -38,7 +38,7 @@ public final class WorkCounter {
   private static final double NESTED_LOOP_WEIGHT = 0.2;
   private static final double CENTRAL_OPERATOR_WEIGHT = 0.5;
   private static final double PROBE_WEIGHT = 4;
-private static final double HASH_LOOKUP_WEIGHT = 0.5;
+  private static final double HASH_LOOKUP_WEIGHT = 0.5;
   private static final double TOP_ROWS_WEIGHT = 0.3;
 
   /**
@@ -59,7 +59,7 @@ private static final double HASH_LOOKUP_WEIGHT = 0.5;
   private final List<ScanAccess> scans = new ArrayList<>();
   private long accessShape;
   private int operatorCount;
-private int indexJoinCount;
+  private int indexJoinCount;
 
   public WorkCounter(RowEstimator estimator) {
     this.estimator = estimator;
@@ -299,7 +299,7 @@ private int indexJoinCount;
     }
     Quantity rows = size.multiply(share).multiply(readShare);
     if (probedShare.getLogValue() < share.getLogValue() - 2) {
-indexJoinCount++;
+      indexJoinCount++;
       addIndexedRows(size.multiply(probedShare), 1);
       add(WorkFeature.JOIN_SCANNED_ROW, rows, 1);
       return size.multiply(probedShare);

@@ -46,12 +46,12 @@ public final class ColumnSample {
   private final Map<Long, Long> occurrences = new HashMap<>();
   private final DoubleSummaryStatistics range = new DoubleSummaryStatistics();
   private final List<Double> numbers = new ArrayList<>();
-private final boolean isSpread;
+  private final boolean isSpread;
   private int nullCount;
 
-/** {@code isSpread} means that the runs reach from the table's first rows to its last. */
+  /** {@code isSpread} means that the runs reach from the table's first rows to its last. */
   public ColumnSample(ColumnOrigin origin, ValueHasher hasher, boolean isSpread) {
-this.isSpread = isSpread;
+    this.isSpread = isSpread;
     this.origin = origin;
     this.hasher = hasher;
   }
@@ -92,26 +92,26 @@ this.isSpread = isSpread;
   public ColumnStatistics buildStatistics(long tableRowCount) {
     double sampleRowCount = Math.max(1, hashes.size() + nullCount);
     double scale = Math.max(1, tableRowCount / sampleRowCount);
-boolean hasLocalValues = scale > 1 && repeatsOnlyNearby();
-// Values that each span several runs, such as partition keys, leave few others unseen.
-boolean isExtrapolated = hasLocalValues && !(isSpread && occurrences.size() < Connector.SAMPLE_RUN_COUNT);
+    boolean hasLocalValues = scale > 1 && repeatsOnlyNearby();
+    // Values that each span several runs, such as partition keys, leave few others unseen.
+    boolean isExtrapolated =
+        hasLocalValues && !(isSpread && occurrences.size() < Connector.SAMPLE_RUN_COUNT);
     List<Map.Entry<Long, Long>> frequent =
         occurrences.entrySet().stream()
-                .filter(
-                    entry ->
-                        !isExtrapolated
-                            && entry.getValue() * (scale > 1 ? 1 : 4)
-                                >= MINIMUM_FREQUENT_OCCURRENCES)
-                .sorted(Map.Entry.<Long, Long>comparingByValue().reversed())
-                .limit(MAXIMUM_FREQUENT_COUNT)
-                .sorted(Map.Entry.comparingByKey())
-                .toList();
+            .filter(
+                entry ->
+                    !isExtrapolated
+                        && entry.getValue() * (scale > 1 ? 1 : 4) >= MINIMUM_FREQUENT_OCCURRENCES)
+            .sorted(Map.Entry.<Long, Long>comparingByValue().reversed())
+            .limit(MAXIMUM_FREQUENT_COUNT)
+            .sorted(Map.Entry.comparingByKey())
+            .toList();
     float[] fractions = new float[frequent.size()];
     for (int index = 0; index < fractions.length; index++) {
-      fractions[index] =
-          (float) (frequent.get(index).getValue() / sampleRowCount);
+      fractions[index] = (float) (frequent.get(index).getValue() / sampleRowCount);
     }
-double distinctCount = isExtrapolated ? occurrences.size() * scale : estimateDistinctCount(scale);
+    double distinctCount =
+        isExtrapolated ? occurrences.size() * scale : estimateDistinctCount(scale);
     double[] values = numbers.stream().mapToDouble(Double::doubleValue).toArray();
     boolean isRangeGuessed = isOrdinal() && !isSpread && scale > 1 && isRising(values);
     double maximum = range.getMax();
@@ -120,13 +120,12 @@ double distinctCount = isExtrapolated ? occurrences.size() * scale : estimateDis
       maximum = Math.max(maximum, span.low() + (span.high() - span.low()) * scale);
     }
     // One value in the first rows says nothing about the others, least of all for a date.
-    boolean hasRange =
-        range.getCount() > 0 && (isSpread || scale == 1 || occurrences.size() > 1);
+    boolean hasRange = range.getCount() > 0 && (isSpread || scale == 1 || occurrences.size() > 1);
     if (hasRange && origin.getColumn().type().kind().getStorage() == TypeKind.Storage.LONG) {
       distinctCount = Math.min(distinctCount, maximum - range.getMin() + 1);
     }
     boolean isGradual = scale > 1 && changesGradually(values);
-boolean isClustered = isOrdinal() ? isGradual || isRangeGuessed : hasLocalValues;
+    boolean isClustered = isOrdinal() ? isGradual || isRangeGuessed : hasLocalValues;
     boolean hasHistogram =
         !isClustered
             && !isGradual
@@ -160,9 +159,7 @@ boolean isClustered = isOrdinal() ? isGradual || isRangeGuessed : hasLocalValues
     return fractions;
   }
 
-  /**
-   * Tests whether adjacent values are far closer than arbitrary ones. 
-   */
+  /** Tests whether adjacent values are far closer than arbitrary ones. */
   private static boolean changesGradually(double[] values) {
     if (values.length < MINIMUM_SPAN_COUNT) {
       return false;

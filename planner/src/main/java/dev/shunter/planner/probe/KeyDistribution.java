@@ -1,15 +1,15 @@
 package dev.shunter.planner.probe;
 
+import com.google.common.math.LongMath;
+import com.google.common.primitives.UnsignedLong;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.SortedSet;
-import java.util.function.ToDoubleFunction;
 import java.util.TreeSet;
-import com.google.common.math.LongMath;
-import com.google.common.primitives.UnsignedLong;
+import java.util.function.ToDoubleFunction;
 
 /**
  * The rows along an indexed integer or time, interpolated between a bounded number of short runs of
@@ -21,7 +21,9 @@ public final class KeyDistribution {
   private static final int MINIMUM_SPLIT_COUNT = 2;
   private static final int MAXIMUM_SPLIT_COUNT = 12;
 
-  /** No interval is split once the highest possible row count is within this ratio of the lowest. */
+  /**
+   * No interval is split once the highest possible row count is within this ratio of the lowest.
+   */
   private static final double SUFFICIENT_RATIO = 1.3;
 
   /** Reads an index. */
@@ -55,7 +57,7 @@ public final class KeyDistribution {
   /** Whether one key has more rows than a run. */
   private boolean isSaturated;
 
-private double latestDensity = 1;
+  private double latestDensity = 1;
 
   /** Measures the keys from {@code minimum} to {@code maximum}, which are the ends of the index. */
   public KeyDistribution(KeyReader reader, long minimum, long maximum) {
@@ -68,7 +70,8 @@ private double latestDensity = 1;
       List<Interval> unread = listUnreadIntervals();
       if (unread.isEmpty()
           || (splitCount >= MINIMUM_SPLIT_COUNT
-              && sumRows(Interval::maximumCount) < SUFFICIENT_RATIO * sumRows(Interval::minimumCount))) {
+              && sumRows(Interval::maximumCount)
+                  < SUFFICIENT_RATIO * sumRows(Interval::minimumCount))) {
         return;
       }
       splitInterval(Collections.max(unread, Comparator.comparingDouble(Interval::getUncertainty)));
@@ -108,8 +111,15 @@ private double latestDensity = 1;
     // An engine without an ordered index sorts the whole range, so a narrow one is tried first.
     long width = (long) (2 * RUN_LENGTH / latestDensity);
     long farEnd = isDescending ? low : high;
-    long end = Math.clamp(isDescending ? LongMath.saturatedSubtract(high, width) : LongMath.saturatedAdd(low, width), low, high);
-    long[] keys = reader.readKeys(isDescending ? end : low, isDescending ? high : end, isDescending);
+    long end =
+        Math.clamp(
+            isDescending
+                ? LongMath.saturatedSubtract(high, width)
+                : LongMath.saturatedAdd(low, width),
+            low,
+            high);
+    long[] keys =
+        reader.readKeys(isDescending ? end : low, isDescending ? high : end, isDescending);
     if (keys.length < RUN_LENGTH / 2 && end != farEnd) {
       end = farEnd;
       keys = reader.readKeys(low, high, isDescending);
@@ -121,10 +131,14 @@ private double latestDensity = 1;
       keys = keys[0] == last ? keys : Arrays.stream(keys).filter(key -> key != last).toArray();
       end = keys[0] == last ? last : last + (isDescending ? 1 : -1);
     }
-    double peakDensity = keys.length == 0 ? 0 : keys.length / getWidth(Math.min(keys[0], end), Math.max(keys[0], end));
-    Run run = new Run(isDescending ? end : low, isDescending ? high : end, keys.length, peakDensity);
+    double peakDensity =
+        keys.length == 0
+            ? 0
+            : keys.length / getWidth(Math.min(keys[0], end), Math.max(keys[0], end));
+    Run run =
+        new Run(isDescending ? end : low, isDescending ? high : end, keys.length, peakDensity);
     runs.add(run);
-latestDensity = keys.length == 0 ? latestDensity : peakDensity;
+    latestDensity = keys.length == 0 ? latestDensity : peakDensity;
     return run;
   }
 

@@ -1,31 +1,32 @@
 package dev.shunter.planner.probe;
 
-import dev.shunter.core.expression.Expression;
-import dev.shunter.core.plan.PlanNode.Aggregate;
-import java.util.ArrayList;
+import static dev.shunter.planner.graph.PartialAggregation.createCall;
+
+import dev.shunter.core.catalog.Table;
+import dev.shunter.core.catalog.TableColumn;
 import dev.shunter.core.expression.Column;
-import dev.shunter.planner.estimation.ColumnOrigin;
+import dev.shunter.core.expression.ComparisonOperator;
+import dev.shunter.core.expression.Expression;
 import dev.shunter.core.expression.Expression.ColumnReference;
 import dev.shunter.core.expression.Expression.Comparison;
-import dev.shunter.core.expression.ComparisonOperator;
-import dev.shunter.core.expression.Expressions;
-import dev.shunter.core.plan.PlanNode.Filter;
-import java.util.stream.IntStream;
 import dev.shunter.core.expression.Expression.IsNull;
-import dev.shunter.core.plan.PlanNode.Limit;
-import java.util.List;
 import dev.shunter.core.expression.Expression.Literal;
 import dev.shunter.core.expression.Expression.Not;
 import dev.shunter.core.expression.Expression.Parameter;
+import dev.shunter.core.expression.Expressions;
 import dev.shunter.core.plan.PlanNode;
+import dev.shunter.core.plan.PlanNode.Aggregate;
+import dev.shunter.core.plan.PlanNode.Filter;
+import dev.shunter.core.plan.PlanNode.Limit;
 import dev.shunter.core.plan.PlanNode.Scan;
 import dev.shunter.core.plan.PlanNode.Sort;
 import dev.shunter.core.plan.SortKey;
-import java.util.stream.Stream;
-import dev.shunter.core.catalog.Table;
-import dev.shunter.core.catalog.TableColumn;
 import dev.shunter.core.type.Type;
-import static dev.shunter.planner.graph.PartialAggregation.createCall;
+import dev.shunter.planner.estimation.ColumnOrigin;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * The operators from which probes build their statements. A key range takes its bounds from
@@ -71,12 +72,18 @@ public final class ProbeQueries {
   }
 
   public static Filter filterRange(Scan scan, Column key) {
-    return new Filter(scan, Expressions.combineConjuncts(List.of(createBound(key, true, 0), createBound(key, false, 1))));
+    return new Filter(
+        scan,
+        Expressions.combineConjuncts(
+            List.of(createBound(key, true, 0), createBound(key, false, 1))));
   }
 
   /** Creates an inclusive bound. */
   public static Expression createBound(Column key, boolean isLower, int parameterIndex) {
-    return new Comparison(isLower ? ComparisonOperator.GREATER_OR_EQUAL : ComparisonOperator.LESS_OR_EQUAL, new ColumnReference(key), new Parameter(parameterIndex, key.type().withoutModifiers()));
+    return new Comparison(
+        isLower ? ComparisonOperator.GREATER_OR_EQUAL : ComparisonOperator.LESS_OR_EQUAL,
+        new ColumnReference(key),
+        new Parameter(parameterIndex, key.type().withoutModifiers()));
   }
 
   /** Removes the rows in which the scan's first column is null. */

@@ -38,7 +38,9 @@ final class Pushdowns {
     this.restrictions = restrictions;
   }
 
-boolean allowsConcurrentStatements(String backend) {return connectors.apply(backend).allowsConcurrentStatements();}
+  boolean allowsConcurrentStatements(String backend) {
+    return connectors.apply(backend).allowsConcurrentStatements();
+  }
 
   Restrictions getRestrictions() {
     return restrictions;

@@ -56,7 +56,7 @@ final class StatementBuilder {
   /** An early grouping that keeps more of its rows than this gains less than its cost can err. */
   private static final double LARGEST_USEFUL_GROUP_SHARE = 0.6;
 
-private static final double MINIMUM_SEND_PROBABILITY = 0.2;
+  private static final double MINIMUM_SEND_PROBABILITY = 0.2;
 
   private final SearchContext context;
   private final Block block;
@@ -385,7 +385,8 @@ private static final double MINIMUM_SEND_PROBABILITY = 0.2;
     if (!context.pushdowns.allowsConcurrentStatements(backend)) {
       for (SearchState state = draft.parent; state != null; state = state.parent()) {
         for (PlanAnnotation annotation : state.annotations()) {
-          if (annotation instanceof PlanAnnotation.Statement earlier && earlier.remote().backend().equals(backend)) {
+          if (annotation instanceof PlanAnnotation.Statement earlier
+              && earlier.remote().backend().equals(backend)) {
             nanos += earlier.nanos();
           }
         }

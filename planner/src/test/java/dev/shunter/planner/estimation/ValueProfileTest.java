@@ -2,13 +2,13 @@ package dev.shunter.planner.estimation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.shunter.core.vector.VectorBuilder;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.catalog.TableColumn;
 import dev.shunter.core.expression.Expression;
 import dev.shunter.core.expression.Expression.Parameter;
 import dev.shunter.core.type.Type;
 import dev.shunter.core.type.TypeKind;
+import dev.shunter.core.vector.VectorBuilder;
 import dev.shunter.model.Hashes;
 import dev.shunter.model.Model;
 import dev.shunter.model.ModelDelta;
@@ -70,8 +70,10 @@ class ValueProfileTest {
 
   private static Model createModel(double minimum, double maximum) {
     ColumnSample sample = new ColumnSample(ORIGIN, HASHER, true);
-VectorBuilder values = new VectorBuilder(Type.DOUBLE, 2);
-values.appendDouble(minimum);values.appendDouble(maximum);sample.addValues(values.build(), 2);
+    VectorBuilder values = new VectorBuilder(Type.DOUBLE, 2);
+    values.appendDouble(minimum);
+    values.appendDouble(maximum);
+    sample.addValues(values.build(), 2);
     ModelDelta delta = ModelDelta.createEmpty();
     delta
         .tables()

@@ -20,7 +20,8 @@ class ColumnSampleTest {
   private static final long TABLE_ROW_COUNT = 1_000_000;
   private static final ValueHasher HASHER = new ValueHasher(new byte[16]);
 
-  private static ColumnSample createSample(Type type, boolean isSpread, IntFunction<Object> values) {
+  private static ColumnSample createSample(
+      Type type, boolean isSpread, IntFunction<Object> values) {
     Table table =
         new Table(
             "b",
@@ -38,7 +39,8 @@ class ColumnSampleTest {
 
   @Test
   void risingColumnIsClusteredDespiteStrayValues() {
-    ColumnSample sample = createSample(Type.BIGINT, false, row -> row % 500 == 0 ? TABLE_ROW_COUNT : row);
+    ColumnSample sample =
+        createSample(Type.BIGINT, false, row -> row % 500 == 0 ? TABLE_ROW_COUNT : row);
     assertThat(sample.buildStatistics(TABLE_ROW_COUNT).isClustered()).isTrue();
   }
 

@@ -14,9 +14,7 @@ import dev.shunter.executor.Execution;
 import dev.shunter.executor.ExecutionStatistics;
 import dev.shunter.executor.FragmentControl;
 import dev.shunter.executor.FragmentStatistics;
-import dev.shunter.model.Factor;
 import dev.shunter.model.RowSample;
-import dev.shunter.model.training.CardinalityTrainer;
 import dev.shunter.planner.PlanningSubject;
 import dev.shunter.planner.Policy;
 import dev.shunter.planner.search.PhysicalPlan;
@@ -25,17 +23,20 @@ import dev.shunter.planner.search.PlanAnnotation.Statement;
 import dev.shunter.planner.search.PushdownLevel;
 import dev.shunter.planner.search.Restrictions;
 import dev.shunter.planner.search.StallSet;
+import dev.shunter.planner.staging.MeasuredRows;
+import dev.shunter.server.query.execution.StagedExecution.Start;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs one plan to a complete result, changing the plan if it meets far more rows than expected,
- * loses its snapshot, or is rejected by a backend. Used once, by one thread.
+ * Runs one plan to a complete result, changing the plan if it meets far more or fewer rows than
+ * expected, loses its snapshot, or is rejected by a backend. Used once, by one thread.
  */
 public final class Attempt {
   private static final int MAXIMUM_ADAPTATION_COUNT = 6;
@@ -46,24 +47,17 @@ public final class Attempt {
   public enum Kind {
     QUERY,
     /** Never changes its plan. It queues and shares statements as the incumbent does. */
-    EXPERIMENT,
-    /** Never changes its plan, retries or waits for a connection. */
-    PROBE
+    EXPERIMENT
   }
 
   /**
    * The limits of an attempt.
    *
-   * @param rowCap the most rows that one statement of an experiment or a probe may move
-   * @param user whose share of the queues it takes; challengers and probes share the empty name
+   * @param rowCap the most rows that one statement of an experiment may move
+   * @param user whose share of the queues it takes; challengers share the empty name
    */
   public record Limits(
-      long deadlineNanos, CancellationToken cancellation, long rowCap, Kind kind, String user) {
-    /** Creates the limits of a probe. */
-    public Limits(long deadlineNanos, CancellationToken cancellation, long rowCap) {
-      this(deadlineNanos, cancellation, rowCap, Kind.PROBE, "");
-    }
-  }
+      long deadlineNanos, CancellationToken cancellation, long rowCap, Kind kind, String user) {}
 
   private record RunningPlan(PhysicalPlan plan, Execution execution) {}
 
@@ -73,9 +67,9 @@ public final class Attempt {
   private final Policy policy;
   private final Limits limits;
   private final RunTrace trace;
-  private final Map<Long, Factor> learnedFactors = new HashMap<>();
   private final Map<String, RetainedSnapshot> retainedSnapshots = new HashMap<>();
   private PhysicalPlan plan;
+  private MeasuredRows measured;
   private volatile @Nullable RunningPlan running;
   private Restrictions restrictions = Restrictions.NONE;
   private int adaptationCount;
@@ -95,6 +89,7 @@ public final class Attempt {
     this.policy = policy;
     this.limits = limits;
     trace = new RunTrace(plan);
+    measured = new MeasuredRows(subject, 0);
   }
 
   public RunTrace getTrace() {
@@ -124,6 +119,11 @@ public final class Attempt {
   }
 
   public BatchSource run() {
+    if (isStaged()) {
+      Start start = createStages().countInputs(new Start(plan, measured), restrictions);
+      plan = start.plan();
+      measured = start.measured();
+    }
     while (true) {
       try {
         BatchSource rows = runWithSnapshots();
@@ -184,6 +184,10 @@ public final class Attempt {
     long startNanos = System.nanoTime();
     BatchSource rows = null;
     List<RowSample> samples;
+    CountDownLatch monitorEnd =
+        isStaged()
+            ? createStages().monitorRun(new Start(plan, measured), restrictions, execution)
+            : null;
     try {
       rows = execution.run(compiled.executable(), fragmentId -> getControl(compiled, fragmentId));
     } catch (CapExceededException exceeded) {
@@ -191,6 +195,9 @@ public final class Attempt {
         throw exceeded;
       }
     } finally {
+      if (monitorEnd != null) {
+        monitorEnd.countDown();
+      }
       ExecutionStatistics statistics = execution.getStatistics();
       samples =
           trace.addRun(
@@ -198,10 +205,7 @@ public final class Attempt {
     }
     if (rows == null) {
       adaptationCount++;
-      CardinalityTrainer trainer =
-          new CardinalityTrainer(
-              subject.valuation().model(), learnedFactors, System.currentTimeMillis());
-      samples.forEach(trainer::addOverridingSample);
+      measured = measured.addSamples(samples);
       replan();
     }
     return rows;
@@ -212,8 +216,7 @@ public final class Attempt {
     if (isPlanFixed()) {
       return FragmentControls.replaceCaps(control, limits.rowCap());
     }
-    boolean isAdaptive = policy.kind() == Policy.Kind.LEARNED || policy.kind() == Policy.Kind.PRIOR;
-    if (!isAdaptive || adaptationCount >= MAXIMUM_ADAPTATION_COUNT) {
+    if (!isAdaptive()) {
       return FragmentControls.replaceCaps(control, FragmentControl.NO_CAP);
     }
     boolean isFirstRun = subject.valuation().model().histories().find(subject.classKey()) == null;
@@ -223,9 +226,7 @@ public final class Attempt {
   }
 
   private void prepareSnapshotRetry(SnapshotChangedException change) {
-    if (!change.isRetryable()
-        || limits.kind() == Kind.PROBE
-        || ++snapshotRetryCount > MAXIMUM_SNAPSHOT_RETRY_COUNT) {
+    if (!change.isRetryable() || ++snapshotRetryCount > MAXIMUM_SNAPSHOT_RETRY_COUNT) {
       throw change;
     }
     if (change.getRetainedSnapshot() instanceof RetainedSnapshot snapshot) {
@@ -246,10 +247,7 @@ public final class Attempt {
 
   private void replan() {
     retainedSnapshots.clear();
-    plan =
-        subject
-            .withValuation(subject.valuation().withOverrides(learnedFactors))
-            .replan(policy, restrictions);
+    plan = measured.subject().replan(policy, restrictions);
   }
 
   /** The cut input decides the result only if it was not really cut, or the result is full. */
@@ -280,6 +278,22 @@ public final class Attempt {
     }
     parameters.set(index, value);
     return context.withParameters(parameters);
+  }
+
+  private boolean isAdaptive() {
+    return !isPlanFixed()
+        && (policy.kind() == Policy.Kind.LEARNED || policy.kind() == Policy.Kind.PRIOR)
+        && adaptationCount < MAXIMUM_ADAPTATION_COUNT;
+  }
+
+  private boolean isStaged() {
+    return StagedExecution.isWorthStaging(plan)
+        && isAdaptive()
+        && !runner.compilePlan(plan).isVolatile();
+  }
+
+  private StagedExecution createStages() {
+    return new StagedExecution(runner, context, limits, trace);
   }
 
   private boolean isPlanFixed() {

@@ -65,7 +65,7 @@ public final class PlanRunner {
             limits.deadlineNanos(),
             limits.cancellation(),
             resultByteLimit,
-            limits.kind() == Attempt.Kind.PROBE,
+            false,
             retainedSnapshots,
             limits.user()));
   }

@@ -64,7 +64,7 @@ public final class RunTrace {
       boolean isComplete) {
     SampleCollector collector = new SampleCollector(plan, statistics, valuation);
     List<RowSample> newRowSamples = collector.collectRowSamples();
-    SampleCollector.addBounded(rowSamples, newRowSamples);
+    addRowSamples(newRowSamples);
     SampleCollector.addBounded(workSamples, collector.collectWorkSamples(isComplete));
     long runWorkNanos = statistics.busyNanos();
     long busyNanos = runWorkNanos;
@@ -93,6 +93,14 @@ public final class RunTrace {
     elapsedNanos += activeNanos;
     workNanos += runWorkNanos;
     return newRowSamples;
+  }
+
+  void addRowSamples(List<RowSample> samples) {
+    SampleCollector.addBounded(rowSamples, samples);
+  }
+
+  void addUsages(RunTrace other) {
+    other.usages.forEach((backend, usage) -> usages.merge(backend, usage, Usage::add));
   }
 
   /** Returns the time for which the last runs of {@code traces} occupied each backend. */

@@ -1,14 +1,14 @@
 package dev.shunter.server.query.execution;
 
 import dev.shunter.core.plan.PlanNode;
-import dev.shunter.core.plan.Plans;
-import dev.shunter.model.TableStatistics;
-import dev.shunter.model.WorkFeature;
 import dev.shunter.core.plan.PlanNode.KeySet;
+import dev.shunter.core.plan.Plans;
 import dev.shunter.executor.ExecutionStatistics;
 import dev.shunter.executor.FragmentStatistics;
 import dev.shunter.executor.NodeStatistics;
 import dev.shunter.model.RowSample;
+import dev.shunter.model.TableStatistics;
+import dev.shunter.model.WorkFeature;
 import dev.shunter.model.WorkSample;
 import dev.shunter.planner.estimation.Gauge;
 import dev.shunter.planner.estimation.Valuation;
@@ -65,8 +65,10 @@ final class SampleCollector {
       if (fragment != null && fragment.statementCount() > 0) {
         long nanos = fragment.backendNanos() / getRepetitions(statement, fragment);
         WorkSample sample = statement.work().createSample(valuation, nanos, !fragment.isComplete());
-boolean isGuessed = sample.features()[WorkFeature.SCANNED_ROW.ordinal()] > 0 && hasUnknownTableSize(statement.remote().fragment());
-samples.add(isGuessed ? sample.excludeFromRegression() : sample);
+        boolean isGuessed =
+            sample.features()[WorkFeature.SCANNED_ROW.ordinal()] > 0
+                && hasUnknownTableSize(statement.remote().fragment());
+        samples.add(isGuessed ? sample.excludeFromRegression() : sample);
       }
     }
     if (isComplete) {
@@ -85,8 +87,12 @@ samples.add(isGuessed ? sample.excludeFromRegression() : sample);
     return counts;
   }
 
-private boolean hasUnknownTableSize(PlanNode node) {
-return node instanceof PlanNode.Scan scan ? !(valuation.findStatistics(scan.table()) instanceof TableStatistics table) || table.isLowerBound() : Plans.getChildren(node).stream().anyMatch(this::hasUnknownTableSize);}
+  private boolean hasUnknownTableSize(PlanNode node) {
+    return node instanceof PlanNode.Scan scan
+        ? !(valuation.findStatistics(scan.table()) instanceof TableStatistics table)
+            || table.isLowerBound()
+        : Plans.getChildren(node).stream().anyMatch(this::hasUnknownTableSize);
+  }
 
   private @Nullable Reading readGauge(Gauge gauge) {
     return switch (gauge) {

@@ -1,55 +1,54 @@
 package dev.shunter.server.query.probe;
 
-import dev.shunter.core.expression.Expression.ArrayComparison;
-import java.util.ArrayList;
-import java.util.Arrays;
-import dev.shunter.core.expression.Column;
-import dev.shunter.planner.estimation.ColumnOrigin;
-import dev.shunter.core.expression.Expression.ColumnReference;
-import dev.shunter.model.TableStatistics.ColumnStatistics;
-import java.util.Comparator;
-import dev.shunter.core.expression.Expression.Comparison;
-import dev.shunter.core.expression.ComparisonOperator;
-import dev.shunter.core.plan.PlanNode.Filter;
-import java.util.HashMap;
-import dev.shunter.model.Hashes;
-import java.util.function.IntFunction;
-import java.util.stream.IntStream;
-import java.util.function.IntToLongFunction;
-import dev.shunter.core.expression.Expression.IsNull;
-import dev.shunter.core.plan.PlanNode.Join;
-import dev.shunter.core.plan.JoinKind;
-import java.util.List;
-import java.util.Map;
-import dev.shunter.model.Model;
-import dev.shunter.model.ModelDelta;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import dev.shunter.core.expression.Expression.Parameter;
-import dev.shunter.core.plan.PlanNode;
-import dev.shunter.core.connector.PreparedFragment;
-import dev.shunter.planner.probe.ProbeQueries;
-import dev.shunter.core.connector.PushdownRejectedException;
-import dev.shunter.planner.estimation.Quantity;
-import dev.shunter.planner.estimation.RowEstimator;
-import dev.shunter.core.plan.PlanNode.Scan;
-import dev.shunter.core.plan.PlanNode.SentTable;
-import java.util.stream.Stream;
-import dev.shunter.core.catalog.Table;
-import dev.shunter.model.TableStatistics;
-import java.util.concurrent.TimeUnit;
-import java.util.function.ToLongFunction;
-import dev.shunter.core.type.Type;
-import java.util.function.UnaryOperator;
-import dev.shunter.planner.estimation.Valuation;
-import dev.shunter.planner.estimation.ValueHasher;
-import dev.shunter.planner.estimation.WorkCounter;
-import dev.shunter.model.WorkSample;
 import static dev.shunter.planner.probe.ProbeQueries.countRows;
 import static dev.shunter.planner.probe.ProbeQueries.createScan;
 import static dev.shunter.planner.probe.ProbeQueries.filterRange;
 import static dev.shunter.planner.probe.ProbeQueries.limitRows;
 import static dev.shunter.planner.probe.ProbeQueries.sortRows;
+
+import dev.shunter.core.catalog.Table;
+import dev.shunter.core.connector.PreparedFragment;
+import dev.shunter.core.connector.PushdownRejectedException;
+import dev.shunter.core.expression.Column;
+import dev.shunter.core.expression.ComparisonOperator;
+import dev.shunter.core.expression.Expression.ArrayComparison;
+import dev.shunter.core.expression.Expression.ColumnReference;
+import dev.shunter.core.expression.Expression.Comparison;
+import dev.shunter.core.expression.Expression.Parameter;
+import dev.shunter.core.plan.JoinKind;
+import dev.shunter.core.plan.PlanNode;
+import dev.shunter.core.plan.PlanNode.Filter;
+import dev.shunter.core.plan.PlanNode.Join;
+import dev.shunter.core.plan.PlanNode.Scan;
+import dev.shunter.core.plan.PlanNode.SentTable;
+import dev.shunter.core.type.Type;
+import dev.shunter.model.Hashes;
+import dev.shunter.model.Model;
+import dev.shunter.model.ModelDelta;
+import dev.shunter.model.TableStatistics;
+import dev.shunter.model.TableStatistics.ColumnStatistics;
+import dev.shunter.model.WorkSample;
+import dev.shunter.planner.estimation.ColumnOrigin;
+import dev.shunter.planner.estimation.Quantity;
+import dev.shunter.planner.estimation.RowEstimator;
+import dev.shunter.planner.estimation.Valuation;
+import dev.shunter.planner.estimation.ValueHasher;
+import dev.shunter.planner.estimation.WorkCounter;
+import dev.shunter.planner.probe.ProbeQueries;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import java.util.function.IntToLongFunction;
+import java.util.function.ToLongFunction;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Times each operator of a backend on a few rows of one table, so that no query has to discover
@@ -100,8 +99,12 @@ final class CostProbe {
         listSizes(SCANNED_ROW_COUNTS, Math.max(SCANNED_ROW_COUNTS[0], statistics.rowCount())),
         rowCount -> {
           PlanNode rows = limitRows(scan, rowCount);
-PlanNode groups = groupByLastColumn(rows);
-          return timeFragment(executor.canPush(groups) ? groups : rows, createEstimator(scan), List.of(), List.of());
+          PlanNode groups = groupByLastColumn(rows);
+          return timeFragment(
+              executor.canPush(groups) ? groups : rows,
+              createEstimator(scan),
+              List.of(),
+              List.of());
         });
     return samples;
   }
@@ -112,7 +115,8 @@ PlanNode groups = groupByLastColumn(rows);
     return findColumn(columnIndex) instanceof ColumnStatistics column
         && column.maximum() > column.minimum()
         && MAXIMUM_ROWS_PER_KEY * column.distinctCount() > statistics.rowCount()
-        && (column.isClustered() || executor.canPush(sortRows(scan, scan.columns().getFirst(), false)));
+        && (column.isClustered()
+            || executor.canPush(sortRows(scan, scan.columns().getFirst(), false)));
   }
 
   private void measureIndexedOperators(int keyIndex) {
@@ -120,32 +124,47 @@ PlanNode groups = groupByLastColumn(rows);
     Scan keyScan = createScan(table, List.of(keyIndex));
     Column key = keyScan.columns().getFirst();
     double maximumRowCount = MAXIMUM_RANGE_SHARE * statistics.rowCount();
-    measureSeries(listSizes(KEY_COUNTS, maximumRowCount), count -> timeLookups(scanColumns(keyIndex, 2), column, count));
+    measureSeries(
+        listSizes(KEY_COUNTS, maximumRowCount),
+        count -> timeLookups(scanColumns(keyIndex, 2), column, count));
     Map<Integer, KeyRange> ranges = new HashMap<>();
     List<ToLongFunction<KeyRange>> operators =
         List.of(
-range -> timeRange(keyScan, range, rows -> rows),
+            range -> timeRange(keyScan, range, rows -> rows),
             range -> timeRange(scanColumns(keyIndex, 6), range, rows -> rows),
             range -> timeRange(scanColumns(keyIndex, 2), range, CostProbe::groupByLastColumn),
-            range -> timeRange(scanColumns(keyIndex, 2), range, rows -> limitRows(sortRows(rows, rows.columns().getLast(), false), 1)),
+            range ->
+                timeRange(
+                    scanColumns(keyIndex, 2),
+                    range,
+                    rows -> limitRows(sortRows(rows, rows.columns().getLast(), false), 1)),
             range -> timeJoin(keyScan, range, true),
             range -> timeJoin(keyScan, range, false));
     for (ToLongFunction<KeyRange> operator : operators) {
       measureSeries(
           listSizes(RANGE_ROW_COUNTS, maximumRowCount),
           rowCount ->
-              operator.applyAsLong(ranges.computeIfAbsent(rowCount, _ -> findRange(filterRange(keyScan, key), column, rowCount))));
+              operator.applyAsLong(
+                  ranges.computeIfAbsent(
+                      rowCount, _ -> findRange(filterRange(keyScan, key), column, rowCount))));
     }
   }
 
   /** Returns the indexes of the columns, those with the fewest values first. */
   private Stream<Integer> streamColumns() {
     return ProbeQueries.listProbedColumns(table).stream()
-        .sorted(Comparator.comparingDouble(index -> findColumn(index) instanceof ColumnStatistics column ? column.distinctCount() : Double.MAX_VALUE));
+        .sorted(
+            Comparator.comparingDouble(
+                index ->
+                    findColumn(index) instanceof ColumnStatistics column
+                        ? column.distinctCount()
+                        : Double.MAX_VALUE));
   }
 
   private Scan scanColumns(int keyIndex, int columnCount) {
-    return createScan(table, Stream.concat(Stream.of(keyIndex), streamColumns()).distinct().limit(columnCount).toList());
+    return createScan(
+        table,
+        Stream.concat(Stream.of(keyIndex), streamColumns()).distinct().limit(columnCount).toList());
   }
 
   private static PlanNode groupByLastColumn(PlanNode rows) {
@@ -187,35 +206,58 @@ range -> timeRange(keyScan, range, rows -> rows),
     ColumnReference key = new ColumnReference(scan.columns().getFirst());
     double spacing = (column.maximum() - column.minimum()) / keyCount;
     List<Long> keys =
-        IntStream.range(0, keyCount).mapToObj(index -> (long) (column.minimum() + index * spacing)).toList();
+        IntStream.range(0, keyCount)
+            .mapToObj(index -> (long) (column.minimum() + index * spacing))
+            .toList();
     Parameter array = new Parameter(0, Type.createArray(key.type().withoutModifiers()));
     RowEstimator estimator = createEstimator(scan);
     Quantity count = Quantity.createConstant(keyCount);
     estimator.addKeys(array.index(), count, key);
-    PlanNode lookups = new Filter(scan, new ArrayComparison(ComparisonOperator.EQUAL, false, key, array));
+    PlanNode lookups =
+        new Filter(scan, new ArrayComparison(ComparisonOperator.EQUAL, false, key, array));
     return timeFragment(lookups, estimator, List.of(count), List.of(), keys);
   }
 
   private long timeRange(Scan scan, KeyRange range, UnaryOperator<PlanNode> operator) {
     RowEstimator estimator = createEstimator(scan);
-    return timeFragment(operator.apply(selectRange(scan, range, estimator)), estimator, List.of(), List.of(), range.low, range.high);
+    return timeFragment(
+        operator.apply(selectRange(scan, range, estimator)),
+        estimator,
+        List.of(),
+        List.of(),
+        range.low,
+        range.high);
   }
 
-  /** Joins a range with itself; with {@code isSent}, one copy makes a round trip through Shunter. */
+  /**
+   * Joins a range with itself; with {@code isSent}, one copy makes a round trip through Shunter.
+   */
   private long timeJoin(Scan scan, KeyRange range, boolean isSent) {
     Column key = scan.columns().getFirst();
     Column otherKey = new Column(ProbeQueries.MAXIMUM_COLUMN_COUNT, key.name(), key.type());
     RowEstimator estimator = createEstimator(scan);
     PlanNode rows = selectRange(scan, range, estimator);
-    PlanNode otherRows = selectRange(new Scan(table, List.of(otherKey), scan.columnIndexes()), range, estimator);
+    PlanNode otherRows =
+        selectRange(new Scan(table, List.of(otherKey), scan.columnIndexes()), range, estimator);
     PlanNode other = isSent ? new SentTable(0, List.of(otherKey)) : otherRows;
     Join join =
-        new Join(JoinKind.INNER, other, rows,
-            new Comparison(ComparisonOperator.EQUAL, new ColumnReference(otherKey), new ColumnReference(key)));
+        new Join(
+            JoinKind.INNER,
+            other,
+            rows,
+            new Comparison(
+                ComparisonOperator.EQUAL, new ColumnReference(otherKey), new ColumnReference(key)));
     estimator.assignEstimate(other, estimator.estimateRows(rows));
-    estimator.assignEstimate(join, estimator.estimateRows(join).withRows(Quantity.createConstant((double) range.rowCount)));
+    estimator.assignEstimate(
+        join,
+        estimator.estimateRows(join).withRows(Quantity.createConstant((double) range.rowCount)));
     return timeFragment(
-        countRows(join, List.of()), estimator, List.of(), isSent ? List.of(executor.pushDown(otherRows)) : List.of(), range.low, range.high);
+        countRows(join, List.of()),
+        estimator,
+        List.of(),
+        isSent ? List.of(executor.pushDown(otherRows)) : List.of(),
+        range.low,
+        range.high);
   }
 
   private PlanNode selectRange(Scan scan, KeyRange range, RowEstimator estimator) {
@@ -226,7 +268,11 @@ range -> timeRange(keyScan, range, rows -> rows),
 
   /** Adds the sample of a fragment, and returns its time. */
   private long timeFragment(
-      PlanNode fragment, RowEstimator estimator, List<Quantity> keyCounts, List<PlanNode> sentTables, Object... parameters) {
+      PlanNode fragment,
+      RowEstimator estimator,
+      List<Quantity> keyCounts,
+      List<PlanNode> sentTables,
+      Object... parameters) {
     PreparedFragment prepared = executor.getConnector().prepareFragment(fragment);
     if (prepared == null) {
       throw new PushdownRejectedException(table.backend(), "it lacks an operator");

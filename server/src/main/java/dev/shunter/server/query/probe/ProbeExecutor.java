@@ -1,29 +1,30 @@
 package dev.shunter.server.query.probe;
 
-import java.util.ArrayList;
-import dev.shunter.executor.Backend;
+import dev.shunter.core.concurrent.CancellationToken;
 import dev.shunter.core.connector.BackendUnavailableException;
+import dev.shunter.core.connector.Connector;
+import dev.shunter.core.connector.PreparedFragment;
+import dev.shunter.core.error.SqlException;
+import dev.shunter.core.error.SqlState;
+import dev.shunter.core.function.EvaluationContext;
+import dev.shunter.core.plan.PlanNode;
+import dev.shunter.core.plan.PlanNode.Remote;
+import dev.shunter.core.plan.Plans;
 import dev.shunter.core.vector.Batch;
 import dev.shunter.core.vector.BatchSource;
-import dev.shunter.core.concurrent.CancellationToken;
-import dev.shunter.core.connector.Connector;
-import java.time.Duration;
-import dev.shunter.core.function.EvaluationContext;
+import dev.shunter.executor.Backend;
 import dev.shunter.executor.Execution;
 import dev.shunter.executor.ExecutionRequest;
 import dev.shunter.executor.FragmentControl;
-import java.util.stream.IntStream;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import dev.shunter.core.plan.PlanNode;
-import dev.shunter.core.plan.Plans;
-import dev.shunter.core.connector.PreparedFragment;
 import dev.shunter.executor.QueryExecutor;
-import dev.shunter.core.plan.PlanNode.Remote;
-import dev.shunter.core.error.SqlException;
-import dev.shunter.core.error.SqlState;
-import java.util.function.Supplier;
+import java.time.Duration;
 import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
 /** Runs the statements of one probe in one backend, until one deadline. Not thread-safe. */
 final class ProbeExecutor {
   /** A probe ignores the rows of a result beyond this size. */
@@ -38,7 +39,8 @@ final class ProbeExecutor {
     /** Returns the first column, which must hold integers or times and no null. */
     long[] readNumbers() {
       return batches.stream()
-          .flatMap(batch -> IntStream.range(0, batch.rowCount()).mapToObj(batch.getColumn(0)::getValue))
+          .flatMap(
+              batch -> IntStream.range(0, batch.rowCount()).mapToObj(batch.getColumn(0)::getValue))
           .mapToLong(Long.class::cast)
           .toArray();
     }
@@ -76,7 +78,8 @@ final class ProbeExecutor {
   }
 
   PlanNode createRemote(PlanNode fragment, PreparedFragment prepared, List<PlanNode> sentTables) {
-    return new Remote(sentTables.size(), backend.getName(), fragment, prepared, List.of(), sentTables);
+    return new Remote(
+        sentTables.size(), backend.getName(), fragment, prepared, List.of(), sentTables);
   }
 
   /** Throws 53000 instead of waiting for a connection, and 57014 at the deadline. */
@@ -94,13 +97,17 @@ final class ProbeExecutor {
         BatchSource rows = execution.run(executor.compile(plan), _ -> FragmentControl.DEFAULT)) {
       List<Batch> batches = new ArrayList<>();
       long byteCount = 0;
-      for (var iterator = rows.readBatches(); byteCount < MAXIMUM_BYTE_COUNT && iterator.hasNext(); ) {
+      for (var iterator = rows.readBatches();
+          byteCount < MAXIMUM_BYTE_COUNT && iterator.hasNext(); ) {
         batches.add(iterator.next());
         byteCount += batches.getLast().estimateByteCount();
       }
       return new Result(batches, execution.getStatistics().fragments().getLast().backendNanos());
     } finally {
-      execution.getStatistics().fragments().forEach(fragment -> busyNanos += fragment.backendNanos());
+      execution
+          .getStatistics()
+          .fragments()
+          .forEach(fragment -> busyNanos += fragment.backendNanos());
     }
   }
 

@@ -1,18 +1,19 @@
 package dev.shunter.server.query.probe;
 
-import java.util.concurrent.ConcurrentHashMap;
+import dev.shunter.core.catalog.Table;
+import dev.shunter.model.Hashes;
+import dev.shunter.model.Model;
+import dev.shunter.model.SiteCosts;
+import dev.shunter.model.TableStatistics;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
-import dev.shunter.model.Hashes;
 import java.util.List;
 import java.util.Map;
-import dev.shunter.model.Model;
-import org.jspecify.annotations.Nullable;
 import java.util.Set;
-import dev.shunter.model.SiteCosts;
-import dev.shunter.core.catalog.Table;
-import dev.shunter.model.TableStatistics;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Decides which probes are due on one node. Any node measures the tables that its queries read, but
  * a follower waits a little longer, so that usually another node's result arrives first.
@@ -57,7 +58,8 @@ final class ProbeSchedule {
     }
   }
 
-  synchronized List<Table> listDueTables(List<Table> tables, Model model, boolean isLeader, long time) {
+  synchronized List<Table> listDueTables(
+      List<Table> tables, Model model, boolean isLeader, long time) {
     for (Table table : newlyUsedTables) {
       newlyUsedTables.remove(table);
       useTimes.putIfAbsent(table, time);
@@ -66,8 +68,11 @@ final class ProbeSchedule {
     Set<String> driftedBackends = new HashSet<>();
     for (Table table : tables) {
       if (findStatistics(model, table) instanceof TableStatistics statistics) {
-        useTimes.computeIfPresent(table, (_, useTime) -> useTime < statistics.updateTime() ? null : useTime);
-        if (isLeader && statistics.epoch() > 1 && time - statistics.epochTime() < DRIFT_PERIOD_MILLIS) {
+        useTimes.computeIfPresent(
+            table, (_, useTime) -> useTime < statistics.updateTime() ? null : useTime);
+        if (isLeader
+            && statistics.epoch() > 1
+            && time - statistics.epochTime() < DRIFT_PERIOD_MILLIS) {
           driftedBackends.add(table.backend());
         }
       }
@@ -83,7 +88,8 @@ final class ProbeSchedule {
               TableStatistics statistics = findStatistics(model, table);
               return (isWatched || probesUnused)
                   && (statistics == null
-                      || delayedTime - statistics.updateTime() > getIntervalMillis(statistics, isWatched));
+                      || delayedTime - statistics.updateTime()
+                          > getIntervalMillis(statistics, isWatched));
             })
         .toList();
   }
@@ -105,8 +111,11 @@ final class ProbeSchedule {
 
   private static long getIntervalMillis(TableStatistics statistics, boolean isWatched) {
     long watchedMillis =
-        statistics.isLowerBound() ? TableProbe.COLUMN_LIFETIME.toMillis() : SHORTEST_INTERVAL_MILLIS;
+        statistics.isLowerBound()
+            ? TableProbe.COLUMN_LIFETIME.toMillis()
+            : SHORTEST_INTERVAL_MILLIS;
     return Math.max(
-        isWatched ? watchedMillis : UNUSED_INTERVAL_MILLIS, INTERVAL_PER_DURATION * statistics.countMillis());
+        isWatched ? watchedMillis : UNUSED_INTERVAL_MILLIS,
+        INTERVAL_PER_DURATION * statistics.countMillis());
   }
 }

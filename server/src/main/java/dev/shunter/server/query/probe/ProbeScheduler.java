@@ -2,40 +2,40 @@ package dev.shunter.server.query.probe;
 
 import static dev.shunter.server.query.probe.ProbeSchedule.findStatistics;
 
-import java.util.ArrayList;
-import dev.shunter.executor.Backend;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.Expiry;
 import dev.shunter.cluster.ClusterNode;
-import java.util.Collections;
-import java.util.Comparator;
-import java.util.concurrent.ConcurrentHashMap;
-import java.time.Duration;
+import dev.shunter.cluster.Permit;
+import dev.shunter.core.catalog.Table;
+import dev.shunter.core.error.SqlException;
+import dev.shunter.executor.Backend;
 import dev.shunter.model.Formats;
-import java.util.function.Function;
-import java.util.HashMap;
-import java.util.List;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import java.util.Map;
 import dev.shunter.model.Model;
 import dev.shunter.model.ModelClock;
-import org.jspecify.annotations.Nullable;
 import dev.shunter.model.Observation;
-import dev.shunter.model.codec.ObservationCodec;
-import java.util.Optional;
-import dev.shunter.server.PeriodicTask;
-import dev.shunter.cluster.Permit;
-import dev.shunter.server.query.execution.PlanRunner;
-import dev.shunter.planner.probe.ProbeQueries;
-import java.util.Set;
-import dev.shunter.core.error.SqlException;
-import dev.shunter.core.catalog.Table;
 import dev.shunter.model.TableStatistics;
-import java.util.concurrent.ThreadLocalRandom;
-import dev.shunter.planner.estimation.ValueHasher;
 import dev.shunter.model.WorkSample;
-import com.github.benmanes.caffeine.cache.Expiry;
+import dev.shunter.model.codec.ObservationCodec;
+import dev.shunter.planner.estimation.ValueHasher;
+import dev.shunter.planner.probe.ProbeQueries;
+import dev.shunter.server.PeriodicTask;
+import dev.shunter.server.query.execution.PlanRunner;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Runs the due probes, one per backend at a time, each under an exploration permit. */
 public final class ProbeScheduler implements AutoCloseable {
@@ -46,7 +46,8 @@ public final class ProbeScheduler implements AutoCloseable {
   private static final Duration FAILURE_PAUSE = Duration.ofSeconds(5);
 
   /** Covers the time until a result is in the model. */
-  private static final Duration RESULT_PAUSE = Duration.ofMillis(ProbeSchedule.SHORTEST_INTERVAL_MILLIS);
+  private static final Duration RESULT_PAUSE =
+      Duration.ofMillis(ProbeSchedule.SHORTEST_INTERVAL_MILLIS);
 
   /** The time for the first sizes to reach the model, by which a cost probe chooses its table. */
   private static final Duration FIRST_SIZE_DELAY = Duration.ofMillis(1500);
@@ -54,12 +55,15 @@ public final class ProbeScheduler implements AutoCloseable {
   private final ClusterNode<Model> cluster;
   private final PlanRunner runner;
   private final ModelClock clock = new ModelClock();
-  private final ProbeSchedule schedule = new ProbeSchedule(ThreadLocalRandom.current().nextLong(2_000, 8_000));
+  private final ProbeSchedule schedule =
+      new ProbeSchedule(ThreadLocalRandom.current().nextLong(2_000, 8_000));
   private final Set<String> busyBackends = ConcurrentHashMap.newKeySet();
 
   /** By table, or for cost probes by backend name. */
   private final Cache<Object, Duration> pauses =
-      Caffeine.newBuilder().expireAfter(Expiry.<Object, Duration>writing((_, pause) -> pause)).build();
+      Caffeine.newBuilder()
+          .expireAfter(Expiry.<Object, Duration>writing((_, pause) -> pause))
+          .build();
 
   private final PeriodicTask ticker = new PeriodicTask("probe-scheduler");
   private volatile boolean isClosed;
@@ -93,7 +97,10 @@ public final class ProbeScheduler implements AutoCloseable {
     // Tables whose probes keep failing must not starve the others.
     Collections.shuffle(dueTables);
     for (Table table : dueTables) {
-      startProbe(table, table.backend(), executor -> probeTable(executor, table, findStatistics(model, table)));
+      startProbe(
+          table,
+          table.backend(),
+          executor -> probeTable(executor, table, findStatistics(model, table)));
     }
     if (cluster.isLeader()) {
       startCostProbes(tables, model);
@@ -114,12 +121,17 @@ public final class ProbeScheduler implements AutoCloseable {
     }
     candidates.entrySet().stream()
         .sorted(
-            Comparator.comparing((Map.Entry<Table, TableStatistics> entry) -> ProbeQueries.listKeyColumns(entry.getKey()).isEmpty())
+            Comparator.comparing(
+                    (Map.Entry<Table, TableStatistics> entry) ->
+                        ProbeQueries.listKeyColumns(entry.getKey()).isEmpty())
                 .thenComparingLong(entry -> -entry.getValue().rowCount()))
         .forEach(
             entry -> {
               String backend = entry.getKey().backend();
-              startProbe(backend, backend, executor -> probeCosts(executor, entry.getKey(), entry.getValue()));
+              startProbe(
+                  backend,
+                  backend,
+                  executor -> probeCosts(executor, entry.getKey(), entry.getValue()));
             });
   }
 
@@ -137,14 +149,17 @@ public final class ProbeScheduler implements AutoCloseable {
     }
   }
 
-  private Duration runProbe(Object target, String backendName, Function<ProbeExecutor, Duration> probe) {
+  private Duration runProbe(
+      Object target, String backendName, Function<ProbeExecutor, Duration> probe) {
     try {
       Backend backend = runner.getBackends().getBackend(backendName);
-      Optional<Permit> permit = cluster.requestPermit(Set.of(backendName), REQUESTED_TIMEOUT).join();
+      Optional<Permit> permit =
+          cluster.requestPermit(Set.of(backendName), REQUESTED_TIMEOUT).join();
       if (permit.isEmpty()) {
         return DENIAL_PAUSE;
       }
-      ProbeExecutor executor = new ProbeExecutor(runner.getExecutor(), backend, permit.get().getDeadlineNanos());
+      ProbeExecutor executor =
+          new ProbeExecutor(runner.getExecutor(), backend, permit.get().getDeadlineNanos());
       try {
         return probe.apply(executor);
       } finally {
@@ -161,8 +176,10 @@ public final class ProbeScheduler implements AutoCloseable {
     return FAILURE_PAUSE;
   }
 
-  private Duration probeTable(ProbeExecutor executor, Table table, @Nullable TableStatistics known) {
-    TableStatistics statistics = new TableProbe(executor, table, known, createHasher()).measureTable(this::getModelTime);
+  private Duration probeTable(
+      ProbeExecutor executor, Table table, @Nullable TableStatistics known) {
+    TableStatistics statistics =
+        new TableProbe(executor, table, known, createHasher()).measureTable(this::getModelTime);
     if (statistics.isLowerBound() && cluster.getWriteFormat() == Formats.OLDEST) {
       // That format would store the bound as the table's size.
       return TableProbe.COLUMN_LIFETIME;
@@ -175,14 +192,16 @@ public final class ProbeScheduler implements AutoCloseable {
   }
 
   private Duration probeCosts(ProbeExecutor executor, Table table, TableStatistics statistics) {
-    publishResult(new CostProbe(executor, table, statistics, createHasher()).measureOperators(), List.of());
+    publishResult(
+        new CostProbe(executor, table, statistics, createHasher()).measureOperators(), List.of());
     schedule.recordCostProbe(table.backend(), getModelTime());
     return RESULT_PAUSE;
   }
 
   private void publishResult(List<WorkSample> workSamples, List<TableStatistics> tables) {
     Observation observation =
-        new Observation(System.currentTimeMillis(), false, List.of(), List.of(), workSamples, tables);
+        new Observation(
+            System.currentTimeMillis(), false, List.of(), List.of(), workSamples, tables);
     cluster.appendAsync(ObservationCodec.encodeObservation(observation, cluster.getWriteFormat()));
   }
 

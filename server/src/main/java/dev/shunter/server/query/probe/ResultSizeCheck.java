@@ -29,7 +29,11 @@ public final class ResultSizeCheck {
             : null;
     if (table != null
         && subject.valuation().model().time() - table.updateTime() < COUNT_LIFETIME.toMillis()
-        && table.rowCount() * Math.exp(-3 * table.logDeviation()) * root.columns().size() * VALUE_BYTE_COUNT > byteLimit) {
+        && table.rowCount()
+                * Math.exp(-3 * table.logDeviation())
+                * root.columns().size()
+                * VALUE_BYTE_COUNT
+            > byteLimit) {
       throw new SqlException(
               SqlState.PROGRAM_LIMIT_EXCEEDED,
               "the %d rows of table %s exceed the result limit of %d bytes"

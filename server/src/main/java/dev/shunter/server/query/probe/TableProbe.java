@@ -1,32 +1,5 @@
 package dev.shunter.server.query.probe;
 
-import dev.shunter.server.query.probe.ProbeExecutor.Result;
-import dev.shunter.core.plan.PlanNode.Filter;
-import dev.shunter.model.Hashes;
-import java.util.ArrayList;
-import dev.shunter.core.vector.Batch;
-import dev.shunter.core.expression.Column;
-import dev.shunter.planner.estimation.ColumnOrigin;
-import dev.shunter.planner.probe.ColumnSample;
-import dev.shunter.model.TableStatistics.ColumnStatistics;
-import java.time.Duration;
-import dev.shunter.planner.probe.KeyDistribution;
-import java.util.List;
-import java.util.function.LongSupplier;
-import org.jspecify.annotations.Nullable;
-import java.util.Optional;
-import dev.shunter.core.plan.PlanNode;
-import dev.shunter.core.connector.PreparedFragment;
-import dev.shunter.planner.probe.ProbeQueries;
-import dev.shunter.core.connector.PushdownRejectedException;
-import dev.shunter.core.plan.PlanNode.Scan;
-import dev.shunter.core.type.TypeKind.Storage;
-import java.util.function.Supplier;
-import com.google.common.base.Suppliers;
-import dev.shunter.core.catalog.Table;
-import dev.shunter.planner.probe.TableSize;
-import dev.shunter.model.TableStatistics;
-import dev.shunter.planner.estimation.ValueHasher;
 import static dev.shunter.core.connector.Connector.SAMPLE_RUN_COUNT;
 import static dev.shunter.planner.probe.ProbeQueries.countRows;
 import static dev.shunter.planner.probe.ProbeQueries.createScan;
@@ -34,6 +7,33 @@ import static dev.shunter.planner.probe.ProbeQueries.filterRange;
 import static dev.shunter.planner.probe.ProbeQueries.limitRows;
 import static dev.shunter.planner.probe.ProbeQueries.sortRows;
 import static dev.shunter.server.query.probe.ProbeExecutor.tryMethod;
+
+import com.google.common.base.Suppliers;
+import dev.shunter.core.catalog.Table;
+import dev.shunter.core.connector.PreparedFragment;
+import dev.shunter.core.connector.PushdownRejectedException;
+import dev.shunter.core.expression.Column;
+import dev.shunter.core.plan.PlanNode;
+import dev.shunter.core.plan.PlanNode.Filter;
+import dev.shunter.core.plan.PlanNode.Scan;
+import dev.shunter.core.vector.Batch;
+import dev.shunter.model.Hashes;
+import dev.shunter.model.TableStatistics;
+import dev.shunter.model.TableStatistics.ColumnStatistics;
+import dev.shunter.planner.estimation.ColumnOrigin;
+import dev.shunter.planner.estimation.ValueHasher;
+import dev.shunter.planner.probe.ColumnSample;
+import dev.shunter.planner.probe.KeyDistribution;
+import dev.shunter.planner.probe.ProbeQueries;
+import dev.shunter.planner.probe.TableSize;
+import dev.shunter.server.query.probe.ProbeExecutor.Result;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Measures the size and the columns of one table, at a cost that does not grow with the table. It
@@ -53,19 +53,20 @@ final class TableProbe {
   private static final double RESAMPLING_LOG_RATIO = Math.log(1.2);
 
   private static final int WIDTH_ROW_COUNT = 16;
-private static final int TIMED_ROW_COUNT = 500;
-private static final Duration SAMPLE_DURATION = Duration.ofSeconds(1);
+  private static final int TIMED_ROW_COUNT = 500;
+  private static final Duration SAMPLE_DURATION = Duration.ofSeconds(1);
 
   private final ProbeExecutor executor;
   private final Table table;
-private final @Nullable TableStatistics known;
+  private final @Nullable TableStatistics known;
   private final Scan scan;
   private final ValueHasher hasher;
   private final Supplier<Optional<KeyDistribution>> keys =
       Suppliers.memoize(() -> Optional.ofNullable(tryMethod(this::measureKeys)));
 
-  TableProbe(ProbeExecutor executor, Table table, @Nullable TableStatistics known, ValueHasher hasher) {
-this.known = known;
+  TableProbe(
+      ProbeExecutor executor, Table table, @Nullable TableStatistics known, ValueHasher hasher) {
+    this.known = known;
     this.executor = executor;
     this.table = table;
     this.hasher = hasher;
@@ -86,8 +87,16 @@ this.known = known;
             : null;
     long time = modelClock.getAsLong();
     return new TableStatistics(
-        table.getQualifiedName(), rowCount, size.logDeviation(), 0, rowCount, time, sizeMillis,
-        columns == null ? List.of() : columns, time, time);
+        table.getQualifiedName(),
+        rowCount,
+        size.logDeviation(),
+        0,
+        rowCount,
+        time,
+        sizeMillis,
+        columns == null ? List.of() : columns,
+        time,
+        time);
   }
 
   private static boolean needsNewSample(TableStatistics known, long rowCount, long time) {
@@ -122,7 +131,8 @@ this.known = known;
       return null;
     }
     PlanNode count = countRows(createScan(table, List.of()), List.of());
-    long[] estimates = executor.runPlan(executor.createRemote(count, prepared, List.of())).readNumbers();
+    long[] estimates =
+        executor.runPlan(executor.createRemote(count, prepared, List.of())).readNumbers();
     TableSize size = TableSize.combineEstimates(estimates);
     // Sampled parts that are all empty do not show that the table is.
     return estimates.length > 1 && size.rowCount() == 0 ? null : size;
@@ -159,7 +169,12 @@ this.known = known;
         && known.findColumn(Hashes.hashText(key.name())) instanceof ColumnStatistics column
         && column.maximum() > column.minimum()) {
       long knownEnd = (long) (isHighest ? column.maximum() : column.minimum());
-      long[] end = readIndex(new Filter(keyScan, ProbeQueries.createBound(key, isHighest, 0)), isHighest, 1, knownEnd);
+      long[] end =
+          readIndex(
+              new Filter(keyScan, ProbeQueries.createBound(key, isHighest, 0)),
+              isHighest,
+              1,
+              knownEnd);
       if (end.length > 0) {
         return end;
       }
@@ -177,7 +192,8 @@ this.known = known;
 
   private List<ColumnStatistics> sampleColumns(long rowCount) {
     int rowLimit = chooseSampleRowLimit(rowCount);
-    List<Batch> spreadRows = rowCount > rowLimit ? tryMethod(() -> readSpreadRows(rowLimit, rowCount)) : null;
+    List<Batch> spreadRows =
+        rowCount > rowLimit ? tryMethod(() -> readSpreadRows(rowLimit, rowCount)) : null;
     List<Batch> batches = spreadRows == null ? readFirstRows(rowLimit).batches() : spreadRows;
     List<ColumnStatistics> columns = new ArrayList<>();
     for (int columnIndex : scan.columnIndexes()) {
@@ -193,12 +209,18 @@ this.known = known;
   private int chooseSampleRowLimit(long rowCount) {
     Result few = readHead(WIDTH_ROW_COUNT, rowCount);
     long byteCount = few.batches().stream().mapToLong(Batch::estimateByteCount).sum();
-    int rowLimit = Math.clamp(ProbeExecutor.MAXIMUM_BYTE_COUNT * WIDTH_ROW_COUNT / (byteCount + 1), 1, SAMPLE_ROW_COUNT);
+    int rowLimit =
+        Math.clamp(
+            ProbeExecutor.MAXIMUM_BYTE_COUNT * WIDTH_ROW_COUNT / (byteCount + 1),
+            1,
+            SAMPLE_ROW_COUNT);
     if (Math.min(rowLimit, rowCount) <= 2 * TIMED_ROW_COUNT) {
       return rowLimit;
     }
-    long nanos = Math.max(1, readHead(TIMED_ROW_COUNT, rowCount).backendNanos() - few.backendNanos());
-    return Math.clamp(TIMED_ROW_COUNT * SAMPLE_DURATION.toNanos() / nanos, 2 * TIMED_ROW_COUNT, rowLimit);
+    long nanos =
+        Math.max(1, readHead(TIMED_ROW_COUNT, rowCount).backendNanos() - few.backendNanos());
+    return Math.clamp(
+        TIMED_ROW_COUNT * SAMPLE_DURATION.toNanos() / nanos, 2 * TIMED_ROW_COUNT, rowLimit);
   }
 
   private Result readHead(int rowLimit, long rowCount) {
@@ -216,26 +238,39 @@ this.known = known;
     List<Batch> batches = new ArrayList<>();
     if (findSampledKeys() instanceof KeyDistribution distribution) {
       for (int index = 0; index < SAMPLE_RUN_COUNT; index++) {
-        batches.addAll(readKeyRange(distribution, index / (SAMPLE_RUN_COUNT - 1.0), Math.ceilDiv(rowLimit, SAMPLE_RUN_COUNT), rowCount).batches());
+        batches.addAll(
+            readKeyRange(
+                    distribution,
+                    index / (SAMPLE_RUN_COUNT - 1.0),
+                    Math.ceilDiv(rowLimit, SAMPLE_RUN_COUNT),
+                    rowCount)
+                .batches());
       }
-    } else if (executor.getConnector().prepareSample(scan, rowLimit) instanceof PreparedFragment prepared) {
+    } else if (executor.getConnector().prepareSample(scan, rowLimit)
+        instanceof PreparedFragment prepared) {
       batches.addAll(executor.runPlan(executor.createRemote(scan, prepared, List.of())).batches());
     }
     return batches.stream().mapToInt(Batch::rowCount).sum() > rowLimit / 4 ? batches : null;
   }
 
   private @Nullable KeyDistribution findSampledKeys() {
-    return executor.getConnector().prepareSample(scan, SAMPLE_ROW_COUNT) == null ? keys.get().orElse(null) : null;
+    return executor.getConnector().prepareSample(scan, SAMPLE_ROW_COUNT) == null
+        ? keys.get().orElse(null)
+        : null;
   }
 
   /** Reads about {@code runLength} rows at a {@code position} from 0 to 1, in key order. */
-  private Result readKeyRange(KeyDistribution distribution, double position, int runLength, long rowCount) {
+  private Result readKeyRange(
+      KeyDistribution distribution, double position, int runLength, long rowCount) {
     int keyIndex = ProbeQueries.listKeyColumns(table).getFirst();
     Column key = scan.columns().get(scan.columnIndexes().indexOf(keyIndex));
     // The range should end before the limit, which keeps the rows that the backend stores first.
     PlanNode run = limitRows(filterRange(scan, key), runLength + runLength / 4);
     double runShare = (double) runLength / rowCount;
     double startShare = position * (1 - runShare);
-    return executor.runPlan(sortRows(executor.pushDown(run), key, false), distribution.findQuantile(startShare), distribution.findQuantile(startShare + runShare));
+    return executor.runPlan(
+        sortRows(executor.pushDown(run), key, false),
+        distribution.findQuantile(startShare),
+        distribution.findQuantile(startShare + runShare));
   }
 }

@@ -1,0 +1,62 @@
+package dev.shunter.planner.staging;
+
+import dev.shunter.model.Factor;
+import dev.shunter.model.RowSample;
+import dev.shunter.model.training.CardinalityTrainer;
+import dev.shunter.planner.PlanningSubject;
+import dev.shunter.planner.Policy;
+import dev.shunter.planner.estimation.Valuation;
+import dev.shunter.planner.search.PhysicalPlan;
+import dev.shunter.planner.search.Placement;
+import dev.shunter.planner.search.PlanSearch;
+import dev.shunter.planner.search.Preference;
+import dev.shunter.planner.search.Restrictions;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The row counts that one running query has measured, which override the model's estimates.
+ * Immutable.
+ *
+ * @param subject the query, whose valuation includes the measurements
+ * @param logError the largest error of an estimate among the latest measurements
+ */
+public record MeasuredRows(PlanningSubject subject, double logError) {
+  private static final double SIGNIFICANT_LOG_ERROR = Math.log(2);
+
+  /** A plan is replaced only by one that is predicted to be faster by this ratio. */
+  private static final double REPLACEMENT_RATIO = 1.2;
+
+  public MeasuredRows addSamples(List<RowSample> samples) {
+    Valuation valuation = subject.valuation();
+    Map<Long, Factor> factors = new HashMap<>(valuation.overrides());
+    CardinalityTrainer trainer = new CardinalityTrainer(valuation.model(), factors, 1);
+    double largestError = 0;
+    for (RowSample sample : samples) {
+      largestError = Math.max(largestError, Math.abs(trainer.addOverridingSample(sample)));
+    }
+    return new MeasuredRows(subject.withValuation(valuation.withOverrides(factors)), largestError);
+  }
+
+  /**
+   * Returns a plan that is predicted to end before {@code plan}, which has run for {@code
+   * elapsedNanos}, or null. It searches only if the latest measurements contradict an estimate.
+   */
+  public @Nullable PhysicalPlan findFasterPlan(
+      PhysicalPlan plan, long elapsedNanos, Restrictions restrictions) {
+    if (logError < SIGNIFICANT_LOG_ERROR) {
+      return null;
+    }
+    PlanSearch search = subject.createSearch(restrictions);
+    PhysicalPlan current =
+        search.buildPlan(Objects.requireNonNull(Placement.decodeRecipe(plan.getRecipe())));
+    PhysicalPlan best = search.findBestPlan(Preference.create(Policy.Kind.LEARNED));
+    return current != null
+            && REPLACEMENT_RATIO * best.getCostNanos() < current.getCostNanos() - elapsedNanos
+        ? best
+        : null;
+  }
+}

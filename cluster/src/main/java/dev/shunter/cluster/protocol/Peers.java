@@ -67,6 +67,12 @@ public final class Peers {
     return raftStatus;
   }
 
+  /** Returns the status for heartbeats, in which only recovering peers need their tokens. */
+  RaftStatus getAnnouncedRaftStatus() {
+    return raftStatus.retainPeerTokens(
+        name -> heartbeats.get(name) instanceof Status status && !status.hasJoined());
+  }
+
   public boolean isLeader() {
     return localName.equals(findLeader());
   }

@@ -1,6 +1,8 @@
 package dev.shunter.cluster.protocol;
 
+import java.util.HashMap;
 import java.util.Map;
+import java.util.function.Predicate;
 
 /**
  * The part that a node may take in Raft, whose safety assumes that no node forgets.
@@ -62,6 +64,13 @@ public record RaftAdmission(
 
   public boolean canCampaign() {
     return mode == Mode.CAMPAIGNING;
+  }
+
+  RaftAdmission retainPeerTokens(Predicate<String> isRetained) {
+    Map<String, Long> tokens = new HashMap<>(peerTokens);
+    tokens.keySet().removeIf(isRetained.negate());
+    return new RaftAdmission(
+        mode, hasJoined, minimumTerm, minimumVoteTerm, minimumLastEntry, token, tokens);
   }
 
   boolean canVote() {

@@ -26,6 +26,15 @@ public record RaftStatus(
     voterGroups = Objects.requireNonNullElse(voterGroups, List.of());
   }
 
+  RaftStatus retainPeerTokens(Predicate<String> isRetained) {
+    return new RaftStatus(
+        term,
+        lastEntry,
+        leader,
+        voterGroups,
+        admission == null ? null : admission.retainPeerTokens(isRetained));
+  }
+
   boolean isLogEmpty() {
     return lastEntry.equals(LogPosition.NONE);
   }

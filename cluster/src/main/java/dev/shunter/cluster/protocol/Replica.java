@@ -291,7 +291,7 @@ public final class Replica<M> {
     }
     State previousState = status.state();
     status = computeStatus();
-    RaftStatus raft = peers.getRaftStatus();
+    RaftStatus raft = peers.getAnnouncedRaftStatus();
     if (status.state() != previousState
         || !Objects.equals(raft.admission(), announcedRaftStatus.admission())
         || !Objects.equals(raft.leader(), announcedRaftStatus.leader())
@@ -341,7 +341,7 @@ public final class Replica<M> {
             view.epoch(),
             status.state(),
             applied.getVersion(),
-            peers.getRaftStatus(),
+            announcedRaftStatus,
             peers.getReadableFormats(),
             view.generation(),
             pacer.getLocalRate(),

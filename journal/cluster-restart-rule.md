@@ -106,8 +106,20 @@ Found by running:
 - The first rolling upgrade confirmed every observation, while the old leader's log said that it skipped half: one caller encoded in the newest format instead of the
   write format. A leader of 0.1.0 confirms what it skips, so an upgrade test must read its log.
 
+## On separate machines
+
+Five planners on 4-core VMs, at 1,200 key look-ups and joins per second in PostgreSQL; one run each. The client followed every observation id to every planner, and
+compared versions and checksums. No observation was lost, no version was lower, and none had two checksums.
+
+| Schedule | Confirmed observations | Longest time to a model |
+|---|---|---|
+| Rolling upgrade from 0.1.0 | 116,803 | 1.9 s |
+| The first row of the problem; again with the clock 10 minutes behind; a majority restarted with one clock an hour ahead, and again | 260,812 | 51 s, of which 47 without a majority |
+| The leader's file system frozen for 50 s; the next leader's clock a day ahead for 20 s | 225,156 | 11.6 s |
+| The second row; then 1 and 2 killed, a recovery forced on 3, and all four added again | 81,268 | 12.5 s |
+
 ## Limits
 
 - More old disks than the assumption allows cannot be detected. Neither can an old disk together with a configuration file from the same, smaller cluster.
-- If the leader loses its disk during a removal, the removed member can be the only one with the latest log. The nodes say so, and need a forced recovery.
-- Batches that every member had trained are deleted, apart from 48 MB. A forced recovery from restored backups alone does not get them back.
+- If the leader loses its disk during a change of members, the added or removed node can be the only one with the latest log. The nodes say so, and need a forced recovery.
+- Batches that every member had trained are deleted, apart from 48 MB. A forced recovery from restored backups or removed members alone does not get them back.

@@ -5,7 +5,7 @@
 The races that matter need a crash, a delayed message and a restart within milliseconds of each other. Real processes reach a few such
 interleavings per minute.
 
-## Design
+## The first design
 
 `Replica` and everything under it see only an `Environment`: a clock, a lossy network, a batch log and a Raft log. `Simulation` runs 3 to 7 of
 them for 30 simulated seconds under crashes, pauses, one-way and two-way partitions, message loss, duplication and reordering, clock rates
@@ -51,3 +51,44 @@ checker took every quick recovery as complete. The batch was still on the third 
 takes a quick recovery as complete only if no witness lacks batches itself; the protocol did not change.
 
 The second run passed all 100,000 seeds: 1.66 billion events, 38 million committed records and 1.3 million experiments, in 7 minutes on 4 threads.
+
+## What it missed
+
+Real machines then [lost 50,036 observations](cluster-restart-rule.md) to a schedule that 100,000 seeds had not found. No number of seeds would have:
+
+| Gap | Why it hid the fault |
+|---|---|
+| The model of Raft had one global log | It assumed the property that the recovery rule broke: no committed entry could be lost |
+| Its one term was above every clock's | The jumps of terms were never exercised |
+| Any repair healed every link | Partitions hardly overlapped, and no node changed sides |
+| A restart always listed the current members | No node came back with a stale configuration |
+| The checker excused a node that had used the fallback | The one failure, at seed 73,401 above, was the fallback's unsafety, and the checker was changed instead of the protocol |
+| Every fault was repaired before liveness was checked | A leader that hangs for good could not fail a run |
+
+## The second design
+
+Each node now runs a small Raft with Ratis's rules, on its own disk and over the simulated network: pre-votes, joint consensus, and match indexes that never fall. It
+trusts its disk, so only the product's admission keeps it safe. `ConsensusChecker` requires one leader per term and one committed log. It also fails when a quorum counts a
+vote or an acknowledgement that no longer binds its giver, which is several faults before a fork would show.
+
+New faults: partitions that heal separately, held-back links, backups of any age, a disk lost right after a vote or an acknowledgement, members moved to a stale side,
+stale configurations, removed members that return, crashes during the founding, hung disks and trainers, wiped majorities, and forced recoveries beside live members.
+Each run draws a few kinds only, and ends with a minority that fails for good. Wall clocks are not simulated, because the protocol can no longer read one.
+
+The classes of release 0.1.0, adapted to this harness and run without forced recoveries, failed 729 of 1,000 seeds:
+
+| Violation | Seeds |
+|---|---|
+| Two leaders in a term, or two committed logs | 18 |
+| A forgotten vote was counted | 20 |
+| Too few copies of a batch | 5 |
+| No training within 30 s of the lasting failure | 686 |
+
+Two more bugs are planted. Trusting a restarted witness forks the log in 7 of 300 seeds. Ignoring the election token showed in 0 to 2 of 1,000, and in 4 of 300 when
+only that fault is drawn, as the test now does.
+
+The first 100,000 seeds of the new rule failed five times; three were examined. In two, only a newly added node had the latest log, and the voters did not know it. The nodes now report that,
+and the simulated operator forces a recovery. In the third, the operator had forced one on a node that the cluster had already removed, so nobody had kept batches for
+it. That cannot be fixed with finite disks, and in this one case the checker expects only the records of which a copy is left.
+
+The next run passed all 100,000: 2.0 billion events and 35 million committed records. `RandomScheduleTest` passed 100 of 100 seeds on real Ratis.

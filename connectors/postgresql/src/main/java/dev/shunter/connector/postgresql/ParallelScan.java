@@ -1,5 +1,6 @@
 package dev.shunter.connector.postgresql;
 
+import dev.shunter.core.concurrent.WorkMeter;
 import dev.shunter.connector.postgresql.wire.WireSession;
 import dev.shunter.connector.postgresql.wire.WireSession.RunOptions;
 import dev.shunter.connector.postgresql.wire.WireStatement;
@@ -25,7 +26,8 @@ final class ParallelScan {
 
   void runStatements(List<WireStatement> statements) {
     try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
-      statements.forEach(statement -> threads.execute(() -> runStatement(statement)));
+WorkMeter meter = WorkMeter.getCurrent();
+statements.forEach(statement -> threads.execute(() -> meter.runForked(() -> runStatement(statement))));
     }
     throwFirstFailure();
   }

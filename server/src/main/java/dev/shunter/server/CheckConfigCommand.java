@@ -2,6 +2,7 @@ package dev.shunter.server;
 
 import com.google.common.collect.Iterables;
 import dev.shunter.cluster.TlsFiles;
+import dev.shunter.core.catalog.Table;
 import dev.shunter.core.catalog.View;
 import dev.shunter.core.connector.Connector;
 import dev.shunter.core.connector.Discovery;
@@ -17,6 +18,7 @@ import dev.shunter.server.configuration.RelationPatterns;
 import dev.shunter.server.configuration.ServerConfiguration;
 import dev.shunter.server.security.LdapUsers;
 import dev.shunter.server.security.TlsContexts;
+import dev.shunter.server.security.User;
 import dev.shunter.server.security.UsersFile;
 import dev.shunter.server.system.SystemConnector;
 import dev.shunter.server.system.SystemFunctions;
@@ -154,6 +156,14 @@ final class CheckConfigCommand implements Callable<Integer> {
     for (Relation relation : catalog.getRelations()) {
       names.add(relation.schema());
       names.add(relation.schema() + "." + relation.name());
+      if (catalog.findView(relation.schema(), relation.name()) == null
+          && catalog.findTable(relation.schema(), relation.name()) instanceof Table table) {
+        table
+            .columns()
+            .forEach(
+                column ->
+                    names.add(User.formatColumnGrant(table.schema(), table.name(), column.name())));
+      }
     }
     grantsByGrantee.forEach(
         (grantee, grants) -> {

@@ -8,14 +8,14 @@ final class GrantOptions {
   @Option(
       names = "--grant",
       split = ",",
-      paramLabel = "SCHEMA[.TABLE]",
+      paramLabel = "SCHEMA[.TABLE[(COLUMN)]]",
       description = "Allows reading these.")
   private List<String> additions = List.of();
 
   @Option(
       names = "--revoke",
       split = ",",
-      paramLabel = "SCHEMA[.TABLE]",
+      paramLabel = "SCHEMA[.TABLE[(COLUMN)]]",
       description = "Removes these grants.")
   private List<String> removals = List.of();
 

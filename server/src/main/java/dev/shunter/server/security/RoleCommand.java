@@ -1,25 +1,47 @@
 package dev.shunter.server.security;
 
+import dev.shunter.server.configuration.Durations;
 import dev.shunter.server.security.UsersFile.RoleEntry;
 import java.io.IOException;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** Edits the roles of a users file. */
 @Command(name = "role", description = "Manages roles: named sets of grants.")
 public final class RoleCommand {
-  @Command(name = "set", description = "Creates a role, or changes its grants.")
+  @Command(name = "set", description = "Creates a role, or changes its grants and limits.")
   void setRole(
       @Parameters(paramLabel = "NAME") String name,
       @Mixin UsersFileEditor editor,
-      @Mixin GrantOptions grants)
+      @Mixin GrantOptions grants,
+      @Option(
+              names = "--statement-timeout",
+              paramLabel = "DURATION",
+              description = "The longest statement, such as 30s; 0 sets no limit.")
+          @Nullable String timeout,
+      @Option(
+              names = "--concurrent-queries",
+              paramLabel = "COUNT",
+              description = "The queries of one member on one planner; 0 sets no limit.")
+          @Nullable Integer queryCount)
       throws IOException {
+    if (queryCount != null && queryCount < 0) {
+      throw new IllegalArgumentException(
+          "--concurrent-queries must not be negative, but is " + queryCount);
+    }
     editor.updateFile(
         (_, roles) -> {
-          RoleEntry role = roles.getOrDefault(name, new RoleEntry(List.of()));
-          roles.put(name, new RoleEntry(grants.applyTo(role.grants())));
+          RoleEntry role = roles.getOrDefault(name, new RoleEntry(List.of(), null, null));
+          roles.put(
+              name,
+              new RoleEntry(
+                  grants.applyTo(role.grants()),
+                  timeout == null ? role.statementTimeout() : Durations.parse(timeout),
+                  queryCount == null ? role.concurrentQueries() : queryCount));
         });
   }
 

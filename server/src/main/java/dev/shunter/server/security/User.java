@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  * A user, with the grants of its roles included.
  *
  * @param verifier null on a node without a users file
- * @param grants schema names, and {@code SCHEMA.NAME} of single relations
+ * @param grants each is {@code SCHEMA}, {@code SCHEMA.RELATION} or {@code SCHEMA.TABLE(COLUMN)}
  */
 public record User(
     String name,
@@ -16,13 +16,29 @@ public record User(
     boolean isAdministrator,
     Set<String> roles,
     Set<String> grants,
-    int connectionLimit) {
+    int connectionLimit,
+    QueryLimits limits) {
   /** What everyone may read; these tables filter their rows by user. */
   static final Set<String> PUBLIC_GRANTS =
       Set.of("pg_catalog", "information_schema", "shunter.queries");
 
   public boolean canReadRelation(String schema, String relation) {
     return canReadWholeSchema(schema) || grants.contains(schema + "." + relation);
+  }
+
+  public static String formatColumnGrant(String schema, String table, String column) {
+    return schema + "." + table + "(" + column + ")";
+  }
+
+  public boolean canReadColumn(String schema, String table, String column) {
+    return canReadRelation(schema, table)
+        || grants.contains(formatColumnGrant(schema, table, column));
+  }
+
+  public boolean canReadAnyColumn(String schema, String table) {
+    String prefix = schema + "." + table + "(";
+    return canReadRelation(schema, table)
+        || grants.stream().anyMatch(grant -> grant.startsWith(prefix));
   }
 
   /** Tests whether the user may read at least a part of {@code schema}. */

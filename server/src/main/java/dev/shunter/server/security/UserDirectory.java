@@ -43,7 +43,8 @@ public final class UserDirectory {
   /** Finds a user of the file, or else one who has signed in through LDAP. */
   public @Nullable User findUser(String name) {
     if (!isPasswordRequired) {
-      return new User(name, null, true, Set.of(), Set.of(), Integer.MAX_VALUE);
+      return new User(
+          name, null, true, Set.of(), Set.of(), Integer.MAX_VALUE, collectLimits(List.of()));
     }
     if (!users.containsKey(name)
         && ldapUsers != null
@@ -55,7 +56,8 @@ public final class UserDirectory {
           membership.isAdministrator(),
           Set.copyOf(roleNames),
           collectGrants(List.of(), roleNames),
-          Integer.MAX_VALUE);
+          Integer.MAX_VALUE,
+          collectLimits(roleNames));
     }
     return users.get(name);
   }
@@ -77,7 +79,8 @@ public final class UserDirectory {
         entry.administrator(),
         Set.copyOf(entry.roles()),
         collectGrants(entry.grants(), entry.roles()),
-        Objects.requireNonNullElse(entry.connectionLimit(), Integer.MAX_VALUE));
+        Objects.requireNonNullElse(entry.connectionLimit(), Integer.MAX_VALUE),
+        collectLimits(entry.roles()));
   }
 
   private Set<String> collectGrants(List<String> ownGrants, List<String> roleNames) {
@@ -85,5 +88,9 @@ public final class UserDirectory {
     grants.addAll(ownGrants);
     roleNames.forEach(name -> grants.addAll(Objects.requireNonNull(roles.get(name)).grants()));
     return Set.copyOf(grants);
+  }
+
+  private QueryLimits collectLimits(List<String> roleNames) {
+    return QueryLimits.combineRoles(roleNames.stream().map(roles::get).toList());
   }
 }

@@ -1,6 +1,7 @@
 package dev.shunter.server.security;
 
 import dev.shunter.pgwire.ScramVerifier;
+import dev.shunter.server.configuration.Durations;
 import dev.shunter.server.configuration.Range;
 import dev.shunter.server.configuration.RecordBinder;
 import java.io.IOException;
@@ -13,6 +14,7 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFileAttributeView;
 import java.nio.file.attribute.PosixFileAttributes;
+import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -34,7 +36,10 @@ public record UsersFile(
       @Range(minimum = 0) @Nullable Integer connectionLimit) {}
 
   /** One entry of {@code roles}. */
-  public record RoleEntry(List<String> grants) {}
+  public record RoleEntry(
+      List<String> grants,
+      @Nullable Duration statementTimeout,
+      @Range(minimum = 0) @Nullable Integer concurrentQueries) {}
 
   /** Reads and validates a file, or throws {@code ConfigurationException}. */
   public static UsersFile read(Path file) {
@@ -84,7 +89,7 @@ public record UsersFile(
     Map<String, Object> userMaps = new LinkedHashMap<>();
     users.forEach((name, user) -> userMaps.put(name, convertToMap(user)));
     Map<String, Object> roleMaps = new LinkedHashMap<>();
-    roles.forEach((name, role) -> roleMaps.put(name, Map.of("grants", escapeAll(role.grants))));
+    roles.forEach((name, role) -> roleMaps.put(name, convertToMap(role)));
     Map<String, Object> root = new LinkedHashMap<>();
     root.put("format_version", formatVersion);
     root.put("users", userMaps);
@@ -103,6 +108,18 @@ public record UsersFile(
     map.put("grants", escapeAll(user.grants));
     if (user.connectionLimit != null) {
       map.put("connection_limit", user.connectionLimit);
+    }
+    return map;
+  }
+
+  private static Map<String, Object> convertToMap(RoleEntry role) {
+    Map<String, Object> map = new LinkedHashMap<>();
+    map.put("grants", escapeAll(role.grants));
+    if (role.statementTimeout != null) {
+      map.put("statement_timeout", Durations.format(role.statementTimeout));
+    }
+    if (role.concurrentQueries != null) {
+      map.put("concurrent_queries", role.concurrentQueries);
     }
     return map;
   }

@@ -101,6 +101,10 @@ final class ClientSession implements Session, SessionContext {
     return script;
   }
 
+  <T> T runCounted(Supplier<T> query) {
+    return manager.queryCounter.runQuery(getUser(), query);
+  }
+
   private <T> T runMetered(CancellationToken token, Supplier<T> action) {
     Duration timeout = getStatementTimeout();
     long deadlineNanos =
@@ -338,7 +342,7 @@ final class ClientSession implements Session, SessionContext {
 
   @Override
   public Duration getStatementTimeout() {
-    return settings.getValues().getStatementTimeout();
+    return getUser().limits().limitTimeout(settings.getValues().getStatementTimeout());
   }
 
   @Override

@@ -10,11 +10,11 @@ import dev.shunter.pgwire.ResultTypeChangedException;
 import dev.shunter.pgwire.StatementResult;
 import dev.shunter.server.query.BackendDirectory;
 import dev.shunter.server.query.QueryResult;
+import dev.shunter.server.security.GrantCheck;
 import dev.shunter.server.security.User;
 import dev.shunter.sql.Laziness;
 import dev.shunter.sql.PreparedQuery;
 import dev.shunter.sql.QueryTemplate;
-import dev.shunter.sql.RelationName;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -57,10 +57,12 @@ final class QueryHandle {
     refreshQuery();
     registerBackendReads();
     QueryResult result =
-        session
-            .getServices()
-            .engine()
-            .execute(new QueryRetries(session, this, parameters, cancellation));
+        session.runCounted(
+            () ->
+                session
+                    .getServices()
+                    .engine()
+                    .execute(new QueryRetries(session, this, parameters, cancellation)));
     session.recordResult(result);
     return new StatementResult.Rows(publishColumns(), result.rows());
   }
@@ -73,10 +75,12 @@ final class QueryHandle {
           SqlState.INSUFFICIENT_PRIVILEGE, "EXPLAIN of a view needs grants on the view's tables");
     }
     QueryResult result =
-        session
-            .getServices()
-            .engine()
-            .explain(new QueryRetries(session, this, parameters, cancellation), isAnalyze);
+        session.runCounted(
+            () ->
+                session
+                    .getServices()
+                    .engine()
+                    .explain(new QueryRetries(session, this, parameters, cancellation), isAnalyze));
     session.recordResult(result);
     return new StatementResult.Rows("EXPLAIN", EXPLAIN_COLUMNS, result.rows());
   }
@@ -86,10 +90,15 @@ final class QueryHandle {
   }
 
   @Nullable PreparedQuery findLazyVariant(Laziness laziness) {
-    return session
-        .getServices()
-        .analyzer()
-        .findLazyVariant(query, session.createAnalysisContext(declaredTypes), laziness);
+    PreparedQuery variant =
+        session
+            .getServices()
+            .analyzer()
+            .findLazyVariant(query, session.createAnalysisContext(declaredTypes), laziness);
+    if (variant != null) {
+      requireGrants(variant.getTemplate());
+    }
+    return variant;
   }
 
   /** An error can quote a value of a row or a column that a view omits. */
@@ -128,13 +137,7 @@ final class QueryHandle {
   }
 
   private void requireGrants(QueryTemplate template) {
-    User user = session.getUser();
-    for (RelationName relation : template.getNamedRelations()) {
-      if (!user.canReadRelation(relation.schema(), relation.name())) {
-        throw new SqlException(
-            SqlState.INSUFFICIENT_PRIVILEGE, "permission denied for table " + relation);
-      }
-    }
+    GrantCheck.requireGrants(session.getUser(), template, session.getCatalog());
   }
 
   private void registerBackendReads() {

@@ -52,7 +52,7 @@ final class QueryRetries implements RequestSource {
     this.parameters = parameters;
     this.cancellation = cancellation;
     catalogVersion = session.getCatalog().getVersion();
-    Duration timeout = session.settings.getValues().getStatementTimeout();
+    Duration timeout = session.getStatementTimeout();
     boolean isUnlimited = timeout.isZero() || timeout.compareTo(LONGEST_TIMEOUT) > 0;
     deadlineNanos = System.nanoTime() + (isUnlimited ? LONGEST_TIMEOUT : timeout).toNanos();
   }

@@ -9,6 +9,7 @@ import dev.shunter.pgwire.SessionFactory;
 import dev.shunter.server.NodeServices;
 import dev.shunter.server.PeriodicTask;
 import dev.shunter.server.configuration.Durations;
+import dev.shunter.server.security.QueryCounter;
 import dev.shunter.server.security.User;
 import dev.shunter.server.security.UserDirectory;
 import dev.shunter.server.settings.SettingDefinitions;
@@ -28,6 +29,7 @@ import org.jspecify.annotations.Nullable;
 public final class SessionManager implements SessionFactory, AutoCloseable {
   private static final int RESERVED_CONNECTION_COUNT = 8;
 
+  final QueryCounter queryCounter = new QueryCounter();
   private final NodeServices services;
   private final int nodeConnectionLimit;
   private final Consumer<StatementOutcome> outcomeListener;

@@ -2,6 +2,7 @@ package dev.shunter.server.system;
 
 import static dev.shunter.core.function.FunctionDefinitions.getArgument;
 
+import dev.shunter.core.catalog.Table;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
 import dev.shunter.core.function.FunctionDefinitions;
@@ -10,6 +11,8 @@ import dev.shunter.server.catalog.Relation;
 import dev.shunter.server.security.User;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
+import java.util.function.BiPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -24,11 +27,19 @@ final class PrivilegeFunctions {
   private PrivilegeFunctions() {}
 
   static void defineAll(FunctionDefinitions stable) {
-    AccessTest relationTest = PrivilegeFunctions::canReadRelation;
     defineOverloads(
-        stable, "has_table_privilege has_any_column_privilege", "", "select", relationTest);
-    defineOverloads(stable, "has_column_privilege", "text, ", "select", relationTest);
-    defineOverloads(stable, "has_column_privilege", "int2, ", "select", relationTest);
+        stable,
+        "has_table_privilege",
+        "",
+        "select",
+        createRelationTest(
+            (user, relation) -> user.canReadRelation(relation.schema(), relation.name())));
+    AccessTest anyColumnTest =
+        createRelationTest(
+            (user, relation) -> user.canReadAnyColumn(relation.schema(), relation.name()));
+    defineOverloads(stable, "has_any_column_privilege", "", "select", anyColumnTest);
+    defineOverloads(stable, "has_column_privilege", "text, ", "select", anyColumnTest);
+    defineOverloads(stable, "has_column_privilege", "int2, ", "select", anyColumnTest);
     defineOverloads(stable, "has_schema_privilege", "", "usage", PrivilegeFunctions::canUseSchema);
     defineOverloads(stable, "has_database_privilege", "", "connect", (_, _, _) -> true);
     defineOverloads(stable, "has_function_privilege", "", "execute", (_, _, _) -> true);
@@ -55,8 +66,13 @@ final class PrivilegeFunctions {
             (session, arguments) -> {
               boolean hasUser = !userParameter.isEmpty();
               User user = hasUser ? getUser(session, getArgument(arguments, 0)) : session.getUser();
-              Boolean canAccess =
-                  test.canAccess(session, user, getArgument(arguments, hasUser ? 1 : 0));
+              Object object = getArgument(arguments, hasUser ? 1 : 0);
+              Boolean canAccess = test.canAccess(session, user, object);
+              if (!columnParameter.isEmpty() && Boolean.TRUE.equals(canAccess)) {
+                canAccess =
+                    canReadColumn(
+                        session, user, object, getArgument(arguments, arguments.length - 2));
+              }
               String privileges = getArgument(arguments, arguments.length - 1);
               return canAccess == null
                   ? null
@@ -86,11 +102,33 @@ final class PrivilegeFunctions {
         .anyMatch(name -> role.equals(name) || role.equals(ServerTables.getRoleOid(name)));
   }
 
-  private static @Nullable Boolean canReadRelation(
-      SessionContext session, User user, Object object) {
-    Relation relation =
-        session.getCatalog().findOwningRelation(resolveOid(session, TypeKind.REGCLASS, object));
-    return relation == null ? null : user.canReadRelation(relation.schema(), relation.name());
+  private static AccessTest createRelationTest(BiPredicate<User, Relation> test) {
+    return (session, user, object) ->
+        findRelation(session, object) instanceof Relation relation
+            ? test.test(user, relation)
+            : null;
+  }
+
+  private static @Nullable Relation findRelation(SessionContext session, Object object) {
+    return session.getCatalog().findOwningRelation(resolveOid(session, TypeKind.REGCLASS, object));
+  }
+
+  /** Tests a {@code column} that is given by its name or its number. */
+  private static boolean canReadColumn(
+      SessionContext session, User user, Object object, Object column) {
+    Relation relation = Objects.requireNonNull(findRelation(session, object));
+    if (user.canReadRelation(relation.schema(), relation.name())) {
+      return true;
+    }
+    Table table = session.getCatalog().findTable(relation.schema(), relation.name());
+    if (table == null) {
+      return false;
+    }
+    String name =
+        column instanceof Long number && number >= 1 && number <= table.columns().size()
+            ? table.columns().get(number.intValue() - 1).name()
+            : column.toString();
+    return user.canReadColumn(table.schema(), table.name(), name);
   }
 
   /** Unlike a regnamespace, the schema's name is not parsed as an identifier. */

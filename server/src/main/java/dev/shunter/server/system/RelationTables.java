@@ -45,7 +45,7 @@ final class RelationTables {
                 !(relation.table() instanceof Table table
                     && table.handle() instanceof Table.InheritanceMember member
                     && member.isPartition()))
-        .filter(relation -> session.getUser().canReadRelation(relation.schema(), relation.name()));
+        .filter(relation -> session.getUser().canReadAnyColumn(relation.schema(), relation.name()));
   }
 
   static Stream<Relation> listKeyedTables(SessionContext session) {

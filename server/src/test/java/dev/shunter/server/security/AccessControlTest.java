@@ -14,6 +14,8 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -80,6 +82,66 @@ class AccessControlTest {
   void refusesWhatOnlyTheAdministratorMayDo(String text) {
     assertThat(catchState(administrator, text)).isNull();
     assertThat(catchState(analyst, text)).isEqualTo("42501");
+  }
+
+  private void applyRole(String keys) throws Exception {
+    applyUsers(BASE_USERS.replace("grants: [sales.orders, reports]", keys));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "TABLE sales.salaries",
+        "SELECT id FROM sales.salaries WHERE amount > 5",
+        "SELECT id FROM sales.salaries ORDER BY amount",
+        "SELECT s::text FROM sales.salaries s",
+        "SELECT id FROM sales.salaries NATURAL JOIN (SELECT 1 AS amount) v",
+        "SELECT (SELECT 1 FROM generate_series(1, 9) g WHERE g = s.amount) FROM sales.salaries s",
+        "SELECT id FROM reports.visible"
+      })
+  void columnGrantRevealsNoOtherColumn(String text) throws Exception {
+    applyRole("grants: [sales.salaries(id), reports.visible(id)]");
+    assertThat(runSql(analyst, "SELECT max(id), count(*) FROM sales.salaries"))
+        .isEqualTo(runSql(administrator, "SELECT max(id), count(*) FROM sales.salaries"));
+    assertThat(catchState(analyst, text)).isEqualTo("42501");
+  }
+
+  @Test
+  void privilegeFunctionsReportColumnGrants() throws Exception {
+    applyRole("grants: [sales.salaries(id)]");
+    assertThat(
+            runSql(
+                analyst,
+                """
+        SELECT has_table_privilege(t, 'select'), has_any_column_privilege(t, 'select'),
+          has_column_privilege(t, 'amount', 'select'), has_column_privilege(t, 1::int2, 'select')
+        FROM (VALUES ('sales.salaries')) v(t)"""))
+        .containsExactly("f|t|f|t");
+  }
+
+  @Test
+  void sessionCannotRaiseItsRoleTimeout() throws Exception {
+    runSql(analyst, "SET statement_timeout = 0");
+    applyRole("statement_timeout: 100ms");
+    assertThat(catchState(analyst, "SELECT pg_sleep(30)")).isEqualTo("57014");
+  }
+
+  @Test
+  void roleLimitsConcurrentQueries() throws Exception {
+    applyRole("concurrent_queries: 1");
+    String sleepers = " FROM pg_stat_activity WHERE usename = 'ana' AND state = 'active'";
+    try (Connection second = node.connect("ana")) {
+      var first =
+          CompletableFuture.supplyAsync(
+              () -> catchState(analyst, "SELECT pg_sleep(60)"), Thread::startVirtualThread);
+      var other =
+          CompletableFuture.supplyAsync(
+              () -> catchState(second, "SELECT pg_sleep(60)"), Thread::startVirtualThread);
+      assertThat(CompletableFuture.anyOf(first, other).join()).isEqualTo("53000");
+      runSql(administrator, "SELECT pg_cancel_backend(pid)" + sleepers);
+      assertThat(List.of(first.join(), other.join())).containsExactlyInAnyOrder("53000", "57014");
+      assertThat(runSql(second, "SELECT 1")).containsExactly("1");
+    }
   }
 
   @Test

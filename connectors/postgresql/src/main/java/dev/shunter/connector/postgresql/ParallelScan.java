@@ -1,9 +1,9 @@
 package dev.shunter.connector.postgresql;
 
-import dev.shunter.core.concurrent.WorkMeter;
 import dev.shunter.connector.postgresql.wire.WireSession;
 import dev.shunter.connector.postgresql.wire.WireSession.RunOptions;
 import dev.shunter.connector.postgresql.wire.WireStatement;
+import dev.shunter.core.concurrent.WorkMeter;
 import dev.shunter.core.vector.Batch;
 import dev.shunter.core.vector.BatchSink;
 import java.util.List;
@@ -26,8 +26,9 @@ final class ParallelScan {
 
   void runStatements(List<WireStatement> statements) {
     try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
-WorkMeter meter = WorkMeter.getCurrent();
-statements.forEach(statement -> threads.execute(() -> meter.runForked(() -> runStatement(statement))));
+      WorkMeter meter = WorkMeter.getCurrent();
+      statements.forEach(
+          statement -> threads.execute(() -> meter.runForked(() -> runStatement(statement))));
     }
     throwFirstFailure();
   }

@@ -54,3 +54,5 @@ select count(*), sum(o.total_amount) from sales.orders o left join routes.hubs h
 select count(*), max(h.hub_id) from routes.hubs h left join sales.carriers c on h.hub_id = c.carrier_id where h.hub_id < 0;
 select (occurred_at at time zone 'UTC' at time zone 'America/Chicago')::date, count(*) from events.carrier_events where event_id < 3000 group by 1;
 select date_bin('7 hours', occurred_at, '2024-06-01 01:02:03'), count(*) from events.carrier_events where event_id % 9 = 0 group by 1;
+select carrier_id % 2, sum(ascii(reverse(event_type))), avg(ascii(md5(event_type)) * 1.50) filter (where hub_id > 900), count(substring(event_type from 'e.')) from events.carrier_events group by 1;
+select sum(ascii(md5(event_type))), count(md5(event_type)), count(*) from events.carrier_events where event_id < 0;

@@ -53,7 +53,12 @@ public final class ExpressionProperties {
             });
   }
 
-  private static <T extends Comparable<T>> T findMaximum(
+  public static boolean isVolatile(Expression expression) { return getVolatility(expression) == Volatility.VOLATILE; }
+
+/** Tests whether {@code expression} may be evaluated on rows that the query rejects later. */
+public static boolean isSafe(Expression expression) { return getFailureMode(expression) != FailureMode.DOMAIN && !isVolatile(expression); }
+
+private static <T extends Comparable<T>> T findMaximum(
       Expression expression, Function<Expression, T> property) {
     T maximum = property.apply(expression);
     for (Expression child : Expressions.getChildren(expression)) {

@@ -54,7 +54,7 @@ record JoinBranch(JoinKeys keys, List<Bound> bounds, @Nullable PairPredicate res
       if (keys.isEmpty()
           && conjunct instanceof Expression.Or(var arms)
           && arms.size() <= MAXIMUM_ARM_COUNT
-          && isMovable(conjunct)) {
+          && ExpressionProperties.isSafe(conjunct)) {
         List<Expression> others = new ArrayList<>(conjuncts);
         others.remove(conjunct);
         List<JoinBranch> branches = new ArrayList<>();
@@ -91,7 +91,7 @@ record JoinBranch(JoinKeys keys, List<Bound> bounds, @Nullable PairPredicate res
               : null;
       Comparison comparison =
           JoinKeys.orientComparison(negation == null ? conjunct : negation, left, right);
-      if (comparison == null || !isMovable(comparison)) {
+      if (comparison == null || !ExpressionProperties.isSafe(comparison)) {
         continue;
       }
       Boolean isLeftLower =
@@ -115,8 +115,5 @@ record JoinBranch(JoinKeys keys, List<Bound> bounds, @Nullable PairPredicate res
         keys, bounds, PairPredicate.compile(Expressions.combineConjuncts(conjuncts), left, right));
   }
 
-  private static boolean isMovable(Expression expression) {
-    return ExpressionProperties.getFailureMode(expression) != FailureMode.DOMAIN
-        && ExpressionProperties.getVolatility(expression) != Volatility.VOLATILE;
-  }
+  
 }

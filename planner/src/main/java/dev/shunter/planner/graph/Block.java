@@ -1,5 +1,6 @@
 package dev.shunter.planner.graph;
 
+import dev.shunter.core.expression.ExpressionProperties;
 import dev.shunter.core.expression.Column;
 import dev.shunter.core.expression.Expression;
 import dev.shunter.core.expression.Expressions;
@@ -33,7 +34,7 @@ public record Block(JoinGraph graph, List<PlanNode> operators, List<Column> outp
       if (operators.getFirst() instanceof Filter filter) {
         List<Expression> fixed = new ArrayList<>();
         for (Expression conjunct : Expressions.splitConjuncts(filter.predicate())) {
-          (Operators.isMovable(conjunct) ? movable : fixed).add(conjunct);
+          (ExpressionProperties.isSafe(conjunct) ? movable : fixed).add(conjunct);
         }
         if (!fixed.isEmpty()) {
           operators.set(0, Operators.addFilter(filter.input(), fixed));

@@ -1,5 +1,6 @@
 package dev.shunter.planner.graph;
 
+import dev.shunter.core.expression.ExpressionProperties;
 import dev.shunter.core.expression.Expression;
 import dev.shunter.core.expression.Expression.And;
 import dev.shunter.core.expression.Expression.Comparison;
@@ -99,7 +100,7 @@ public record ImpliedFilter(int relationIndex, Expression condition) {
 
   private static boolean isTransferable(Comparison comparison) {
     TypeKind kind = comparison.right().type().kind();
-    return Operators.isMovable(comparison.right())
+    return ExpressionProperties.isSafe(comparison.right())
         && switch (comparison.operator()) {
           case EQUAL -> !KeyLink.UNSUITABLE_KINDS.contains(kind);
           case LESS, LESS_OR_EQUAL, GREATER, GREATER_OR_EQUAL -> BOUNDED_KINDS.contains(kind);

@@ -1,5 +1,6 @@
 package dev.shunter.planner.graph;
 
+import dev.shunter.core.expression.ExpressionProperties;
 import static dev.shunter.planner.graph.RelationSets.isSubset;
 
 import dev.shunter.core.expression.Column;
@@ -129,7 +130,7 @@ public final class JoinGraph {
             }
           }
           List<Expression> ordered = new ArrayList<>(applicable);
-          ordered.sort((a, b) -> Boolean.compare(Operators.isMovable(b), Operators.isMovable(a)));
+          ordered.sort((a, b) -> Boolean.compare(ExpressionProperties.isSafe(b), ExpressionProperties.isSafe(a)));
           return Expressions.combineConjuncts(ordered);
         });
   }
@@ -178,7 +179,7 @@ public final class JoinGraph {
     return Long.bitCount(targetSet) == 1
         && isSubset(targetSet, groupSet)
         && (targetSet == groupSet || findDetached(targetSet) == null)
-        && Operators.isMovable(target);
+        && ExpressionProperties.isSafe(target);
   }
 
   List<List<Column>> getEquivalences() {

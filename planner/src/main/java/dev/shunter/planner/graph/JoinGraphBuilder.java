@@ -1,5 +1,6 @@
 package dev.shunter.planner.graph;
 
+import dev.shunter.core.expression.ExpressionProperties;
 import dev.shunter.core.expression.Column;
 import dev.shunter.core.expression.ComparisonOperator;
 import dev.shunter.core.expression.Expression;
@@ -48,7 +49,7 @@ final class JoinGraphBuilder {
   /** Adds the relations of a subtree, and returns their set. */
   private long flatten(PlanNode node) {
     switch (node) {
-      case Filter filter when Operators.isMovable(filter.predicate()) -> {
+      case Filter filter when ExpressionProperties.isSafe(filter.predicate()) -> {
         long relationSet = flatten(filter.input());
         pendingConjuncts.addAll(Expressions.splitConjuncts(filter.predicate()));
         return relationSet;
@@ -86,9 +87,9 @@ final class JoinGraphBuilder {
     // A join that can raise an error must not see rows that the joins before it would remove.
     boolean canFail =
         join.kind() == JoinKind.SINGLE
-            || !Operators.isMovable(join.condition())
-            || !Operators.isMovable(test)
-            || pendingConjuncts.stream().anyMatch(conjunct -> !Operators.isMovable(conjunct));
+            || !ExpressionProperties.isSafe(join.condition())
+            || !ExpressionProperties.isSafe(test)
+            || pendingConjuncts.stream().anyMatch(conjunct -> !ExpressionProperties.isSafe(conjunct));
     long requiredSet =
         canFail ? leftSet : (getRelationSet(join.condition()) | getRelationSet(test));
     // Including the lowest relation, which is never dependent, gives every join a left input.
@@ -112,7 +113,7 @@ final class JoinGraphBuilder {
     List<Expression> filters = new ArrayList<>();
     PlanNode base = node;
     while (true) {
-      if (base instanceof Filter filter && Operators.isMovable(filter.predicate())) {
+      if (base instanceof Filter filter && ExpressionProperties.isSafe(filter.predicate())) {
         filters.addAll(Expressions.splitConjuncts(filter.predicate()));
         base = filter.input();
       } else if (base instanceof Project project
@@ -137,11 +138,11 @@ final class JoinGraphBuilder {
   private void classifyConjunct(Expression conjunct) {
     long relationSet = getRelationSet(conjunct);
     boolean isInner = (relationSet & dependentSet) == 0;
-    if (!Operators.isMovable(conjunct) && !isEquality(conjunct)) {
+    if (!ExpressionProperties.isSafe(conjunct) && !isEquality(conjunct)) {
       // It can raise an error, so it waits until every other relation has filtered the rows.
       conjuncts.add(new Conjunct(conjunct, (1L << relations.size()) - 1));
     } else if (isInner && Long.bitCount(relationSet) <= 1) {
-      if (Operators.isMovable(conjunct)) {
+      if (ExpressionProperties.isSafe(conjunct)) {
         int index = relationSet == 0 ? 0 : Long.numberOfTrailingZeros(relationSet);
         relations.get(index).filters().add(conjunct);
       } else {

@@ -1,5 +1,6 @@
 package dev.shunter.planner.graph;
 
+import dev.shunter.core.expression.ExpressionProperties;
 import dev.shunter.core.expression.Column;
 import dev.shunter.core.expression.Expression;
 import dev.shunter.core.expression.Expression.ColumnReference;
@@ -32,12 +33,12 @@ public final class KeyFilterPushdown {
   /** Returns {@code node} with the filter directly above scans, or null if it reaches none. */
   public static @Nullable PlanNode pushFilter(PlanNode node, Expression filter) {
     Set<Column> columns = Expressions.collectColumns(filter);
-    if (columns.isEmpty() || !node.columns().containsAll(columns) || !Operators.isMovable(filter)) {
+    if (columns.isEmpty() || !node.columns().containsAll(columns) || !ExpressionProperties.isSafe(filter)) {
       return null;
     }
     return switch (node) {
       case Scan _ -> new Filter(node, filter);
-      case Filter(Scan scan, Expression predicate) when Operators.isMovable(predicate) -> {
+      case Filter(Scan scan, Expression predicate) when ExpressionProperties.isSafe(predicate) -> {
         List<Expression> conjuncts = new ArrayList<>(Expressions.splitConjuncts(predicate));
         conjuncts.add(filter);
         yield Operators.addFilter(scan, conjuncts);

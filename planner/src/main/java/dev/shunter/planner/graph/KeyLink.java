@@ -1,5 +1,6 @@
 package dev.shunter.planner.graph;
 
+import dev.shunter.core.expression.ExpressionProperties;
 import static dev.shunter.planner.graph.RelationSets.isSubset;
 
 import dev.shunter.core.expression.Column;
@@ -87,7 +88,7 @@ public record KeyLink(Expression source, Map<Integer, Expression> targets) {
       if (dependency != null && !targets.containsKey(index)) {
         for (Comparison equality : listEqualities(dependency.condition())) {
           if (targets.containsValue(equality.left())
-              && Operators.isMovable(equality)
+              && ExpressionProperties.isSafe(equality)
               && graph.getRelationSet(equality.right()) == 1L << index) {
             targets.put(index, equality.right());
           }
@@ -106,7 +107,7 @@ public record KeyLink(Expression source, Map<Integer, Expression> targets) {
     for (Expression conjunct : Expressions.splitConjuncts(condition)) {
       if (conjunct instanceof Comparison equality
           && equality.operator() == ComparisonOperator.EQUAL
-          && !Operators.isVolatile(equality)) {
+          && !ExpressionProperties.isVolatile(equality)) {
         equalities.add(equality);
         equalities.add(new Comparison(equality.operator(), equality.right(), equality.left()));
       }

@@ -59,25 +59,17 @@ public final class Operators {
         && project.assignments().stream().allMatch(Assignment::isIdentity);
   }
 
-  /** Tests whether an expression may be evaluated on more rows than the query evaluates it on. */
-  public static boolean isMovable(Expression expression) {
-    return !isVolatile(expression)
-        && ExpressionProperties.getFailureMode(expression) != FailureMode.DOMAIN;
-  }
-
-  static boolean isVolatile(Expression expression) {
-    return ExpressionProperties.getVolatility(expression) == Volatility.VOLATILE;
-  }
+  
 
   /** Tests whether a node, not counting its inputs, may be offered to a connector. */
   public static boolean isPushable(PlanNode node) {
     return switch (node) {
       case Scan _, Aggregate _, Window _, Sort _, Limit _, Union _ -> true;
-      case Filter filter -> !isVolatile(filter.predicate());
+      case Filter filter -> !ExpressionProperties.isVolatile(filter.predicate());
       case Project project ->
-          project.assignments().stream().noneMatch(each -> isVolatile(each.expression()));
+          project.assignments().stream().noneMatch(each -> ExpressionProperties.isVolatile(each.expression()));
       case Join join ->
-          !isVolatile(join.condition()) && (join.mark() == null || !isVolatile(join.mark().test()));
+          !ExpressionProperties.isVolatile(join.condition()) && (join.mark() == null || !ExpressionProperties.isVolatile(join.mark().test()));
       default -> false;
     };
   }

@@ -1,5 +1,7 @@
 package dev.shunter.planner.graph;
 
+import dev.shunter.sql.algebra.Predicates;
+import java.util.function.UnaryOperator;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.shunter.core.expression.Column;
 import dev.shunter.core.expression.ComparisonOperator;
@@ -191,9 +193,7 @@ public final class PartialAggregation {
       mergeCalls.add(call);
       return new ColumnReference(call.output());
     }
-    if (!isInside || !call.ordering().isEmpty()) {
-      return null;
-    }
+    if (!call.ordering().isEmpty()) { return null; } if (!isInside) { return weighByCount(call); }
     Type resultType = call.output().type();
     if (isIdempotent) {
       return convert(addMerged(name, name, call), resultType);
@@ -284,7 +284,22 @@ public final class PartialAggregation {
     return new Call(resolved.function(), List.of(operands), resolved.resultType());
   }
 
-  /** Adds a partial call and the call that merges it, and returns the merged value. */
+  /** Merges a call whose argument the backend cannot compute: it groups by the argument's parts, and counts. */
+private @Nullable Expression weighByCount(AggregateCall call) {
+String name = call.function().getName();
+Expression argument = getDefinition(call.arguments().getFirst());
+boolean isExactSum = (name.equals("sum") || name.equals("avg")) && (Types.isInteger(argument.type()) || argument.type().kind() == TypeKind.NUMERIC);
+if (isNullPadded || !(isExactSum || name.equals("count")) || !Constants.hasColumns(argument) || !Predicates.usesOnly(argument, inputColumns)) { return null; }
+if (call.filter() != null) { passColumn(call.filter()); }
+Expression value = extractKeys(argument);
+Expression weight = convert(new ColumnReference(addCall(partialCalls, "count", List.of(), null)), Type.NUMERIC);
+UnaryOperator<Expression> summer = term -> { Column column = new Column(columnIds.getAsInt(), "term", Type.NUMERIC); mergeInputs.put(column, term); return new ColumnReference(addCall(mergeCalls, "sum", List.of(column), call.filter())); };
+Expression countTerm = Predicates.createGuarded(Predicates.createIsNotNull(value), weight);
+if (!isExactSum) { return new Coalesce(List.of(convert(summer.apply(countTerm), Type.BIGINT), Constants.createBigint(0)), Type.BIGINT); }
+Expression sum = summer.apply(createScalar("*", convert(value, Type.NUMERIC), weight));
+return name.equals("avg") ? createScalar("/", sum, summer.apply(countTerm)) : convert(sum, call.output().type()); }
+
+/** Adds a partial call and the call that merges it, and returns the merged value. */
   private Expression addMerged(String partialName, String mergeName, AggregateCall call) {
     Column filter = call.filter();
     boolean isFilterInside = filter != null && isComputableInside(filter);
@@ -379,7 +394,7 @@ public final class PartialAggregation {
 
   private boolean isComputableInside(Expression definition) {
     return inputColumns.containsAll(Expressions.collectColumns(definition))
-        && Operators.isMovable(definition)
+        && ExpressionProperties.isSafe(definition)
         && isPushable.test(definition)
         && (!isNullPadded || propagatesNull(definition));
   }

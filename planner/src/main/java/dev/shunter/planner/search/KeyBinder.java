@@ -44,7 +44,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Builds the sending side of one block's bind joins. */
 final class KeyBinder {
-  private static final double FUTILE_KEY_SHARE = 0.75;
+  private static final double UNSELECTIVE_KEY_SHARE = 0.75;
 
   /** Fewer keys than this cost too little for their range to be worth its extra rows. */
   private static final double MINIMUM_RANGE_KEY_COUNT = 500;
@@ -113,7 +113,7 @@ final class KeyBinder {
    * target's, so that its keys would restrict nothing. Only the search for the expected best plan
    * omits such a link, so an experiment may still try it.
    */
-  boolean isFutile(Part part, KeyLink link) {
+  boolean isUnselective(Part part, KeyLink link) {
     if (!context.preference.isCostBased()
         || context.valuation.samplingSeed() != 0
         || Long.bitCount(part.relationSet()) > 1) {
@@ -126,12 +126,12 @@ final class KeyBinder {
             columns.getDistinctCount(link.source()).getValue());
     Stream<Expression> operands =
         Stream.concat(Stream.of(link.source()), link.targets().values().stream());
-    return keyCount > FUTILE_KEY_SHARE * Math.exp(countValues(link))
+    return keyCount > UNSELECTIVE_KEY_SHARE * Math.exp(countValues(link))
         && operands.anyMatch(
             operand ->
                 isUnique(operand)
                     && keyCount
-                        > FUTILE_KEY_SHARE
+                        > UNSELECTIVE_KEY_SHARE
                             * columns.getUnfilteredDistinctCount(operand).getValue());
   }
 

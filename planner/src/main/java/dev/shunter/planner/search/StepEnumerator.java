@@ -241,7 +241,7 @@ final class StepEnumerator {
         impliedSourceSet |= part.relationSet();
         impliedSourceCount++;
       }
-      if (link != null && !builder.getBinder().isFutile(part, link)) {
+      if (link != null && !builder.getBinder().isUnselective(part, link)) {
         sourceSets.add(part.relationSet());
         allSourceSet |= part.relationSet();
         if (step.sentSet() == 0 && builder.getBinder().isRangePromising(part, link)) {

@@ -1,5 +1,6 @@
 package dev.shunter.sql.algebra;
 
+import dev.shunter.core.expression.ExpressionProperties;
 import dev.shunter.core.expression.ComparisonOperator;
 import dev.shunter.core.expression.Expression;
 import dev.shunter.core.expression.Expression.And;
@@ -59,7 +60,7 @@ public final class ConditionSimplifier {
       return arms.isEmpty() ? List.of(Literal.FALSE) : arms.getFirst();
     }
     Set<Expression> common = new LinkedHashSet<>(arms.getFirst());
-    common.removeIf(conjunct -> !Predicates.isSafe(conjunct));
+    common.removeIf(conjunct -> !ExpressionProperties.isSafe(conjunct));
     arms.forEach(arm -> common.retainAll(addMirroredComparisons(arm)));
     Set<Expression> factored = addMirroredComparisons(List.copyOf(common));
     List<Expression> remainders =

@@ -100,7 +100,7 @@ public final class LazyEvaluation {
   /** Keeps a join key that can fail from seeing rows that the joins below it reject. */
   public static PlanNode fixJoinOrder(PlanNode plan) {
     PlanNode node = Plans.mapChildren(plan, LazyEvaluation::fixJoinOrder);
-    if (!(node instanceof Join join) || Predicates.isSafe(join.condition())) {
+    if (!(node instanceof Join join) || ExpressionProperties.isSafe(join.condition())) {
       return node;
     }
     // The planner does not reorder joins across a limit.

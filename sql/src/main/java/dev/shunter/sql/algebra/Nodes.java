@@ -1,5 +1,6 @@
 package dev.shunter.sql.algebra;
 
+import dev.shunter.core.expression.ExpressionProperties;
 import dev.shunter.core.expression.Column;
 import dev.shunter.core.expression.Expression;
 import dev.shunter.core.expression.Expression.ColumnReference;
@@ -37,7 +38,7 @@ public final class Nodes {
     if (conjuncts.isEmpty()) {
       return input;
     }
-    if (input instanceof Filter(var source, var predicate) && !Predicates.isVolatile(predicate)) {
+    if (input instanceof Filter(var source, var predicate) && !ExpressionProperties.isVolatile(predicate)) {
       return addFilter(source, concatenate(Expressions.splitConjuncts(predicate), conjuncts));
     }
     return new Filter(input, Predicates.combineSafeFirst(conjuncts));

@@ -1,5 +1,6 @@
 package dev.shunter.sql.algebra;
 
+import dev.shunter.core.expression.ExpressionProperties;
 import dev.shunter.core.expression.Column;
 import dev.shunter.core.expression.Expression;
 import dev.shunter.core.expression.Expression.ColumnReference;
@@ -113,7 +114,7 @@ public final class PlanProperties {
       Comparison equality = Predicates.orientEquality(conjunct, columns);
       if (equality != null
           && equality.left() instanceof ColumnReference(var column)
-          && !Predicates.isVolatile(equality.right())) {
+          && !ExpressionProperties.isVolatile(equality.right())) {
         fixed.add(column);
       }
     }
@@ -169,7 +170,7 @@ public final class PlanProperties {
   }
 
   public static boolean isVolatile(PlanNode plan) {
-    return PlanExpressions.getAll(plan).stream().anyMatch(Predicates::isVolatile);
+    return PlanExpressions.getAll(plan).stream().anyMatch(ExpressionProperties::isVolatile);
   }
 
   /** Tests whether two copies of {@code plan} give the same rows, wherever each of them runs. */
@@ -184,7 +185,7 @@ public final class PlanProperties {
                           isOrderSensitive(call)
                               || call.function().getName().equals("any_value")
                               || Types.isFloat(call.output().type()));
-          default -> PlanExpressions.getOwn(plan).stream().noneMatch(Predicates::isVolatile);
+          default -> PlanExpressions.getOwn(plan).stream().noneMatch(ExpressionProperties::isVolatile);
         };
     return isNodeRepeatable
         && Plans.getChildren(plan).stream().allMatch(PlanProperties::isRepeatable);

@@ -31,24 +31,16 @@ import org.jspecify.annotations.Nullable;
 public final class Predicates {
   private Predicates() {}
 
-  public static boolean isVolatile(Expression expression) {
-    return ExpressionProperties.getVolatility(expression) == Volatility.VOLATILE;
-  }
-
-  /** Tests whether {@code expression} may be evaluated on rows that the query rejects later. */
-  public static boolean isSafe(Expression expression) {
-    return ExpressionProperties.getFailureMode(expression) != FailureMode.DOMAIN
-        && !isVolatile(expression);
-  }
+  
 
   /** Combines distinct conjuncts so that the unsafe ones, in their order, are evaluated last. */
   public static Expression combineSafeFirst(Collection<Expression> conjuncts) {
     List<Expression> safe = new ArrayList<>();
     List<Expression> unsafe = new ArrayList<>();
-    conjuncts.forEach(conjunct -> (isSafe(conjunct) ? safe : unsafe).add(conjunct));
+    conjuncts.forEach(conjunct -> (ExpressionProperties.isSafe(conjunct) ? safe : unsafe).add(conjunct));
     List<Expression> all = Nodes.concatenate(safe, unsafe);
     return Expressions.combineConjuncts(
-        unsafe.stream().anyMatch(Predicates::isVolatile) ? all : Nodes.removeDuplicates(all));
+        unsafe.stream().anyMatch(ExpressionProperties::isVolatile) ? all : Nodes.removeDuplicates(all));
   }
 
   public static Expression combineDisjuncts(Collection<Expression> disjuncts) {

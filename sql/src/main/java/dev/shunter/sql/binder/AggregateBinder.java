@@ -149,7 +149,7 @@ final class AggregateBinder {
     return (filter == null
             || !Constants.hasColumns(argument)
             || ExpressionProperties.getFailureMode(argument).compareTo(toleratedMode) <= 0
-            || Predicates.isVolatile(filter))
+            || ExpressionProperties.isVolatile(filter))
         ? argument
         : Predicates.createGuarded(factory.repeatExpression(filter), argument);
   }

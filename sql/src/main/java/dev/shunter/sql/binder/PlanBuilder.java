@@ -1,5 +1,6 @@
 package dev.shunter.sql.binder;
 
+import dev.shunter.core.expression.ExpressionProperties;
 import dev.shunter.core.expression.Column;
 import dev.shunter.core.expression.Expression;
 import dev.shunter.core.expression.Expression.And;
@@ -97,7 +98,7 @@ final class PlanBuilder {
     if (value instanceof ColumnReference(var column) && available.contains(column)) {
       return column;
     }
-    Column column = Predicates.isVolatile(value) ? null : computedValues.get(value);
+    Column column = ExpressionProperties.isVolatile(value) ? null : computedValues.get(value);
     if (column == null) {
       column = context.getFactory().createColumn(describeValue(value), value.type());
       addAssignment(column, value);
@@ -260,7 +261,7 @@ final class PlanBuilder {
         Predicates.conjoin(
             guard.get(),
             Expressions.combineConjuncts(
-                earlier.stream().filter(each -> !Predicates.isVolatile(each)).map(test).toList()));
+                earlier.stream().filter(each -> !ExpressionProperties.isVolatile(each)).map(test).toList()));
   }
 
   private void attachColumn(Column column, Supplier<Expression> guard) {
@@ -294,7 +295,7 @@ final class PlanBuilder {
     boolean isDeferred =
         context.getFactory().getLaziness() != Laziness.NONE
             && PlanExpressions.collectFreeColumns(join.right()).isEmpty()
-            && !PlanExpressions.getAll(join.right()).stream().allMatch(Predicates::isSafe);
+            && !PlanExpressions.getAll(join.right()).stream().allMatch(ExpressionProperties::isSafe);
     setPlan(
         isDeferred ? LazyEvaluation.deferSubquery(join, guard.get(), context.getFactory()) : join);
   }
@@ -306,7 +307,7 @@ final class PlanBuilder {
    */
   private PlanNode prepareSubquery(PlanNode subquery, Supplier<Expression> guard) {
     Expression condition =
-        PlanExpressions.getAll(subquery).stream().allMatch(Predicates::isSafe)
+        PlanExpressions.getAll(subquery).stream().allMatch(ExpressionProperties::isSafe)
             ? Literal.TRUE
             : guard.get();
     Map<Column, Expression> replacements = new HashMap<>();

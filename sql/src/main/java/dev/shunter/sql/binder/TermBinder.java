@@ -1,5 +1,6 @@
 package dev.shunter.sql.binder;
 
+import dev.shunter.core.expression.ExpressionProperties;
 import static dev.shunter.sql.lexer.SqlErrors.createError;
 import static dev.shunter.sql.lexer.SqlErrors.createUnsupported;
 import static dev.shunter.sql.lexer.SqlErrors.locateErrors;
@@ -103,7 +104,7 @@ final class TermBinder {
 
   /** Returns an expression with the value of {@code value} that may be evaluated several times. */
   Expression shareValue(Expression value) {
-    return Predicates.isVolatile(value)
+    return ExpressionProperties.isVolatile(value)
         ? addPending("value", value.type(), new Pending.SharedValue(value))
         : value;
   }
@@ -116,7 +117,7 @@ final class TermBinder {
 
   /** Like {@link #areSameInputs}, but always compares the values of literals. */
   boolean areEquivalentInputs(List<Expression> first, List<Expression> second) {
-    return first.stream().noneMatch(Predicates::isVolatile)
+    return first.stream().noneMatch(ExpressionProperties::isVolatile)
         && context
             .getParameters()
             .areEquivalent(

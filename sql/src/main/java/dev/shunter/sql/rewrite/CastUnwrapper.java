@@ -1,5 +1,6 @@
 package dev.shunter.sql.rewrite;
 
+import dev.shunter.core.expression.ExpressionProperties;
 import static dev.shunter.core.expression.ComparisonOperator.EQUAL;
 import static dev.shunter.core.expression.ComparisonOperator.GREATER;
 import static dev.shunter.core.expression.ComparisonOperator.GREATER_OR_EQUAL;
@@ -61,7 +62,7 @@ final class CastUnwrapper {
         && type.precision() == Type.UNCONSTRAINED
         && Constants.isValue(constant)
         && !factory.getParameters().isCorrelation(constant)
-        && !Predicates.isVolatile(operand)) {
+        && !ExpressionProperties.isVolatile(operand)) {
       TypeKind source = operand.type().kind();
       if (source == TypeKind.DATE
           && (type.kind() == TypeKind.TIMESTAMP || type.kind() == TypeKind.TIMESTAMPTZ)) {

@@ -1,5 +1,6 @@
 package dev.shunter.sql.rewrite;
 
+import dev.shunter.core.expression.ExpressionProperties;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.expression.Column;
 import dev.shunter.core.expression.Expression;
@@ -99,7 +100,7 @@ final class ColumnPruner {
                 .filter(
                     each ->
                         required.contains(each.column())
-                            || Predicates.isVolatile(each.expression()))
+                            || ExpressionProperties.isVolatile(each.expression()))
                 .toList();
         yield kept.stream().allMatch(Assignment::isIdentity)
             ? prune(input, required, needsOrder)

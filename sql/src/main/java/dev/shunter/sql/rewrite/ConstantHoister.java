@@ -147,6 +147,6 @@ final class ConstantHoister {
   private boolean isConstant(Expression expression) {
     return !Expressions.containsMatch(
             expression, node -> node instanceof ColumnReference || parameters.isCorrelation(node))
-        && !Predicates.isVolatile(expression);
+        && !ExpressionProperties.isVolatile(expression);
   }
 }

@@ -1,5 +1,6 @@
 package dev.shunter.sql.rewrite;
 
+import dev.shunter.core.expression.ExpressionProperties;
 import dev.shunter.core.expression.Column;
 import dev.shunter.core.expression.Expression;
 import dev.shunter.core.expression.Expression.ColumnReference;
@@ -203,7 +204,7 @@ final class CorrelationPuller {
    */
   private @Nullable Pulled pullThroughGroups(
       @Nullable Pulled pulled, BiFunction<PlanNode, List<Column>, PlanNode> builder) {
-    if (pulled == null || !pulled.conjuncts().stream().allMatch(Predicates::isSafe)) {
+    if (pulled == null || !pulled.conjuncts().stream().allMatch(ExpressionProperties::isSafe)) {
       return null;
     }
     List<Column> innerColumns = pulled.plan().columns();
@@ -234,7 +235,7 @@ final class CorrelationPuller {
   }
 
   private boolean canStay(Expression expression) {
-    return !Predicates.usesAny(expression, correlation) && Predicates.isSafe(expression);
+    return !Predicates.usesAny(expression, correlation) && ExpressionProperties.isSafe(expression);
   }
 
   private boolean isCorrelated(PlanNode plan) {

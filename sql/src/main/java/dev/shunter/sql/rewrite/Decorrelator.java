@@ -1,5 +1,6 @@
 package dev.shunter.sql.rewrite;
 
+import dev.shunter.core.expression.ExpressionProperties;
 import dev.shunter.core.expression.Column;
 import dev.shunter.core.expression.ComparisonOperator;
 import dev.shunter.core.expression.Expression;
@@ -213,7 +214,7 @@ final class Decorrelator {
     Expression isMatched = Literal.TRUE;
     if (join.kind() != JoinKind.INNER && !definitions.isEmpty()) {
       if (definitions.values().stream()
-          .allMatch(value -> Predicates.isSafe(value) && !Predicates.usesAny(value, correlation))) {
+          .allMatch(value -> ExpressionProperties.isSafe(value) && !Predicates.usesAny(value, correlation))) {
         return null;
       }
       Column marker = factory.createColumn("is_matched", Type.BOOLEAN);

@@ -1,5 +1,6 @@
 package dev.shunter.sql.rewrite;
 
+import dev.shunter.core.expression.ExpressionProperties;
 import dev.shunter.core.expression.Column;
 import dev.shunter.core.expression.Expression;
 import dev.shunter.core.expression.Expressions;
@@ -69,7 +70,7 @@ final class FilterPushdown {
       case Expand expand -> pushOnColumns(node, conjuncts, expand.input().columns());
       case Union(var inputs, var columns) -> {
         List<Expression> remaining = new ArrayList<>(conjuncts);
-        List<Expression> pushed = extract(remaining, Predicates::isSafe);
+        List<Expression> pushed = extract(remaining, ExpressionProperties::isSafe);
         List<PlanNode> filtered =
             inputs.stream()
                 .map(
@@ -102,7 +103,7 @@ final class FilterPushdown {
             held,
             each ->
                 Predicates.usesOnly(each, columns)
-                    && (movesUnsafe ? !Predicates.isVolatile(each) : Predicates.isSafe(each)));
+                    && (movesUnsafe ? !ExpressionProperties.isVolatile(each) : ExpressionProperties.isSafe(each)));
     return Nodes.addFilter(push(input, pushed), held);
   }
 
@@ -117,8 +118,8 @@ final class FilterPushdown {
               Expression below = Expressions.replaceColumns(conjunct, definitions);
               return Predicates.countNodes(below, MAXIMUM_SUBSTITUTED_NODES)
                       <= MAXIMUM_SUBSTITUTED_NODES
-                  ? Predicates.isSafe(below) && Predicates.usesOnly(below, inputColumns)
-                  : below.equals(conjunct) && Predicates.isSafe(below);
+                  ? ExpressionProperties.isSafe(below) && Predicates.usesOnly(below, inputColumns)
+                  : below.equals(conjunct) && ExpressionProperties.isSafe(below);
             });
     return Nodes.addFilter(
         new Project(push(project.input(), substitute(pushed, definitions)), project.assignments()),
@@ -137,7 +138,7 @@ final class FilterPushdown {
         Nodes.concatenate(ConditionSimplifier.splitCondition(join.condition()), conjuncts);
     ImpliedFilters implied = collectImplied(join, condition);
     List<Expression> constants =
-        extract(condition, each -> !Constants.hasColumns(each) && Predicates.isSafe(each));
+        extract(condition, each -> !Constants.hasColumns(each) && ExpressionProperties.isSafe(each));
     List<Expression> toLeft = selectForInput(join.left(), condition, implied, _ -> true);
     List<Expression> toRight = selectForInput(join.right(), condition, implied, _ -> true);
     return new Join(
@@ -165,12 +166,12 @@ final class FilterPushdown {
                 each ->
                     Predicates.isJoinEquality(each)
                         && Predicates.usesAny(each, leftColumns)
-                        && !Predicates.isSafe(each));
+                        && !ExpressionProperties.isSafe(each));
     List<Expression> toRight =
         selectForInput(
-            join.right(), condition, implied, each -> hasUnsafeKey || Predicates.isSafe(each));
+            join.right(), condition, implied, each -> hasUnsafeKey || ExpressionProperties.isSafe(each));
     if (join.kind() == JoinKind.SEMI) {
-      toLeft.addAll(selectForInput(join.left(), condition, implied, Predicates::isSafe));
+      toLeft.addAll(selectForInput(join.left(), condition, implied, ExpressionProperties::isSafe));
     }
     PlanNode pushed =
         new Join(
@@ -209,7 +210,7 @@ final class FilterPushdown {
             each ->
                 Predicates.usesOnly(each, columnSet)
                     && isMovable.test(each)
-                    && !Predicates.isVolatile(each));
+                    && !ExpressionProperties.isVolatile(each));
     selected.addAll(implied.propagateConstants(columns));
     selected.addAll(ImpliedFilters.projectDisjunctions(condition, columnSet));
     return Nodes.removeDuplicates(selected);
@@ -222,7 +223,7 @@ final class FilterPushdown {
   private static boolean needsUnsafeJoinKey(PlanNode input, List<Expression> conjuncts) {
     List<Expression> unsafeKeys =
         conjuncts.stream()
-            .filter(each -> Predicates.isJoinEquality(each) && !Predicates.isSafe(each))
+            .filter(each -> Predicates.isJoinEquality(each) && !ExpressionProperties.isSafe(each))
             .toList();
     if (unsafeKeys.isEmpty()) {
       return false;
@@ -251,7 +252,7 @@ final class FilterPushdown {
   private static void connectByEqualities(
       List<Expression> conjuncts, EquivalenceClasses<Column> connected) {
     for (Expression conjunct : conjuncts) {
-      if (Predicates.isJoinEquality(conjunct) && Predicates.isSafe(conjunct)) {
+      if (Predicates.isJoinEquality(conjunct) && ExpressionProperties.isSafe(conjunct)) {
         connectColumns(List.copyOf(Expressions.collectColumns(conjunct)), connected);
       }
     }
@@ -269,7 +270,7 @@ final class FilterPushdown {
 
   private static List<Expression> extractSafe(List<Expression> conjuncts, List<Column> columns) {
     return extract(
-        conjuncts, each -> Predicates.usesOnly(each, columns) && Predicates.isSafe(each));
+        conjuncts, each -> Predicates.usesOnly(each, columns) && ExpressionProperties.isSafe(each));
   }
 
   /**

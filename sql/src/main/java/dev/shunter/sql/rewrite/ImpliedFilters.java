@@ -1,5 +1,6 @@
 package dev.shunter.sql.rewrite;
 
+import dev.shunter.core.expression.ExpressionProperties;
 import dev.shunter.core.expression.Column;
 import dev.shunter.core.expression.ComparisonOperator;
 import dev.shunter.core.expression.Expression;
@@ -95,7 +96,7 @@ final class ImpliedFilters {
           List<Expression> parts = Expressions.splitConjuncts(arm);
           List<Expression> local =
               parts.stream()
-                  .filter(part -> Predicates.usesOnly(part, columns) && Predicates.isSafe(part))
+                  .filter(part -> Predicates.usesOnly(part, columns) && ExpressionProperties.isSafe(part))
                   .toList();
           projectedArms.add(
               Expressions.combineConjuncts(

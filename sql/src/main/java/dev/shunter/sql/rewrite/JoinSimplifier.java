@@ -1,5 +1,6 @@
 package dev.shunter.sql.rewrite;
 
+import dev.shunter.core.expression.ExpressionProperties;
 import dev.shunter.core.expression.Column;
 import dev.shunter.core.expression.ComparisonOperator;
 import dev.shunter.core.expression.Expression;
@@ -140,7 +141,7 @@ final class JoinSimplifier {
                     !(each instanceof IsNull(ColumnReference(var column))
                         && witnesses.contains(column)))
             .toList();
-    if (remaining.size() == conjuncts.size() || !remaining.stream().allMatch(Predicates::isSafe)) {
+    if (remaining.size() == conjuncts.size() || !remaining.stream().allMatch(ExpressionProperties::isSafe)) {
       return node;
     }
     PlanNode right = PlanCopier.copyPlan(join.right(), factory);

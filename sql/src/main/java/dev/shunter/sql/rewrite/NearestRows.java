@@ -1,5 +1,6 @@
 package dev.shunter.sql.rewrite;
 
+import dev.shunter.core.expression.ExpressionProperties;
 import dev.shunter.core.expression.Column;
 import dev.shunter.core.expression.ComparisonOperator;
 import dev.shunter.core.expression.Expression;
@@ -45,7 +46,7 @@ record NearestRows(PlanNode plan, List<Expression> conjuncts) {
     List<Column> groupKeys = new ArrayList<>();
     List<Comparison> bounds = new ArrayList<>();
     for (Expression conjunct : correlated) {
-      if (!(conjunct instanceof Comparison written) || !Predicates.isSafe(conjunct)) {
+      if (!(conjunct instanceof Comparison written) || !ExpressionProperties.isSafe(conjunct)) {
         return null;
       }
       Comparison comparison =

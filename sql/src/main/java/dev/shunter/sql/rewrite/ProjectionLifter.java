@@ -1,5 +1,6 @@
 package dev.shunter.sql.rewrite;
 
+import dev.shunter.core.expression.ExpressionProperties;
 import dev.shunter.core.expression.Column;
 import dev.shunter.core.expression.Expression;
 import dev.shunter.core.expression.Expression.ColumnReference;
@@ -116,7 +117,7 @@ final class ProjectionLifter {
       if (!value.equals(new ColumnReference(assignment.column()))) {
         values.put(assignment.column(), value);
         if (Predicates.countNodes(value, MAXIMUM_LIFTED_NODES) > MAXIMUM_LIFTED_NODES
-            || Predicates.isVolatile(value)) {
+            || ExpressionProperties.isVolatile(value)) {
           immovable.add(assignment.column());
         }
       }
@@ -131,10 +132,10 @@ final class ProjectionLifter {
     List<Expression> unsafe = new ArrayList<>(input.conjuncts());
     for (Expression conjunct :
         ConditionSimplifier.splitCondition(input.substitute(filter.predicate()))) {
-      (Predicates.isSafe(conjunct) ? safe : unsafe).add(conjunct);
+      (ExpressionProperties.isSafe(conjunct) ? safe : unsafe).add(conjunct);
     }
     Lifted lifted = new Lifted(Nodes.addFilter(input.plan(), safe), input.values(), unsafe);
-    return Predicates.isVolatile(filter.predicate()) ? lifted.applyConjuncts() : lifted;
+    return ExpressionProperties.isVolatile(filter.predicate()) ? lifted.applyConjuncts() : lifted;
   }
 
   /** Lifts through a node with one input, computing below it the values that it names directly. */
@@ -184,7 +185,7 @@ final class ProjectionLifter {
     List<Expression> deferred = Nodes.concatenate(left.conjuncts(), right.conjuncts());
     for (Expression conjunct :
         ConditionSimplifier.splitCondition(Expressions.replaceColumns(condition, values))) {
-      (Predicates.isSafe(conjunct) ? kept : deferred).add(conjunct);
+      (ExpressionProperties.isSafe(conjunct) ? kept : deferred).add(conjunct);
     }
     PlanNode plan;
     if (right.plan().equals(Nodes.ONE_ROW) || left.plan().equals(Nodes.ONE_ROW)) {
@@ -194,7 +195,7 @@ final class ProjectionLifter {
           new Join(JoinKind.INNER, left.plan(), right.plan(), Expressions.combineConjuncts(kept));
     }
     Lifted lifted = new Lifted(plan, values, deferred);
-    return Predicates.isVolatile(condition) ? lifted.applyConjuncts() : lifted;
+    return ExpressionProperties.isVolatile(condition) ? lifted.applyConjuncts() : lifted;
   }
 
   private static Lifted liftOtherJoin(Join join, Lifted leftInput, Lifted rightInput) {
@@ -211,8 +212,8 @@ final class ProjectionLifter {
     Mark mark =
         PlanExpressions.mapMark(join.mark(), test -> Expressions.replaceColumns(test, values));
     if (kind == JoinKind.SINGLE
-        || !Predicates.isSafe(condition)
-        || (mark != null && !Predicates.isSafe(mark.test()))) {
+        || !ExpressionProperties.isSafe(condition)
+        || (mark != null && !ExpressionProperties.isSafe(mark.test()))) {
       left = left.applyConjuncts();
     }
     return new Lifted(
@@ -228,7 +229,7 @@ final class ProjectionLifter {
   private static boolean isNullWhenPadded(Expression value, Set<Column> padded) {
     return Predicates.isNullIf(value, padded)
         && Expressions.getChildren(value).stream()
-            .allMatch(child -> Predicates.isSafe(child) || isNullWhenPadded(child, padded));
+            .allMatch(child -> ExpressionProperties.isSafe(child) || isNullWhenPadded(child, padded));
   }
 
   private static Map<Column, Expression> mergeValues(Lifted left, Lifted right) {

@@ -1,5 +1,6 @@
 package dev.shunter.sql.rewrite;
 
+import dev.shunter.core.expression.ExpressionProperties;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.catalog.TableColumn;
 import dev.shunter.core.expression.Column;
@@ -117,7 +118,7 @@ public final class ScanSharing {
   private Expression getInvariantCondition(Use use) {
     return Expressions.combineConjuncts(
         Expressions.splitConjuncts(use.condition()).stream()
-            .filter(Predicates::isSafe)
+            .filter(ExpressionProperties::isSafe)
             .filter(
                 conjunct ->
                     !Expressions.containsMatch(

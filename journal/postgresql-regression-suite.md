@@ -20,5 +20,8 @@ These were the SQL layer's:
 Over 2,000 queries used a built-in that Shunter lacks and were told that it does not exist. A list of
 PostgreSQL's names now turns those errors into 0A000.
 
-Left as they are: the last digit of `cbrt` and `cosh`, which comes from the C library; ties in window
-orders; and queries that PostgreSQL rejects only because it cannot implement them.
+After these changes and the backend's own types, 43 queries gave other rows and none an internal error.
+Left as they are: ties in window orders and `DISTINCT ON`; columns with an explicit deterministic collation
+([backend-types.md](backend-types.md)); the last digit of `cbrt` and `cosh`, which comes from the C library; a
+backend's own overload of `concat`; and one back reference to a group in another branch of a regular
+expression. About 20 queries succeed that PostgreSQL rejects, mostly for mixing collations.

@@ -56,3 +56,4 @@ select (occurred_at at time zone 'UTC' at time zone 'America/Chicago')::date, co
 select date_bin('7 hours', occurred_at, '2024-06-01 01:02:03'), count(*) from events.carrier_events where event_id % 9 = 0 group by 1;
 select carrier_id % 2, sum(ascii(reverse(event_type))), avg(ascii(md5(event_type)) * 1.50) filter (where hub_id > 900), count(substring(event_type from 'e.')) from events.carrier_events group by 1;
 select sum(ascii(md5(event_type))), count(md5(event_type)), count(*) from events.carrier_events where event_id < 0;
+select count(*), sum(length(md5(x::text) || x)) from (select case when hub_id % 2 = 0 then 1.0 else 1.00 end x from routes.hubs union all select 2.0 from routes.lanes) s group by x;

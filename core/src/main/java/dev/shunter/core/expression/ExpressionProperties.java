@@ -53,12 +53,16 @@ public final class ExpressionProperties {
             });
   }
 
-  public static boolean isVolatile(Expression expression) { return getVolatility(expression) == Volatility.VOLATILE; }
+  public static boolean isVolatile(Expression expression) {
+    return getVolatility(expression) == Volatility.VOLATILE;
+  }
 
-/** Tests whether {@code expression} may be evaluated on rows that the query rejects later. */
-public static boolean isSafe(Expression expression) { return getFailureMode(expression) != FailureMode.DOMAIN && !isVolatile(expression); }
+  /** Tests whether {@code expression} may be evaluated on rows that the query rejects later. */
+  public static boolean isSafe(Expression expression) {
+    return getFailureMode(expression) != FailureMode.DOMAIN && !isVolatile(expression);
+  }
 
-private static <T extends Comparable<T>> T findMaximum(
+  private static <T extends Comparable<T>> T findMaximum(
       Expression expression, Function<Expression, T> property) {
     T maximum = property.apply(expression);
     for (Expression child : Expressions.getChildren(expression)) {

@@ -10,8 +10,6 @@ import dev.shunter.core.expression.ExpressionCompiler;
 import dev.shunter.core.expression.ExpressionProperties;
 import dev.shunter.core.expression.Expressions;
 import dev.shunter.core.function.EvaluationContext;
-import dev.shunter.core.function.FailureMode;
-import dev.shunter.core.function.Volatility;
 import dev.shunter.core.type.Type;
 import dev.shunter.core.vector.Batch;
 import dev.shunter.core.vector.Vector;
@@ -114,6 +112,4 @@ record JoinBranch(JoinKeys keys, List<Bound> bounds, @Nullable PairPredicate res
     return new JoinBranch(
         keys, bounds, PairPredicate.compile(Expressions.combineConjuncts(conjuncts), left, right));
   }
-
-  
 }

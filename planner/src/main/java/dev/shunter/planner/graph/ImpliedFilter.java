@@ -1,10 +1,10 @@
 package dev.shunter.planner.graph;
 
-import dev.shunter.core.expression.ExpressionProperties;
 import dev.shunter.core.expression.Expression;
 import dev.shunter.core.expression.Expression.And;
 import dev.shunter.core.expression.Expression.Comparison;
 import dev.shunter.core.expression.Expression.Or;
+import dev.shunter.core.expression.ExpressionProperties;
 import dev.shunter.core.expression.Expressions;
 import dev.shunter.core.type.TypeKind;
 import java.util.ArrayList;

@@ -1,6 +1,5 @@
 package dev.shunter.planner.graph;
 
-import dev.shunter.core.expression.ExpressionProperties;
 import static dev.shunter.planner.graph.RelationSets.isSubset;
 
 import dev.shunter.core.expression.Column;
@@ -8,6 +7,7 @@ import dev.shunter.core.expression.ComparisonOperator;
 import dev.shunter.core.expression.Expression;
 import dev.shunter.core.expression.Expression.ColumnReference;
 import dev.shunter.core.expression.Expression.Comparison;
+import dev.shunter.core.expression.ExpressionProperties;
 import dev.shunter.core.expression.Expressions;
 import dev.shunter.core.plan.JoinKind;
 import dev.shunter.planner.graph.Relation.Dependency;
@@ -130,7 +130,9 @@ public final class JoinGraph {
             }
           }
           List<Expression> ordered = new ArrayList<>(applicable);
-          ordered.sort((a, b) -> Boolean.compare(ExpressionProperties.isSafe(b), ExpressionProperties.isSafe(a)));
+          ordered.sort(
+              (a, b) ->
+                  Boolean.compare(ExpressionProperties.isSafe(b), ExpressionProperties.isSafe(a)));
           return Expressions.combineConjuncts(ordered);
         });
   }

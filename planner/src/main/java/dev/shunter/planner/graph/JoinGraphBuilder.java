@@ -1,11 +1,11 @@
 package dev.shunter.planner.graph;
 
-import dev.shunter.core.expression.ExpressionProperties;
 import dev.shunter.core.expression.Column;
 import dev.shunter.core.expression.ComparisonOperator;
 import dev.shunter.core.expression.Expression;
 import dev.shunter.core.expression.Expression.ColumnReference;
 import dev.shunter.core.expression.Expression.Comparison;
+import dev.shunter.core.expression.ExpressionProperties;
 import dev.shunter.core.expression.Expressions;
 import dev.shunter.core.plan.JoinKind;
 import dev.shunter.core.plan.PlanNode;
@@ -89,7 +89,8 @@ final class JoinGraphBuilder {
         join.kind() == JoinKind.SINGLE
             || !ExpressionProperties.isSafe(join.condition())
             || !ExpressionProperties.isSafe(test)
-            || pendingConjuncts.stream().anyMatch(conjunct -> !ExpressionProperties.isSafe(conjunct));
+            || pendingConjuncts.stream()
+                .anyMatch(conjunct -> !ExpressionProperties.isSafe(conjunct));
     long requiredSet =
         canFail ? leftSet : (getRelationSet(join.condition()) | getRelationSet(test));
     // Including the lowest relation, which is never dependent, gives every join a left input.

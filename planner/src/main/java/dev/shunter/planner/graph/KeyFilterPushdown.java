@@ -1,9 +1,9 @@
 package dev.shunter.planner.graph;
 
-import dev.shunter.core.expression.ExpressionProperties;
 import dev.shunter.core.expression.Column;
 import dev.shunter.core.expression.Expression;
 import dev.shunter.core.expression.Expression.ColumnReference;
+import dev.shunter.core.expression.ExpressionProperties;
 import dev.shunter.core.expression.Expressions;
 import dev.shunter.core.plan.JoinKind;
 import dev.shunter.core.plan.PlanNode;
@@ -33,7 +33,9 @@ public final class KeyFilterPushdown {
   /** Returns {@code node} with the filter directly above scans, or null if it reaches none. */
   public static @Nullable PlanNode pushFilter(PlanNode node, Expression filter) {
     Set<Column> columns = Expressions.collectColumns(filter);
-    if (columns.isEmpty() || !node.columns().containsAll(columns) || !ExpressionProperties.isSafe(filter)) {
+    if (columns.isEmpty()
+        || !node.columns().containsAll(columns)
+        || !ExpressionProperties.isSafe(filter)) {
       return null;
     }
     return switch (node) {

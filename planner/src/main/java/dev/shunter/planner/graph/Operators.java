@@ -4,8 +4,6 @@ import dev.shunter.core.expression.Column;
 import dev.shunter.core.expression.Expression;
 import dev.shunter.core.expression.ExpressionProperties;
 import dev.shunter.core.expression.Expressions;
-import dev.shunter.core.function.FailureMode;
-import dev.shunter.core.function.Volatility;
 import dev.shunter.core.plan.AggregateCall;
 import dev.shunter.core.plan.Assignment;
 import dev.shunter.core.plan.JoinKind;
@@ -59,17 +57,17 @@ public final class Operators {
         && project.assignments().stream().allMatch(Assignment::isIdentity);
   }
 
-  
-
   /** Tests whether a node, not counting its inputs, may be offered to a connector. */
   public static boolean isPushable(PlanNode node) {
     return switch (node) {
       case Scan _, Aggregate _, Window _, Sort _, Limit _, Union _ -> true;
       case Filter filter -> !ExpressionProperties.isVolatile(filter.predicate());
       case Project project ->
-          project.assignments().stream().noneMatch(each -> ExpressionProperties.isVolatile(each.expression()));
+          project.assignments().stream()
+              .noneMatch(each -> ExpressionProperties.isVolatile(each.expression()));
       case Join join ->
-          !ExpressionProperties.isVolatile(join.condition()) && (join.mark() == null || !ExpressionProperties.isVolatile(join.mark().test()));
+          !ExpressionProperties.isVolatile(join.condition())
+              && (join.mark() == null || !ExpressionProperties.isVolatile(join.mark().test()));
       default -> false;
     };
   }

@@ -1,7 +1,5 @@
 package dev.shunter.planner.graph;
 
-import dev.shunter.sql.algebra.Predicates;
-import java.util.function.UnaryOperator;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.shunter.core.expression.Column;
 import dev.shunter.core.expression.ComparisonOperator;
@@ -26,6 +24,7 @@ import dev.shunter.core.plan.PlanNode.Project;
 import dev.shunter.core.type.Type;
 import dev.shunter.core.type.TypeKind;
 import dev.shunter.core.type.Types;
+import dev.shunter.sql.algebra.Predicates;
 import dev.shunter.sql.parameter.Constants;
 import java.math.BigDecimal;
 import java.util.ArrayList;
@@ -39,6 +38,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.IntSupplier;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -86,6 +86,8 @@ public final class PartialAggregation {
   private final List<AggregateCall> partialCalls = new ArrayList<>();
   private final Map<Column, Expression> mergeInputs = new LinkedHashMap<>();
   private final List<AggregateCall> mergeCalls = new ArrayList<>();
+
+  private boolean hasInexactKey;
 
   private PartialAggregation(
       PlanNode input,
@@ -150,11 +152,9 @@ public final class PartialAggregation {
             && aggregate.keys().isEmpty()
             && aggregate.calls().stream().noneMatch(rewrite.mergeCalls::contains);
     if ((rewrite.partialKeys.isEmpty() && !isGlobal)
+        || rewrite.hasInexactKey
         || !rewrite.partialKeys.stream()
-            .allMatch(
-                key ->
-                    (aggregate.keys().contains(key) && !joinColumns.contains(key))
-                        || isExactKey(key))) {
+            .allMatch(key -> aggregate.keys().contains(key) || isExactKey(key))) {
       return null;
     }
     PlanNode partial =
@@ -193,7 +193,12 @@ public final class PartialAggregation {
       mergeCalls.add(call);
       return new ColumnReference(call.output());
     }
-    if (!call.ordering().isEmpty()) { return null; } if (!isInside) { return weighByCount(call); }
+    if (!call.ordering().isEmpty()) {
+      return null;
+    }
+    if (!isInside) {
+      return weighByCount(call);
+    }
     Type resultType = call.output().type();
     if (isIdempotent) {
       return convert(addMerged(name, name, call), resultType);
@@ -284,22 +289,47 @@ public final class PartialAggregation {
     return new Call(resolved.function(), List.of(operands), resolved.resultType());
   }
 
-  /** Merges a call whose argument the backend cannot compute: it groups by the argument's parts, and counts. */
-private @Nullable Expression weighByCount(AggregateCall call) {
-String name = call.function().getName();
-Expression argument = getDefinition(call.arguments().getFirst());
-boolean isExactSum = (name.equals("sum") || name.equals("avg")) && (Types.isInteger(argument.type()) || argument.type().kind() == TypeKind.NUMERIC);
-if (isNullPadded || !(isExactSum || name.equals("count")) || !Constants.hasColumns(argument) || !Predicates.usesOnly(argument, inputColumns)) { return null; }
-if (call.filter() != null) { passColumn(call.filter()); }
-Expression value = extractKeys(argument);
-Expression weight = convert(new ColumnReference(addCall(partialCalls, "count", List.of(), null)), Type.NUMERIC);
-UnaryOperator<Expression> summer = term -> { Column column = new Column(columnIds.getAsInt(), "term", Type.NUMERIC); mergeInputs.put(column, term); return new ColumnReference(addCall(mergeCalls, "sum", List.of(column), call.filter())); };
-Expression countTerm = Predicates.createGuarded(Predicates.createIsNotNull(value), weight);
-if (!isExactSum) { return new Coalesce(List.of(convert(summer.apply(countTerm), Type.BIGINT), Constants.createBigint(0)), Type.BIGINT); }
-Expression sum = summer.apply(createScalar("*", convert(value, Type.NUMERIC), weight));
-return name.equals("avg") ? createScalar("/", sum, summer.apply(countTerm)) : convert(sum, call.output().type()); }
+  /**
+   * Merges a call whose argument the backend cannot compute: it groups by the argument's parts, and
+   * counts.
+   */
+  private @Nullable Expression weighByCount(AggregateCall call) {
+    String name = call.function().getName();
+    Expression argument = getDefinition(call.arguments().getFirst());
+    boolean isExactSum =
+        (name.equals("sum") || name.equals("avg"))
+            && (Types.isInteger(argument.type()) || argument.type().kind() == TypeKind.NUMERIC);
+    if (isNullPadded
+        || !(isExactSum || name.equals("count"))
+        || !Constants.hasColumns(argument)
+        || !Predicates.usesOnly(argument, inputColumns)) {
+      return null;
+    }
+    if (call.filter() != null) {
+      passColumn(call.filter());
+    }
+    Expression value = extractKeys(argument);
+    Expression weight =
+        convert(new ColumnReference(addCall(partialCalls, "count", List.of(), null)), Type.NUMERIC);
+    UnaryOperator<Expression> summer =
+        term -> {
+          Column column = new Column(columnIds.getAsInt(), "term", Type.NUMERIC);
+          mergeInputs.put(column, term);
+          return new ColumnReference(addCall(mergeCalls, "sum", List.of(column), call.filter()));
+        };
+    Expression countTerm = Predicates.createGuarded(Predicates.createIsNotNull(value), weight);
+    if (!isExactSum) {
+      return new Coalesce(
+          List.of(convert(summer.apply(countTerm), Type.BIGINT), Constants.createBigint(0)),
+          Type.BIGINT);
+    }
+    Expression sum = summer.apply(createScalar("*", convert(value, Type.NUMERIC), weight));
+    return name.equals("avg")
+        ? createScalar("/", sum, summer.apply(countTerm))
+        : convert(sum, call.output().type());
+  }
 
-/** Adds a partial call and the call that merges it, and returns the merged value. */
+  /** Adds a partial call and the call that merges it, and returns the merged value. */
   private Expression addMerged(String partialName, String mergeName, AggregateCall call) {
     Column filter = call.filter();
     boolean isFilterInside = filter != null && isComputableInside(filter);
@@ -383,7 +413,9 @@ return name.equals("avg") ? createScalar("/", sum, summer.apply(countTerm)) : co
         && isComputableInside(part);
   }
 
+  /** Adds a key that a later expression reads. */
   private void addInputKey(Column column) {
+    hasInexactKey |= !isExactKey(column);
     partialInputs.put(column, new ColumnReference(column));
     partialKeys.add(column);
   }

@@ -1,6 +1,5 @@
 package dev.shunter.sql.algebra;
 
-import dev.shunter.core.expression.ExpressionProperties;
 import dev.shunter.core.expression.ComparisonOperator;
 import dev.shunter.core.expression.Expression;
 import dev.shunter.core.expression.Expression.And;
@@ -8,6 +7,7 @@ import dev.shunter.core.expression.Expression.Comparison;
 import dev.shunter.core.expression.Expression.Literal;
 import dev.shunter.core.expression.Expression.Not;
 import dev.shunter.core.expression.Expression.Or;
+import dev.shunter.core.expression.ExpressionProperties;
 import dev.shunter.core.expression.Expressions;
 import dev.shunter.sql.parameter.Constants;
 import java.util.ArrayList;

@@ -1,9 +1,9 @@
 package dev.shunter.sql.algebra;
 
-import dev.shunter.core.expression.ExpressionProperties;
 import dev.shunter.core.expression.Column;
 import dev.shunter.core.expression.Expression;
 import dev.shunter.core.expression.Expression.ColumnReference;
+import dev.shunter.core.expression.ExpressionProperties;
 import dev.shunter.core.expression.Expressions;
 import dev.shunter.core.plan.AggregateCall;
 import dev.shunter.core.plan.Assignment;
@@ -38,7 +38,8 @@ public final class Nodes {
     if (conjuncts.isEmpty()) {
       return input;
     }
-    if (input instanceof Filter(var source, var predicate) && !ExpressionProperties.isVolatile(predicate)) {
+    if (input instanceof Filter(var source, var predicate)
+        && !ExpressionProperties.isVolatile(predicate)) {
       return addFilter(source, concatenate(Expressions.splitConjuncts(predicate), conjuncts));
     }
     return new Filter(input, Predicates.combineSafeFirst(conjuncts));

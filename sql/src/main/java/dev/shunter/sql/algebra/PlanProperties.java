@@ -1,11 +1,11 @@
 package dev.shunter.sql.algebra;
 
-import dev.shunter.core.expression.ExpressionProperties;
 import dev.shunter.core.expression.Column;
 import dev.shunter.core.expression.Expression;
 import dev.shunter.core.expression.Expression.ColumnReference;
 import dev.shunter.core.expression.Expression.Comparison;
 import dev.shunter.core.expression.Expression.Literal;
+import dev.shunter.core.expression.ExpressionProperties;
 import dev.shunter.core.expression.Expressions;
 import dev.shunter.core.plan.AggregateCall;
 import dev.shunter.core.plan.Assignment;
@@ -185,7 +185,8 @@ public final class PlanProperties {
                           isOrderSensitive(call)
                               || call.function().getName().equals("any_value")
                               || Types.isFloat(call.output().type()));
-          default -> PlanExpressions.getOwn(plan).stream().noneMatch(ExpressionProperties::isVolatile);
+          default ->
+              PlanExpressions.getOwn(plan).stream().noneMatch(ExpressionProperties::isVolatile);
         };
     return isNodeRepeatable
         && Plans.getChildren(plan).stream().allMatch(PlanProperties::isRepeatable);

@@ -17,8 +17,6 @@ import dev.shunter.core.expression.Expression.Not;
 import dev.shunter.core.expression.Expression.Or;
 import dev.shunter.core.expression.ExpressionProperties;
 import dev.shunter.core.expression.Expressions;
-import dev.shunter.core.function.FailureMode;
-import dev.shunter.core.function.Volatility;
 import dev.shunter.core.type.TypeKind;
 import dev.shunter.sql.parameter.Constants;
 import java.util.ArrayList;
@@ -31,16 +29,17 @@ import org.jspecify.annotations.Nullable;
 public final class Predicates {
   private Predicates() {}
 
-  
-
   /** Combines distinct conjuncts so that the unsafe ones, in their order, are evaluated last. */
   public static Expression combineSafeFirst(Collection<Expression> conjuncts) {
     List<Expression> safe = new ArrayList<>();
     List<Expression> unsafe = new ArrayList<>();
-    conjuncts.forEach(conjunct -> (ExpressionProperties.isSafe(conjunct) ? safe : unsafe).add(conjunct));
+    conjuncts.forEach(
+        conjunct -> (ExpressionProperties.isSafe(conjunct) ? safe : unsafe).add(conjunct));
     List<Expression> all = Nodes.concatenate(safe, unsafe);
     return Expressions.combineConjuncts(
-        unsafe.stream().anyMatch(ExpressionProperties::isVolatile) ? all : Nodes.removeDuplicates(all));
+        unsafe.stream().anyMatch(ExpressionProperties::isVolatile)
+            ? all
+            : Nodes.removeDuplicates(all));
   }
 
   public static Expression combineDisjuncts(Collection<Expression> disjuncts) {

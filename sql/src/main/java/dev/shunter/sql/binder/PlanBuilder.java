@@ -1,6 +1,5 @@
 package dev.shunter.sql.binder;
 
-import dev.shunter.core.expression.ExpressionProperties;
 import dev.shunter.core.expression.Column;
 import dev.shunter.core.expression.Expression;
 import dev.shunter.core.expression.Expression.And;
@@ -12,6 +11,7 @@ import dev.shunter.core.expression.Expression.IsNull;
 import dev.shunter.core.expression.Expression.Literal;
 import dev.shunter.core.expression.Expression.Not;
 import dev.shunter.core.expression.Expression.Or;
+import dev.shunter.core.expression.ExpressionProperties;
 import dev.shunter.core.expression.Expressions;
 import dev.shunter.core.plan.Assignment;
 import dev.shunter.core.plan.JoinKind;
@@ -261,7 +261,10 @@ final class PlanBuilder {
         Predicates.conjoin(
             guard.get(),
             Expressions.combineConjuncts(
-                earlier.stream().filter(each -> !ExpressionProperties.isVolatile(each)).map(test).toList()));
+                earlier.stream()
+                    .filter(each -> !ExpressionProperties.isVolatile(each))
+                    .map(test)
+                    .toList()));
   }
 
   private void attachColumn(Column column, Supplier<Expression> guard) {
@@ -295,7 +298,8 @@ final class PlanBuilder {
     boolean isDeferred =
         context.getFactory().getLaziness() != Laziness.NONE
             && PlanExpressions.collectFreeColumns(join.right()).isEmpty()
-            && !PlanExpressions.getAll(join.right()).stream().allMatch(ExpressionProperties::isSafe);
+            && !PlanExpressions.getAll(join.right()).stream()
+                .allMatch(ExpressionProperties::isSafe);
     setPlan(
         isDeferred ? LazyEvaluation.deferSubquery(join, guard.get(), context.getFactory()) : join);
   }

@@ -1,6 +1,5 @@
 package dev.shunter.sql.rewrite;
 
-import dev.shunter.core.expression.ExpressionProperties;
 import static dev.shunter.core.expression.ComparisonOperator.EQUAL;
 import static dev.shunter.core.expression.ComparisonOperator.GREATER;
 import static dev.shunter.core.expression.ComparisonOperator.GREATER_OR_EQUAL;
@@ -12,6 +11,7 @@ import dev.shunter.core.expression.Expression;
 import dev.shunter.core.expression.Expression.Cast;
 import dev.shunter.core.expression.Expression.Comparison;
 import dev.shunter.core.expression.Expression.Literal;
+import dev.shunter.core.expression.ExpressionProperties;
 import dev.shunter.core.expression.Expressions;
 import dev.shunter.core.plan.PlanNode;
 import dev.shunter.core.type.Interval;

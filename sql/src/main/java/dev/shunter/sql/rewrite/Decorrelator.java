@@ -1,6 +1,5 @@
 package dev.shunter.sql.rewrite;
 
-import dev.shunter.core.expression.ExpressionProperties;
 import dev.shunter.core.expression.Column;
 import dev.shunter.core.expression.ComparisonOperator;
 import dev.shunter.core.expression.Expression;
@@ -9,6 +8,7 @@ import dev.shunter.core.expression.Expression.ColumnReference;
 import dev.shunter.core.expression.Expression.Comparison;
 import dev.shunter.core.expression.Expression.Literal;
 import dev.shunter.core.expression.Expression.Parameter;
+import dev.shunter.core.expression.ExpressionProperties;
 import dev.shunter.core.expression.Expressions;
 import dev.shunter.core.plan.Assignment;
 import dev.shunter.core.plan.JoinKind;
@@ -214,7 +214,9 @@ final class Decorrelator {
     Expression isMatched = Literal.TRUE;
     if (join.kind() != JoinKind.INNER && !definitions.isEmpty()) {
       if (definitions.values().stream()
-          .allMatch(value -> ExpressionProperties.isSafe(value) && !Predicates.usesAny(value, correlation))) {
+          .allMatch(
+              value ->
+                  ExpressionProperties.isSafe(value) && !Predicates.usesAny(value, correlation))) {
         return null;
       }
       Column marker = factory.createColumn("is_matched", Type.BOOLEAN);

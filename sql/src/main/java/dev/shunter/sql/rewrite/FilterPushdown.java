@@ -1,8 +1,8 @@
 package dev.shunter.sql.rewrite;
 
-import dev.shunter.core.expression.ExpressionProperties;
 import dev.shunter.core.expression.Column;
 import dev.shunter.core.expression.Expression;
+import dev.shunter.core.expression.ExpressionProperties;
 import dev.shunter.core.expression.Expressions;
 import dev.shunter.core.plan.JoinKind;
 import dev.shunter.core.plan.PlanNode;
@@ -103,7 +103,9 @@ final class FilterPushdown {
             held,
             each ->
                 Predicates.usesOnly(each, columns)
-                    && (movesUnsafe ? !ExpressionProperties.isVolatile(each) : ExpressionProperties.isSafe(each)));
+                    && (movesUnsafe
+                        ? !ExpressionProperties.isVolatile(each)
+                        : ExpressionProperties.isSafe(each)));
     return Nodes.addFilter(push(input, pushed), held);
   }
 
@@ -138,7 +140,8 @@ final class FilterPushdown {
         Nodes.concatenate(ConditionSimplifier.splitCondition(join.condition()), conjuncts);
     ImpliedFilters implied = collectImplied(join, condition);
     List<Expression> constants =
-        extract(condition, each -> !Constants.hasColumns(each) && ExpressionProperties.isSafe(each));
+        extract(
+            condition, each -> !Constants.hasColumns(each) && ExpressionProperties.isSafe(each));
     List<Expression> toLeft = selectForInput(join.left(), condition, implied, _ -> true);
     List<Expression> toRight = selectForInput(join.right(), condition, implied, _ -> true);
     return new Join(
@@ -169,7 +172,10 @@ final class FilterPushdown {
                         && !ExpressionProperties.isSafe(each));
     List<Expression> toRight =
         selectForInput(
-            join.right(), condition, implied, each -> hasUnsafeKey || ExpressionProperties.isSafe(each));
+            join.right(),
+            condition,
+            implied,
+            each -> hasUnsafeKey || ExpressionProperties.isSafe(each));
     if (join.kind() == JoinKind.SEMI) {
       toLeft.addAll(selectForInput(join.left(), condition, implied, ExpressionProperties::isSafe));
     }

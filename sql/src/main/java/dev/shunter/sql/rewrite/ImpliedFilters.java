@@ -1,6 +1,5 @@
 package dev.shunter.sql.rewrite;
 
-import dev.shunter.core.expression.ExpressionProperties;
 import dev.shunter.core.expression.Column;
 import dev.shunter.core.expression.ComparisonOperator;
 import dev.shunter.core.expression.Expression;
@@ -8,6 +7,7 @@ import dev.shunter.core.expression.Expression.ArrayComparison;
 import dev.shunter.core.expression.Expression.ColumnReference;
 import dev.shunter.core.expression.Expression.Comparison;
 import dev.shunter.core.expression.Expression.Or;
+import dev.shunter.core.expression.ExpressionProperties;
 import dev.shunter.core.expression.Expressions;
 import dev.shunter.core.plan.JoinKind;
 import dev.shunter.core.plan.PlanNode;
@@ -96,7 +96,9 @@ final class ImpliedFilters {
           List<Expression> parts = Expressions.splitConjuncts(arm);
           List<Expression> local =
               parts.stream()
-                  .filter(part -> Predicates.usesOnly(part, columns) && ExpressionProperties.isSafe(part))
+                  .filter(
+                      part ->
+                          Predicates.usesOnly(part, columns) && ExpressionProperties.isSafe(part))
                   .toList();
           projectedArms.add(
               Expressions.combineConjuncts(

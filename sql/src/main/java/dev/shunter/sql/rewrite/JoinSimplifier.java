@@ -1,6 +1,5 @@
 package dev.shunter.sql.rewrite;
 
-import dev.shunter.core.expression.ExpressionProperties;
 import dev.shunter.core.expression.Column;
 import dev.shunter.core.expression.ComparisonOperator;
 import dev.shunter.core.expression.Expression;
@@ -8,6 +7,7 @@ import dev.shunter.core.expression.Expression.ColumnReference;
 import dev.shunter.core.expression.Expression.Comparison;
 import dev.shunter.core.expression.Expression.IsNull;
 import dev.shunter.core.expression.Expression.Literal;
+import dev.shunter.core.expression.ExpressionProperties;
 import dev.shunter.core.expression.Expressions;
 import dev.shunter.core.plan.Assignment;
 import dev.shunter.core.plan.JoinKind;
@@ -141,7 +141,8 @@ final class JoinSimplifier {
                     !(each instanceof IsNull(ColumnReference(var column))
                         && witnesses.contains(column)))
             .toList();
-    if (remaining.size() == conjuncts.size() || !remaining.stream().allMatch(ExpressionProperties::isSafe)) {
+    if (remaining.size() == conjuncts.size()
+        || !remaining.stream().allMatch(ExpressionProperties::isSafe)) {
       return node;
     }
     PlanNode right = PlanCopier.copyPlan(join.right(), factory);

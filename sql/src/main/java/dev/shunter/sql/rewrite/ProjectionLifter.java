@@ -1,10 +1,10 @@
 package dev.shunter.sql.rewrite;
 
-import dev.shunter.core.expression.ExpressionProperties;
 import dev.shunter.core.expression.Column;
 import dev.shunter.core.expression.Expression;
 import dev.shunter.core.expression.Expression.ColumnReference;
 import dev.shunter.core.expression.Expression.Literal;
+import dev.shunter.core.expression.ExpressionProperties;
 import dev.shunter.core.expression.Expressions;
 import dev.shunter.core.plan.Assignment;
 import dev.shunter.core.plan.JoinKind;
@@ -229,7 +229,8 @@ final class ProjectionLifter {
   private static boolean isNullWhenPadded(Expression value, Set<Column> padded) {
     return Predicates.isNullIf(value, padded)
         && Expressions.getChildren(value).stream()
-            .allMatch(child -> ExpressionProperties.isSafe(child) || isNullWhenPadded(child, padded));
+            .allMatch(
+                child -> ExpressionProperties.isSafe(child) || isNullWhenPadded(child, padded));
   }
 
   private static Map<Column, Expression> mergeValues(Lifted left, Lifted right) {

@@ -16,7 +16,7 @@ const REASON_TEXTS = {
   best_known: "It is the fastest measured plan of its class",
   hedge: "The best-known plan ran too long, and this one finished before it",
   forced: "The session's shunter.policy forced it",
-  experiment: "It ran as an experiment within the exploration budget; no client waited for it",
+  experiment: "It ran as an experiment within the exploration budget, beside the best-known plan",
 };
 
 export async function createQueryListPage() {

@@ -1,0 +1,228 @@
+package dev.shunter.planner.race;
+
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.shunter.core.error.SqlException;
+import dev.shunter.model.PlanHistory;
+import dev.shunter.model.SiteCosts;
+import dev.shunter.model.WorkFeature;
+import dev.shunter.planner.Decision;
+import dev.shunter.planner.Planner;
+import dev.shunter.planner.PlannerFixture;
+import dev.shunter.planner.Policy;
+import dev.shunter.planner.estimation.Work;
+import dev.shunter.planner.race.Run.Role;
+import dev.shunter.planner.race.Simulation.Traffic;
+import dev.shunter.planner.search.PlanAnnotation.Statement;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** All times are simulated. The system property {@code seedCount} sets the number of seeds. */
+class RaceSimulationTest {
+  private static final List<Traffic> MIX =
+      List.of(
+          new Traffic("SELECT amount FROM rows.orders WHERE id = 5", 40),
+          new Traffic(
+              "SELECT o.amount, c.kind FROM rows.orders o JOIN rows.customers c ON c.id = o.parent WHERE c.parent = 5",
+              20),
+          new Traffic(
+              "SELECT o.kind, count(*) FROM rows.orders o JOIN cols.shipments s ON s.parent = o.id WHERE o.parent = 5 GROUP BY 1",
+              10),
+          new Traffic("SELECT kind, sum(amount) FROM cols.trips WHERE parent = 5 GROUP BY 1", 5),
+          new Traffic(
+              "SELECT i.amount FROM rows.orders o JOIN files.invoices i ON i.parent = o.id WHERE o.parent = 5",
+              5),
+          new Traffic(
+              "SELECT c.kind, sum(t.amount) FROM rows.customers c JOIN cols.trips t ON t.id = c.id GROUP BY 1",
+              1),
+          new Traffic(
+              "SELECT c.kind, count(*) FROM rows.customers c JOIN rows.orders o ON o.parent = c.id JOIN files.invoices i ON i.id = o.id GROUP BY 1",
+              1));
+
+  private static final PlannerFixture FIXTURE = new PlannerFixture();
+  private static final Map<String, List<Decision>> ENUMERATIONS = new HashMap<>();
+
+  private Simulation simulation;
+
+  @BeforeAll
+  static void addTables() {
+    FIXTURE.addTable("rows", "customers", 50_000, 1_000);
+    FIXTURE.addTable("rows", "orders", 1_000_000, 50_000);
+    FIXTURE.addTable("cols", "shipments", 400_000_000, 1_000_000);
+    FIXTURE.addTable("cols", "trips", 10_000_000, 100);
+    FIXTURE.addTable("files", "invoices", 1_000_000, 1_000_000);
+  }
+
+  static LongStream listSeeds() {
+    return LongStream.rangeClosed(1, Long.getLong("seedCount", 3));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void plansConvergeAndExplorationEnds(long seed) {
+    simulation = new Simulation(FIXTURE, seed);
+    runMix(300);
+    int changeCount = countPlanChanges();
+    List<SimulatedQuery> queries = runMix(300);
+
+    runMix(10);
+    assertThat(queries).allMatch(SimulatedQuery::hasEndedAllRuns);
+    assertThat(computeRegret(queries)).as("regret").isLessThan(1.5);
+    assertThat(countPlanChanges() - changeCount).as("plan changes").isLessThanOrEqualTo(2);
+    assertThat(computeBusyShare(queries, Role.EXPERIMENT)).as("experiments").isLessThan(0.02);
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void plansFollowAnOperatorThatSlowsDownAndRecovers(long seed) {
+    simulation = new Simulation(FIXTURE, seed);
+    runMix(60);
+    for (double factor : new double[] {20, 1 / 20.0}) {
+      simulation.getBackend("cols").multiplyUnitCost(WorkFeature.AGGREGATED_ROW, factor);
+      runMix(30);
+      assertThat(computeRegret(runMix(10))).as("regret after factor %s", factor).isLessThan(1.5);
+    }
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void stalledOperatorDelaysNoQueryForLong(long seed) {
+    simulation = new Simulation(FIXTURE, seed);
+    runMix(60);
+    simulation.getBackend("rows").multiplyUnitCost(WorkFeature.JOINED_ROW, 1e6);
+    List<SimulatedQuery> queries = runMix(20);
+    List<SimulatedQuery> laterQueries = runMix(20);
+    Map<String, Double> fastestNanos = new HashMap<>();
+    for (SimulatedQuery query : queries) {
+      assertThat(query.winner).as(query.text).isNotNull();
+      assertThat((double) query.latencyNanos)
+          .as(query.text)
+          .isLessThan(
+              1e9 + 3 * fastestNanos.computeIfAbsent(query.text, this::computeFastestNanos));
+    }
+    assertThat(computeRegret(laterQueries)).as("regret").isLessThan(3);
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void burstCausesFewHedgesAndLeavesThePlansAsGood(long seed) {
+    simulation = new Simulation(FIXTURE, seed);
+    runMix(60);
+    double regret = computeRegret(runMix(20));
+    List<Traffic> burst =
+        MIX.stream().map(traffic -> new Traffic(traffic.text(), 100 * traffic.rate())).toList();
+    List<SimulatedQuery> queries = simulation.runTraffic(burst, ofSeconds(3));
+    runMix(30);
+    assertThat(queries).allMatch(SimulatedQuery::hasEndedAllRuns);
+    assertThat(computeBusyShare(queries, Role.HEDGE)).as("hedges").isLessThan(0.05);
+    assertThat(computeRegret(runMix(20))).as("regret").isLessThan(1.25 * regret);
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void dailyQueryOfTenMinutesIsFastByItsThirdRun(long seed) {
+    simulation = new Simulation(FIXTURE, seed);
+    String text =
+        "SELECT c.kind, sum(t.amount) FROM rows.customers c JOIN cols.trips t ON t.id = c.id GROUP BY 1";
+    Decision predicted =
+        FIXTURE.choosePlan(
+            new Planner(_ -> FIXTURE, _ -> {}), FIXTURE.getModel(), text, Policy.LEARNED, 0);
+    Work work =
+        Collections.max(
+                predicted.plan().getStatements(), Comparator.comparingDouble(Statement::nanos))
+            .work();
+    double factor = 40e9 / computeFastestNanos(text);
+    for (String site : List.of("rows", "cols", SiteCosts.CENTRAL)) {
+      for (WorkFeature feature : WorkFeature.values()) {
+        simulation.getBackend(site).multiplyUnitCost(feature, factor);
+      }
+    }
+    SimulatedBackend backend = simulation.getBackend(work.site());
+    backend.multiplyAccessCost(
+        work.accessShape(), 600e9 / backend.computeNanos(work, predicted.subject().valuation()));
+    assertThat(runDaily(text, 3).latencyNanos).isLessThan((long) (3 * computeFastestNanos(text)));
+  }
+
+  /** The first plan runs as predicted, so it is never late. */
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void firstRunThatIsPredictedToBeLongRacesAnOptimisticPlan(long seed) {
+    simulation = new Simulation(FIXTURE, seed);
+    String text =
+        "SELECT s.kind, sum(s.amount) FROM rows.orders o JOIN cols.shipments s ON s.parent = o.id GROUP BY 1";
+    Decision predicted =
+        FIXTURE.choosePlan(
+            new Planner(_ -> FIXTURE, _ -> {}), FIXTURE.getModel(), text, Policy.LEARNED, 0);
+    SimulatedQuery query = runDaily(text, 1);
+    assertThat(predicted.getExpectedNanos()).isGreaterThan(1e9);
+    assertThat(query.getBusyNanos(Role.EXPERIMENT)).isPositive();
+  }
+
+  /** Returns the last of {@code runCount} daily runs. */
+  private SimulatedQuery runDaily(String text, int runCount) {
+    SimulatedQuery query = null;
+    for (int day = 1; day <= runCount; day++) {
+      query = simulation.startQuery(text);
+      simulation.loop.runUntil(Duration.ofDays(day).toNanos());
+      assertThat(query.hasEndedAllRuns()).isTrue();
+    }
+    return query;
+  }
+
+  private List<SimulatedQuery> runMix(int seconds) {
+    return simulation.runTraffic(MIX, ofSeconds(seconds));
+  }
+
+  /** Returns the incumbents' total time over that of the fastest plans of a wide enumeration. */
+  private double computeRegret(List<SimulatedQuery> queries) {
+    Map<String, Double> fastestNanos = new HashMap<>();
+    double total = 0;
+    double fastestTotal = 0;
+    for (SimulatedQuery query : queries) {
+      total += simulation.computeNanos(query.decision, query.decision.plan());
+      fastestTotal += fastestNanos.computeIfAbsent(query.text, this::computeFastestNanos);
+    }
+    return total / fastestTotal;
+  }
+
+  private double computeFastestNanos(String text) {
+    return ENUMERATIONS.computeIfAbsent(text, RaceSimulationTest::enumeratePlans).stream()
+        .mapToDouble(decision -> simulation.computeNanos(decision, decision.plan()))
+        .min()
+        .orElseThrow();
+  }
+
+  private static List<Decision> enumeratePlans(String text) {
+    Planner planner = new Planner(_ -> FIXTURE, Runnable::run);
+    List<Decision> decisions = new ArrayList<>();
+    try {
+      while (true) {
+        Policy policy = new Policy(Policy.Kind.CANDIDATE, decisions.size());
+        decisions.add(FIXTURE.choosePlan(planner, FIXTURE.getModel(), text, policy, 0));
+      }
+    } catch (SqlException _) {
+      return decisions;
+    }
+  }
+
+  private static double computeBusyShare(List<SimulatedQuery> queries, Role role) {
+    return queries.stream().mapToDouble(query -> query.getBusyNanos(role)).sum()
+        / queries.stream().mapToDouble(query -> query.getBusyNanos(Role.INCUMBENT)).sum();
+  }
+
+  private int countPlanChanges() {
+    return simulation.getModel().histories().toMap().values().stream()
+        .mapToInt(PlanHistory::changeCount)
+        .sum();
+  }
+}

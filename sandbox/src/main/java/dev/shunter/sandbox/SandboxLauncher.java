@@ -154,7 +154,7 @@ final class SandboxLauncher {
         "configure a planner",
         layout.selectLocal(layout.getPlanners()),
         planner ->
-            planner.writeConfiguration(layout.getPlanners(), layout.createBackendConfigurations()));
+            planner.writeConfiguration(layout.getPlanners(), layout.createPlannerBackends()));
   }
 
   private void startPlanners(SandboxLayout layout) {

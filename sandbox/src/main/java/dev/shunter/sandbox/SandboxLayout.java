@@ -22,11 +22,13 @@ import java.util.Map;
 import java.util.stream.Stream;
 
 /**
- * The files, hosts and ports of a sandbox, derived from its specification without I/O.
+ * The files, hosts and ports of a sandbox, derived from its specification.
  *
  * <p>The port range holds the planners' SQL, console and cluster ports, then each backend's ports.
  */
 final class SandboxLayout {
+  private static final int MAXIMUM_COPY_KILOBYTE_COUNT = 128 << 10;
+
   private final Path directory;
   private final SandboxSpecification specification;
   private final List<PlannerServer> planners = new ArrayList<>();
@@ -167,6 +169,22 @@ final class SandboxLayout {
           ManagedServer entry = proxies.containsKey(name) ? proxies.get(name) : backend;
           configurations.put(name, backend.createConnectorConfiguration(entry.getAddress().port()));
         });
+    return configurations;
+  }
+
+  /** As {@link #createBackendConfigurations}, with the lake's copies within 1% of the dataset. */
+  Map<String, Map<String, Object>> createPlannerBackends() {
+    Dataset dataset = getDataset();
+    long byteCount =
+        dataset.getTables().stream()
+            .mapToLong(table -> dataset.getFile(table).toFile().length())
+            .sum();
+    long kilobyteCount = Math.clamp(byteCount / 100 / 1024, 1, MAXIMUM_COPY_KILOBYTE_COUNT);
+    Map<String, Map<String, Object>> configurations = createBackendConfigurations();
+    configurations.replaceAll((_, keys) -> new LinkedHashMap<>(keys));
+    configurations.values().stream()
+        .filter(keys -> "lake".equals(keys.get("type")))
+        .forEach(keys -> keys.put("copy_memory", kilobyteCount + "KB"));
     return configurations;
   }
 

@@ -13,6 +13,7 @@ import dev.shunter.server.configuration.ConfigurationException;
 import dev.shunter.server.configuration.ConfigurationLoader;
 import dev.shunter.server.configuration.ServerConfiguration;
 import dev.shunter.server.console.ConsoleServer;
+import dev.shunter.server.distribution.ClusterDistributor;
 import dev.shunter.server.monitoring.AuditLog;
 import dev.shunter.server.monitoring.NodeMetrics;
 import dev.shunter.server.query.EngineOptions;
@@ -143,12 +144,14 @@ public final class PlannerNode implements AutoCloseable {
     BackendRegistry backends =
         own(new BackendRegistry(new SystemConnector(), new ModelSchemaFactStore(cluster)));
     own(new LeaseExchange(root.node().name(), cluster, backends));
+    QueryExecutor executor = own(new QueryExecutor(createExecutorOptions(root)));
+    backends.setDistributor(
+        new ClusterDistributor(root.node().name(), cluster, backends, executor));
     live.addConfigurationListener(
         configuration -> {
           backends.applyConfiguration(configuration.backends(), configuration.createViews());
           cluster.setBudget(createBudget(configuration));
         });
-    QueryExecutor executor = own(new QueryExecutor(createExecutorOptions(root)));
     EngineOptions engineOptions =
         new EngineOptions(
             root.limits().resultSize().byteCount(),

@@ -22,7 +22,7 @@ import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /** The inverse of {@link BatchEncoder}. */
-final class BatchDecoder {
+public final class BatchDecoder {
   private static final VectorTag[] VECTOR_TAGS = VectorTag.values();
   private static final ValueTag[] VALUE_TAGS = ValueTag.values();
 
@@ -32,7 +32,7 @@ final class BatchDecoder {
     this.buffer = buffer.order(ByteOrder.LITTLE_ENDIAN);
   }
 
-  static Batch decodeBatch(ByteBuffer block) {
+  public static Batch decodeBatch(ByteBuffer block) {
     BatchDecoder decoder = new BatchDecoder(block);
     int rowCount = block.getInt();
     int columnCount = block.getInt();

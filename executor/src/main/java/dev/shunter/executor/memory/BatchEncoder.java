@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * Serializes a batch for a spill file. The format has no version, because a spill file is unlinked
  * and only the process that wrote it can read it.
  */
-final class BatchEncoder {
+public final class BatchEncoder {
   /** Precedes each vector. */
   enum VectorTag {
     LONG,
@@ -54,7 +54,7 @@ final class BatchEncoder {
     buffer = ByteBuffer.allocate(capacity).order(ByteOrder.LITTLE_ENDIAN);
   }
 
-  static ByteBuffer encodeBatch(Batch batch) {
+  public static ByteBuffer encodeBatch(Batch batch) {
     int columnCount = batch.columns().size();
     BatchEncoder encoder =
         new BatchEncoder(

@@ -7,6 +7,7 @@ import dev.shunter.sandbox.process.Commands;
 import dev.shunter.sandbox.support.Http;
 import dev.shunter.sandbox.support.Json;
 import dev.shunter.sandbox.support.LocalFiles;
+import dev.shunter.sandbox.support.Tasks;
 import java.io.File;
 import java.io.IOException;
 import java.net.Socket;
@@ -37,6 +38,7 @@ public final class SeaweedFsServer extends BackendServer {
   @Override
   public void create(Dataset dataset) {
     start();
+    Tasks.runStep("create the bucket", () -> Http.postText(formatObjectUrl(""), ""));
     addRows(dataset);
   }
 

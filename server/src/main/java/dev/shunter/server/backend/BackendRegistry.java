@@ -6,6 +6,8 @@ import dev.shunter.core.catalog.View;
 import dev.shunter.core.connector.BackendUnavailableException;
 import dev.shunter.core.connector.Connector;
 import dev.shunter.core.connector.Discovery;
+import dev.shunter.core.connector.FragmentDistributor;
+import dev.shunter.core.connector.SplittingConnector;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.executor.Backend;
 import dev.shunter.server.PeriodicTask;
@@ -50,6 +52,7 @@ public final class BackendRegistry implements BackendDirectory, AutoCloseable {
 
   private volatile Map<String, ManagedBackend> backends = Map.of();
   private volatile CatalogSnapshot catalog;
+  private @Nullable FragmentDistributor distributor;
   private List<View> views = List.of();
 
   public BackendRegistry(Connector systemConnector, SchemaFactStore factStore) {
@@ -106,6 +109,11 @@ public final class BackendRegistry implements BackendDirectory, AutoCloseable {
   Map<Backend, Integer> getConnectionLimits() {
     return backends.values().stream()
         .collect(Collectors.toMap(managed -> managed.backend, ManagedBackend::getMaxConnections));
+  }
+
+  /** Must precede the first configuration. */
+  public void setDistributor(FragmentDistributor newDistributor) {
+    distributor = newDistributor;
   }
 
   public CatalogSnapshot getCatalog() {
@@ -190,6 +198,10 @@ public final class BackendRegistry implements BackendDirectory, AutoCloseable {
     }
     ManagedBackend candidate =
         new ManagedBackend(name, configuration, factStore, this::publishTables);
+    if (distributor != null
+        && candidate.backend.getConnector() instanceof SplittingConnector connector) {
+      connector.setDistributor(distributor);
+    }
     candidates.add(candidate);
     return candidate;
   }

@@ -74,8 +74,16 @@ final class FileScan {
     filterColumns = List.copyOf(sources.keySet());
   }
 
+  int getRowGroupCount() {
+    return file.getRowGroupCount();
+  }
+
+  boolean canMatch(ZoneTest zoneTest) {
+    return zoneTest.canMatch(column -> getSource(column).getFileRange());
+  }
+
   List<Selection> selectRowGroups(ZoneTest zoneTest) {
-    if (!zoneTest.canMatch(column -> getSource(column).getFileRange())) {
+    if (!canMatch(zoneTest)) {
       return List.of();
     }
     fragment

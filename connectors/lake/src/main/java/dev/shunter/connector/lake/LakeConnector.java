@@ -12,16 +12,18 @@ import dev.shunter.connector.lake.table.LakeLayout;
 import dev.shunter.connector.lake.table.MetadataFiles;
 import dev.shunter.connector.lake.table.TableDiscovery;
 import dev.shunter.connector.lake.table.TableFiles;
+import dev.shunter.connector.lake.table.TableHandle;
 import dev.shunter.connector.lake.table.TableSchemas;
 import dev.shunter.connector.lake.table.TableVersions;
 import dev.shunter.connector.lake.table.UnfinishedFiles;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.connector.BackendSession;
-import dev.shunter.core.connector.Connector;
 import dev.shunter.core.connector.Discovery;
+import dev.shunter.core.connector.FragmentDistributor;
 import dev.shunter.core.connector.PreparedFragment;
 import dev.shunter.core.connector.RelationFilter;
 import dev.shunter.core.connector.SessionOptions;
+import dev.shunter.core.connector.SplittingConnector;
 import dev.shunter.core.plan.PlanNode;
 import java.util.List;
 import java.util.Objects;
@@ -29,12 +31,13 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the Parquet files of an object store as tables. */
-final class LakeConnector implements Connector {
+final class LakeConnector implements SplittingConnector {
   private final ObjectStore store;
   private final LakeLayout layout;
   private final TableSchemas schemas;
   private final @Nullable IcebergCatalog catalog;
   private final LakeResources resources;
+  private volatile @Nullable FragmentDistributor distributor;
 
   LakeConnector(String backendName, ObjectStore store, LakeConfiguration configuration) {
     this.store = store;
@@ -80,7 +83,30 @@ final class LakeConnector implements Connector {
 
   @Override
   public @Nullable PreparedFragment prepareFragment(PlanNode fragment) {
-    return LakeFragment.translateFragment(fragment);
+    PreparedFragment scan = LakeFragment.translateFragment(fragment);
+    return scan == null && distributor instanceof FragmentDistributor current
+        ? current.prepareFragment(fragment, this)
+        : scan;
+  }
+
+  @Override
+  public void setDistributor(FragmentDistributor newDistributor) {
+    distributor = newDistributor;
+  }
+
+  @Override
+  public boolean canSplit(Table table) {
+    return table.handle() instanceof TableHandle handle && handle.isSplittable();
+  }
+
+  @Override
+  public PreparedFragment prepareSplitListing(PreparedFragment scan, int desiredCount) {
+    return new LakeSplit.ListingRequest((LakeFragment) scan, desiredCount);
+  }
+
+  @Override
+  public PreparedFragment prepareSplit(PreparedFragment scan, byte[] split) {
+    return new LakeSplit.ReadRequest((LakeFragment) scan, LakeSplit.decodeSplit(split));
   }
 
   @Override

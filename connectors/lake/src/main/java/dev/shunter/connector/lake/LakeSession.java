@@ -3,15 +3,22 @@ package dev.shunter.connector.lake;
 import dev.shunter.connector.lake.snapshot.LakeSnapshot;
 import dev.shunter.connector.lake.snapshot.ListingKey;
 import dev.shunter.connector.lake.store.ReadScope;
+import dev.shunter.connector.lake.store.StoredObject;
 import dev.shunter.connector.lake.table.DataFile;
+import dev.shunter.connector.lake.table.TableHandle;
+import dev.shunter.core.concurrent.CancellationToken;
 import dev.shunter.core.connector.BackendSession;
 import dev.shunter.core.connector.FragmentArguments;
+import dev.shunter.core.connector.FragmentDistributor;
 import dev.shunter.core.connector.PreparedFragment;
 import dev.shunter.core.connector.SessionOptions;
 import dev.shunter.core.connector.SnapshotChangedException;
 import dev.shunter.core.connector.SpareConnections;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
+import dev.shunter.core.function.EvaluationContext;
+import dev.shunter.core.type.Type;
+import dev.shunter.core.vector.Batch;
 import dev.shunter.core.vector.BatchSink;
 import java.util.List;
 import java.util.Set;
@@ -20,6 +27,8 @@ import java.util.Set;
 final class LakeSession implements BackendSession {
   private final LakeResources resources;
   private final SpareConnections spareConnections;
+  private final long deadlineNanos;
+  private final CancellationToken cancellation = new CancellationToken();
   private final ReadScope scope;
   private final LakeSnapshot snapshot;
 
@@ -30,7 +39,9 @@ final class LakeSession implements BackendSession {
   LakeSession(LakeResources resources, SessionOptions options, Set<ListingKey> expectedKeys) {
     this.resources = resources;
     spareConnections = options.spareConnections();
-    scope = ReadScope.createWithDeadline(options.deadlineNanos());
+    deadlineNanos = options.deadlineNanos();
+    scope = ReadScope.createWithDeadline(deadlineNanos);
+    cancellation.addListener(scope::abort);
     snapshot = new LakeSnapshot(resources.backendName(), resources.listings(), expectedKeys, scope);
     isVerifiedAtEnd = options.isMultiStatement() && !expectedKeys.isEmpty();
   }
@@ -39,24 +50,72 @@ final class LakeSession implements BackendSession {
   public void executeFragment(
       PreparedFragment prepared, FragmentArguments arguments, BatchSink sink) {
     scope.throwIfAborted();
-    LakeFragment fragment =
-        prepared instanceof FileSampler.Request request ? request.scan() : (LakeFragment) prepared;
-    ZoneTest zoneTest = fragment.getPredicate().createZoneTest(arguments.context());
+    EvaluationContext context = arguments.context();
+    switch (prepared) {
+      case FragmentDistributor.DistributedFragment distributed ->
+          distributed.executeIn(
+              this,
+              new FragmentArguments(
+                  context.withCancellation(cancellation),
+                  arguments.tables(),
+                  arguments.splitCount()),
+              deadlineNanos,
+              sink);
+      case LakeSplit.ListingRequest request -> listSplits(request, arguments, sink);
+      case LakeSplit.ReadRequest(var scan, var split) ->
+          createScan(scan, arguments, sink)
+              .scanParts(
+                  split.resolveFiles(scan, resources.tableFiles(), scope), split.indexParts());
+      case FileSampler.Request request ->
+          new FileSampler(resources, scope, findFiles(request.scan(), ZoneTest.ALWAYS, context))
+              .executeRequest(request, context, sink);
+      default -> {
+        LakeFragment fragment = (LakeFragment) prepared;
+        TableScan scan = createScan(fragment, arguments, sink);
+        scan.scanFiles(findFiles(fragment, scan.getZoneTest(), context));
+      }
+    }
+  }
+
+  private TableScan createScan(LakeFragment fragment, FragmentArguments arguments, BatchSink sink) {
+    return new TableScan(resources, fragment, arguments, spareConnections, scope, sink);
+  }
+
+  private List<DataFile> findFiles(
+      LakeFragment fragment, ZoneTest zoneTest, EvaluationContext context) {
     if (zoneTest.equals(ZoneTest.NEVER)) {
-      return;
+      return List.of();
     }
     List<DataFile> files =
-        new FileFinder(fragment, zoneTest, arguments.context())
+        new FileFinder(fragment, zoneTest, context)
             .findFiles(snapshot, resources.tableFiles(), scope);
-    if (prepared instanceof FileSampler.Request request) {
-      new FileSampler(resources, scope, files).executeRequest(request, arguments.context(), sink);
-      return;
-    }
     if (!isVerifiedAtEnd) {
       verifySnapshot();
     }
-    new TableScan(resources, fragment, zoneTest, arguments, spareConnections, scope, sink)
-        .scanFiles(files);
+    return files;
+  }
+
+  private void listSplits(
+      LakeSplit.ListingRequest request, FragmentArguments arguments, BatchSink sink) {
+    TableScan scan = createScan(request.scan(), arguments, sink);
+    List<DataFile> files =
+        findFiles(request.scan(), scan.getZoneTest(), arguments.context()).stream()
+            .filter(scan::canFileMatch)
+            .toList();
+    TableHandle table = request.scan().getHandle();
+    List<StoredObject> logObjects =
+        table.log() == null || files.isEmpty()
+            ? List.of()
+            : snapshot
+                .pinListings(List.of(new ListingKey.Log(table.prefix(), table.log())))
+                .getFirst()
+                .getObjects();
+    for (LakeSplit split :
+        LakeSplit.divideFiles(table, logObjects, files, request.desiredCount())) {
+      sink.accept(
+          new Batch(
+              List.of(ColumnSource.createConstantVector(Type.BYTEA, split.encodeSplit(), 1)), 1));
+    }
   }
 
   @Override
@@ -70,7 +129,7 @@ final class LakeSession implements BackendSession {
 
   @Override
   public void cancel() {
-    scope.abort(
+    cancellation.cancel(
         new SqlException(SqlState.QUERY_CANCELED, "canceling statement due to user request"));
   }
 

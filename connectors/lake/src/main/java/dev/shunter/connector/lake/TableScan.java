@@ -2,6 +2,7 @@ package dev.shunter.connector.lake;
 
 import dev.shunter.connector.lake.parquet.FooterCache;
 import dev.shunter.connector.lake.store.ReadScope;
+import dev.shunter.connector.lake.store.StoredObject;
 import dev.shunter.connector.lake.table.DataFile;
 import dev.shunter.core.connector.BackendOverloadedException;
 import dev.shunter.core.connector.FragmentArguments;
@@ -16,6 +17,7 @@ import dev.shunter.core.vector.Batch;
 import dev.shunter.core.vector.BatchSink;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.IntConsumer;
 import java.util.function.Predicate;
@@ -41,26 +43,41 @@ final class TableScan {
   private final FooterCache footers;
   private final ReadScope scope;
   private final BatchSink sink;
+  private Map<StoredObject, LakeSplit.Part> parts = Map.of();
   private long remainingOffset;
   private long remainingRowCount = Long.MAX_VALUE;
 
   TableScan(
       LakeResources resources,
       LakeFragment fragment,
-      ZoneTest zoneTest,
       FragmentArguments arguments,
       SpareConnections spareConnections,
       ReadScope scope,
       BatchSink sink) {
     this.resources = resources;
     this.fragment = fragment;
-    this.zoneTest = zoneTest;
+    zoneTest = fragment.getPredicate().createZoneTest(arguments.context());
     this.spareConnections = spareConnections;
     footers = resources.footers();
     this.scope = scope;
     this.sink = sink;
     context = arguments.context();
     threadCount = arguments.splitCount();
+  }
+
+  ZoneTest getZoneTest() {
+    return zoneTest;
+  }
+
+  /** Returns false if the footer of {@code file} is cached and excludes every row. */
+  boolean canFileMatch(DataFile file) {
+    return !footers.containsFile(file.object()) || openFile(file, scope).canMatch(zoneTest);
+  }
+
+  /** Reads, of each of {@code files}, only the row groups of its part. */
+  void scanParts(List<DataFile> files, Map<StoredObject, LakeSplit.Part> partsByObject) {
+    parts = partsByObject;
+    scanFiles(files);
   }
 
   void scanFiles(List<DataFile> candidates) {
@@ -144,19 +161,22 @@ final class TableScan {
     return rowCount;
   }
 
+  private FileScan openFile(DataFile file, ReadScope readScope) {
+    return new FileScan(
+        resources, fragment, file, footers.getFile(file.object(), readScope), context, readScope);
+  }
+
   private List<ReadTask> planTasks(DataFile file, ReadScope readScope) {
     checkProgress(readScope);
-    FileScan fileScan =
-        new FileScan(
-            resources,
-            fragment,
-            file,
-            footers.getFile(file.object(), readScope),
-            context,
-            readScope);
+    FileScan fileScan = openFile(file, readScope);
+    LakeSplit.Part part = parts.get(file.object());
     List<ReadTask> tasks = new ArrayList<>();
     long taskByteCount = 0;
     for (FileScan.Selection selection : fileScan.selectRowGroups(zoneTest)) {
+      if (part != null
+          && !part.hasRowGroup(selection.rowGroupIndex(), fileScan.getRowGroupCount())) {
+        continue;
+      }
       if (tasks.isEmpty() || taskByteCount + selection.byteCount() > MAXIMUM_TASK_BYTE_COUNT) {
         tasks.add(new ReadTask(fileScan, new ArrayList<>()));
         taskByteCount = 0;

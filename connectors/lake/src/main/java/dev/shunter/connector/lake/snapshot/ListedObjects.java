@@ -38,7 +38,7 @@ public final class ListedObjects {
     return objects.isEmpty();
   }
 
-  List<StoredObject> getObjects() {
+  public List<StoredObject> getObjects() {
     return objects;
   }
 

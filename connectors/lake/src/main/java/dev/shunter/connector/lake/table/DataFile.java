@@ -30,7 +30,7 @@ public record DataFile(
   private static final String HIVE_NULL = "__HIVE_DEFAULT_PARTITION__";
 
   /** Reads the partition values from the part of a path that follows the table's prefix. */
-  static DataFile parsePath(StoredObject object, String tablePrefix) {
+  public static DataFile parsePath(StoredObject object, String tablePrefix) {
     Map<String, String> values = new LinkedHashMap<>();
     for (String directory :
         DataPaths.splitDirectories(object.path().substring(tablePrefix.length()))) {

@@ -170,7 +170,12 @@ public final class TableDiscovery {
             .getVersion(log, log.listObjects(store), ReadScope.createWithoutDeadline());
     TableHandle handle =
         new TableHandle(
-            prefix, new LinkedHashSet<>(version.partitionNames()), Map.of(), false, log);
+            prefix,
+            new LinkedHashSet<>(version.partitionNames()),
+            Map.of(),
+            false,
+            TableHandle.canSplitFiles(version.files()),
+            log);
     tables.add(schemas.createTable(name, version.columns(), handle));
   }
 

@@ -1,6 +1,7 @@
 package dev.shunter.connector.lake.table;
 
 import dev.shunter.core.type.Type;
+import java.util.Collection;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -12,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param partitionNames the columns whose directories state their values, so that no file differs
  * @param inferredTypes the types of the partition columns that no file stores
  * @param isListedByPartition whether to list only the directories that a predicate selects
+ * @param isSplittable whether the files suffice for two splits
  * @param log null for plain Parquet files
  */
 public record TableHandle(
@@ -19,4 +21,13 @@ public record TableHandle(
     Set<String> partitionNames,
     Map<String, Type> inferredTypes,
     boolean isListedByPartition,
-    @Nullable TableLog log) {}
+    boolean isSplittable,
+    @Nullable TableLog log) {
+  /** A smaller split would not repay the round trip to another planner. */
+  public static final long MINIMUM_SPLIT_BYTE_COUNT = 32 << 20;
+
+  static boolean canSplitFiles(Collection<DataFile> files) {
+    return files.stream().mapToLong(file -> file.object().size()).sum()
+        >= 2 * MINIMUM_SPLIT_BYTE_COUNT;
+  }
+}

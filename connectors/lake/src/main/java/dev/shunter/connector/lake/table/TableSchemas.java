@@ -93,6 +93,7 @@ public final class TableSchemas {
             Collections.unmodifiableSet(partitionNames),
             Map.copyOf(inferredTypes),
             isLarge,
+            TableHandle.canSplitFiles(files.keySet()),
             null));
   }
 

@@ -41,7 +41,7 @@ and `timestamp_columns` names the exceptions.
 
 160 generated schemas found the fourth and the fifth, and that the third also affects equality, which I had argued
 to be safe. They also showed that our own `KILL QUERY` raised the counter that verifies `Memory` tables; it is now
-sent only for a statement that is still running.
+sent only for a statement that is still running. Another 70 schemas, with 30,188 executions, then had no mismatch.
 
 ## Local times
 

@@ -46,10 +46,17 @@ policies each.
 | `cluster(c, system.parts)` for shards, `mergeTreeIndex` without the grant | `SELECT _part, count() ... GROUP BY _part` serves both, and comes from metadata: 5 ms for 50 million rows |
 | A throwing pin on shards | The error resets the other shard's connection, which ended the server (26.7 in chDB) with an uncaught exception. Shards get a pin that does not throw, and any merge is a conflict |
 
+## A wrong guess: the planner's retry is enough
+
+A statement that starts after a long one finds its pinned parts merged with later ones. I expected the retry with one
+statement to cover that. A 10 s join on a condition that cannot be pushed has no such plan: it failed after 91 s under
+`bind`, and took 81 s under `pull`. The retry now runs the late statement first and keeps its rows. With a 4 s join,
+`bind` took 8.5 s, `pull` 4.1 s and `learned` 5.2 s.
+
 ## What remains
 
-- Two statements far apart on a table with constant inserts conflict, because a merge has mixed pinned and later
-  rows. The planner then prefers one statement; a version column avoids it.
+- That reordering does not help if the late statement's keys change with every insert, if it returns over 16 MiB,
+  or if both statements are long and run one after the other. A version column does.
 - The cut compares active parts. It could be fooled if two tables were each filled and dropped again between two
   readings, in step with the order in which ClickHouse lists them. A source without a pin can also gain and lose a
   part unseen.

@@ -2,14 +2,17 @@ package dev.shunter.systemtest.conformance;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import dev.shunter.core.connector.BackendSession;
+import dev.shunter.core.connector.SessionOptions;
 import dev.shunter.core.connector.SnapshotChangedException;
 import dev.shunter.core.error.SqlState;
 import dev.shunter.systemtest.conformance.ConnectorHarness.BoundFragment;
 import dev.shunter.systemtest.support.Queries;
 import dev.shunter.systemtest.support.SharedFixtures;
 import java.sql.Connection;
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -83,6 +86,32 @@ final class ClickHouseSnapshotTest extends ClickHouseFixture {
       assertThat(scan.readRows(session)).containsExactly("100|1");
       session.verifySnapshot();
       assertThat(own.readRows("SELECT sum(v) FROM " + relation)).containsExactly("120");
+    }
+  }
+
+  @Test
+  void retriesWithTheLateStatementFirst() throws Exception {
+    createDatabase("CREATE TABLE @.t ORDER BY k AS SELECT 1 AS k");
+    String[] change = {"INSERT INTO @.t VALUES (10)", "OPTIMIZE TABLE @.t FINAL"};
+    try (ConnectorHarness own = createHarness(Map.of());
+        BackendSession session = own.openSession(true, 1)) {
+      BoundFragment first = own.prepareQuery("SELECT count(*) FROM t");
+      BoundFragment second = own.prepareQuery("SELECT sum(k) FROM t");
+      first.readRows(session);
+      executeStatements(change);
+      SnapshotChangedException conflict =
+          catchThrowableOfType(SnapshotChangedException.class, () -> second.readRows(session));
+      try (BackendSession retry =
+          conflict
+              .getRetainedSnapshot()
+              .openSession(
+                  new SessionOptions(
+                      true, 1, System.nanoTime() + Duration.ofMinutes(1).toNanos()))) {
+        assertThat(first.readRows(retry)).containsExactly("2");
+        executeStatements(change);
+        assertThat(second.readRows(retry)).containsExactly("11");
+        retry.verifySnapshot();
+      }
     }
   }
 

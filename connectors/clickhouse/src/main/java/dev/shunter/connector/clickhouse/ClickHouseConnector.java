@@ -72,7 +72,9 @@ final class ClickHouseConnector implements Connector {
 
   @Override
   public BackendSession openSession(SessionOptions options) {
-    return new ClickHouseSession(client, tokenReader, zoneMaps, options);
+    return new ReorderingSession(
+        sessionOptions -> new ClickHouseSession(client, tokenReader, zoneMaps, sessionOptions),
+        options);
   }
 
   @Override

@@ -31,6 +31,7 @@ import dev.shunter.core.plan.PlanNode;
 import dev.shunter.core.plan.PlanNode.Scan;
 import dev.shunter.core.type.Type;
 import dev.shunter.core.vector.BatchSink;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -149,6 +150,25 @@ final class ClickHouseSession implements BackendSession {
   @Override
   public void close() {
     runner.cancel();
+  }
+
+  /** Returns a value that is equal for executions with the same result in one snapshot. */
+  Object identifyStatement(PreparedFragment fragment, FragmentArguments arguments) {
+    ClickHouseDialect dialect =
+        new ClickHouseDialect(arguments, new ScanTranslator(settings, Map.of()));
+    SqlStatement statement =
+        StatementGenerator.generateOrReject(
+            ((ClickHouseFragment) fragment).plan(), dialect, client.getBackendName());
+    return List.of(
+        dialect.completeStatement(statement),
+        statement.resultTypes(),
+        dialect.getExternalTables().stream()
+            .map(
+                table ->
+                    List.of(
+                        table.structure(),
+                        ByteBuffer.wrap(table.content().getArray(), 0, table.content().size())))
+            .toList());
   }
 
   private void expectSources(List<FilteredScan> scans) {

@@ -27,6 +27,8 @@ public final class SessionSnapshot {
   private static final String REMEDY =
       "insert in larger batches, or declare version_columns for append-only tables";
 
+  public static final String CONFLICT_HINT = "To avoid this error, " + REMEDY + ".";
+
   /** One statement's read of a source. */
   public record Read(Source source, boolean isPinned) {}
 
@@ -141,8 +143,7 @@ public final class SessionSnapshot {
   }
 
   public SqlException createConflict() {
-    return new SnapshotChangedException(backendName)
-        .withHint("To avoid this error, " + REMEDY + ".");
+    return new SnapshotChangedException(backendName).withHint(CONFLICT_HINT);
   }
 
   /**

@@ -26,6 +26,7 @@ without interruption from the end of the first listing to the start of the secon
 listing's interval; further equal listings extend it. The second listing always starts after the query
 asked for it. The first may be another query's, so under load the proof costs no request.
 
+The tables of the plan that are always listed whole are pinned together at its first statement.
 A query repeats the listings that end too early until all its intervals share an instant. When a later
 statement needs another prefix, the earlier prefixes are listed again if necessary. If they are unchanged,
 the earlier results also hold at the new instant. Otherwise the attempt fails at once, and its retry pins

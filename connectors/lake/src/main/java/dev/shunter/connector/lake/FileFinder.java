@@ -15,9 +15,12 @@ import dev.shunter.connector.lake.table.TableHandle;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
 import dev.shunter.core.function.EvaluationContext;
+import dev.shunter.core.plan.PlanNode;
+import dev.shunter.core.plan.Plans;
 import dev.shunter.core.vector.Vector;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -35,6 +38,24 @@ final class FileFinder {
     this.fragment = fragment;
     this.zoneTest = zoneTest;
     this.context = context;
+  }
+
+  /** Returns the listings that {@code fragments} need whatever the values in their predicates. */
+  static Set<ListingKey> findCertainKeys(List<PlanNode> fragments) {
+    Set<ListingKey> keys = new HashSet<>();
+    List<PlanNode> nodes = new ArrayList<>();
+    fragments.forEach(fragment -> Plans.visitAll(fragment, nodes::add));
+    for (PlanNode node : nodes) {
+      if (node instanceof PlanNode.Scan scan
+          && scan.table().handle() instanceof TableHandle table) {
+        if (table.log() != null) {
+          keys.add(new ListingKey.Log(table.prefix(), table.log()));
+        } else if (!table.isListedByPartition() || table.partitionNames().isEmpty()) {
+          keys.add(new Directory(table.prefix(), DataPaths.isDirectory(table.prefix())));
+        }
+      }
+    }
+    return keys;
   }
 
   /** Returns the files in path order. */

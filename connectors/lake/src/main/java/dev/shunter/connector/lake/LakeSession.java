@@ -1,5 +1,6 @@
 package dev.shunter.connector.lake;
 
+import com.google.common.collect.Sets;
 import dev.shunter.connector.lake.snapshot.LakeSnapshot;
 import dev.shunter.connector.lake.snapshot.ListingKey;
 import dev.shunter.connector.lake.store.ReadScope;
@@ -42,7 +43,13 @@ final class LakeSession implements BackendSession {
     deadlineNanos = options.deadlineNanos();
     scope = ReadScope.createWithDeadline(deadlineNanos);
     cancellation.addListener(scope::abort);
-    snapshot = new LakeSnapshot(resources.backendName(), resources.listings(), expectedKeys, scope);
+    snapshot =
+        new LakeSnapshot(
+            resources.backendName(),
+            resources.listings(),
+            Set.copyOf(
+                Sets.union(expectedKeys, FileFinder.findCertainKeys(options.plannedFragments()))),
+            scope);
     isVerifiedAtEnd = options.isMultiStatement() && !expectedKeys.isEmpty();
   }
 

@@ -10,8 +10,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.google.common.collect.Iterables;
+import dev.shunter.core.connector.BackendSession;
 import dev.shunter.core.connector.Connector;
+import dev.shunter.core.connector.FragmentArguments;
+import dev.shunter.core.connector.PreparedFragment;
+import dev.shunter.core.connector.SplittingConnector;
 import dev.shunter.core.expression.ComparisonOperator;
+import dev.shunter.core.function.EvaluationContext;
 import dev.shunter.core.plan.PlanNode.Filter;
 import dev.shunter.core.plan.PlanNode.Scan;
 import java.io.IOException;
@@ -19,39 +25,28 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import java.util.zip.CRC32;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.roaringbitmap.RoaringBitmap;
 
 /** Delta Lake tables on S3. */
-final class DeltaTest {
+final class DeltaTest extends MockS3Suite {
   private static final ObjectMapper JSON = new ObjectMapper();
 
-  @TempDir Path directory;
   private Path tableDirectory;
-  private MockS3Server server;
-  private Connector connector;
   private int version;
 
   @BeforeEach
-  void startServer() throws IOException {
+  void createLog() throws IOException {
     tableDirectory =
         Files.createDirectories(directory.resolve("silver/rates/_delta_log")).getParent();
-    server = new MockS3Server(directory);
-    connector = server.openConnector();
-  }
-
-  @AfterEach
-  void stopServer() {
-    connector.close();
-    server.close();
   }
 
   @Test
@@ -132,6 +127,25 @@ final class DeltaTest {
   }
 
   @Test
+  void readsASplitOnAnotherPlannerAtTheListedVersion() throws Exception {
+    commitActions(
+        createProtocol(),
+        createMetadata("none", "id", "id"),
+        addFile("1.parquet", "SELECT 1 AS id", "x"));
+    Scan scan = createScan(connector, "silver_rates");
+    PreparedFragment listing =
+        ((SplittingConnector) connector).prepareSplitListing(connector.prepareFragment(scan), 2);
+    byte[] split = (byte[]) Iterables.getOnlyElement(readFirstValues(connector, listing));
+    commitActions(
+        Map.of("remove", Map.of("path", "1.parquet", "dataChange", true)),
+        addFile("2.parquet", "SELECT 2 AS id", "x"));
+    try (SplittingConnector peer = (SplittingConnector) server.openConnector()) {
+      assertThat(readFirstValues(peer, peer.prepareSplit(peer.prepareFragment(scan), split)))
+          .containsExactly(1L);
+    }
+  }
+
+  @Test
   void startsFromACheckpoint() throws Exception {
     Object size = addFile("1.parquet", "SELECT 1 AS id", "x").get("add").get("size");
     writeQuery(
@@ -156,6 +170,18 @@ final class DeltaTest {
   void namesAnUnsupportedFeature() throws Exception {
     commitActions(createProtocol("futureFeature"), createMetadata("none", "id", "id"));
     assertThat(findReasons(connector).get("silver_rates")).contains("futureFeature");
+  }
+
+  private static List<Object> readFirstValues(Connector source, PreparedFragment fragment) {
+    List<Object> values = new ArrayList<>();
+    try (BackendSession session = LakeFixture.openSession(source, false)) {
+      session.executeFragment(
+          fragment,
+          new FragmentArguments(
+              new EvaluationContext(List.of(), ZoneOffset.UTC, 0, null), List.of(), 1),
+          batch -> values.add(batch.getColumn(0).getValue(0)));
+    }
+    return values;
   }
 
   private static Object createProtocol(String... features) {

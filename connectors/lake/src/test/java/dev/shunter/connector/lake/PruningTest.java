@@ -24,9 +24,7 @@ import dev.shunter.core.plan.PlanNode.Limit;
 import dev.shunter.core.plan.PlanNode.Project;
 import dev.shunter.core.plan.PlanNode.Scan;
 import dev.shunter.core.type.Type;
-import java.io.IOException;
 import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -36,32 +34,13 @@ import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.apache.parquet.column.ParquetProperties.WriterVersion;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** Pruning reads less, and never changes a result. */
-final class PruningTest {
+final class PruningTest extends MockS3Suite {
   private static final int ROW_COUNT = 60_000;
-
-  @TempDir Path directory;
-  private MockS3Server server;
-  private Connector connector;
-
-  @BeforeEach
-  void startServer() throws IOException {
-    server = new MockS3Server(directory);
-    connector = server.openConnector();
-  }
-
-  @AfterEach
-  void stopServer() {
-    connector.close();
-    server.close();
-  }
 
   @Test
   void readsOneRowGroupWithOneRequestAndNoFooter() throws Exception {

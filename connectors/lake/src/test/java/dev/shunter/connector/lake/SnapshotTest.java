@@ -10,8 +10,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import dev.shunter.core.connector.BackendSession;
-import dev.shunter.core.connector.Connector;
+import dev.shunter.core.connector.SessionOptions;
 import dev.shunter.core.connector.SnapshotChangedException;
+import dev.shunter.core.connector.SpareConnections;
 import dev.shunter.core.plan.PlanNode;
 import dev.shunter.core.plan.PlanNode.Filter;
 import dev.shunter.core.plan.PlanNode.Project;
@@ -27,31 +28,17 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A session sees every earlier change, and one state of all its tables. */
-final class SnapshotTest {
-  @TempDir Path directory;
-  private MockS3Server server;
-  private Connector connector;
-
+final class SnapshotTest extends MockS3Suite {
   @BeforeEach
-  void startServer() throws Exception {
+  void writeTables() throws Exception {
     writeQuery(directory.resolve("t/a b+ü.parquet"), "SELECT 1 AS v");
     copyFile("u/1.parquet");
-    server = new MockS3Server(directory);
-    connector = server.openConnector();
-  }
-
-  @AfterEach
-  void stopServer() {
-    connector.close();
-    server.close();
   }
 
   @ParameterizedTest
@@ -94,6 +81,20 @@ final class SnapshotTest {
       copyFile("u/3.parquet");
       assertThat(readRows(connector, session, children, 1)).hasSize(2);
       session.verifySnapshot();
+    }
+  }
+
+  @Test
+  void needsNoRetryForThePlannedTables() throws Exception {
+    List<PlanNode> scans = List.of(createScan(connector, "t"), createScan(connector, "u"));
+    long deadlineNanos = LakeFixture.createOptions(true).deadlineNanos();
+    try (BackendSession session =
+        connector.openSession(
+            new SessionOptions(true, 1, deadlineNanos, SpareConnections.NONE, scans))) {
+      assertThat(readRows(connector, session, scans.getFirst(), 1)).hasSize(1);
+      copyFile("t/2.parquet");
+      copyFile("u/2.parquet");
+      assertThat(readRows(connector, session, scans.getLast(), 1)).hasSize(1);
     }
   }
 

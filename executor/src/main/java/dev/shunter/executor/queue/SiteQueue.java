@@ -105,6 +105,7 @@ public final class SiteQueue {
    * @throws SqlException 53000 if the site is overloaded
    */
   public synchronized void admitQuery(SlotRequest request) {
+ if (request.isHedge()) { return; }
     if (request.isLong()
         && longLane.getWaitingCount(request.user()) >= MAXIMUM_LONG_WAITER_COUNT
         && getLongWaitNanos() > OverloadDetector.PERSISTENCE_NANOS) {
@@ -323,7 +324,10 @@ public final class SiteQueue {
           && concurrencyLimit.allowsAnother(
               runningSlots.size() + Math.min(runningSlots.size(), slot.flow.getGrantedCount()));
     }
-    // The last long slot is left for a user who has none.
+    if (slot.request.isHedge() && !slot.flow.hasUserSlots()) {
+ // Stalled incumbents may hold every long slot, and release them only when their hedges finish.
+ return hasSlot; }
+ // The last long slot is left for a user who has none.
     return hasSlot && hasLongCapacity(slot.flow.hasUserSlots() ? 1 : 0);
   }
 

@@ -76,6 +76,17 @@ class SiteQueueTest {
   }
 
   @Test
+  void longHedgeRunsWhileStalledStatementsHoldEveryLongSlot() {
+    for (int index = 0; index < 6; index++) {
+      site.addQuery("user" + index, OTHER_FLOW, 1e6);
+    }
+    runLookups(1, 0.1);
+    SimulatedSite.Query hedge = site.addQuery(SlotRequest.HEDGE_USER, OTHER_FLOW, 500);
+    runLookups(2, 0.1);
+    assertThat(hedge.latencyMillis).isLessThan(1000);
+  }
+
+  @Test
   void saturatingPlanDoesNotStarveTheOthers() {
     runBesideLookups(400, 50);
     assertThat(site.getP99Millis(SiteQueueTest::isLookup)).isLessThan(10 * LOOKUP_MILLIS);

@@ -1,5 +1,6 @@
 package dev.shunter.server.query.race;
 
+import dev.shunter.executor.queue.SlotRequest;
 import static java.util.Objects.requireNonNull;
 
 import dev.shunter.cluster.ClusterNode;
@@ -186,7 +187,7 @@ final class RaceExecution implements RaceDriver {
                 cancellation,
                 0,
                 Attempt.Kind.QUERY,
-                run.getRole() == Role.INCUMBENT ? request.user() : "");
+                run.getRole() == Role.INCUMBENT ? request.user() : SlotRequest.HEDGE_USER);
     Attempt attempt =
         new Attempt(
             services.runner(),

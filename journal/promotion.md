@@ -39,6 +39,7 @@ that contradicts the result by 2 times does now. A daily query raced the same tr
 
 A daily query gets one experiment per run. In the simulation's first version of that case, with every unit cost about 1,000
 times the prior, 20 of 30 seeds were within 3 times of the best plan on the third run. In the five others that were inspected, that plan was not among the
-first candidates. A long query now gets up to 24 draws from the posterior instead of 2, which raised that only to 21.
+first candidates. More draws from the posterior raised that only to 21. The wide enumeration, which adds random
+placements, raised it to 24, and now runs for queries of 5 s or more.
 
 The means are of logarithms, so a plan that is disastrous for 2% of its class can win. Row caps and hedges bound those runs.

@@ -23,6 +23,9 @@ final class CandidateSearch {
   private static final int WIDE_RUNNER_UP_COUNT = 12;
   private static final int WIDE_SAMPLE_COUNT = 24;
 
+  /** A query of this duration repays the forty searches of a wide enumeration. */
+  private static final double WIDE_SEARCH_NANOS = 5e9;
+
   private CandidateSearch() {}
 
   /**
@@ -45,11 +48,12 @@ final class CandidateSearch {
               .createSearch(Restrictions.NONE.withStalls(avoided))
               .findPlacements(learned, Hashes.combine(seed, 0), 1));
     }
-    double costNanos =
-        history != null ? history.getCostNanos() : cheapest == null ? 0 : cheapest.getCostNanos();
-    // A long query repays one more draw for each second that it takes.
-    double sampleCount = Math.min(WIDE_SAMPLE_COUNT, POSTERIOR_SAMPLE_COUNT + costNanos / 1e9);
-    for (int sample = 1; sample <= sampleCount; sample++) {
+    if (cheapest != null
+        && (history == null ? cheapest.getCostNanos() : history.getCostNanos())
+            >= WIDE_SEARCH_NANOS) {
+      placements.addAll(findWidePlacements(search));
+    }
+    for (int sample = 1; sample <= POSTERIOR_SAMPLE_COUNT; sample++) {
       placements.addAll(search.findPlacements(learned, Hashes.combine(seed, sample), 1));
     }
     placements.addAll(search.findPlacements(Preference.create(Policy.Kind.BIND), 0, 1));
@@ -75,6 +79,10 @@ final class CandidateSearch {
   /** Lists many different plans, also those that the model thinks slow, cheapest first. */
   static List<PhysicalPlan> enumerateWidely(PlanningSubject subject) {
     PlanSearch search = subject.createSearch(Restrictions.NONE);
+    return buildPlans(search, findWidePlacements(search));
+  }
+
+  private static Set<Placement> findWidePlacements(PlanSearch search) {
     Preference learned = Preference.create(Policy.Kind.LEARNED);
     Set<Placement> placements =
         new LinkedHashSet<>(search.findPlacements(learned, 0, WIDE_RUNNER_UP_COUNT));
@@ -87,7 +95,7 @@ final class CandidateSearch {
         placements.addAll(search.findPlacements(new Preference(Policy.Kind.RANDOM, seed), 0, 1));
       }
     }
-    return buildPlans(search, placements);
+    return placements;
   }
 
   private static List<PhysicalPlan> buildPlans(PlanSearch search, Set<Placement> placements) {

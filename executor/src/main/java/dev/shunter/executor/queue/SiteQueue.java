@@ -105,7 +105,9 @@ public final class SiteQueue {
    * @throws SqlException 53000 if the site is overloaded
    */
   public synchronized void admitQuery(SlotRequest request) {
- if (request.isHedge()) { return; }
+    if (request.isHedge()) {
+      return;
+    }
     if (request.isLong()
         && longLane.getWaitingCount(request.user()) >= MAXIMUM_LONG_WAITER_COUNT
         && getLongWaitNanos() > OverloadDetector.PERSISTENCE_NANOS) {
@@ -325,9 +327,11 @@ public final class SiteQueue {
               runningSlots.size() + Math.min(runningSlots.size(), slot.flow.getGrantedCount()));
     }
     if (slot.request.isHedge() && !slot.flow.hasUserSlots()) {
- // Stalled incumbents may hold every long slot, and release them only when their hedges finish.
- return hasSlot; }
- // The last long slot is left for a user who has none.
+      // Stalled incumbents may hold every long slot, and release them only when their hedges
+      // finish.
+      return hasSlot;
+    }
+    // The last long slot is left for a user who has none.
     return hasSlot && hasLongCapacity(slot.flow.hasUserSlots() ? 1 : 0);
   }
 

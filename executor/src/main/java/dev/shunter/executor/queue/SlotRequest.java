@@ -9,8 +9,12 @@ package dev.shunter.executor.queue;
  * @param isHeld whether the owner may wait for other sites while it has the slot
  */
 public record SlotRequest(String user, int flow, boolean isLong, boolean isHeld) {
-  /** The user of all hedges. No client can have this name, since the protocol ends names with NUL. */
+  /**
+   * The user of all hedges. No client can have this name, since the protocol ends names with NUL.
+   */
   public static final String HEDGE_USER = "\0hedge";
 
-  boolean isHedge() { return user.equals(HEDGE_USER); }
+  boolean isHedge() {
+    return user.equals(HEDGE_USER);
+  }
 }

@@ -1,6 +1,5 @@
 package dev.shunter.server.query.race;
 
-import dev.shunter.executor.queue.SlotRequest;
 import static java.util.Objects.requireNonNull;
 
 import dev.shunter.cluster.ClusterNode;
@@ -11,6 +10,7 @@ import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
 import dev.shunter.core.vector.BatchSource;
 import dev.shunter.executor.CapExceededException;
+import dev.shunter.executor.queue.SlotRequest;
 import dev.shunter.model.Model;
 import dev.shunter.model.PlanSample;
 import dev.shunter.model.codec.ObservationCodec;

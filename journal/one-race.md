@@ -1,0 +1,52 @@
+# One race
+
+**Problem.** The [second guard](guard.md) delayed, cancelled or skipped the best-known plan through trials,
+fallbacks and breakers. A congestion monitor, an evidence filter and admission control each corrected the others, and
+none of it could run on a simulated clock.
+
+The race, promotion, search schedule and [queue](site-queue.md) now have 48 named numeric constants. The classes that
+they replace had 146, without the old connection slots.
+
+## Decisions
+
+| Question | Chosen | Rejected, on paper |
+|---|---|---|
+| When an experiment runs | Beside the incumbent, queued and shared like it | Afterwards, on spare connections: that favored challengers, and nothing was explored on a backend with a queue |
+| Limit on losing hedges | They lengthen the delay | A token bucket: noise empties it before a stall begins. A congestion monitor: one more state, with its own timeout |
+| Who gets scarce permits | Sampling in proportion to saving x frequency, once permits are denied | A priority queue: its experiments no longer start with their queries |
+| A hedge's search | On its own thread | Under the race's lock: it would delay the incumbent's result |
+| Objective | The mean of latency and work; a shared statement's work is divided among its queries | A further price per load factor: measured times already contain the load, and its square would look like drift |
+
+Work beyond the latency was earlier priced at 15% above 4 ms. Plans that scanned small tables concurrently then
+beat key look-ups that cost the backend a fifth. The search does not yet predict which statements will be shared; only measured
+costs reflect it. Neither change to the objective was measured by itself.
+
+## A stalled operator
+
+The peak mix on stand-ins, 9 planners, 1,200 queries/s, with the graph store's joins 10,000 times slower.
+
+The first version lost badly. On one machine of 32 cores at scale 0.3, one run each:
+
+| Phase | 0.1.0: errors, p99 ms | First race: errors, p99 ms |
+|---|---|---|
+| Cold start | 0, 212 | 0, 70 |
+| Exploring, five rounds | 0, 49 to 188 | 0, 54 to 102 |
+| Hidden hot keys | 0, 49 | 0, 199 |
+| Warehouse joins 20 times slower | 0, 44 | 0, 171, and 134 runs of a plan above the bound |
+| Graph joins 10,000 times slower | 0, 51 | **10,190 of 35,742** |
+
+That machine was noisy: rounds with exploration paused had a p99 of 49 to 138 ms. The causes below come from reading
+the code and the slow queries' placements, and were fixed together.
+
+| Cause | Change |
+|---|---|
+| Look-ups that waited behind stalled joins started hedges, which lengthened the delay for the joins too | Reads and operators have separate accounts |
+| Every join held a worker for its whole hedge delay | After one win, plans with that operator are late at their expected time. The incumbent still starts at once |
+| A statement that overran took a long slot, which frees no worker | It is requeued if later statements have stopped completing |
+| Stalled incumbents held every long slot, and their hedges needed one | One hedge per node runs beyond the lease, and no hedge is refused |
+
+Two further ideas failed `SiteQueueTest`. Requeueing whenever four statements run without a completion also requeues during a
+pause. A quantum of 10 times the median statement raised look-ups' p99 beside a saturating plan to 111 ms, against a limit of 100.
+
+Races cancel far more runs than clients do, which exposed an older defect: a shared statement filtered its rows with each
+member's cancellation token, and reported one member's cancellation to all.

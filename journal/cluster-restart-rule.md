@@ -99,9 +99,12 @@ Found by reading Ratis and by reasoning, before the first run:
 
 Found by running:
 
-- The [simulation](cluster-simulation.md) found no loss or fork, but three ways to wait forever, in 2 of 5,000 and then 5 of 20,000 seeds. The first version demanded the longest log of
+- The [simulation](cluster-simulation.md) first found three ways to wait forever, in 2 of 5,000 and then 5 of 20,000 seeds. The first version demanded the longest log of
   any witness, and that can be on a node which Ratis does not elect: one that is catching up to be added, one that is being removed, or one that lagging voters do not know.
   The bound is now the shortest log that suffices.
+- **A fork survived 100,000 seeds,** because every simulated cluster began with three or more members. A node that could vote also campaigned after 3 s, whatever its log, since
+  its requests would be refused. A log with one voter sends none. This was seen on rereading; with clusters that grow from one node, 5 of 6,000 seeds forked. A node now
+  campaigns only with a log that it would vote for.
 - Some restarts took 10 s longer than others, in 0.1.0 too. A Raft call that arrived during the start was dropped, and the leader waited for its timeout.
 - The first rolling upgrade confirmed every observation, while the old leader's log said that it skipped half: one caller encoded in the newest format instead of the
   write format. A leader of 0.1.0 confirms what it skips, so an upgrade test must read its log.

@@ -66,6 +66,10 @@ final class MembershipChanger {
         environment.appendCommand(pending.command());
       }
     }
+    // The voter of an abandoned addition leaves first, since the next one may not know its address.
+    if (!expectedVoters.containsAll(voterGroups.getFirst())) {
+      expectedVoters.retainAll(voterGroups.getFirst());
+    }
     if (!voterGroups.getFirst().equals(expectedVoters) && tick >= nextVoterChangeTick) {
       nextVoterChangeTick = tick + RETRY_TICKS;
       environment.setVoters(expectedVoters);

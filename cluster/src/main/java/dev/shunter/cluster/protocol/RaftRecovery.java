@@ -127,10 +127,12 @@ final class RaftRecovery {
     Optional<LogPosition> electableLog = witnesses.findElectableLog();
     if (peers.getRaftStatus().matchesAdmission(isFenced) && electableLog.isPresent()) {
       minimumLastEntry = electableLog.get();
-      mode =
-          mode == Mode.CAMPAIGNING || isFirstCandidate(witnesses) ? Mode.CAMPAIGNING : Mode.VOTING;
+      mode = mode == Mode.FOLLOWING ? Mode.VOTING : mode;
     }
-    if (mode == Mode.VOTING && ++votingTicks > FIRST_CANDIDATE_TICKS) {
+    // An old log that lists one voter would elect it without a request that anyone could refuse.
+    if (mode == Mode.VOTING
+        && (++votingTicks > FIRST_CANDIDATE_TICKS || isFirstCandidate(witnesses))
+        && peers.getRaftStatus().lastEntry().compareTo(minimumLastEntry) >= 0) {
       mode = Mode.CAMPAIGNING;
     }
   }

@@ -96,7 +96,8 @@ final class FaultInjector {
     List<SimulatedNode> members = simulation.listMemberNodes();
     SimulatedNode node = simulation.drawElement(members);
     SimulatedNode leader = simulation.findLeader();
-    switch (simulation.drawElement(enabledFaults)) {
+    boolean mustGrow = members.size() < MINIMUM_MEMBER_COUNT && scheduler.drawEvent(0.8);
+    switch (mustGrow ? Fault.CHANGE_MEMBERS : simulation.drawElement(enabledFaults)) {
       case CRASH -> crashNode(simulation.drawElement(List.copyOf(simulation.nodes.values())));
       case CRASH_LEADER -> crashNode(leader);
       case CRASH_MANY ->
@@ -270,6 +271,7 @@ final class FaultInjector {
       }
       case WIPED_MAJORITY -> {
         if (!isMajorityWiped
+            && members.size() >= MINIMUM_MEMBER_COUNT
             && members.stream().allMatch(SimulatedNode::isServing)
             && isMembershipStable()) {
           isMajorityWiped = true;

@@ -51,7 +51,7 @@ final class Simulation {
     faults = new FaultInjector(this);
     history = new HistoryChecker(this);
     budget = new BudgetChecker(this);
-    for (int count = drawElement(List.of(3, 3, 3, 4, 5, 5, 7)); count > 0; count--) {
+    for (int count = drawElement(List.of(1, 1, 2, 3, 3, 3, 4, 5, 5, 5, 7)); count > 0; count--) {
       initialMembers.add(createNode());
     }
   }

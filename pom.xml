@@ -157,6 +157,10 @@
             <systemPropertyVariables>
               <shunter.home>${maven.multiModuleProjectDirectory}</shunter.home>
             </systemPropertyVariables>
+            <environmentVariables>
+              <!-- Tests start hundreds of planners, and measure no speed. -->
+              <SHUNTER_WARM_UP_TIMEOUT>0</SHUNTER_WARM_UP_TIMEOUT>
+            </environmentVariables>
           </configuration>
         </plugin>
         <!-- Writes the runtime classpath of a program, which bin/shunter reads. -->

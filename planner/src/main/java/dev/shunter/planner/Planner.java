@@ -2,6 +2,7 @@ package dev.shunter.planner;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import dev.shunter.core.concurrent.SingleFlight;
 import dev.shunter.core.connector.Connector;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
@@ -21,7 +22,7 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Chooses the plan of each execution. Thread-safe; it does no I/O and never waits for a search. */
+/** Chooses the plan of each execution. Thread-safe, and free of I/O. */
 public final class Planner {
   private static final int MAXIMUM_TEMPLATE_COUNT = 4_000;
   private static final int MAXIMUM_CLASS_COUNT = 4_000;
@@ -39,6 +40,7 @@ public final class Planner {
 
   private final Function<String, Connector> connectors;
   private final Executor background;
+  private final SingleFlight<Object> computations = new SingleFlight<>();
   // Waking a pool thread for the upkeep of these two caches takes longer than the upkeep itself.
   private final Cache<QueryTemplate, TemplateProfile> profiles =
       Caffeine.newBuilder()
@@ -105,7 +107,7 @@ public final class Planner {
     long epochHash = profile.hashEpochTimes(model);
     while (true) {
       ClassKey key = new ClassKey(template, subject.classKey() + epochHash);
-      QueryClass queryClass = getOrCompute(classes, key, () -> new QueryClass(nowNanos));
+      QueryClass queryClass = classes.get(key, _ -> new QueryClass(nowNanos));
       if (queryClass.choosePlan(subject, nowNanos, background) instanceof Decision decision) {
         return decision;
       }
@@ -150,13 +152,14 @@ public final class Planner {
     };
   }
 
-  /** Unlike a loading cache, this never blocks one query on another query's search. */
-  private static <K, V> V getOrCompute(Cache<K, V> cache, K key, Supplier<V> supplier) {
-    V value = cache.getIfPresent(key);
-    if (value == null) {
-      value = supplier.get();
-      cache.put(key, value);
-    }
-    return value;
+  private <K, V> V getOrCompute(Cache<K, V> cache, K key, Supplier<V> supplier) {
+    return computations.getOrCompute(
+        key,
+        () -> cache.getIfPresent(key),
+        () -> {
+          V value = supplier.get();
+          cache.put(key, value);
+          return value;
+        });
   }
 }

@@ -1,5 +1,6 @@
 package dev.shunter.planner;
 
+import dev.shunter.core.concurrent.SingleFlight;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.model.Hashes;
 import dev.shunter.model.Model;
@@ -20,13 +21,14 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One node's cached plans for a template and a bucket of its parameters. The replicated history
  * says which of them is the incumbent.
  *
- * <p>Thread-safe without locks. A lost update costs at most a repeated search or experiment.
+ * <p>Thread-safe. A lost update costs at most a repeated search or experiment.
  */
 public final class QueryClass {
   /** A query of this duration repays a search for challengers within its first run. */
@@ -37,7 +39,10 @@ public final class QueryClass {
   /** Limits the searches while the costs of a backend keep changing. */
   private static final long DRIFT_SEARCH_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(15);
 
+  private static final String FIRST_SEARCH_KEY = "first search";
+
   private final long creationNanos;
+  private final SingleFlight<Object> computations = new SingleFlight<>();
   private final Map<Long, Optional<PhysicalPlan>> measuredPlans = new ConcurrentHashMap<>();
   private final Map<StallSet, Optional<PhysicalPlan>> hedgePlans = new ConcurrentHashMap<>();
 
@@ -62,11 +67,12 @@ public final class QueryClass {
    */
   @Nullable Decision choosePlan(PlanningSubject subject, long nowNanos, Executor background) {
     PlanHistory history = subject.findHistory();
-    if (history == null && candidates.isEmpty()) {
-      candidates = List.of(subject.replan(Policy.LEARNED, Restrictions.NONE));
-    }
+
     PhysicalPlan plan =
-        history == null ? candidates.getFirst() : findOrBuildPlan(subject, history.getBestPlan());
+        history == null
+            ? computations.getOrCompute(
+                FIRST_SEARCH_KEY, this::findCheapestPlan, () -> searchFirstPlan(subject))
+            : findOrBuildPlan(subject, history.getBestPlan());
     if (plan == null) {
       return null;
     }
@@ -80,6 +86,12 @@ public final class QueryClass {
     return history == null
         ? new Decision(subject, plan, Reason.PREDICTED, Double.NaN, this, search)
         : new Decision(subject, plan, Reason.BEST_KNOWN, expectedNanos, this, search);
+  }
+
+  private PhysicalPlan searchFirstPlan(PlanningSubject subject) {
+    PhysicalPlan plan = subject.replan(Policy.LEARNED, Restrictions.NONE);
+    candidates = List.of(plan);
+    return plan;
   }
 
   /** Lists the candidates and those measured plans that this node has built. */
@@ -105,22 +117,26 @@ public final class QueryClass {
     if (findCandidate(record.planId()) instanceof PhysicalPlan candidate) {
       return candidate;
     }
-    Optional<PhysicalPlan> plan = measuredPlans.get(record.planId());
-    if (plan == null) {
-      plan = Optional.ofNullable(subject.rebuildPlan(record));
-      measuredPlans.put(record.planId(), plan);
-    }
-    return plan.orElse(null);
+    return getOrCompute(measuredPlans, record.planId(), () -> subject.rebuildPlan(record));
   }
 
   /** Returns the best plan without {@code stalls}, or null if there is none. */
   public @Nullable PhysicalPlan findPlanWithout(PlanningSubject subject, StallSet stalls) {
-    Optional<PhysicalPlan> plan = hedgePlans.get(stalls);
-    if (plan == null) {
-      plan = Optional.ofNullable(subject.findPlanWithout(stalls));
-      hedgePlans.put(stalls, plan);
-    }
-    return plan.orElse(null);
+    return getOrCompute(hedgePlans, stalls, () -> subject.findPlanWithout(stalls));
+  }
+
+  private <K> @Nullable PhysicalPlan getOrCompute(
+      Map<K, Optional<PhysicalPlan>> plans, K key, Supplier<@Nullable PhysicalPlan> supplier) {
+    return computations
+        .getOrCompute(
+            key,
+            () -> plans.get(key),
+            () -> {
+              Optional<PhysicalPlan> plan = Optional.ofNullable(supplier.get());
+              plans.put(key, plan);
+              return plan;
+            })
+        .orElse(null);
   }
 
   /** Returns this node's executions per nanosecond. */

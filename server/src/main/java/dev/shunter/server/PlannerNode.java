@@ -24,6 +24,7 @@ import dev.shunter.server.session.SessionManager;
 import dev.shunter.server.session.StatementOutcome;
 import dev.shunter.server.system.SystemConnector;
 import dev.shunter.server.system.SystemFunctions;
+import dev.shunter.server.warmup.WarmUp;
 import dev.shunter.sql.StatementAnalyzer;
 import java.io.IOException;
 import java.net.BindException;
@@ -61,7 +62,8 @@ public final class PlannerNode implements AutoCloseable {
   private final ConsoleServer console;
   private final PgServer sqlServer;
 
-  private PlannerNode(LiveConfiguration live, Deque<AutoCloseable> resources)
+  private PlannerNode(
+      LiveConfiguration live, Instant warmUpDeadline, Deque<AutoCloseable> resources)
       throws IOException, InterruptedException {
     this.resources = resources;
     ServerConfiguration root = live.getConfiguration();
@@ -86,7 +88,10 @@ public final class PlannerNode implements AutoCloseable {
                 "console",
                 consoleAddress,
                 () -> new ConsoleServer(consoleAddress, tlsContext, services, metrics)));
-    services.cluster().waitUntilReady(READINESS_TIMEOUT);
+    try (WarmUp warmUp = new WarmUp(services.backends(), services.executor())) {
+      warmUp.runQueries(services.cluster(), Duration.between(Instant.now(), warmUpDeadline));
+      services.cluster().waitUntilReady(READINESS_TIMEOUT);
+    }
     services.backends().loadInferredSchemas();
     PgServerOptions options = createSqlOptions(root.listen(), tlsContext);
     sqlServer = own(bindPort("listen", options.address(), () -> PgServer.start(options, sessions)));
@@ -105,11 +110,11 @@ public final class PlannerNode implements AutoCloseable {
   }
 
   /** Starts a node. It serves even while backends are down or its cluster has no majority. */
-  public static PlannerNode start(LiveConfiguration configuration)
+  public static PlannerNode start(LiveConfiguration configuration, Instant warmUpDeadline)
       throws IOException, InterruptedException {
     Deque<AutoCloseable> resources = new ArrayDeque<>();
     try {
-      return new PlannerNode(configuration, resources);
+      return new PlannerNode(configuration, warmUpDeadline, resources);
     } catch (IOException | InterruptedException | RuntimeException exception) {
       closeAll(resources);
       throw exception;

@@ -3,7 +3,9 @@ package dev.shunter.server;
 import dev.shunter.server.configuration.ConfigurationLoader;
 import dev.shunter.server.monitoring.Logging;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CountDownLatch;
 import org.slf4j.LoggerFactory;
@@ -18,6 +20,13 @@ final class ServerCommand implements Callable<Integer> {
   @SuppressWarnings("NullAway.Init")
   private Path configurationFile;
 
+  @Option(
+      names = "--warm-up-timeout",
+      paramLabel = "SECONDS",
+      defaultValue = "${env:SHUNTER_WARM_UP_TIMEOUT:-9}",
+      description = "The time from the process's start at which the warm-up ends; 0 omits it.")
+  private int warmUpTimeoutSeconds;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     LiveConfiguration configuration =
@@ -30,7 +39,10 @@ final class ServerCommand implements Callable<Integer> {
     CountDownLatch stopRequest = new CountDownLatch(1);
     Signal.handle(new Signal("TERM"), _ -> stopRequest.countDown());
     Signal.handle(new Signal("INT"), _ -> stopRequest.countDown());
-    try (PlannerNode node = PlannerNode.start(configuration)) {
+    Instant processStartTime =
+        Instant.ofEpochMilli(ManagementFactory.getRuntimeMXBean().getStartTime());
+    try (PlannerNode node =
+        PlannerNode.start(configuration, processStartTime.plusSeconds(warmUpTimeoutSeconds))) {
       Signal.handle(new Signal("HUP"), _ -> configuration.reload());
       stopRequest.await();
       node.drainConnections();

@@ -1,5 +1,7 @@
 package dev.shunter.server;
 
+import com.google.common.collect.ConcurrentHashMultiset;
+import com.google.common.collect.Multiset;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.catalog.TableColumn;
 import dev.shunter.core.connector.BackendSession;
@@ -39,6 +41,8 @@ public final class MemoryBackend implements ConnectorFactory<MemoryBackend.Keys>
     }
   }
 
+  public final Multiset<String> scannedTableNames = ConcurrentHashMultiset.create();
+  public volatile List<String> indexedTableNames = List.of();
   public volatile boolean isDown;
   public volatile @Nullable MaintenanceTask maintenanceTask;
   public volatile Type idType = Type.INTEGER;
@@ -78,7 +82,16 @@ public final class MemoryBackend implements ConnectorFactory<MemoryBackend.Keys>
               new TableColumn("note", Type.TEXT, true),
               new TableColumn("amount", Type.createNumeric(12, 2), true));
       return tableNames.stream()
-          .map(table -> new Table(name, name, table, columns, List.of(0), List.of(), null))
+          .map(
+              table ->
+                  new Table(
+                      name,
+                      name,
+                      table,
+                      columns,
+                      List.of(0),
+                      indexedTableNames.contains(table) ? List.of(List.of(0)) : List.of(),
+                      null))
           .toList();
     }
 
@@ -105,6 +118,7 @@ public final class MemoryBackend implements ConnectorFactory<MemoryBackend.Keys>
     @Override
     public void executeFragment(
         PreparedFragment fragment, FragmentArguments arguments, BatchSink sink) {
+      scannedTableNames.add(((Scan) fragment).scan().table().getQualifiedName());
       checkHealth();
       if ("restricted".equals(keys.password())) {
         throw new SqlException(SqlState.INSUFFICIENT_PRIVILEGE, "permission denied");

@@ -15,6 +15,7 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.StringJoiner;
@@ -63,6 +64,16 @@ public final class TestNode implements AutoCloseable {
       MemoryBackend backend,
       ConnectorFactory<?>... otherBackends)
       throws Exception {
+    this(directory, configuration, Duration.ZERO, backend, otherBackends);
+  }
+
+  public TestNode(
+      Path directory,
+      String configuration,
+      Duration warmUpTimeout,
+      MemoryBackend backend,
+      ConnectorFactory<?>... otherBackends)
+      throws Exception {
     this.directory = Files.createDirectories(directory);
     this.backend = backend;
     writeConfiguration(configuration);
@@ -70,7 +81,7 @@ public final class TestNode implements AutoCloseable {
     ConfigurationLoader loader =
         new ConfigurationLoader(
             directory.resolve("shunter.yaml"), Lists.asList(backend, otherBackends));
-    node = PlannerNode.start(new LiveConfiguration(loader));
+    node = PlannerNode.start(new LiveConfiguration(loader), Instant.now().plus(warmUpTimeout));
   }
 
   public void writeConfiguration(String text) throws IOException {

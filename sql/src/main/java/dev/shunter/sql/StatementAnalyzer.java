@@ -175,26 +175,21 @@ public final class StatementAnalyzer {
 
     Function<TemplateEnvironment, PreparedQuery> preparer =
         environment -> {
-          QueryTemplate template = cache.findTemplate(fingerprint, environment, laziness);
-          if (template == null) {
-            TemplateCompiler.Compiled compiled =
-                PlanningBudget.runPlanning(
-                    () ->
-                        TemplateCompiler.compileTemplate(
-                            QueryParser.parseWholeQuery(text.source(), tokens),
-                            fingerprint,
-                            context,
-                            environment,
-                            functions,
-                            laziness));
-            template =
-                cache.addTemplate(
-                    fingerprint,
-                    environment,
-                    laziness,
-                    compiled.dependencies(),
-                    compiled.template());
-          }
+          QueryTemplate template =
+              cache.getOrCompileTemplate(
+                  fingerprint,
+                  environment,
+                  laziness,
+                  () ->
+                      PlanningBudget.runPlanning(
+                          () ->
+                              TemplateCompiler.compileTemplate(
+                                  QueryParser.parseWholeQuery(text.source(), tokens),
+                                  fingerprint,
+                                  context,
+                                  environment,
+                                  functions,
+                                  laziness)));
           return new PreparedQuery(template, text, fingerprint.slots(), environment, null);
         };
     PreparedQuery query = preparer.apply(TemplateEnvironment.extractFrom(context, false));

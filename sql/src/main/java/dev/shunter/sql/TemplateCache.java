@@ -2,9 +2,11 @@ package dev.shunter.sql;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import dev.shunter.core.concurrent.SingleFlight;
 import dev.shunter.sql.lexer.Fingerprint;
 import dev.shunter.sql.parameter.LiteralDependencies;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,9 +37,21 @@ final class TemplateCache {
           .weigher(TemplateCache::estimateWeight)
           .build();
 
-  @Nullable QueryTemplate findTemplate(
-      Fingerprint fingerprint, TemplateEnvironment environment, Laziness laziness) {
+  private final SingleFlight<Shape> compilations = new SingleFlight<>();
+
+  QueryTemplate getOrCompileTemplate(
+      Fingerprint fingerprint,
+      TemplateEnvironment environment,
+      Laziness laziness,
+      Supplier<TemplateCompiler.Compiled> compiler) {
     Shape shape = new Shape(fingerprint.text(), environment, laziness);
+    return compilations.getOrCompute(
+        shape,
+        () -> findTemplate(shape, fingerprint),
+        () -> addTemplate(shape, fingerprint, compiler.get()));
+  }
+
+  private @Nullable QueryTemplate findTemplate(Shape shape, Fingerprint fingerprint) {
     LiteralDependencies dependencies = dependenciesByShape.getIfPresent(shape);
     return dependencies == null
         ? null
@@ -45,18 +59,16 @@ final class TemplateCache {
             new Variant(shape, dependencies, dependencies.observeSlots(fingerprint.slots())));
   }
 
-  /** Adds {@code template}, and returns it or the equal one that another thread has added first. */
-  QueryTemplate addTemplate(
-      Fingerprint fingerprint,
-      TemplateEnvironment environment,
-      Laziness laziness,
-      LiteralDependencies dependencies,
-      QueryTemplate template) {
-    Shape shape = new Shape(fingerprint.text(), environment, laziness);
+  /** Adds a template, and returns it or the equal one that another thread has added first. */
+  private QueryTemplate addTemplate(
+      Shape shape, Fingerprint fingerprint, TemplateCompiler.Compiled compiled) {
     LiteralDependencies merged =
-        dependenciesByShape.asMap().merge(shape, dependencies, LiteralDependencies::mergeWith);
+        dependenciesByShape
+            .asMap()
+            .merge(shape, compiled.dependencies(), LiteralDependencies::mergeWith);
     return templates.get(
-        new Variant(shape, merged, merged.observeSlots(fingerprint.slots())), _ -> template);
+        new Variant(shape, merged, merged.observeSlots(fingerprint.slots())),
+        _ -> compiled.template());
   }
 
   private static int estimateWeight(Variant variant, QueryTemplate template) {

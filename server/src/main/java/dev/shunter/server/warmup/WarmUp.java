@@ -1,0 +1,243 @@
+package dev.shunter.server.warmup;
+
+import static dev.shunter.server.warmup.WarmUpQueries.chooseElement;
+
+import com.google.common.collect.ImmutableList;
+import dev.shunter.cluster.ClusterNode;
+import dev.shunter.cluster.NoQuorumException;
+import dev.shunter.core.catalog.Table;
+import dev.shunter.core.concurrent.CancellationToken;
+import dev.shunter.core.error.SqlException;
+import dev.shunter.core.function.EvaluationContext;
+import dev.shunter.core.text.Quoting;
+import dev.shunter.core.vector.Batch;
+import dev.shunter.core.vector.BatchSource;
+import dev.shunter.executor.CapExceededException;
+import dev.shunter.executor.QueryExecutor;
+import dev.shunter.model.Model;
+import dev.shunter.planner.Decision;
+import dev.shunter.planner.Planner;
+import dev.shunter.planner.Policy;
+import dev.shunter.planner.estimation.ValueHasher;
+import dev.shunter.server.backend.BackendRegistry;
+import dev.shunter.server.query.execution.Attempt;
+import dev.shunter.server.query.execution.PlanRunner;
+import dev.shunter.server.system.SystemFunctions;
+import dev.shunter.sql.AnalysisContext;
+import dev.shunter.sql.PreparedQuery;
+import dev.shunter.sql.Statement;
+import dev.shunter.sql.StatementAnalyzer;
+import dev.shunter.sql.StatementText;
+import java.time.Duration;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Plans and runs generated queries before a node accepts clients, so that the JVM loads and
+ * compiles their code. It has its own caches and an empty model, and records no observation.
+ * Backends receive only look-ups with a LIMIT, under the limits of an experiment. See
+ * journal/cold-start.md.
+ */
+public final class WarmUp implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(WarmUp.class);
+  private static final int TABLES_PER_BACKEND = 3;
+  private static final int ROUND_COUNT = 200;
+  private static final int THREAD_COUNT = 4;
+  private static final int BARRIER_COUNT = 1000;
+  private static final int JOIN_INPUT_COUNT = 3;
+  private static final long ROW_CAP = 10_000;
+  private static final long RESULT_BYTE_LIMIT = 16 << 20;
+  private static final long QUERY_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
+  private static final EvaluationContext CONTEXT =
+      new EvaluationContext(List.of(), ZoneOffset.UTC, 0, null);
+
+  private record PlannedQuery(Decision decision, EvaluationContext context) {}
+
+  private final BackendRegistry backends;
+  private final PlanRunner runner;
+  private final Planner planner;
+  private final StatementAnalyzer analyzer =
+      new StatementAnalyzer(SystemFunctions.createRegistry());
+  private final ValueHasher hasher = new ValueHasher(new byte[16]);
+  private final Map<Table, List<String>> keyLiterals = new ConcurrentHashMap<>();
+  private final AtomicInteger completedCount = new AtomicInteger();
+  private final AtomicInteger failedCount = new AtomicInteger();
+  private final long startNanos = System.nanoTime();
+  private final ExecutorService threads =
+      Executors.newFixedThreadPool(THREAD_COUNT, Thread.ofVirtual().name("warm-up").factory());
+  private volatile boolean isClosed;
+
+  public WarmUp(BackendRegistry backends, QueryExecutor executor) {
+    this.backends = backends;
+    runner = new PlanRunner(executor, backends, RESULT_BYTE_LIMIT);
+    planner = new Planner(name -> backends.getBackend(name).getConnector(), Runnable::run);
+  }
+
+  /** Returns after a fixed number of queries. After {@code timeout}, they go on until the close. */
+  public void runQueries(ClusterNode<?> cluster, Duration timeout) throws InterruptedException {
+    List<Table> tables = selectTables(backends.listTables());
+    if (!timeout.isPositive() || tables.isEmpty()) {
+      return;
+    }
+    Thread.startVirtualThread(() -> runBarriers(cluster));
+    for (Table table : tables) {
+      if (!table.accessPaths().isEmpty()) {
+        submitTask(() -> sampleKeys(table));
+      }
+    }
+    for (int round = 0; round < ROUND_COUNT; round++) {
+      submitTask(() -> planJoin(tables));
+      submitTask(this::runLookups);
+    }
+    threads.shutdown();
+    var _ = threads.awaitTermination(timeout.toNanos(), TimeUnit.NANOSECONDS);
+  }
+
+  /** Starts no further query. */
+  @Override
+  public void close() {
+    isClosed = true;
+    if (threads.isShutdown()) {
+      LOGGER.info(
+          "Warmed up in {} ms: {} queries ran, and {} failed",
+          TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos),
+          completedCount,
+          failedCount);
+    }
+  }
+
+  /** Prefers tables with an access path; the others may be views, and are never read. */
+  private static List<Table> selectTables(List<Table> tables) {
+    return tables.stream()
+        .sorted(Comparator.comparing(table -> table.accessPaths().isEmpty()))
+        .collect(Collectors.groupingBy(Table::backend))
+        .values()
+        .stream()
+        .flatMap(backendTables -> backendTables.stream().limit(TABLES_PER_BACKEND))
+        .toList();
+  }
+
+  /** A read barrier takes the replication path of an observation, and stores nothing. */
+  private void runBarriers(ClusterNode<?> cluster) {
+    try {
+      for (int count = 0; count < BARRIER_COUNT && !isClosed; count++) {
+        if (cluster.waitUntilReady(Duration.ofSeconds(1))) {
+          cluster.beginStatement().finish();
+        }
+      }
+    } catch (NoQuorumException | InterruptedException failure) {
+      LOGGER.debug("A warm-up barrier failed", failure);
+    }
+  }
+
+  private void submitTask(Runnable task) {
+    threads.execute(
+        () -> {
+          try {
+            if (!isClosed) {
+              task.run();
+            }
+          } catch (CapExceededException | SqlException failure) {
+            failedCount.incrementAndGet();
+            LOGGER.debug("A warm-up query failed", failure);
+          }
+        });
+  }
+
+  private void sampleKeys(Table table) {
+    List<String> literals = new ArrayList<>();
+    for (Batch batch : runQuery(WarmUpQueries.createKeySample(table))) {
+      for (int row = 0; row < batch.rowCount(); row++) {
+        literals.add(Quoting.quoteLiteral((String) batch.getColumn(0).getValue(row)));
+      }
+    }
+    if (!literals.isEmpty()) {
+      keyLiterals.put(table, literals);
+    }
+  }
+
+  /** A join of whole tables exercises the search, but its work is unbounded, so it never runs. */
+  private void planJoin(List<Table> tables) {
+    String text = createJoin(chooseInputs(tables), WarmUpQueries::createScan);
+    runner.compilePlan(planQuery(text).decision().plan());
+  }
+
+  /** After a failure, the tables of the query are not read again. */
+  private void runLookups() {
+    Map<Table, List<String>> literals = Map.copyOf(keyLiterals);
+    if (literals.isEmpty()) {
+      return;
+    }
+    List<Table> tables = chooseInputs(List.copyOf(literals.keySet()));
+    Function<Table, String> createLookup =
+        table ->
+            WarmUpQueries.createLookup(
+                table, chooseElement(literals.getOrDefault(table, List.of())));
+    try {
+      tables.forEach(table -> runQuery(createLookup.apply(table)));
+      runQuery(createJoin(tables, createLookup));
+    } catch (CapExceededException | SqlException failure) {
+      tables.forEach(keyLiterals::remove);
+      throw failure;
+    }
+  }
+
+  private static List<Table> chooseInputs(List<Table> tables) {
+    return Stream.generate(() -> chooseElement(tables)).limit(JOIN_INPUT_COUNT).toList();
+  }
+
+  private static String createJoin(List<Table> tables, Function<Table, String> createQuery) {
+    return WarmUpQueries.createJoin(
+        tables.stream()
+            .map(table -> WarmUpQueries.createInput(table, createQuery.apply(table)))
+            .toList());
+  }
+
+  private PlannedQuery planQuery(String text) {
+    var analysis = new AnalysisContext(backends.getCatalog(), List.of(), ZoneOffset.UTC, List.of());
+    PreparedQuery query =
+        ((Statement.Query) analyzer.analyze(new StatementText(text), analysis)).query();
+    EvaluationContext context = query.bindParameters(List.of(), CONTEXT);
+    return new PlannedQuery(
+        planner.choosePlan(
+            query.getTemplate(),
+            context.parameters(),
+            Model.EMPTY,
+            hasher,
+            Policy.LEARNED,
+            System.nanoTime()),
+        context);
+  }
+
+  private List<Batch> runQuery(String text) {
+    PlannedQuery query = planQuery(text);
+    Decision decision = query.decision();
+    var limits =
+        new Attempt.Limits(
+            System.nanoTime() + QUERY_TIMEOUT_NANOS,
+            new CancellationToken(),
+            ROW_CAP,
+            Attempt.Kind.EXPERIMENT,
+            "");
+    var attempt =
+        new Attempt(
+            runner, decision.subject(), decision.plan(), query.context(), Policy.LEARNED, limits);
+    try (BatchSource rows = attempt.run()) {
+      completedCount.incrementAndGet();
+      return ImmutableList.copyOf(rows.readBatches());
+    }
+  }
+}

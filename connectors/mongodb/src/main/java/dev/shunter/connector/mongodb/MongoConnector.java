@@ -1,5 +1,9 @@
 package dev.shunter.connector.mongodb;
 
+import dev.shunter.core.connector.SharedCheck;
+import dev.shunter.connector.mongodb.schema.CollectionHandle;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.LoadingCache;
 import com.mongodb.MongoException;
 import com.mongodb.client.MongoClient;
 import com.mongodb.client.MongoDatabase;
@@ -37,6 +41,8 @@ final class MongoConnector implements Connector {
   private final Map<String, TableDeclaration> declarations;
   private final CollectionSampler sampler;
   private final boolean allowsTornReads;
+  private final LoadingCache<CollectionHandle, SharedCheck> indexChecks =
+      Caffeine.newBuilder().executor(Runnable::run).weakKeys().build(_ -> new SharedCheck());
 
   MongoConnector(String backend, MongoClient client, MongoConfiguration configuration) {
     this.backend = backend;
@@ -82,7 +88,7 @@ final class MongoConnector implements Connector {
   @Override
   public BackendSession openSession(SessionOptions options) {
     return new MongoSession(
-        backend, client, database, sampler.getSchema(), allowsTornReads, options);
+        backend, client, database, sampler.getSchema(), indexChecks::get, allowsTornReads, options);
   }
 
   @Override

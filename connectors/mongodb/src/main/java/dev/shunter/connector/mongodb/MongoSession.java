@@ -1,5 +1,8 @@
 package dev.shunter.connector.mongodb;
 
+import dev.shunter.core.connector.SharedCheck;
+import dev.shunter.core.connector.BackendUnavailableException;
+import java.util.function.Function;
 import com.mongodb.MongoException;
 import com.mongodb.client.MongoClient;
 import com.mongodb.client.MongoDatabase;
@@ -57,6 +60,7 @@ final class MongoSession implements BackendSession {
   private final MongoDatabase database;
   private final InferredSchema schema;
   private final Set<CollectionHandle> keyedCollections = ConcurrentHashMap.newKeySet();
+  private final Function<CollectionHandle, SharedCheck> indexChecks;
   private final SessionOptions options;
   private final Semaphore connections;
   private final List<MongoStatement> statements = new ArrayList<>(1);
@@ -71,8 +75,9 @@ final class MongoSession implements BackendSession {
       MongoClient client,
       MongoDatabase database,
       InferredSchema schema,
-      boolean allowsTornReads,
-      SessionOptions options) {
+      Function<CollectionHandle, SharedCheck> indexChecks,
+ boolean allowsTornReads, SessionOptions options) {
+ this.indexChecks = indexChecks;
     this.backend = backend;
     this.client = client;
     this.database = database;
@@ -125,7 +130,10 @@ final class MongoSession implements BackendSession {
   @Override
   public void verifySnapshot() {
     writeCounters.verifyUnchanged();
-    keyedCollections.forEach(this::verifyUniqueIndex);
+    SharedCheck.Reading reading = new SharedCheck.Reading(snapshotTime, System.nanoTime());
+    for (CollectionHandle collection : keyedCollections) {
+      indexChecks.apply(collection).runUnlessCovered(reading, () -> checkTimeout(reading), () -> verifyUniqueIndex(collection));
+    }
   }
 
   @Override
@@ -158,6 +166,13 @@ final class MongoSession implements BackendSession {
           new InferredFields(schema, collection.schemaKey()).addValue(field.path(), value);
         }
       }
+    }
+  }
+
+  /** A verification also follows a cancellation, so only a timeout ends its wait. */
+  private void checkTimeout(SharedCheck.Reading reading) {
+    if (System.nanoTime() - reading.nanos() > TimeUnit.SECONDS.toNanos(WriteCounters.TIMEOUT_SECONDS)) {
+      throw new BackendUnavailableException(backend, "listIndexes timed out", null);
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.shunter.connector.neo4j;
 
+import dev.shunter.core.connector.UnloadedDuration;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.shunter.connector.neo4j.cypher.RowList;
@@ -15,22 +16,31 @@ final class FragmentHistory {
   /** Bounds the list's memory, in Neo4j and here, together with its row limit. */
   private static final int MAXIMUM_BYTE_COUNT_PER_ROW = 256;
 
+  /** Ten times the fixed cost of a statement. */
+  private static final long NANOS_PER_PART = 5_000_000;
+
   private record Size(long rowCount, long byteCount) {}
 
   private final Cache<String, Size> largestSizes =
       Caffeine.newBuilder().maximumSize(MAXIMUM_FRAGMENT_COUNT).executor(Runnable::run).build();
 
-  private final Cache<String, Long> latestDurations =
+  private final Cache<String, UnloadedDuration> durations =
       Caffeine.newBuilder().maximumSize(MAXIMUM_FRAGMENT_COUNT).executor(Runnable::run).build();
 
   /** Returns {@code Long.MAX_VALUE} for a fragment that has not run yet. */
   long estimateDurationNanos(Neo4jFragment fragment) {
-    return Objects.requireNonNullElse(
-        latestDurations.getIfPresent(fragment.text()), Long.MAX_VALUE);
+    UnloadedDuration duration = durations.getIfPresent(fragment.text());
+    return duration == null ? Long.MAX_VALUE : duration.getNanos();
+  }
+
+  /** Returns a power of two, so that a retry usually has the parts of its retained results. */
+  int choosePartCount(Neo4jFragment fragment) {
+    UnloadedDuration duration = durations.getIfPresent(fragment.text());
+    return duration == null ? Integer.MAX_VALUE : Integer.highestOneBit((int) (duration.getNanos() / NANOS_PER_PART));
   }
 
   void recordDuration(Neo4jFragment fragment, long durationNanos) {
-    latestDurations.put(fragment.text(), durationNanos);
+    durations.get(fragment.text(), _ -> new UnloadedDuration()).addSample(durationNanos);
   }
 
   boolean prefersRowList(Neo4jFragment fragment) {

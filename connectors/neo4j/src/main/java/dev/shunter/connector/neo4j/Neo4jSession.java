@@ -1,5 +1,6 @@
 package dev.shunter.connector.neo4j;
 
+import dev.shunter.core.connector.SharedCheck;
 import dev.shunter.connector.neo4j.SessionSnapshot.ReadKey;
 import dev.shunter.connector.neo4j.SnapshotProof.State;
 import dev.shunter.connector.neo4j.cypher.CypherGenerator;
@@ -140,12 +141,9 @@ final class Neo4jSession implements BackendSession {
 
   private void readFragment(
       Neo4jFragment fragment, FragmentArguments arguments, boolean prefersRowList, BatchSink sink) {
-    CypherStatement statement = generateStatement(fragment, arguments, prefersRowList);
-    // Concurrent parts need a shorter interval without commits than the whole statement.
-    List<StatementRead> reads =
-        (backend.getBookmarks().hasRecentCommit() ? statement.splitByKeys() : List.of(statement))
-            .stream().map(part -> createRead(fragment, part)).toList();
-    RowWriter writer = new RowWriter(backend, statement.outputs(), sink);
+    List<CypherStatement> parts = generateStatements(fragment, arguments, prefersRowList);
+    List<StatementRead> reads = parts.stream().map(part -> createRead(fragment, part)).toList();
+    RowWriter writer = new RowWriter(backend, parts.getFirst().outputs(), sink);
     try {
       List<StatementRead> newReads =
           reads.stream().filter(read -> read.getProvenBookmarks().isEmpty()).toList();
@@ -167,10 +165,13 @@ final class Neo4jSession implements BackendSession {
         : retained.copyResult();
   }
 
-  private CypherStatement generateStatement(
+  /** Concurrent parts need a shorter interval without commits than the whole statement. */
+  private List<CypherStatement> generateStatements(
       Neo4jFragment fragment, FragmentArguments arguments, boolean prefersRowList) {
     try {
-      return CypherGenerator.generateStatement(fragment.plan(), arguments, prefersRowList);
+      return backend.getBookmarks().hasRecentCommit()
+          ? CypherGenerator.generateParts(fragment.plan(), arguments, prefersRowList, backend.getFragmentHistory().choosePartCount(fragment))
+          : List.of(CypherGenerator.generateStatement(fragment.plan(), arguments, prefersRowList));
     } catch (UnsupportedPushdownException exception) {
       throw new PushdownRejectedException(
           backend.getName(), String.valueOf(exception.getMessage()));
@@ -239,7 +240,7 @@ final class Neo4jSession implements BackendSession {
       backend
           .getSchemaCheck()
           .checkStatement(
-              verifier, read.getStatement(), new SchemaCheck.Reading(state.bookmark(), startNanos));
+              verifier, read.getStatement(), new SharedCheck.Reading(state.bookmark(), startNanos));
     }
     snapshotId = state.bookmark();
   }

@@ -1,5 +1,6 @@
 package dev.shunter.connector.neo4j.cypher;
 
+import dev.shunter.connector.neo4j.schema.Source;
 import static dev.shunter.connector.sql.UnsupportedPushdownException.requireSupport;
 import static java.util.Objects.requireNonNull;
 
@@ -36,8 +37,12 @@ public final class CypherGenerator {
 
   private final StatementContext context;
 
-  private CypherGenerator(StatementContext context) {
+  /** Whether the next scan gets the predicate that selects one part of its rows. */
+  private boolean needsPartPredicate;
+
+  private CypherGenerator(StatementContext context, boolean isPartitioned) {
     this.context = context;
+    needsPartPredicate = isPartitioned;
   }
 
   /**
@@ -47,8 +52,26 @@ public final class CypherGenerator {
    */
   public static CypherStatement generateStatement(
       PlanNode fragment, @Nullable FragmentArguments arguments, boolean prefersRowList) {
+    return translateFragment(fragment, arguments, prefersRowList, false);
+  }
+
+  /**
+   * Returns statements whose results are disjoint parts of the fragment's, or else one statement.
+   *
+   * @param scanPartCount the number of parts if the fragment searches no index
+   */
+  public static List<CypherStatement> generateParts(
+      PlanNode fragment, FragmentArguments arguments, boolean prefersRowList, int scanPartCount) {
+    CypherStatement statement = generateStatement(fragment, arguments, prefersRowList);
+    return scanPartCount > 1 && isRowWise(fragment) && statement.searchedIndexes().isEmpty() && statement.divisibleParameter() == null
+        ? translateFragment(fragment, arguments, prefersRowList, true).splitByNodes(scanPartCount)
+        : statement.splitByKeys();
+  }
+
+  private static CypherStatement translateFragment(
+      PlanNode fragment, @Nullable FragmentArguments arguments, boolean prefersRowList, boolean isPartitioned) {
     StatementContext context = new StatementContext(arguments);
-    Block block = new CypherGenerator(context).translateNode(fragment);
+    Block block = new CypherGenerator(context, isPartitioned).translateNode(fragment);
     List<String> items = new ArrayList<>();
     List<String> values = new ArrayList<>();
     List<Output> outputs = new ArrayList<>();
@@ -108,6 +131,11 @@ public final class CypherGenerator {
     block.addPattern(
         declaration.formatPattern(variables.get(0), variables.get(1), variables.get(2)));
     context.addTable(declaration);
+    if (needsPartPredicate) {
+      needsPartPredicate = false;
+      // Neo4j applies a predicate on the start node before it reads that node's relationships.
+      block.addPredicate(CypherStatement.formatPartPredicate(variables.get(declaration.isNode(Source.ENTITY) ? 0 : 1)));
+    }
     if (table.uniqueKey() != null) {
       context.addUniqueKey(table.uniqueKey());
     }

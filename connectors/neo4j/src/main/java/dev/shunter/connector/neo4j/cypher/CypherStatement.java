@@ -1,5 +1,6 @@
 package dev.shunter.connector.neo4j.cypher;
 
+import java.util.stream.LongStream;
 import dev.shunter.connector.neo4j.schema.GraphIndex;
 import dev.shunter.connector.neo4j.schema.GraphTable.StoredColumn;
 import dev.shunter.connector.neo4j.schema.GraphValues;
@@ -36,6 +37,7 @@ public record CypherStatement(
     List<TableDeclaration> tables,
     Map<String, TableDeclaration> sequenceBounds,
     @Nullable String divisibleParameter) {
+  private static final String PART_PARAMETER = "part";
   private static final int MINIMUM_KEY_COUNT_PER_PART = 1500;
   private static final int MAXIMUM_PART_COUNT = 8;
   private static final int BYTE_COUNT_PER_VALUE = 32;
@@ -57,21 +59,25 @@ public record CypherStatement(
     int partSize = Math.ceilDiv(keys.size(), partCount);
     List<CypherStatement> parts = new ArrayList<>();
     for (int start = 0; start < keys.size(); start += partSize) {
-      Map<String, @Nullable Object> values = new HashMap<>(parameters);
-      values.put(divisibleParameter, keys.subList(start, Math.min(keys.size(), start + partSize)));
-      parts.add(
-          new CypherStatement(
-              text,
-              streamText,
-              values,
-              outputs,
-              searchedIndexes,
-              uniqueKeys,
-              tables,
-              sequenceBounds,
-              null));
+      parts.add(createPart(divisibleParameter, keys.subList(start, Math.min(keys.size(), start + partSize))));
     }
     return parts;
+  }
+
+  static String formatPartPredicate(String nodeVariable) {
+    return "id(%s) %% $%2$s[0] = $%2$s[1]".formatted(nodeVariable, PART_PARAMETER);
+  }
+
+  /** Returns the parts of a statement that has the predicate of {@link #formatPartPredicate}. */
+  List<CypherStatement> splitByNodes(int desiredCount) {
+    long partCount = Math.min(desiredCount, MAXIMUM_PART_COUNT);
+    return LongStream.range(0, partCount).mapToObj(index -> createPart(PART_PARAMETER, List.of(partCount, index))).toList();
+  }
+
+  private CypherStatement createPart(String parameterName, List<?> value) {
+    Map<String, @Nullable Object> values = new HashMap<>(parameters);
+    values.put(parameterName, value);
+    return new CypherStatement(text, streamText, values, outputs, searchedIndexes, uniqueKeys, tables, sequenceBounds, null);
   }
 
   public long estimateByteCount() {

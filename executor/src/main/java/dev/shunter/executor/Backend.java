@@ -1,5 +1,6 @@
 package dev.shunter.executor;
 
+import dev.shunter.executor.copy.TableCopies;
 import dev.shunter.core.concurrent.CancellationToken;
 import dev.shunter.core.connector.BackendUnavailableException;
 import dev.shunter.core.connector.Connector;
@@ -23,6 +24,7 @@ public final class Backend {
   private final SiteQueue queue;
   private final Set<CancellationToken> executions = ConcurrentHashMap.newKeySet();
   private final StatementMerger merger;
+  private final TableCopies copies;
   private volatile boolean isMergingEnabled;
   private volatile @Nullable String unavailabilityReason;
   private volatile long lastResponseNanos = System.nanoTime();
@@ -34,6 +36,7 @@ public final class Backend {
     queue =
         new SiteQueue(name, SlotLimits.createUnshared(DEFAULT_CONNECTION_LIMIT), System::nanoTime);
     merger = new StatementMerger(connector, queue);
+    copies = new TableCopies(connector, queue);
   }
 
   public String getName() {
@@ -91,6 +94,7 @@ public final class Backend {
   /** Fails the running, queued and future executions that need this backend with HV00N. */
   public void markUnavailable(String reason) {
     unavailabilityReason = reason;
+    copies.discardCopies();
     for (CancellationToken execution : executions) {
       execution.cancel(new BackendUnavailableException(name, reason, null));
     }
@@ -128,6 +132,10 @@ public final class Backend {
 
   void recordSnapshotConflict() {
     conflictPauseEndNanos = System.nanoTime() + CONFLICT_PAUSE.toNanos();
+  }
+
+  public TableCopies getCopies() {
+    return copies;
   }
 
   public SiteQueue getQueue() {

@@ -1,5 +1,6 @@
 package dev.shunter.executor;
 
+import dev.shunter.executor.queue.SlotLender;
 import dev.shunter.core.concurrent.CancellationToken;
 import dev.shunter.core.connector.BackendSession;
 import dev.shunter.core.connector.RetainedSnapshot;
@@ -242,7 +243,7 @@ final class BackendLease {
               isMultiStatement,
               slotCount,
               request.deadlineNanos(),
-              request.isBackground() ? SpareConnections.NONE : this::lendSlots,
+              request.isBackground() ? SpareConnections.NONE : new SlotLender(backend.getQueue(), getSlot()),
               plannedFragments);
       RetainedSnapshot retained = request.retainedSnapshots().get(backend.getName());
       session =
@@ -337,16 +338,6 @@ final class BackendLease {
     if (sharedSnapshotId != null && snapshotId != null && !snapshotId.equals(sharedSnapshotId)) {
       backend.recordSnapshotConflict();
       throw new SnapshotChangedException(backend.getName());
-    }
-  }
-
-  private void lendSlots(int desiredCount, IntConsumer action) {
-    Slot widened = getSlot();
-    int count = backend.getQueue().widenSlot(widened, desiredCount);
-    try {
-      action.accept(count);
-    } finally {
-      backend.getQueue().narrowSlot(widened, count);
     }
   }
 

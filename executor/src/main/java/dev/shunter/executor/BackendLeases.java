@@ -1,5 +1,6 @@
 package dev.shunter.executor;
 
+import dev.shunter.executor.copy.CopyRead;
 import dev.shunter.core.concurrent.CancellationToken;
 import dev.shunter.core.vector.Batch;
 import dev.shunter.executor.ExecutablePlan.BackendWork;
@@ -37,6 +38,7 @@ final class BackendLeases {
   private final CancellationToken failure;
   private final QueryResources resources;
   private final List<BackendLease> leases = new CopyOnWriteArrayList<>();
+  private final long startNanos = System.nanoTime();
   private boolean isAdmitted;
 
   BackendLeases(ExecutionRequest request, CancellationToken failure, QueryResources resources) {
@@ -131,6 +133,9 @@ final class BackendLeases {
       if (executed.isEmpty()) {
         lease.finishSession();
       } else {
+        if (!lease.canContinueSession()) {
+          offerCopies(lease.getBackend(), executed);
+        }
         lease.expectFragments(
             executed.stream().map(run -> run.getFragment().remote().fragment()).toList(),
             isRepeated || executed.size() > 1,
@@ -140,6 +145,12 @@ final class BackendLeases {
     }
     failure.throwIfCancelled();
     return demands;
+  }
+
+  private void offerCopies(Backend backend, List<FragmentRun> fragments) {
+    CopyRead read = backend.getCopies().createRead(
+        fragments.stream().map(FragmentRun::getLocalFragment).toList(), request.copyFilter(), startNanos);
+    fragments.forEach(fragment -> fragment.setCopyRead(read));
   }
 
   /** Returns the earlier lease if all rows would come from its snapshot, or else a new one. */

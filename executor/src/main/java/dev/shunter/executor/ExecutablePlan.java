@@ -1,5 +1,6 @@
 package dev.shunter.executor;
 
+import dev.shunter.executor.copy.LocalFragment;
 import dev.shunter.core.plan.PlanNode;
 import dev.shunter.core.plan.PlanNode.Remote;
 import dev.shunter.executor.compiler.CompiledFragment;
@@ -27,6 +28,8 @@ public final class ExecutablePlan {
   private final long[] prerequisiteMasks;
   private final List<@Nullable StatementShape> shapes = new ArrayList<>();
 
+  private final List<LocalFragment> localFragments = new ArrayList<>();
+
   ExecutablePlan(PlanNode plan, Function<Remote, @Nullable StatementShape> shapeFinder) {
     this.plan = plan;
     compilation = PlanCompiler.compilePlan(plan);
@@ -36,6 +39,7 @@ public final class ExecutablePlan {
     for (int index = 0; index < fragments.size(); index++) {
       CompiledFragment fragment = fragments.get(index);
       shapes.add(fragment.isRepeated() ? null : shapeFinder.apply(fragment.remote()));
+      localFragments.add(new LocalFragment(fragment.remote()));
       prerequisiteMasks[index % Long.SIZE] = fragment.prerequisiteMask();
       indexesByBackend
           .computeIfAbsent(fragment.remote().backend(), _ -> new ArrayList<>())
@@ -66,6 +70,10 @@ public final class ExecutablePlan {
   /** Returns null if the fragment cannot share statements with other executions. */
   @Nullable StatementShape getShape(int fragmentIndex) {
     return shapes.get(fragmentIndex);
+  }
+
+  LocalFragment getLocalFragment(int fragmentIndex) {
+    return localFragments.get(fragmentIndex);
   }
 
   long[] getPrerequisiteMasks() {

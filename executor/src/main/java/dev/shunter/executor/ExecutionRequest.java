@@ -1,5 +1,7 @@
 package dev.shunter.executor;
 
+import dev.shunter.core.catalog.Table;
+import java.util.function.Predicate;
 import dev.shunter.core.concurrent.CancellationToken;
 import dev.shunter.core.connector.RetainedSnapshot;
 import dev.shunter.core.function.EvaluationContext;
@@ -15,6 +17,7 @@ import java.util.function.Function;
  * @param isBackground whether the attempt fails with 53000 instead of waiting for a connection slot
  * @param retainedSnapshots by backend name, from an earlier attempt of the same query
  * @param user the user whose share of each queue the attempt takes
+ * @param copyFilter selects the tables that may be read from validated copies
  */
 public record ExecutionRequest(
     EvaluationContext context,
@@ -24,7 +27,8 @@ public record ExecutionRequest(
     long resultByteLimit,
     boolean isBackground,
     Map<String, RetainedSnapshot> retainedSnapshots,
-    String user) {
+    String user,
+    Predicate<Table> copyFilter) {
   /** Creates the request of a first attempt, on behalf of no user. */
   public ExecutionRequest(
       EvaluationContext context,
@@ -40,7 +44,6 @@ public record ExecutionRequest(
         cancellation,
         resultByteLimit,
         isBackground,
-        Map.of(),
-        "");
+        Map.of(), "", _ -> true);
   }
 }

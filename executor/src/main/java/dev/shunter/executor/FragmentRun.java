@@ -1,5 +1,7 @@
 package dev.shunter.executor;
 
+import dev.shunter.executor.copy.LocalFragment;
+import dev.shunter.executor.copy.CopyRead;
 import dev.shunter.core.connector.FragmentArguments;
 import dev.shunter.core.plan.PlanNode.KeySet;
 import dev.shunter.core.vector.Batch;
@@ -23,12 +25,14 @@ final class FragmentRun {
 
   private final CompiledFragment fragment;
   private final @Nullable StatementShape shape;
+  private final LocalFragment localFragment;
   private final FragmentControl control;
   private final IntConsumer capListener;
   private final FragmentCounters counters;
   private final SlotRequest slotRequest;
   private final @Nullable Runnable requeueAction;
   private @Nullable BackendLease lease;
+  private @Nullable CopyRead copyRead;
   private @Nullable List<Batch> reusedBatches;
   private volatile @Nullable Statement runningStatement;
 
@@ -36,13 +40,14 @@ final class FragmentRun {
   FragmentRun(
       CompiledFragment fragment,
       @Nullable StatementShape shape,
-      FragmentControl control,
-      IntConsumer capListener,
+      LocalFragment localFragment,
+ FragmentControl control, IntConsumer capListener,
       SlotRequest slotRequest,
       @Nullable Runnable requeueAction) {
     this.slotRequest = slotRequest;
     this.requeueAction = requeueAction;
     this.shape = shape;
+    this.localFragment = localFragment;
     this.fragment = fragment;
     this.control = control;
     this.capListener = capListener;
@@ -88,6 +93,35 @@ final class FragmentRun {
     reusedBatches = batches;
   }
 
+  LocalFragment getLocalFragment() {
+    return localFragment;
+  }
+
+  void setCopyRead(@Nullable CopyRead read) {
+    copyRead = read;
+  }
+
+  /** Returns false, without producing a row, if the fragment needs {@link #produceRows}. */
+  boolean produceRowsFromCopies(FragmentInputs inputs, Scope scope, BatchSink sink) {
+    CopyRead read = copyRead;
+    if (read == null || hasEmptyPartitionableKeys(inputs)) {
+      return false;
+    }
+    scope.run().runIdle(() -> read.acquireCopies(scope.context().cancellation()));
+    if (!read.hasCopies()) {
+      return false;
+    }
+    enforceCap(counters.recordStart(inputs.keyLists(), inputs.tableRowCount(), true), control.inputCap(), scope);
+    read.produceRows(localFragment, inputs.tables(), bindKeys(inputs, scope),
+        batch -> {
+          enforceCap(counters.addRows(batch.rowCount(), 0), control.rowCap(), scope);
+          sink.accept(batch);
+        });
+    counters.recordCompletion();
+    finishFragment(Objects.requireNonNull(lease), scope);
+    return true;
+  }
+
   void produceRows(FragmentInputs inputs, Scope scope, BatchSink sink) {
     long inputCount =
         counters.recordStart(inputs.keyLists(), inputs.tableRowCount(), reusedBatches != null);
@@ -101,14 +135,14 @@ final class FragmentRun {
     if (hasEmptyPartitionableKeys(inputs)) {
       counters.recordCompletion();
     } else {
-      if (inputCount > control.inputCap()) {
-        reportExceededCap();
-        scope.checkRunning();
-      }
+      enforceCap(inputCount, control.inputCap(), scope);
       Statement statement = new Statement(this, currentLease, scope, sink);
       runningStatement = statement;
       try {
         statement.executeAll(createArguments(inputs, scope));
+        if (copyRead != null) {
+          localFragment.getRemoteDuration().addSample(counters.toStatistics().backendNanos());
+        }
       } catch (StopSignal signal) {
         finishFragment(currentLease, scope);
         throw signal;
@@ -121,6 +155,13 @@ final class FragmentRun {
 
   void reportExceededCap() {
     capListener.accept(fragment.remote().fragmentId());
+  }
+
+  private void enforceCap(long count, long cap, Scope scope) {
+    if (count > cap) {
+      reportExceededCap();
+      scope.checkRunning();
+    }
   }
 
   private void finishFragment(BackendLease currentLease, Scope scope) {
@@ -160,11 +201,11 @@ final class FragmentRun {
         return arguments;
       }
     }
-    Scope keyScope =
-        inputs.keyLists().isEmpty()
-            ? scope
-            : scope.withParameters(fragment.keyParameterIndexes(), listKeyParameters(inputs));
-    return List.of(new FragmentArguments(keyScope.context(), inputs.tables(), 1));
+    return List.of(new FragmentArguments(bindKeys(inputs, scope).context(), inputs.tables(), 1));
+  }
+
+  private Scope bindKeys(FragmentInputs inputs, Scope scope) {
+    return inputs.keyLists().isEmpty() ? scope : scope.withParameters(fragment.keyParameterIndexes(), listKeyParameters(inputs));
   }
 
   private List<@Nullable Object> listKeyParameters(FragmentInputs inputs) {

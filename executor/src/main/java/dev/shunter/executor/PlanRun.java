@@ -1,5 +1,6 @@
 package dev.shunter.executor;
 
+import dev.shunter.executor.runtime.FragmentRunner.FragmentInputs;
 import dev.shunter.core.concurrent.CancellationToken;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.function.EvaluationContext;
@@ -74,6 +75,7 @@ final class PlanRun implements FragmentRunner {
           new FragmentRun(
               fragment,
               plan.getShape(fragments.size()),
+              plan.getLocalFragment(fragments.size()),
               control,
               this::reportExceededCap,
               slotRequest,
@@ -150,6 +152,11 @@ final class PlanRun implements FragmentRunner {
   @Override
   public void runFragment(int fragmentIndex, FragmentInputs inputs, Scope scope, BatchSink sink) {
     fragments.get(fragmentIndex).produceRows(inputs, scope, sink);
+  }
+
+  @Override
+  public boolean runOnCopies(int fragmentIndex, FragmentInputs inputs, Scope scope, BatchSink sink) {
+    return fragments.get(fragmentIndex).produceRowsFromCopies(inputs, scope, sink);
   }
 
   @Override

@@ -73,6 +73,11 @@ public interface Connector extends AutoCloseable {
     return null;
   }
 
+  /** Tests whether sessions support {@link BackendSession#readTableVersions} for {@code table}. */
+  default boolean hasTableVersions(Table table) {
+    return false;
+  }
+
   /** Starts the work of one attempt of one query. Does no I/O. */
   BackendSession openSession(SessionOptions options);
 

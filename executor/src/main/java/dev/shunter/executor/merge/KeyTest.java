@@ -1,5 +1,6 @@
 package dev.shunter.executor.merge;
 
+import java.util.Collection;
 import dev.shunter.core.expression.ComparisonOperator;
 import dev.shunter.core.expression.Expression;
 import dev.shunter.core.expression.Expression.ArrayComparison;
@@ -17,9 +18,9 @@ import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** A test of a value, which has no parameters, against one key or an array of keys. */
-record KeyTest(Expression value, Parameter keys, boolean isArray) {
+public record KeyTest(Expression value, Parameter keys, boolean isArray) {
   /** Returns {@code value = parameter} or {@code value = ANY (parameter)} as its two operands. */
-  static @Nullable KeyTest findTest(Expression conjunct) {
+  public static @Nullable KeyTest findTest(Expression conjunct) {
     KeyTest test =
         switch (conjunct) {
           case Comparison(var operator, var value, Parameter key)
@@ -38,7 +39,7 @@ record KeyTest(Expression value, Parameter keys, boolean isArray) {
         : test;
   }
 
-  Type getKeyType() {
+  public Type getKeyType() {
     return isArray ? keys.type().getElementType() : keys.type();
   }
 
@@ -47,7 +48,7 @@ record KeyTest(Expression value, Parameter keys, boolean isArray) {
   }
 
   /** Adds the keys in {@code context}, except NULL, which matches no row. */
-  void addKeys(EvaluationContext context, Set<Object> keySet) {
+  public void addKeys(EvaluationContext context, Collection<Object> keySet) {
     Object parameter = context.parameters().get(keys.index());
     if (parameter != null) {
       for (Object key : isArray ? (List<?>) parameter : List.of(parameter)) {

@@ -49,6 +49,9 @@ public record RemoteOperator(
 
   private void runFragment(Scope scope, FragmentInputs inputs, BatchSink sink) {
     FragmentRunner runner = scope.run().getFragmentRunner();
+    if (runner.runOnCopies(fragmentIndex, inputs, scope, sink)) {
+      return;
+    }
     WorkMeter meter = WorkMeter.getCurrent();
     Dispatcher.dispatchTasks(
         scope,

@@ -1,5 +1,6 @@
 package dev.shunter.executor.runtime;
 
+import java.util.function.IntFunction;
 import dev.shunter.core.concurrent.WorkMeter;
 import dev.shunter.core.expression.Column;
 import dev.shunter.core.vector.Batch;
@@ -42,9 +43,14 @@ public record CompiledNode(
    */
   public List<Batch> evaluateOver(List<Batch> sourceRows, Scope scope, int nodeCount) {
     List<Batch> output = Collections.synchronizedList(new ArrayList<>());
-    RunContext nestedRun = scope.run().createNestedRun(sourceRows, nodeCount);
-    run(new Scope(nestedRun, scope.context(), scope.stopFlag(), null), output::add);
+    runOver(_ -> sourceRows, scope, nodeCount, output::add);
     return output;
+  }
+
+  /** Runs a separately compiled plan whose fragments yield {@code sourceRows}, by fragment index. */
+  public void runOver(IntFunction<List<Batch>> sourceRows, Scope scope, int nodeCount, BatchSink sink) {
+    RunContext nestedRun = scope.run().createNestedRun(sourceRows, nodeCount);
+    run(new Scope(nestedRun, scope.context(), scope.stopFlag(), null), sink);
   }
 
   /** Runs until the end or until {@code flag}, a child of the scope's flag, is stopped. */

@@ -21,6 +21,12 @@ public interface FragmentRunner {
   /** Passes the fragment's rows to {@code sink}, from one thread at a time. */
   void runFragment(int fragmentIndex, FragmentInputs inputs, Scope scope, BatchSink sink);
 
+  /**
+   * Evaluates the fragment on validated copies of its tables, or returns false if it needs a
+   * statement. Calls {@code sink} as an {@link Operator} does.
+   */
+  boolean runOnCopies(int fragmentIndex, FragmentInputs inputs, Scope scope, BatchSink sink);
+
   /** Ends the statements and slot waits whose subtree was stopped. Does not block. */
   void abortStoppedStatements();
 }

@@ -1,5 +1,8 @@
 package dev.shunter.executor.runtime;
 
+import java.util.function.IntFunction;
+import dev.shunter.executor.runtime.FragmentRunner.FragmentInputs;
+import java.util.stream.LongStream;
 import dev.shunter.core.concurrent.CancellationToken;
 import dev.shunter.core.concurrent.WorkMeter;
 import dev.shunter.core.error.SqlException;
@@ -12,6 +15,9 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /** The state that all operators of one run share. Thread-safe. */
 public final class RunContext {
+  /** Makes every fragment a prerequisite of every other, so that none gets its own thread. */
+  private static final long[] SEQUENTIAL_MASKS = LongStream.generate(() -> -1).limit(Long.SIZE).toArray();
+
   private final WorkAccount account;
   private final FragmentRunner fragmentRunner;
   private final long[] prerequisiteMasks;
@@ -94,8 +100,8 @@ public final class RunContext {
     return exception;
   }
 
-  /** Creates the context of another plan within this run, whose fragment yields {@code rows}. */
-  RunContext createNestedRun(List<Batch> rows, int nodeCount) {
+  /** Creates the context of another plan within this run, whose fragments yield {@code rows}. */
+  RunContext createNestedRun(IntFunction<List<Batch>> rows, int nodeCount) {
     FragmentRunner replay =
         new FragmentRunner() {
           @Override
@@ -106,16 +112,22 @@ public final class RunContext {
           @Override
           public void runFragment(
               int fragmentIndex, FragmentInputs inputs, Scope scope, BatchSink sink) {
-            rows.forEach(sink::accept);
+            rows.apply(fragmentIndex).forEach(sink::accept);
+          }
+
+          @Override
+          public boolean runOnCopies(int fragmentIndex, FragmentInputs inputs, Scope scope, BatchSink sink) {
+            return false;
           }
 
           @Override
           public void abortStoppedStatements() {}
         };
-    return new RunContext(account, replay, new long[1], new NodeCounters(nodeCount));
+    return new RunContext(account, replay, SEQUENTIAL_MASKS, new NodeCounters(nodeCount));
   }
 
-  void runIdle(Runnable wait) {
+  /** Runs a wait, which needs no CPU slot and does not count as busy. */
+  public void runIdle(Runnable wait) {
     long startNanos = System.nanoTime();
     WorkMeter.getCurrent().runBlocking(wait);
     addIdleNanos(System.nanoTime() - startNanos);

@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
  * @param error why the backend is unreachable, or why its tables cannot be read
  * @param connectionLimit this node's share of {@code max_connections}
  * @param savedStatementCount the statements that were not sent because queries shared one
+ * @param copyReadCount the runs that read table copies instead of the backend
  */
 public record BackendStatus(
     String name,
@@ -18,4 +19,6 @@ public record BackendStatus(
     int connectionLimit,
     int activeConnections,
     int queuedRequests,
-    long savedStatementCount) {}
+    long savedStatementCount,
+    long copyReadCount,
+    long copyByteCount) {}

@@ -28,6 +28,7 @@ final class ManagedBackend implements AutoCloseable {
     this.configuration = configuration;
     backend = new Backend(name, configuration.createConnector(name));
     backend.enableMerging();
+    backend.getCopies().setByteLimit(configuration.commonKeys().tableCopyMemory().byteCount());
     // Every member may use one connection before it has a lease.
     backend.setConnectionLimit(1);
     discovery =
@@ -72,6 +73,7 @@ final class ManagedBackend implements AutoCloseable {
 
   void adoptConfiguration(BackendConfiguration newConfiguration) {
     configuration = newConfiguration;
+    backend.getCopies().setByteLimit(newConfiguration.commonKeys().tableCopyMemory().byteCount());
   }
 
   int getMaxConnections() {
@@ -93,7 +95,9 @@ final class ManagedBackend implements AutoCloseable {
         backend.getConnectionLimit(),
         backend.getActiveCount(),
         backend.getQueuedCount(),
-        backend.getSavedStatementCount());
+        backend.getSavedStatementCount(),
+        backend.getCopies().getReadCount(),
+        backend.getCopies().getByteCount());
   }
 
   /** Closes the backend in the background, after the queries that still use it. */

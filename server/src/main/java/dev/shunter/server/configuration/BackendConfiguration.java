@@ -1,5 +1,6 @@
 package dev.shunter.server.configuration;
 
+import dev.shunter.core.connector.ByteSize;
 import dev.shunter.core.connector.Connector;
 import dev.shunter.core.connector.ConnectorFactory;
 import dev.shunter.core.connector.RelationFilter;
@@ -20,6 +21,7 @@ public record BackendConfiguration(
       String type,
       @Default("64") @Range(minimum = 1, maximum = 100_000) int maxConnections,
       @Default("30s") Duration refreshInterval,
+      @Default("32MB") ByteSize tableCopyMemory,
       List<String> include,
       List<String> exclude) {
     public CommonKeys {

@@ -1,5 +1,6 @@
 package dev.shunter.connector.neo4j;
 
+import dev.shunter.core.catalog.Table;
 import dev.shunter.connector.neo4j.cypher.CypherGenerator;
 import dev.shunter.connector.neo4j.schema.GraphTable;
 import dev.shunter.connector.neo4j.schema.SchemaReader;
@@ -76,6 +77,11 @@ final class Neo4jConnector implements Connector {
   @Override
   public boolean hasSnapshotIds() {
     return !backend.getBookmarks().hasRecentCommit();
+  }
+
+  @Override
+  public boolean hasTableVersions(Table table) {
+    return true;
   }
 
   @Override

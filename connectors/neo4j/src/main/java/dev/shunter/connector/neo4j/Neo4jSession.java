@@ -1,5 +1,10 @@
 package dev.shunter.connector.neo4j;
 
+import dev.shunter.core.catalog.Table;
+import dev.shunter.connector.neo4j.schema.GraphTable;
+import java.util.Collections;
+import java.util.Objects;
+import dev.shunter.connector.neo4j.schema.TableDeclaration;
 import dev.shunter.core.connector.SharedCheck;
 import dev.shunter.connector.neo4j.SessionSnapshot.ReadKey;
 import dev.shunter.connector.neo4j.SnapshotProof.State;
@@ -127,6 +132,22 @@ final class Neo4jSession implements BackendSession {
           ? RepeatBudget.createFailure(backend.getName())
           : exception;
     }
+  }
+
+  /** The version of a table that declares none is the bookmark, which any commit changes. */
+  @Override
+  public List<?> readTableVersions(List<Table> tables) {
+    verifySnapshot();
+    List<TableDeclaration> declarations =
+        tables.stream().map(table -> ((GraphTable) Objects.requireNonNull(table.handle())).declaration()).toList();
+    if (declarations.stream().anyMatch(TableDeclaration::isVersioned)) {
+      TableVersions declared = getVersions();
+      if (snapshot.matchesState(new State(declared.getBookmark(), declared))) {
+        return declarations.stream().map(declared::identifyState).toList();
+      }
+    }
+    String bookmark = snapshotId;
+    return Collections.nCopies(tables.size(), bookmark == null ? runner.readBookmark() : bookmark);
   }
 
   @Override

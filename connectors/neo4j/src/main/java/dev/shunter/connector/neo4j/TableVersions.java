@@ -68,6 +68,12 @@ final class TableVersions {
     return bookmark;
   }
 
+  /** Returns a value that differs in any state in which {@code table} has other rows. */
+  Object identifyState(TableDeclaration table) {
+    Object value = table.isVersioned() ? getVersion(table).value : null;
+    return value == null ? bookmark : List.of(value);
+  }
+
   @Nullable Object getSequenceMaximum(TableDeclaration table) {
     return getVersion(table).sequenceMaximum;
   }

@@ -1,5 +1,6 @@
 package dev.shunter.connector.postgresql;
 
+import dev.shunter.core.catalog.Table;
 import dev.shunter.connector.postgresql.wire.Login;
 import dev.shunter.connector.postgresql.wire.WireBackend;
 import dev.shunter.connector.postgresql.wire.WireConnector;
@@ -28,6 +29,11 @@ final class PostgresConnector extends WireConnector {
     super(new WireBackend(backendName, login, new PostgresEngine()));
     this.schema = schema;
     this.profile = profile;
+  }
+
+  @Override
+  public boolean hasTableVersions(Table table) {
+    return TableVersions.isSupported(table);
   }
 
   @Override

@@ -1,5 +1,7 @@
 package dev.shunter.connector.postgresql;
 
+import dev.shunter.core.catalog.Table;
+import dev.shunter.connector.postgresql.wire.WireSession;
 import dev.shunter.connector.postgresql.wire.ServerErrorException;
 import dev.shunter.connector.postgresql.wire.WireEngine;
 import dev.shunter.core.connector.PushdownRejectedException;
@@ -17,6 +19,8 @@ final class PostgresEngine implements WireEngine {
   private static final int TERMINATION_DELAY_MILLIS = 500;
 
   /** None of these changes the meaning of a view or a policy. */
+  private final TableVersions tableVersions = new TableVersions();
+
   @Override
   public List<String> getSettings() {
     return List.of(
@@ -84,5 +88,10 @@ final class PostgresEngine implements WireEngine {
         .filter(state -> state.getCode().equals(code))
         .findFirst()
         .orElse(SqlState.DATA_EXCEPTION);
+  }
+
+  @Override
+  public List<?> readTableVersions(WireSession session, List<Table> tables) {
+    return tableVersions.readVersions(session, tables);
   }
 }

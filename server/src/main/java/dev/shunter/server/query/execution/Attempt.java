@@ -1,5 +1,8 @@
 package dev.shunter.server.query.execution;
 
+import dev.shunter.core.catalog.Table;
+import dev.shunter.model.TableStatistics;
+import dev.shunter.core.connector.BackendSession;
 import dev.shunter.core.concurrent.CancellationToken;
 import dev.shunter.core.connector.PushdownRejectedException;
 import dev.shunter.core.connector.RetainedSnapshot;
@@ -158,7 +161,7 @@ public final class Attempt {
     EvaluationContext extended =
         bound == null ? context : addParameter(bound.parameterIndex(), fetchCount);
     try (Execution execution =
-        runner.createExecution(extended, limits, Map.copyOf(retainedSnapshots))) {
+        runner.createExecution(extended, limits, Map.copyOf(retainedSnapshots), this::allowsCopy)) {
       while (true) {
         BatchSource rows = runPlan(execution);
         if (rows == null) {
@@ -209,6 +212,14 @@ public final class Attempt {
       replan();
     }
     return rows;
+  }
+
+  /** Probes and fixed policies measure the backends, so they read no copies. */
+  private boolean allowsCopy(Table table) {
+    return limits.kind() != Kind.PROBE
+        && (policy.kind() == Policy.Kind.LEARNED || policy.kind() == Policy.Kind.RANDOM)
+        && subject.valuation().findStatistics(table) instanceof TableStatistics statistics
+        && statistics.rowCount() <= BackendSession.MAXIMUM_VERSIONED_ROW_COUNT;
   }
 
   private FragmentControl getControl(PlanRunner.CompiledPlan compiled, int fragmentId) {

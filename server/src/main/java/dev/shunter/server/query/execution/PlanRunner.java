@@ -1,5 +1,7 @@
 package dev.shunter.server.query.execution;
 
+import dev.shunter.core.catalog.Table;
+import java.util.function.Predicate;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.shunter.core.connector.BackendUnavailableException;
@@ -57,7 +59,8 @@ public final class PlanRunner {
   Execution createExecution(
       EvaluationContext context,
       Attempt.Limits limits,
-      Map<String, RetainedSnapshot> retainedSnapshots) {
+      Map<String, RetainedSnapshot> retainedSnapshots,
+      Predicate<Table> copyFilter) {
     return executor.createExecution(
         new ExecutionRequest(
             context,
@@ -67,7 +70,8 @@ public final class PlanRunner {
             resultByteLimit,
             false,
             retainedSnapshots,
-            limits.user()));
+            limits.user(),
+            copyFilter));
   }
 
   /** Tests whether a backend of a plan is unavailable, or has statements that wait for a slot. */

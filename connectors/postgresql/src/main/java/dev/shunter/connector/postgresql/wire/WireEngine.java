@@ -1,5 +1,6 @@
 package dev.shunter.connector.postgresql.wire;
 
+import dev.shunter.core.catalog.Table;
 import dev.shunter.core.error.SqlException;
 import java.util.List;
 
@@ -24,4 +25,9 @@ public interface WireEngine {
 
   /** Translates the error of one statement, other than a timeout or an exhausted resource. */
   SqlException translateError(String backendName, ServerErrorException error);
+
+  /** Implements {@link WireSession#readTableVersions}. */
+  default List<?> readTableVersions(WireSession session, List<Table> tables) {
+    throw new UnsupportedOperationException("the tables " + tables + " have no versions");
+  }
 }

@@ -1,5 +1,6 @@
 package dev.shunter.connector.postgresql.wire;
 
+import dev.shunter.core.catalog.Table;
 import dev.shunter.connector.sql.SqlText;
 import dev.shunter.connector.sql.network.Endpoint;
 import dev.shunter.core.connector.BackendSession;
@@ -108,6 +109,11 @@ public final class WireSession implements BackendSession {
   public void executeFragment(
       PreparedFragment fragment, FragmentArguments arguments, BatchSink sink) {
     ((WireFragment) fragment).executeIn(this, arguments, sink);
+  }
+
+  @Override
+  public List<?> readTableVersions(List<Table> tables) {
+    return engine.readTableVersions(this, tables);
   }
 
   public int getConnectionCount() {

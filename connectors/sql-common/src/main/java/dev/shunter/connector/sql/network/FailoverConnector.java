@@ -111,6 +111,11 @@ public final class FailoverConnector implements Connector {
   }
 
   @Override
+  public boolean hasTableVersions(Table table) {
+    return getConnector().hasTableVersions(table);
+  }
+
+  @Override
   public boolean hasSnapshotIds() {
     return getConnector().hasSnapshotIds();
   }
@@ -201,6 +206,11 @@ public final class FailoverConnector implements Connector {
     @Override
     public void verifySnapshot() {
       runOnHost(session::verifySnapshot);
+    }
+
+    @Override
+    public List<?> readTableVersions(List<Table> tables) {
+      return session.readTableVersions(tables).stream().map(version -> List.of(host.endpoint(), version)).toList();
     }
 
     @Override

@@ -1,0 +1,70 @@
+package dev.shunter.connector.postgresql;
+
+import dev.shunter.core.catalog.Table;
+import java.util.StringJoiner;
+import com.github.benmanes.caffeine.cache.LoadingCache;
+import dev.shunter.connector.postgresql.wire.WireSession;
+import dev.shunter.core.connector.BackendSession;
+import dev.shunter.core.type.TypeKind;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import java.util.ArrayList;
+import dev.shunter.connector.postgresql.wire.WireStatement;
+import java.util.List;
+import dev.shunter.core.type.Type;
+import java.util.Collections;
+import org.jspecify.annotations.Nullable;
+/**
+ * Reads versions of small tables with only the SELECT privilege. A version is a digest of the
+ * position and the writing transaction of each visible row; see journal/table-copies.md.
+ */
+final class TableVersions {
+  /**
+   * A rewrite moves rows, a default can define a virtual column, and transaction ids can recur after
+   * a restore or a crash, which resets the statistics. The difference of two ages is the number of {@code xmin},
+   * without a conversion to text.
+   */
+  private static final String VERSION =
+      """
+      (SELECT pg_catalog.concat_ws(' ', pg_catalog.count(*), pg_catalog.sum(digest),
+         pg_catalog.pg_relation_filenode(%2$s::regclass),
+         ARRAY(SELECT oid FROM pg_catalog.pg_attrdef WHERE adrelid = %2$s::regclass),
+         pg_catalog.date_part('epoch', pg_catalog.pg_postmaster_start_time()),
+         pg_catalog.date_part('epoch', pg_catalog.pg_stat_get_bgwriter_stat_reset_time()))
+       FROM (SELECT pg_catalog.hashtidextended(ctid,
+               ((SELECT pg_catalog.age('3'::xid)::int8) - pg_catalog.age(xmin)) & 4294967295)
+             FROM %1$s LIMIT %3$d) r(digest))
+      """;
+
+  private record VersionQuery(WireStatement statement, WireSession.RunOptions options) {}
+
+  private final LoadingCache<List<Table>, VersionQuery> queries =
+      Caffeine.newBuilder().executor(Runnable::run).weakKeys().build(TableVersions::createQuery);
+
+  /** The text of an opaque or composite value can change without a change of its row. */
+  static boolean isSupported(Table table) {
+    PostgresTable handle = PostgresTable.getHandle(table);
+    return handle.definition().isSelfContained()
+        && PostgresTable.HEAP_KINDS.contains(handle.sqlTable().kind())
+        && handle.definition().compositeDigests().isEmpty()
+        && table.streamBackendTypes().noneMatch(type -> type.kind() == TypeKind.OPAQUE);
+  }
+
+  List<?> readVersions(WireSession session, List<Table> tables) {
+    VersionQuery query = queries.get(tables);
+    List<@Nullable Object> versions = new ArrayList<>();
+    session.runStatement(query.statement, query.options,
+        batch -> batch.columns().forEach(column -> versions.add(column.getValue(0))));
+    return versions;
+  }
+
+  private static VersionQuery createQuery(List<Table> tables) {
+    List<PostgresTable> handles = tables.stream().map(PostgresTable::getHandle).toList();
+    StringJoiner text = new StringJoiner(", ", "SELECT ", "");
+    for (PostgresTable handle : handles) {
+      String name = handle.definition().sqlName();
+      text.add(VERSION.formatted(name, PostgresValues.quoteString(name), BackendSession.MAXIMUM_VERSIONED_ROW_COUNT + 1));
+    }
+    return new VersionQuery(WireStatement.createPrepared(text.toString(), Collections.nCopies(tables.size(), Type.TEXT).toArray(Type[]::new)),
+        new WireSession.RunOptions(false, null, new DefinitionCheck(tables.getFirst().backend(), handles)));
+  }
+}

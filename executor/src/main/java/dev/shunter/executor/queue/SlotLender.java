@@ -1,0 +1,16 @@
+package dev.shunter.executor.queue;
+
+import dev.shunter.core.connector.SpareConnections;
+import java.util.function.IntConsumer;
+/** Lends a site's spare slots to the session that has {@code slot}. */
+public record SlotLender(SiteQueue queue, Slot slot) implements SpareConnections {
+  @Override
+  public void borrowConnections(int desiredCount, IntConsumer action) {
+    int count = queue.widenSlot(slot, desiredCount);
+    try {
+      action.accept(count);
+    } finally {
+      queue.narrowSlot(slot, count);
+    }
+  }
+}

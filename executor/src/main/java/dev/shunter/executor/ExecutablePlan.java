@@ -30,7 +30,7 @@ public final class ExecutablePlan {
 
   private final List<LocalFragment> localFragments = new ArrayList<>();
 
-  ExecutablePlan(PlanNode plan, Function<Remote, @Nullable StatementShape> shapeFinder) {
+  ExecutablePlan(PlanNode plan, Function<Remote, @Nullable StatementShape> shapeFinder, Function<Remote, LocalFragment> localFinder) {
     this.plan = plan;
     compilation = PlanCompiler.compilePlan(plan);
     List<CompiledFragment> fragments = compilation.fragments();
@@ -39,7 +39,7 @@ public final class ExecutablePlan {
     for (int index = 0; index < fragments.size(); index++) {
       CompiledFragment fragment = fragments.get(index);
       shapes.add(fragment.isRepeated() ? null : shapeFinder.apply(fragment.remote()));
-      localFragments.add(new LocalFragment(fragment.remote()));
+      localFragments.add(localFinder.apply(fragment.remote()));
       prerequisiteMasks[index % Long.SIZE] = fragment.prerequisiteMask();
       indexesByBackend
           .computeIfAbsent(fragment.remote().backend(), _ -> new ArrayList<>())

@@ -1,6 +1,7 @@
 package dev.shunter.executor;
 
 import dev.shunter.executor.runtime.FragmentRunner.FragmentInputs;
+
 import dev.shunter.core.concurrent.CancellationToken;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.function.EvaluationContext;

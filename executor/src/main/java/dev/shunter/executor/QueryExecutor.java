@@ -1,5 +1,8 @@
 package dev.shunter.executor;
 
+import dev.shunter.executor.copy.LocalFragment;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.Cache;
 import dev.shunter.core.concurrent.CancellationToken;
 import dev.shunter.core.plan.PlanNode;
 import dev.shunter.executor.memory.NodeResources;
@@ -19,6 +22,7 @@ public final class QueryExecutor implements AutoCloseable {
   private final ScheduledThreadPoolExecutor timer;
 
   private final ShapeCache shapes = new ShapeCache();
+  private final Cache<PlanNode, LocalFragment> localFragments = Caffeine.newBuilder().executor(Runnable::run).weakValues().build();
 
   public QueryExecutor(ExecutorOptions options) {
     queryMemoryLimit = options.queryMemoryLimit();
@@ -37,7 +41,7 @@ public final class QueryExecutor implements AutoCloseable {
 
   /** Compiles a plan in which every scan lies inside a fragment. Does no I/O. */
   public ExecutablePlan compile(PlanNode physicalPlan) {
-    return new ExecutablePlan(physicalPlan, shapes::findShape);
+    return new ExecutablePlan(physicalPlan, shapes::findShape, remote -> localFragments.get(remote.fragment(), _ -> new LocalFragment(remote)));
   }
 
   public Execution createExecution(ExecutionRequest request) {

@@ -1,5 +1,6 @@
 package dev.shunter.systemtest.conformance;
 
+import dev.shunter.executor.copy.TableCopies;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.shunter.core.catalog.Catalog;
@@ -157,6 +158,21 @@ public final class ConnectorHarness implements AutoCloseable {
     return executePlan(
         placeFragments(analyzed.getTemplate().getPlan(), true, new ArrayList<>()),
         bindParameters(analyzed, ZoneOffset.UTC, parameters));
+  }
+
+  /** Enables table copies, and repeats {@code query} until a run has read them. */
+  public List<String> readRowsFromCopies(String query) {
+    TableCopies copies = backend.getCopies();
+    copies.setByteLimit(16 << 20);
+    long initialCount = copies.getReadCount();
+    long deadlineNanos = System.nanoTime() + TIMEOUT_NANOS;
+    while (System.nanoTime() < deadlineNanos) {
+      List<String> rows = readRows(query);
+      if (copies.getReadCount() > initialCount) {
+        return rows;
+      }
+    }
+    throw new AssertionError("no run has read a table copy: " + query);
   }
 
   /** Pushes the largest subtrees, and after a rejection only scans, as the server finally does. */

@@ -122,15 +122,37 @@ final class Neo4jSnapshotTest extends Neo4jFixture {
         });
   }
 
-  @Test
-  void keepsAnInvariantBetweenThePartsOfALongKeyList() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void validatesACopyByBookmarkOrDeclaredVersion(boolean isDeclared) {
+    String query = "SELECT balance FROM account ORDER BY id + 1";
+    String versionUpdate = " WITH 1 AS done MATCH (v:versions) SET v.account = v.account + 1";
+    try (ConnectorHarness copying =
+        declareAccounts(isDeclared ? Map.of("version", Map.of("label", "versions", "property", "account")) : Map.of())) {
+      List<String> earlierRows = copying.readRowsFromCopies(query);
+      runCypher(formatTransfer(1) + versionUpdate);
+      List<String> expected = harness.readRows(query);
+      assertThat(copying.readRows(query)).isEqualTo(expected).isNotEqualTo(earlierRows);
+      assertThat(copying.readRowsFromCopies(query)).isEqualTo(expected);
+
+      Function<BackendSession, List<?>> versionReader =
+          session -> session.readTableVersions(List.of(copying.getTable("account")));
+      List<?> versions = runWithRetry(copying, versionReader);
+      runCypher("CREATE (:other)");
+      assertThat(runWithRetry(copying, versionReader).equals(versions)).isEqualTo(isDeclared);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"id", "id + 0"})
+  void keepsAnInvariantBetweenThePartsOfASearchOrScan(String keyExpression) {
     // The first and the last account are in different parts, and the first is listed twice.
     String keys =
         IntStream.concat(IntStream.rangeClosed(1, 3000), IntStream.of(1))
             .mapToObj(Integer::toString)
             .collect(Collectors.joining(","));
     BoundFragment balances =
-        harness.prepareQuery("SELECT balance FROM account WHERE id = ANY ('{" + keys + "}')");
+        harness.prepareQuery("SELECT balance FROM account WHERE " + keyExpression + " = ANY ('{" + keys + "}')");
     runBesideWriter(
         _ -> formatTransfer(1),
         () -> {

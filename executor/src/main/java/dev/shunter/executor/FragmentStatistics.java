@@ -14,7 +14,7 @@ import java.util.List;
  * @param workNanos as {@code backendNanos}, with a shared statement's time divided among its
  *     members
  * @param isComplete whether the fragment was reached and all its rows were returned
- * @param isReused whether the rows came from table copies, or from an earlier run of the execution
+ * @param isReused whether the rows came from an earlier run of the same execution
  * @param isPending whether the fragment was reached and has not returned all its rows
  */
 public record FragmentStatistics(

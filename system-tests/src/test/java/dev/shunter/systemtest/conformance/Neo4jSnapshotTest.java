@@ -176,15 +176,15 @@ final class Neo4jSnapshotTest extends Neo4jFixture {
   void verifiesTheRowsOfAnAbortedStatement(boolean changesRow, boolean isCancelled) {
     BoundFragment scan = harness.prepareQuery("SELECT id FROM item");
     String write =
-        changesRow ? "MATCH (i:item) WITH i LIMIT 1 SET i.id = -i.id" : "CREATE (:other)";
+        changesRow ? "MATCH (i:item {id: %s}) SET i.id = -i.id" : "CREATE (:other)";
     try (BackendSession session = harness.openSession(false, 1)) {
       assertThatThrownBy(
               () ->
                   scan.executeIn(
                       session,
                       1,
-                      _ -> {
-                        runCypher(write);
+                      batch -> {
+ runCypher(write.formatted(batch.getColumn(0).getValue(0)));
                         throw new IllegalStateException("enough rows");
                       }))
           .hasMessage("enough rows");

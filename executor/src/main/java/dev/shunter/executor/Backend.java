@@ -1,9 +1,9 @@
 package dev.shunter.executor;
 
-import dev.shunter.executor.copy.TableCopies;
 import dev.shunter.core.concurrent.CancellationToken;
 import dev.shunter.core.connector.BackendUnavailableException;
 import dev.shunter.core.connector.Connector;
+import dev.shunter.executor.copy.TableCopies;
 import dev.shunter.executor.merge.StatementMerger;
 import dev.shunter.executor.queue.SiteQueue;
 import dev.shunter.executor.queue.Slot;

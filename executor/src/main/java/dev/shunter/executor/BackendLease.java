@@ -1,6 +1,5 @@
 package dev.shunter.executor;
 
-import dev.shunter.executor.queue.SlotLender;
 import dev.shunter.core.concurrent.CancellationToken;
 import dev.shunter.core.connector.BackendSession;
 import dev.shunter.core.connector.RetainedSnapshot;
@@ -19,6 +18,7 @@ import dev.shunter.executor.merge.StatementMerger;
 import dev.shunter.executor.merge.StatementShape;
 import dev.shunter.executor.queue.SiteQueue;
 import dev.shunter.executor.queue.Slot;
+import dev.shunter.executor.queue.SlotLender;
 import dev.shunter.executor.queue.SlotRequest;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,7 +26,6 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.ReentrantLock;
-import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -243,7 +242,9 @@ final class BackendLease {
               isMultiStatement,
               slotCount,
               request.deadlineNanos(),
-              request.isBackground() ? SpareConnections.NONE : new SlotLender(backend.getQueue(), getSlot()),
+              request.isBackground()
+                  ? SpareConnections.NONE
+                  : new SlotLender(backend.getQueue(), getSlot()),
               plannedFragments);
       RetainedSnapshot retained = request.retainedSnapshots().get(backend.getName());
       session =

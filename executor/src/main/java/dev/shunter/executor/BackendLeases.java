@@ -1,9 +1,9 @@
 package dev.shunter.executor;
 
-import dev.shunter.executor.copy.CopyRead;
 import dev.shunter.core.concurrent.CancellationToken;
 import dev.shunter.core.vector.Batch;
 import dev.shunter.executor.ExecutablePlan.BackendWork;
+import dev.shunter.executor.copy.CopyRead;
 import dev.shunter.executor.memory.QueryResources;
 import dev.shunter.executor.queue.SlotRequest;
 import java.util.ArrayList;
@@ -148,8 +148,13 @@ final class BackendLeases {
   }
 
   private void offerCopies(Backend backend, List<FragmentRun> fragments) {
-    CopyRead read = backend.getCopies().createRead(
-        fragments.stream().map(FragmentRun::getLocalFragment).toList(), request.copyFilter(), startNanos);
+    CopyRead read =
+        backend
+            .getCopies()
+            .createRead(
+                fragments.stream().map(FragmentRun::getLocalFragment).toList(),
+                request.copyFilter(),
+                startNanos);
     fragments.forEach(fragment -> fragment.setCopyRead(read));
   }
 

@@ -1,11 +1,11 @@
 package dev.shunter.executor;
 
-import dev.shunter.executor.copy.LocalFragment;
 import dev.shunter.core.plan.PlanNode;
 import dev.shunter.core.plan.PlanNode.Remote;
 import dev.shunter.executor.compiler.CompiledFragment;
 import dev.shunter.executor.compiler.PlanCompiler;
 import dev.shunter.executor.compiler.PlanCompiler.Compilation;
+import dev.shunter.executor.copy.LocalFragment;
 import dev.shunter.executor.merge.StatementShape;
 import java.util.ArrayList;
 import java.util.List;
@@ -30,7 +30,10 @@ public final class ExecutablePlan {
 
   private final List<LocalFragment> localFragments = new ArrayList<>();
 
-  ExecutablePlan(PlanNode plan, Function<Remote, @Nullable StatementShape> shapeFinder, Function<Remote, LocalFragment> localFinder) {
+  ExecutablePlan(
+      PlanNode plan,
+      Function<Remote, @Nullable StatementShape> shapeFinder,
+      Function<Remote, LocalFragment> localFinder) {
     this.plan = plan;
     compilation = PlanCompiler.compilePlan(plan);
     List<CompiledFragment> fragments = compilation.fragments();

@@ -1,12 +1,12 @@
 package dev.shunter.executor;
 
 import dev.shunter.core.catalog.Table;
-import java.util.function.Predicate;
 import dev.shunter.core.concurrent.CancellationToken;
 import dev.shunter.core.connector.RetainedSnapshot;
 import dev.shunter.core.function.EvaluationContext;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.function.Predicate;
 
 /**
  * The inputs of one attempt of one query.
@@ -29,6 +29,28 @@ public record ExecutionRequest(
     Map<String, RetainedSnapshot> retainedSnapshots,
     String user,
     Predicate<Table> copyFilter) {
+  /** Creates a request that reads no copies. */
+  public ExecutionRequest(
+      EvaluationContext context,
+      Function<String, Backend> backends,
+      long deadlineNanos,
+      CancellationToken cancellation,
+      long resultByteLimit,
+      boolean isBackground,
+      Map<String, RetainedSnapshot> retainedSnapshots,
+      String user) {
+    this(
+        context,
+        backends,
+        deadlineNanos,
+        cancellation,
+        resultByteLimit,
+        isBackground,
+        retainedSnapshots,
+        user,
+        _ -> false);
+  }
+
   /** Creates the request of a first attempt, on behalf of no user. */
   public ExecutionRequest(
       EvaluationContext context,
@@ -44,6 +66,8 @@ public record ExecutionRequest(
         cancellation,
         resultByteLimit,
         isBackground,
-        Map.of(), "", _ -> true);
+        Map.of(),
+        "",
+        _ -> true);
   }
 }

@@ -1,12 +1,12 @@
 package dev.shunter.executor;
 
-import dev.shunter.executor.copy.LocalFragment;
-import dev.shunter.executor.copy.CopyRead;
 import dev.shunter.core.connector.FragmentArguments;
 import dev.shunter.core.plan.PlanNode.KeySet;
 import dev.shunter.core.vector.Batch;
 import dev.shunter.core.vector.BatchSink;
 import dev.shunter.executor.compiler.CompiledFragment;
+import dev.shunter.executor.copy.CopyRead;
+import dev.shunter.executor.copy.LocalFragment;
 import dev.shunter.executor.merge.StatementShape;
 import dev.shunter.executor.queue.SlotRequest;
 import dev.shunter.executor.runtime.FragmentRunner.FragmentInputs;
@@ -41,7 +41,8 @@ final class FragmentRun {
       CompiledFragment fragment,
       @Nullable StatementShape shape,
       LocalFragment localFragment,
- FragmentControl control, IntConsumer capListener,
+      FragmentControl control,
+      IntConsumer capListener,
       SlotRequest slotRequest,
       @Nullable Runnable requeueAction) {
     this.slotRequest = slotRequest;
@@ -111,8 +112,14 @@ final class FragmentRun {
     if (!read.hasCopies()) {
       return false;
     }
-    enforceCap(counters.recordStart(inputs.keyLists(), inputs.tableRowCount(), true), control.inputCap(), scope);
-    read.produceRows(localFragment, inputs.tables(), bindKeys(inputs, scope),
+    enforceCap(
+        counters.recordStart(inputs.keyLists(), inputs.tableRowCount(), true),
+        control.inputCap(),
+        scope);
+    read.produceRows(
+        localFragment,
+        inputs.tables(),
+        bindKeys(inputs, scope),
         batch -> {
           enforceCap(counters.addRows(batch.rowCount(), 0), control.rowCap(), scope);
           sink.accept(batch);
@@ -205,7 +212,9 @@ final class FragmentRun {
   }
 
   private Scope bindKeys(FragmentInputs inputs, Scope scope) {
-    return inputs.keyLists().isEmpty() ? scope : scope.withParameters(fragment.keyParameterIndexes(), listKeyParameters(inputs));
+    return inputs.keyLists().isEmpty()
+        ? scope
+        : scope.withParameters(fragment.keyParameterIndexes(), listKeyParameters(inputs));
   }
 
   private List<@Nullable Object> listKeyParameters(FragmentInputs inputs) {

@@ -1,7 +1,5 @@
 package dev.shunter.executor;
 
-import dev.shunter.executor.runtime.FragmentRunner.FragmentInputs;
-
 import dev.shunter.core.concurrent.CancellationToken;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.function.EvaluationContext;
@@ -156,7 +154,8 @@ final class PlanRun implements FragmentRunner {
   }
 
   @Override
-  public boolean runOnCopies(int fragmentIndex, FragmentInputs inputs, Scope scope, BatchSink sink) {
+  public boolean runOnCopies(
+      int fragmentIndex, FragmentInputs inputs, Scope scope, BatchSink sink) {
     return fragments.get(fragmentIndex).produceRowsFromCopies(inputs, scope, sink);
   }
 

@@ -1,10 +1,10 @@
 package dev.shunter.executor;
 
-import dev.shunter.executor.copy.LocalFragment;
-import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.shunter.core.concurrent.CancellationToken;
 import dev.shunter.core.plan.PlanNode;
+import dev.shunter.executor.copy.LocalFragment;
 import dev.shunter.executor.memory.NodeResources;
 import dev.shunter.executor.memory.QueryResources;
 import dev.shunter.executor.merge.ShapeCache;
@@ -22,7 +22,8 @@ public final class QueryExecutor implements AutoCloseable {
   private final ScheduledThreadPoolExecutor timer;
 
   private final ShapeCache shapes = new ShapeCache();
-  private final Cache<PlanNode, LocalFragment> localFragments = Caffeine.newBuilder().executor(Runnable::run).weakValues().build();
+  private final Cache<PlanNode, LocalFragment> localFragments =
+      Caffeine.newBuilder().executor(Runnable::run).weakValues().build();
 
   public QueryExecutor(ExecutorOptions options) {
     queryMemoryLimit = options.queryMemoryLimit();
@@ -41,7 +42,10 @@ public final class QueryExecutor implements AutoCloseable {
 
   /** Compiles a plan in which every scan lies inside a fragment. Does no I/O. */
   public ExecutablePlan compile(PlanNode physicalPlan) {
-    return new ExecutablePlan(physicalPlan, shapes::findShape, remote -> localFragments.get(remote.fragment(), _ -> new LocalFragment(remote)));
+    return new ExecutablePlan(
+        physicalPlan,
+        shapes::findShape,
+        remote -> localFragments.get(remote.fragment(), _ -> new LocalFragment(remote)));
   }
 
   public Execution createExecution(ExecutionRequest request) {

@@ -1,8 +1,8 @@
 package dev.shunter.core.connector;
 
 import dev.shunter.core.catalog.Table;
-import java.util.List;
 import dev.shunter.core.vector.BatchSink;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The statements of one attempt in one backend, which all see one snapshot. */

@@ -1,10 +1,11 @@
 package dev.shunter.core.connector;
 
-import java.util.concurrent.TimeUnit;
+import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
-import dev.shunter.core.error.SqlException;
+
 /**
  * A check of a backend's schema that sessions share: it runs at most once per committed state, and
  * never concurrently. Thread-safe.

@@ -15,6 +15,9 @@ public final class UnloadedDuration {
   }
 
   public synchronized void addSample(long sampleNanos) {
-    nanos = nanos == 0 ? sampleNanos : Math.min(sampleNanos, (long) Math.ceil(nanos * GROWTH_PER_SAMPLE));
+    nanos =
+        nanos == 0
+            ? sampleNanos
+            : Math.min(sampleNanos, (long) Math.ceil(nanos * GROWTH_PER_SAMPLE));
   }
 }

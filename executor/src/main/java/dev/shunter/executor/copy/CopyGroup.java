@@ -1,23 +1,23 @@
 package dev.shunter.executor.copy;
 
-import java.util.Map;
-import dev.shunter.core.catalog.Table;
-import java.util.Collection;
-import dev.shunter.core.vector.Batch;
-import java.util.HashMap;
-import dev.shunter.core.connector.UnloadedDuration;
-import java.util.function.LongSupplier;
-import java.util.concurrent.CompletableFuture;
-import dev.shunter.core.connector.BackendSession;
-import java.util.Set;
-import java.util.ArrayList;
-import java.util.function.Consumer;
-import java.util.List;
-import java.util.concurrent.ConcurrentHashMap;
 import com.github.benmanes.caffeine.cache.Cache;
-import java.time.Duration;
-import org.jspecify.annotations.Nullable;
+import dev.shunter.core.catalog.Table;
+import dev.shunter.core.connector.BackendSession;
+import dev.shunter.core.connector.UnloadedDuration;
 import dev.shunter.core.plan.PlanNode.Scan;
+import dev.shunter.core.vector.Batch;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** Loads and validates the copies of tables that executions read together. Thread-safe. */
 final class CopyGroup {
@@ -43,7 +43,11 @@ final class CopyGroup {
 
   private boolean isLoading;
 
-  CopyGroup(List<Table> tables, Cache<Table, TableCopy> copies, CopySessions sessions, LongSupplier byteLimit) {
+  CopyGroup(
+      List<Table> tables,
+      Cache<Table, TableCopy> copies,
+      CopySessions sessions,
+      LongSupplier byteLimit) {
     this.tables = tables;
     this.copies = copies;
     this.sessions = sessions;
@@ -51,7 +55,9 @@ final class CopyGroup {
     tables.forEach(_ -> neededColumns.add(ConcurrentHashMap.newKeySet()));
   }
 
-  /** Returns copies for {@code scans} that were all current at one time after {@code startNanos}. */
+  /**
+   * Returns copies for {@code scans} that were all current at one time after {@code startNanos}.
+   */
   @Nullable Map<Table, TableCopy> findProvenCopies(List<Scan> scans, long startNanos) {
     Proof proof = latestProof;
     if (proof == null || proof.startNanos - startNanos <= 0) {
@@ -71,7 +77,8 @@ final class CopyGroup {
 
   /** Tests whether a validation can succeed for {@code scans}. */
   boolean hasCandidates(List<Scan> scans) {
-    return scans.stream().allMatch(scan -> isCandidate(copies.getIfPresent(scan.table()), scan.columnIndexes()));
+    return scans.stream()
+        .allMatch(scan -> isCandidate(copies.getIfPresent(scan.table()), scan.columnIndexes()));
   }
 
   /** Tests whether to validate in place of statements that take {@code remoteNanos}. */
@@ -90,7 +97,8 @@ final class CopyGroup {
 
   /** Starts to load what {@code scans} lack, in the background, if the balance is positive. */
   synchronized void requestLoad(List<Scan> scans) {
-    scans.forEach(scan -> neededColumns.get(tables.indexOf(scan.table())).addAll(scan.columnIndexes()));
+    scans.forEach(
+        scan -> neededColumns.get(tables.indexOf(scan.table())).addAll(scan.columnIndexes()));
     if (!isLoading && balanceNanos > 0) {
       isLoading = true;
       Thread.startVirtualThread(this::runLoad);
@@ -102,7 +110,8 @@ final class CopyGroup {
   }
 
   private void runValidation() {
-    addToBalance(-sessions.runSession(false, validationDuration, session -> readState(session, false)));
+    addToBalance(
+        -sessions.runSession(false, validationDuration, session -> readState(session, false)));
   }
 
   private void runLoad() {
@@ -115,7 +124,9 @@ final class CopyGroup {
     }
   }
 
-  /** Reads the versions of one snapshot, and if {@code loadsRows} also the rows that copies lack. */
+  /**
+   * Reads the versions of one snapshot, and if {@code loadsRows} also the rows that copies lack.
+   */
   private void readState(BackendSession session, boolean loadsRows) {
     long startNanos = System.nanoTime();
     List<Consumer<Object>> versionConsumers = new ArrayList<>();
@@ -127,7 +138,8 @@ final class CopyGroup {
         needed.addAll(copy == null ? List.of() : copy.getColumnIndexes());
         List<Integer> columnIndexes = needed.stream().sorted().toList();
         Batch rows = sessions.readTable(session, table, columnIndexes, byteLimit.getAsLong());
-        versionConsumers.add(version -> copies.put(table, new TableCopy(version, columnIndexes, rows)));
+        versionConsumers.add(
+            version -> copies.put(table, new TableCopy(version, columnIndexes, rows)));
       } else {
         versionConsumers.add(
             version -> {

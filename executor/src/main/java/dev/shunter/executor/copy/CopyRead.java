@@ -1,17 +1,17 @@
 package dev.shunter.executor.copy;
 
-import java.util.Map;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.concurrent.CancellationToken;
-import java.util.concurrent.CompletableFuture;
+import dev.shunter.core.plan.PlanNode.Scan;
+import dev.shunter.core.vector.Batch;
+import dev.shunter.core.vector.BatchSink;
 import dev.shunter.executor.runtime.Scope;
 import java.util.List;
-import dev.shunter.core.vector.Batch;
-import java.util.concurrent.atomic.LongAdder;
-import dev.shunter.core.vector.BatchSink;
+import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
-import dev.shunter.core.plan.PlanNode.Scan;
 
 /**
  * Decides once, for all fragments of one run in one backend, between copies and statements. It does
@@ -29,7 +29,12 @@ public final class CopyRead {
   private boolean isDecided;
   private volatile @Nullable Map<Table, TableCopy> copies;
 
-  CopyRead(CopyGroup group, List<LocalFragment> fragments, List<Scan> scans, long startNanos, LongAdder readCount) {
+  CopyRead(
+      CopyGroup group,
+      List<LocalFragment> fragments,
+      List<Scan> scans,
+      long startNanos,
+      LongAdder readCount) {
     this.group = group;
     this.fragments = fragments;
     this.scans = scans;
@@ -53,19 +58,22 @@ public final class CopyRead {
         group.requestLoad(scans);
       }
     }
-    }
+  }
 
   public boolean hasCopies() {
     return copies != null;
   }
 
   /** Evaluates a fragment, if {@link #hasCopies}. */
-  public void produceRows(LocalFragment fragment, List<List<Batch>> sentTables, Scope scope, BatchSink sink) {
+  public void produceRows(
+      LocalFragment fragment, List<List<Batch>> sentTables, Scope scope, BatchSink sink) {
     Map<Table, TableCopy> acquired = Objects.requireNonNull(copies);
-    fragment.produceRows(table -> Objects.requireNonNull(acquired.get(table)), sentTables, scope, sink);
+    fragment.produceRows(
+        table -> Objects.requireNonNull(acquired.get(table)), sentTables, scope, sink);
   }
 
-  private @Nullable Map<Table, TableCopy> findOrValidateCopies(long remoteNanos, CancellationToken cancellation) {
+  private @Nullable Map<Table, TableCopy> findOrValidateCopies(
+      long remoteNanos, CancellationToken cancellation) {
     Map<Table, TableCopy> proven = group.findProvenCopies(scans, startNanos);
     if (proven != null
         || !group.hasCandidates(scans)

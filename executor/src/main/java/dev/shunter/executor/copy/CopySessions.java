@@ -1,34 +1,34 @@
 package dev.shunter.executor.copy;
 
-import dev.shunter.core.function.EvaluationContext;
-import dev.shunter.executor.queue.SlotLender;
 import dev.shunter.core.catalog.Table;
-import java.util.concurrent.atomic.AtomicLong;
-import dev.shunter.core.error.SqlState;
-import dev.shunter.executor.queue.Slot;
-import dev.shunter.core.vector.Batch;
-import dev.shunter.core.connector.UnloadedDuration;
-import dev.shunter.core.expression.Column;
-import dev.shunter.executor.queue.SiteQueue;
-import dev.shunter.core.connector.SessionOptions;
+import dev.shunter.core.catalog.TableColumn;
 import dev.shunter.core.connector.BackendSession;
+import dev.shunter.core.connector.Connector;
+import dev.shunter.core.connector.FragmentArguments;
+import dev.shunter.core.connector.SessionOptions;
+import dev.shunter.core.connector.UnloadedDuration;
+import dev.shunter.core.error.SqlException;
+import dev.shunter.core.error.SqlState;
+import dev.shunter.core.expression.Column;
+import dev.shunter.core.function.EvaluationContext;
+import dev.shunter.core.plan.PlanNode.Scan;
+import dev.shunter.core.vector.Batch;
+import dev.shunter.executor.batch.Batches;
+import dev.shunter.executor.queue.SiteQueue;
+import dev.shunter.executor.queue.Slot;
+import dev.shunter.executor.queue.SlotLender;
+import dev.shunter.executor.queue.SlotRequest;
+import java.time.Duration;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import dev.shunter.core.connector.FragmentArguments;
-import org.slf4j.Logger;
-import java.util.ArrayList;
-import dev.shunter.executor.queue.SlotRequest;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
-import java.util.List;
-import dev.shunter.core.error.SqlException;
-import dev.shunter.core.connector.Connector;
-import java.util.Objects;
-import java.time.ZoneOffset;
-import dev.shunter.executor.batch.Batches;
-import dev.shunter.core.catalog.TableColumn;
-import java.time.Duration;
+import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import dev.shunter.core.plan.PlanNode.Scan;
 
 /** Runs the statements that load and validate copies, which belong to no query. Thread-safe. */
 final class CopySessions {
@@ -36,7 +36,8 @@ final class CopySessions {
   private static final Duration TIMEOUT = Duration.ofSeconds(2);
   private static final SlotRequest SLOT_REQUEST = new SlotRequest("", 0, false, false);
   private static final FragmentArguments NO_ARGUMENTS =
-      new FragmentArguments(new EvaluationContext(List.of(), ZoneOffset.UTC, 0, null), List.of(), 1);
+      new FragmentArguments(
+          new EvaluationContext(List.of(), ZoneOffset.UTC, 0, null), List.of(), 1);
 
   private final Connector connector;
   private final SiteQueue queue;
@@ -52,21 +53,24 @@ final class CopySessions {
   }
 
   /**
-   * Runs {@code action} in a slot and a session. A failure concerns no query, since each can run its
-   * own statements.
+   * Runs {@code action} in a slot and a session. A failure concerns no query, since each can run
+   * its own statements.
    *
    * @param duration receives the duration of a successful action
    * @return the cost in nanoseconds, without queueing unless the action failed
    */
-  long runSession(boolean isMultiStatement, UnloadedDuration duration, Consumer<BackendSession> action) {
+  long runSession(
+      boolean isMultiStatement, UnloadedDuration duration, Consumer<BackendSession> action) {
     Slot slot = Objects.requireNonNull(queue.acquire(SLOT_REQUEST, new CompletableFuture<>()));
     long startNanos = System.nanoTime();
     SessionOptions options =
-        new SessionOptions(isMultiStatement, 1, startNanos + TIMEOUT.toNanos(),
-            new SlotLender(queue, slot));
+        new SessionOptions(
+            isMultiStatement, 1, startNanos + TIMEOUT.toNanos(), new SlotLender(queue, slot));
     CompletableFuture<Boolean> completion = new CompletableFuture<>();
     try (BackendSession session = connector.openSession(options)) {
-      completion.completeOnTimeout(false, TIMEOUT.toNanos(), TimeUnit.NANOSECONDS).thenRun(session::cancel);
+      completion
+          .completeOnTimeout(false, TIMEOUT.toNanos(), TimeUnit.NANOSECONDS)
+          .thenRun(session::cancel);
       queue.startStatement(slot, session::cancel);
       try {
         action.accept(session);
@@ -85,7 +89,8 @@ final class CopySessions {
   }
 
   /** Reads all rows, or throws 54000 if they are too many or exceed {@code byteLimit}. */
-  Batch readTable(BackendSession session, Table table, List<Integer> columnIndexes, long byteLimit) {
+  Batch readTable(
+      BackendSession session, Table table, List<Integer> columnIndexes, long byteLimit) {
     List<Column> columns = new ArrayList<>();
     for (int index : columnIndexes) {
       TableColumn column = table.columns().get(index);
@@ -100,7 +105,8 @@ final class CopySessions {
         batch -> {
           if (rowCount.addAndGet(batch.rowCount()) > BackendSession.MAXIMUM_VERSIONED_ROW_COUNT
               || byteCount.addAndGet(TableCopy.estimateByteCount(batch)) > byteLimit) {
-            throw new SqlException(SqlState.PROGRAM_LIMIT_EXCEEDED, "table " + table + " is too large for a copy");
+            throw new SqlException(
+                SqlState.PROGRAM_LIMIT_EXCEEDED, "table " + table + " is too large for a copy");
           }
           batches.add(batch);
         });

@@ -1,29 +1,29 @@
 package dev.shunter.executor.copy;
 
 import dev.shunter.core.catalog.Table;
-import dev.shunter.core.function.EvaluationContext;
-import dev.shunter.core.plan.PlanNode;
-import dev.shunter.core.vector.Batch;
-import dev.shunter.executor.merge.KeyTest;
 import dev.shunter.core.connector.UnloadedDuration;
 import dev.shunter.core.expression.Column;
-import dev.shunter.core.type.Types;
-import dev.shunter.executor.compiler.PlanCompiler;
-import dev.shunter.core.vector.BatchSink;
 import dev.shunter.core.expression.Expression;
-import java.util.ArrayList;
+import dev.shunter.core.expression.Expressions;
+import dev.shunter.core.function.EvaluationContext;
+import dev.shunter.core.plan.PlanNode;
+import dev.shunter.core.plan.PlanNode.Filter;
+import dev.shunter.core.plan.PlanNode.Remote;
+import dev.shunter.core.plan.PlanNode.Scan;
+import dev.shunter.core.plan.PlanNode.SentTable;
+import dev.shunter.core.plan.Plans;
+import dev.shunter.core.type.Types;
+import dev.shunter.core.vector.Batch;
+import dev.shunter.core.vector.BatchSink;
+import dev.shunter.executor.batch.Batches;
+import dev.shunter.executor.compiler.PlanCompiler;
+import dev.shunter.executor.compiler.PlanCompiler.Compilation;
+import dev.shunter.executor.merge.KeyTest;
 import dev.shunter.executor.runtime.Scope;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
-import dev.shunter.core.plan.PlanNode.SentTable;
-import dev.shunter.core.plan.PlanNode.Remote;
-import dev.shunter.core.expression.Expressions;
-import dev.shunter.executor.batch.Batches;
-import dev.shunter.executor.compiler.PlanCompiler.Compilation;
-import dev.shunter.core.plan.Plans;
 import org.jspecify.annotations.Nullable;
-import dev.shunter.core.plan.PlanNode.Filter;
-import dev.shunter.core.plan.PlanNode.Scan;
 
 /** A fragment as Shunter evaluates it on copies of its tables. Thread-safe. */
 public final class LocalFragment {
@@ -65,21 +65,32 @@ public final class LocalFragment {
     return scans;
   }
 
-  void produceRows(Function<Table, TableCopy> copies, List<List<Batch>> sentTables, Scope scope, BatchSink sink) {
+  void produceRows(
+      Function<Table, TableCopy> copies,
+      List<List<Batch>> sentTables,
+      Scope scope,
+      BatchSink sink) {
     LocalPlan plan = getLocalPlan();
     Compilation compilation = plan.compilation;
-    compilation.root().runOver(
+    compilation
+        .root()
+        .runOver(
             index -> {
               Leaf leaf = plan.leaves.get(compilation.fragments().get(index).remote().fragmentId());
               return leaf.node instanceof Scan scan
                   ? readRows(copies.apply(scan.table()), scan, leaf.tests, scope.context())
                   : sentTables.get(((SentTable) leaf.node).tableIndex());
             },
-            scope, compilation.nodeCount(), sink);
+            scope,
+            compilation.nodeCount(),
+            sink);
   }
 
-  /** Returns at least the rows that satisfy {@code tests}, which the plan's filter evaluates again. */
-  private static List<Batch> readRows(TableCopy copy, Scan scan, List<IndexedTest> tests, EvaluationContext context) {
+  /**
+   * Returns at least the rows that satisfy {@code tests}, which the plan's filter evaluates again.
+   */
+  private static List<Batch> readRows(
+      TableCopy copy, Scan scan, List<IndexedTest> tests, EvaluationContext context) {
     Batch allRows = copy.selectColumns(scan.columnIndexes());
     Batch rows = allRows;
     for (IndexedTest indexed : tests) {
@@ -92,7 +103,9 @@ public final class LocalFragment {
     }
     List<Batch> batches = new ArrayList<>(1);
     for (int start = 0; start < rows.rowCount(); start += Batch.TARGET_ROW_COUNT) {
-      batches.add(Batches.sliceRows(rows, start, Math.min(rows.rowCount(), start + Batch.TARGET_ROW_COUNT)));
+      batches.add(
+          Batches.sliceRows(
+              rows, start, Math.min(rows.rowCount(), start + Batch.TARGET_ROW_COUNT)));
     }
     return batches;
   }
@@ -101,7 +114,8 @@ public final class LocalFragment {
     LocalPlan plan = localPlan;
     if (plan == null) {
       List<Leaf> leaves = new ArrayList<>();
-      plan = new LocalPlan(PlanCompiler.compilePlan(replaceLeaves(remote.fragment(), leaves)), leaves);
+      plan =
+          new LocalPlan(PlanCompiler.compilePlan(replaceLeaves(remote.fragment(), leaves)), leaves);
       localPlan = plan;
     }
     return plan;
@@ -119,7 +133,8 @@ public final class LocalFragment {
 
   private Remote addLeaf(Leaf leaf, List<Leaf> leaves) {
     leaves.add(leaf);
-    return new Remote(leaves.size() - 1, remote.backend(), leaf.node, remote.prepared(), List.of(), List.of());
+    return new Remote(
+        leaves.size() - 1, remote.backend(), leaf.node, remote.prepared(), List.of(), List.of());
   }
 
   private static List<IndexedTest> findIndexedTests(Scan scan, Expression predicate) {

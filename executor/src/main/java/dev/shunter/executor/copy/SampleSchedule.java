@@ -1,7 +1,10 @@
 package dev.shunter.executor.copy;
 
 import java.util.concurrent.atomic.AtomicLong;
-/** Selects the few occasions on which an avoided operation runs anyway, to measure it. Thread-safe. */
+
+/**
+ * Selects the few occasions on which an avoided operation runs anyway, to measure it. Thread-safe.
+ */
 final class SampleSchedule {
   private static final int LONGEST_INTERVAL = 1024;
 

@@ -2,7 +2,10 @@ package dev.shunter.executor.copy;
 
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
-/** Runs one round of an action at a time, on its own thread, for all who request one. Thread-safe. */
+
+/**
+ * Runs one round of an action at a time, on its own thread, for all who request one. Thread-safe.
+ */
 final class SharedRounds {
   private final Runnable action;
   private long currentStartNanos;
@@ -13,7 +16,9 @@ final class SharedRounds {
     this.action = action;
   }
 
-  /** Returns the end of a round that starts after {@code earliestNanos}. The caller may complete it. */
+  /**
+   * Returns the end of a round that starts after {@code earliestNanos}. The caller may complete it.
+   */
   synchronized CompletableFuture<Boolean> requestRound(long earliestNanos) {
     if (currentRound == null) {
       return startRound(new CompletableFuture<>()).copy();

@@ -1,23 +1,23 @@
 package dev.shunter.executor.copy;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.shunter.core.catalog.Table;
-import java.util.function.Predicate;
-import java.util.HashSet;
+import dev.shunter.core.connector.Connector;
+import dev.shunter.core.plan.PlanNode.Scan;
 import dev.shunter.executor.queue.SiteQueue;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.LongAdder;
-import com.github.benmanes.caffeine.cache.Caffeine;
-import java.util.ArrayList;
-import java.util.List;
-import dev.shunter.core.connector.Connector;
-import com.github.benmanes.caffeine.cache.Cache;
-import java.time.Duration;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
-import dev.shunter.core.plan.PlanNode.Scan;
 
 /**
- * This node's copies of one backend's small tables. An execution reads copies only if the backend has
- * confirmed their versions, in one snapshot, after the execution began. Thread-safe; see
+ * This node's copies of one backend's small tables. An execution reads copies only if the backend
+ * has confirmed their versions, in one snapshot, after the execution began. Thread-safe; see
  * journal/table-copies.md.
  */
 public final class TableCopies {
@@ -29,8 +29,13 @@ public final class TableCopies {
   private final Connector connector;
   private final CopySessions sessions;
   private final Cache<Table, TableCopy> copies =
-      Caffeine.newBuilder().executor(Runnable::run).expireAfterAccess(IDLE_TIMEOUT).maximumWeight(0)
-          .<Table, TableCopy>weigher((_, copy) -> Math.clamp(TableCopy.estimateByteCount(copy.getRows()), 1, Integer.MAX_VALUE))
+      Caffeine.newBuilder()
+          .executor(Runnable::run)
+          .expireAfterAccess(IDLE_TIMEOUT)
+          .maximumWeight(0)
+          .<Table, TableCopy>weigher(
+              (_, copy) ->
+                  Math.clamp(TableCopy.estimateByteCount(copy.getRows()), 1, Integer.MAX_VALUE))
           .build();
   private final Cache<Set<Table>, CopyGroup> groups =
       Caffeine.newBuilder().executor(Runnable::run).maximumSize(MAXIMUM_GROUP_COUNT).build();
@@ -68,7 +73,8 @@ public final class TableCopies {
    *
    * @param startNanos a {@link System#nanoTime} that is not before the start of the query
    */
-  public @Nullable CopyRead createRead(List<LocalFragment> fragments, Predicate<Table> copyFilter, long startNanos) {
+  public @Nullable CopyRead createRead(
+      List<LocalFragment> fragments, Predicate<Table> copyFilter, long startNanos) {
     if (byteLimit == 0 || !sessions.canBeAwaited()) {
       return null;
     }
@@ -77,7 +83,8 @@ public final class TableCopies {
     for (LocalFragment fragment : fragments) {
       for (Scan scan : fragment.getScans()) {
         scans.add(scan);
-        if (tables.add(scan.table()) && !(connector.hasTableVersions(scan.table()) && copyFilter.test(scan.table()))) {
+        if (tables.add(scan.table())
+            && !(connector.hasTableVersions(scan.table()) && copyFilter.test(scan.table()))) {
           return null;
         }
       }
@@ -85,7 +92,11 @@ public final class TableCopies {
     return tables.isEmpty()
         ? null
         : new CopyRead(
-            groups.get(tables, _ -> new CopyGroup(List.copyOf(tables), copies, sessions, () -> byteLimit)),
-            fragments, scans, startNanos, readCount);
+            groups.get(
+                tables, _ -> new CopyGroup(List.copyOf(tables), copies, sessions, () -> byteLimit)),
+            fragments,
+            scans,
+            startNanos,
+            readCount);
   }
 }

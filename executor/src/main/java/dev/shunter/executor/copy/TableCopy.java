@@ -1,14 +1,14 @@
 package dev.shunter.executor.copy;
 
-import java.util.Map;
-import java.util.BitSet;
-import java.util.List;
-import dev.shunter.executor.batch.Batches;
-import java.util.concurrent.ConcurrentHashMap;
 import dev.shunter.core.vector.Batch;
 import dev.shunter.core.vector.LongVector;
-import java.util.Arrays;
+import dev.shunter.executor.batch.Batches;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 
 /** All rows of some columns of a table, in one version. Thread-safe. */
 final class TableCopy {
@@ -31,7 +31,9 @@ final class TableCopy {
     this.rows = rows;
   }
 
-  /** Estimates the size of {@code batch} in a copy, with an index on each column that can get one. */
+  /**
+   * Estimates the size of {@code batch} in a copy, with an index on each column that can get one.
+   */
   static long estimateByteCount(Batch batch) {
     long indexCount = batch.columns().stream().filter(LongVector.class::isInstance).count();
     return batch.estimateByteCount() + indexCount * batch.rowCount() * INDEX_BYTE_COUNT_PER_ROW;

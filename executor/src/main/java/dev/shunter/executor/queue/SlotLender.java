@@ -2,6 +2,7 @@ package dev.shunter.executor.queue;
 
 import dev.shunter.core.connector.SpareConnections;
 import java.util.function.IntConsumer;
+
 /** Lends a site's spare slots to the session that has {@code slot}. */
 public record SlotLender(SiteQueue queue, Slot slot) implements SpareConnections {
   @Override

@@ -1,6 +1,5 @@
 package dev.shunter.executor.runtime;
 
-import java.util.function.IntFunction;
 import dev.shunter.core.concurrent.WorkMeter;
 import dev.shunter.core.expression.Column;
 import dev.shunter.core.vector.Batch;
@@ -8,6 +7,7 @@ import dev.shunter.core.vector.BatchSink;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.IntFunction;
 
 /**
  * An operator in its position in a plan. Running it counts its rows, drops empty batches, and
@@ -47,8 +47,11 @@ public record CompiledNode(
     return output;
   }
 
-  /** Runs a separately compiled plan whose fragments yield {@code sourceRows}, by fragment index. */
-  public void runOver(IntFunction<List<Batch>> sourceRows, Scope scope, int nodeCount, BatchSink sink) {
+  /**
+   * Runs a separately compiled plan whose fragments yield {@code sourceRows}, by fragment index.
+   */
+  public void runOver(
+      IntFunction<List<Batch>> sourceRows, Scope scope, int nodeCount, BatchSink sink) {
     RunContext nestedRun = scope.run().createNestedRun(sourceRows, nodeCount);
     run(new Scope(nestedRun, scope.context(), scope.stopFlag(), null), sink);
   }

@@ -1,8 +1,5 @@
 package dev.shunter.executor.runtime;
 
-import java.util.function.IntFunction;
-import dev.shunter.executor.runtime.FragmentRunner.FragmentInputs;
-import java.util.stream.LongStream;
 import dev.shunter.core.concurrent.CancellationToken;
 import dev.shunter.core.concurrent.WorkMeter;
 import dev.shunter.core.error.SqlException;
@@ -10,13 +7,17 @@ import dev.shunter.core.error.SqlState;
 import dev.shunter.core.vector.Batch;
 import dev.shunter.core.vector.BatchSink;
 import dev.shunter.executor.memory.QueryResources;
+import dev.shunter.executor.runtime.FragmentRunner.FragmentInputs;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntFunction;
+import java.util.stream.LongStream;
 
 /** The state that all operators of one run share. Thread-safe. */
 public final class RunContext {
   /** Makes every fragment a prerequisite of every other, so that none gets its own thread. */
-  private static final long[] SEQUENTIAL_MASKS = LongStream.generate(() -> -1).limit(Long.SIZE).toArray();
+  private static final long[] SEQUENTIAL_MASKS =
+      LongStream.generate(() -> -1).limit(Long.SIZE).toArray();
 
   private final WorkAccount account;
   private final FragmentRunner fragmentRunner;
@@ -116,7 +117,8 @@ public final class RunContext {
           }
 
           @Override
-          public boolean runOnCopies(int fragmentIndex, FragmentInputs inputs, Scope scope, BatchSink sink) {
+          public boolean runOnCopies(
+              int fragmentIndex, FragmentInputs inputs, Scope scope, BatchSink sink) {
             return false;
           }
 

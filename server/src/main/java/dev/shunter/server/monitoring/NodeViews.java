@@ -30,9 +30,7 @@ public final class NodeViews {
       long transferredRows,
       double busyMs,
       double loadFactor,
-      long savedStatementCount,
-      long copyReadCount,
-      long copyBytes) {}
+      long savedStatementCount) {}
 
   /** A row of {@code shunter.nodes}; the model columns are null for a node that did not answer. */
   public record NodeRow(
@@ -131,8 +129,6 @@ public final class NodeViews {
         usage.transferredRows(),
         usage.busyMs(),
         usage.loadFactor(),
-        status.savedStatementCount(),
-        status.copyReadCount(),
-        status.copyByteCount());
+        status.savedStatementCount());
   }
 }

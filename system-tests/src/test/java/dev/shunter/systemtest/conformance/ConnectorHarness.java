@@ -1,6 +1,5 @@
 package dev.shunter.systemtest.conformance;
 
-import dev.shunter.executor.copy.TableCopies;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.shunter.core.catalog.Catalog;
@@ -30,6 +29,7 @@ import dev.shunter.executor.ExecutionRequest;
 import dev.shunter.executor.ExecutorOptions;
 import dev.shunter.executor.FragmentControl;
 import dev.shunter.executor.QueryExecutor;
+import dev.shunter.executor.copy.TableCopies;
 import dev.shunter.sandbox.support.Json;
 import dev.shunter.server.configuration.RecordBinder;
 import dev.shunter.sql.AnalysisContext;

@@ -128,7 +128,10 @@ final class Neo4jSnapshotTest extends Neo4jFixture {
     String query = "SELECT balance FROM account ORDER BY id + 1";
     String versionUpdate = " WITH 1 AS done MATCH (v:versions) SET v.account = v.account + 1";
     try (ConnectorHarness copying =
-        declareAccounts(isDeclared ? Map.of("version", Map.of("label", "versions", "property", "account")) : Map.of())) {
+        declareAccounts(
+            isDeclared
+                ? Map.of("version", Map.of("label", "versions", "property", "account"))
+                : Map.of())) {
       List<String> earlierRows = copying.readRowsFromCopies(query);
       runCypher(formatTransfer(1) + versionUpdate);
       List<String> expected = harness.readRows(query);
@@ -152,7 +155,8 @@ final class Neo4jSnapshotTest extends Neo4jFixture {
             .mapToObj(Integer::toString)
             .collect(Collectors.joining(","));
     BoundFragment balances =
-        harness.prepareQuery("SELECT balance FROM account WHERE " + keyExpression + " = ANY ('{" + keys + "}')");
+        harness.prepareQuery(
+            "SELECT balance FROM account WHERE " + keyExpression + " = ANY ('{" + keys + "}')");
     runBesideWriter(
         _ -> formatTransfer(1),
         () -> {
@@ -175,8 +179,7 @@ final class Neo4jSnapshotTest extends Neo4jFixture {
   @CsvSource({"false, false", "true, false", "false, true", "true, true"})
   void verifiesTheRowsOfAnAbortedStatement(boolean changesRow, boolean isCancelled) {
     BoundFragment scan = harness.prepareQuery("SELECT id FROM item");
-    String write =
-        changesRow ? "MATCH (i:item {id: %s}) SET i.id = -i.id" : "CREATE (:other)";
+    String write = changesRow ? "MATCH (i:item {id: %s}) SET i.id = -i.id" : "CREATE (:other)";
     try (BackendSession session = harness.openSession(false, 1)) {
       assertThatThrownBy(
               () ->
@@ -184,7 +187,7 @@ final class Neo4jSnapshotTest extends Neo4jFixture {
                       session,
                       1,
                       batch -> {
- runCypher(write.formatted(batch.getColumn(0).getValue(0)));
+                        runCypher(write.formatted(batch.getColumn(0).getValue(0)));
                         throw new IllegalStateException("enough rows");
                       }))
           .hasMessage("enough rows");

@@ -1,24 +1,25 @@
 package dev.shunter.systemtest.conformance;
 
-import java.util.stream.Stream;
-import java.util.List;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.Test;
-import java.sql.SQLException;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.Map;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.api.BeforeEach;
-import java.util.concurrent.Future;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicBoolean;
-import dev.shunter.core.connector.SnapshotChangedException;
-import org.junit.jupiter.params.provider.ValueSource;
-import dev.shunter.core.connector.BackendSession;
-import org.junit.jupiter.api.BeforeAll;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.shunter.core.connector.BackendSession;
+import dev.shunter.core.connector.SnapshotChangedException;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Validated copies of PostgreSQL tables. */
 final class PostgresCopyTest {
@@ -85,7 +86,8 @@ final class PostgresCopyTest {
     try (ConnectorHarness harness = createHarness()) {
       harness.readRowsFromCopies(ALL_ROWS);
       server.executeStatement("ALTER TABLE item DROP CONSTRAINT item_pkey");
-      assertThatThrownBy(() -> harness.readRows(ALL_ROWS)).isInstanceOf(SnapshotChangedException.class);
+      assertThatThrownBy(() -> harness.readRows(ALL_ROWS))
+          .isInstanceOf(SnapshotChangedException.class);
     }
   }
 
@@ -112,7 +114,8 @@ final class PostgresCopyTest {
 
   @Test
   void givesConcurrentQueriesOneCurrentStateOfTwoTables() throws Exception {
-    String query = "SELECT sum(i.price + o.price)::int, max(i.price)::int FROM item i JOIN other o USING (id)";
+    String query =
+        "SELECT sum(i.price + o.price)::int, max(i.price)::int FROM item i JOIN other o USING (id)";
     AtomicInteger committedPrice = new AtomicInteger(1);
     AtomicBoolean isWriting = new AtomicBoolean(true);
     try (ConnectorHarness harness = createHarness();
@@ -126,7 +129,8 @@ final class PostgresCopyTest {
               assertThat(Integer.parseInt(row.substring(2))).isGreaterThanOrEqualTo(minimumPrice);
             }
           };
-      List<Future<?>> readers = List.of(threads.submit(reader), threads.submit(reader), threads.submit(reader));
+      List<Future<?>> readers =
+          List.of(threads.submit(reader), threads.submit(reader), threads.submit(reader));
       try {
         while (committedPrice.get() < 20) {
           harness.readRowsFromCopies(query);

@@ -1,7 +1,5 @@
 package dev.shunter.connector.mongodb;
 
-import dev.shunter.core.connector.SharedCheck;
-import dev.shunter.connector.mongodb.schema.CollectionHandle;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import com.mongodb.MongoException;
@@ -20,6 +18,7 @@ import dev.shunter.core.connector.InferredSchema;
 import dev.shunter.core.connector.PreparedFragment;
 import dev.shunter.core.connector.RelationFilter;
 import dev.shunter.core.connector.SessionOptions;
+import dev.shunter.core.connector.SharedCheck;
 import dev.shunter.core.plan.PlanNode;
 import java.util.Map;
 import java.util.Objects;

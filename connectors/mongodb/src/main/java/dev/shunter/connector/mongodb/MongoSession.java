@@ -1,8 +1,5 @@
 package dev.shunter.connector.mongodb;
 
-import dev.shunter.core.connector.SharedCheck;
-import dev.shunter.core.connector.BackendUnavailableException;
-import java.util.function.Function;
 import com.mongodb.MongoException;
 import com.mongodb.client.MongoClient;
 import com.mongodb.client.MongoDatabase;
@@ -16,12 +13,14 @@ import dev.shunter.connector.mongodb.schema.CollectionIndexes;
 import dev.shunter.connector.mongodb.schema.Field;
 import dev.shunter.connector.mongodb.schema.InferredFields;
 import dev.shunter.core.connector.BackendSession;
+import dev.shunter.core.connector.BackendUnavailableException;
 import dev.shunter.core.connector.FragmentArguments;
 import dev.shunter.core.connector.InferredSchema;
 import dev.shunter.core.connector.PreparedFragment;
 import dev.shunter.core.connector.PushdownRejectedException;
 import dev.shunter.core.connector.RowEstimates;
 import dev.shunter.core.connector.SessionOptions;
+import dev.shunter.core.connector.SharedCheck;
 import dev.shunter.core.connector.SnapshotChangedException;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.vector.BatchSink;
@@ -32,6 +31,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.bson.BsonDocument;
 import org.bson.BsonMaximumSizeExceededException;
 import org.bson.BsonTimestamp;
@@ -76,8 +76,9 @@ final class MongoSession implements BackendSession {
       MongoDatabase database,
       InferredSchema schema,
       Function<CollectionHandle, SharedCheck> indexChecks,
- boolean allowsTornReads, SessionOptions options) {
- this.indexChecks = indexChecks;
+      boolean allowsTornReads,
+      SessionOptions options) {
+    this.indexChecks = indexChecks;
     this.backend = backend;
     this.client = client;
     this.database = database;
@@ -132,7 +133,10 @@ final class MongoSession implements BackendSession {
     writeCounters.verifyUnchanged();
     SharedCheck.Reading reading = new SharedCheck.Reading(snapshotTime, System.nanoTime());
     for (CollectionHandle collection : keyedCollections) {
-      indexChecks.apply(collection).runUnlessCovered(reading, () -> checkTimeout(reading), () -> verifyUniqueIndex(collection));
+      indexChecks
+          .apply(collection)
+          .runUnlessCovered(
+              reading, () -> checkTimeout(reading), () -> verifyUniqueIndex(collection));
     }
   }
 
@@ -171,7 +175,8 @@ final class MongoSession implements BackendSession {
 
   /** A verification also follows a cancellation, so only a timeout ends its wait. */
   private void checkTimeout(SharedCheck.Reading reading) {
-    if (System.nanoTime() - reading.nanos() > TimeUnit.SECONDS.toNanos(WriteCounters.TIMEOUT_SECONDS)) {
+    if (System.nanoTime() - reading.nanos()
+        > TimeUnit.SECONDS.toNanos(WriteCounters.TIMEOUT_SECONDS)) {
       throw new BackendUnavailableException(backend, "listIndexes timed out", null);
     }
   }

@@ -1,10 +1,9 @@
 package dev.shunter.connector.neo4j;
 
-import dev.shunter.core.connector.UnloadedDuration;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.shunter.connector.neo4j.cypher.RowList;
-import java.util.Objects;
+import dev.shunter.core.connector.UnloadedDuration;
 
 /** The sizes and durations of fragments' earlier results. Holds no rows. Thread-safe. */
 final class FragmentHistory {
@@ -36,7 +35,9 @@ final class FragmentHistory {
   /** Returns a power of two, so that a retry usually has the parts of its retained results. */
   int choosePartCount(Neo4jFragment fragment) {
     UnloadedDuration duration = durations.getIfPresent(fragment.text());
-    return duration == null ? Integer.MAX_VALUE : Integer.highestOneBit((int) (duration.getNanos() / NANOS_PER_PART));
+    return duration == null
+        ? Integer.MAX_VALUE
+        : Integer.highestOneBit((int) (duration.getNanos() / NANOS_PER_PART));
   }
 
   void recordDuration(Neo4jFragment fragment, long durationNanos) {

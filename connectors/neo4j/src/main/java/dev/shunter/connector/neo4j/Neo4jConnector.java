@@ -1,6 +1,5 @@
 package dev.shunter.connector.neo4j;
 
-import dev.shunter.core.catalog.Table;
 import dev.shunter.connector.neo4j.cypher.CypherGenerator;
 import dev.shunter.connector.neo4j.schema.GraphTable;
 import dev.shunter.connector.neo4j.schema.SchemaReader;

@@ -1,23 +1,21 @@
 package dev.shunter.connector.neo4j;
 
-import dev.shunter.core.catalog.Table;
-import dev.shunter.connector.neo4j.schema.GraphTable;
-import java.util.Collections;
-import java.util.Objects;
-import dev.shunter.connector.neo4j.schema.TableDeclaration;
-import dev.shunter.core.connector.SharedCheck;
 import dev.shunter.connector.neo4j.SessionSnapshot.ReadKey;
 import dev.shunter.connector.neo4j.SnapshotProof.State;
 import dev.shunter.connector.neo4j.cypher.CypherGenerator;
 import dev.shunter.connector.neo4j.cypher.CypherStatement;
 import dev.shunter.connector.neo4j.cypher.RowList;
+import dev.shunter.connector.neo4j.schema.GraphTable;
+import dev.shunter.connector.neo4j.schema.TableDeclaration;
 import dev.shunter.connector.sql.UnsupportedPushdownException;
+import dev.shunter.core.catalog.Table;
 import dev.shunter.core.connector.BackendSession;
 import dev.shunter.core.connector.FragmentArguments;
 import dev.shunter.core.connector.PreparedFragment;
 import dev.shunter.core.connector.PushdownRejectedException;
 import dev.shunter.core.connector.RowEstimates;
 import dev.shunter.core.connector.SessionOptions;
+import dev.shunter.core.connector.SharedCheck;
 import dev.shunter.core.connector.SnapshotChangedException;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
@@ -28,6 +26,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -139,7 +138,9 @@ final class Neo4jSession implements BackendSession {
   public List<?> readTableVersions(List<Table> tables) {
     verifySnapshot();
     List<TableDeclaration> declarations =
-        tables.stream().map(table -> ((GraphTable) Objects.requireNonNull(table.handle())).declaration()).toList();
+        tables.stream()
+            .map(table -> ((GraphTable) Objects.requireNonNull(table.handle())).declaration())
+            .toList();
     if (declarations.stream().anyMatch(TableDeclaration::isVersioned)) {
       TableVersions declared = getVersions();
       if (snapshot.matchesState(new State(declared.getBookmark(), declared))) {
@@ -191,7 +192,11 @@ final class Neo4jSession implements BackendSession {
       Neo4jFragment fragment, FragmentArguments arguments, boolean prefersRowList) {
     try {
       return backend.getBookmarks().hasRecentCommit()
-          ? CypherGenerator.generateParts(fragment.plan(), arguments, prefersRowList, backend.getFragmentHistory().choosePartCount(fragment))
+          ? CypherGenerator.generateParts(
+              fragment.plan(),
+              arguments,
+              prefersRowList,
+              backend.getFragmentHistory().choosePartCount(fragment))
           : List.of(CypherGenerator.generateStatement(fragment.plan(), arguments, prefersRowList));
     } catch (UnsupportedPushdownException exception) {
       throw new PushdownRejectedException(

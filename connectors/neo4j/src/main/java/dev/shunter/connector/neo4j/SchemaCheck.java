@@ -1,17 +1,16 @@
 package dev.shunter.connector.neo4j;
 
-import dev.shunter.core.connector.SharedCheck;
 import dev.shunter.connector.neo4j.cypher.CypherStatement;
 import dev.shunter.connector.neo4j.schema.GraphIndex;
 import dev.shunter.connector.neo4j.schema.GraphValues;
 import dev.shunter.connector.neo4j.schema.UniqueKey;
 import dev.shunter.core.connector.PushdownRejectedException;
+import dev.shunter.core.connector.SharedCheck;
 import dev.shunter.core.connector.SnapshotChangedException;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import org.jspecify.annotations.Nullable;
 
 /** Verifies what statements assume about constraints and indexes, once per commit. Thread-safe. */
 final class SchemaCheck {
@@ -19,15 +18,18 @@ final class SchemaCheck {
   private final SharedCheck constraintCheck = new SharedCheck();
   private volatile Set<UniqueKey> uniqueKeys = Set.of();
 
-  void checkStatement(StatementRunner runner, CypherStatement statement, SharedCheck.Reading reading) {
+  void checkStatement(
+      StatementRunner runner, CypherStatement statement, SharedCheck.Reading reading) {
     if (!statement.uniqueKeys().isEmpty()) {
-      constraintCheck.runUnlessCovered(reading, runner::throwIfCancelled, () -> readConstraints(runner));
+      constraintCheck.runUnlessCovered(
+          reading, runner::throwIfCancelled, () -> readConstraints(runner));
       if (!uniqueKeys.containsAll(statement.uniqueKeys())) {
         throw new SnapshotChangedException(runner.getBackend().getName());
       }
     }
     for (GraphIndex index : statement.searchedIndexes()) {
-      indexChecks.computeIfAbsent(index, _ -> new SharedCheck())
+      indexChecks
+          .computeIfAbsent(index, _ -> new SharedCheck())
           .runUnlessCovered(reading, runner::throwIfCancelled, () -> checkIndex(runner, index));
     }
   }
@@ -56,6 +58,5 @@ final class SchemaCheck {
                 "property " + index.property() + " holds values of another type");
           }
         });
-    
   }
 }

@@ -1,6 +1,5 @@
 package dev.shunter.connector.postgresql;
 
-import dev.shunter.core.catalog.Table;
 import dev.shunter.connector.postgresql.wire.Login;
 import dev.shunter.connector.postgresql.wire.WireBackend;
 import dev.shunter.connector.postgresql.wire.WireConnector;

@@ -1,9 +1,9 @@
 package dev.shunter.connector.postgresql;
 
-import dev.shunter.core.catalog.Table;
-import dev.shunter.connector.postgresql.wire.WireSession;
 import dev.shunter.connector.postgresql.wire.ServerErrorException;
 import dev.shunter.connector.postgresql.wire.WireEngine;
+import dev.shunter.connector.postgresql.wire.WireSession;
+import dev.shunter.core.catalog.Table;
 import dev.shunter.core.connector.PushdownRejectedException;
 import dev.shunter.core.connector.SnapshotChangedException;
 import dev.shunter.core.error.SqlException;

@@ -1,27 +1,28 @@
 package dev.shunter.connector.postgresql;
 
-import dev.shunter.core.catalog.Table;
-import java.util.StringJoiner;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import dev.shunter.connector.postgresql.wire.WireSession;
-import dev.shunter.core.connector.BackendSession;
-import dev.shunter.core.type.TypeKind;
-import com.github.benmanes.caffeine.cache.Caffeine;
-import java.util.ArrayList;
 import dev.shunter.connector.postgresql.wire.WireStatement;
-import java.util.List;
+import dev.shunter.core.catalog.Table;
+import dev.shunter.core.connector.BackendSession;
 import dev.shunter.core.type.Type;
+import dev.shunter.core.type.TypeKind;
+import java.util.ArrayList;
 import java.util.Collections;
+import java.util.List;
+import java.util.StringJoiner;
 import org.jspecify.annotations.Nullable;
+
 /**
  * Reads versions of small tables with only the SELECT privilege. A version is a digest of the
  * position and the writing transaction of each visible row; see journal/table-copies.md.
  */
 final class TableVersions {
   /**
-   * A rewrite moves rows, a default can define a virtual column, and transaction ids can recur after
-   * a restore or a crash, which resets the statistics. The difference of two ages is the number of {@code xmin},
-   * without a conversion to text.
+   * A rewrite moves rows, a default can define a virtual column, and transaction ids can recur
+   * after a restore or a crash, which resets the statistics. The difference of two ages is the
+   * number of {@code xmin}, without a conversion to text.
    */
   private static final String VERSION =
       """
@@ -52,7 +53,9 @@ final class TableVersions {
   List<?> readVersions(WireSession session, List<Table> tables) {
     VersionQuery query = queries.get(tables);
     List<@Nullable Object> versions = new ArrayList<>();
-    session.runStatement(query.statement, query.options,
+    session.runStatement(
+        query.statement,
+        query.options,
         batch -> batch.columns().forEach(column -> versions.add(column.getValue(0))));
     return versions;
   }
@@ -62,9 +65,16 @@ final class TableVersions {
     StringJoiner text = new StringJoiner(", ", "SELECT ", "");
     for (PostgresTable handle : handles) {
       String name = handle.definition().sqlName();
-      text.add(VERSION.formatted(name, PostgresValues.quoteString(name), BackendSession.MAXIMUM_VERSIONED_ROW_COUNT + 1));
+      text.add(
+          VERSION.formatted(
+              name,
+              PostgresValues.quoteString(name),
+              BackendSession.MAXIMUM_VERSIONED_ROW_COUNT + 1));
     }
-    return new VersionQuery(WireStatement.createPrepared(text.toString(), Collections.nCopies(tables.size(), Type.TEXT).toArray(Type[]::new)),
-        new WireSession.RunOptions(false, null, new DefinitionCheck(tables.getFirst().backend(), handles)));
+    return new VersionQuery(
+        WireStatement.createPrepared(
+            text.toString(), Collections.nCopies(tables.size(), Type.TEXT).toArray(Type[]::new)),
+        new WireSession.RunOptions(
+            false, null, new DefinitionCheck(tables.getFirst().backend(), handles)));
   }
 }

@@ -1,9 +1,8 @@
 package dev.shunter.server.query.execution;
 
 import dev.shunter.core.catalog.Table;
-import dev.shunter.model.TableStatistics;
-import dev.shunter.core.connector.BackendSession;
 import dev.shunter.core.concurrent.CancellationToken;
+import dev.shunter.core.connector.BackendSession;
 import dev.shunter.core.connector.PushdownRejectedException;
 import dev.shunter.core.connector.RetainedSnapshot;
 import dev.shunter.core.connector.SnapshotChangedException;
@@ -18,6 +17,7 @@ import dev.shunter.executor.ExecutionStatistics;
 import dev.shunter.executor.FragmentControl;
 import dev.shunter.executor.FragmentStatistics;
 import dev.shunter.model.RowSample;
+import dev.shunter.model.TableStatistics;
 import dev.shunter.planner.PlanningSubject;
 import dev.shunter.planner.Policy;
 import dev.shunter.planner.search.PhysicalPlan;
@@ -62,7 +62,7 @@ public final class Attempt {
   public record Limits(
       long deadlineNanos, CancellationToken cancellation, long rowCap, Kind kind, String user) {}
 
-  private record RunningPlan(PhysicalPlan plan, Execution execution) {}
+  public record RunningPlan(PhysicalPlan plan, Execution execution) {}
 
   private final PlanRunner runner;
   private final PlanningSubject subject;
@@ -93,6 +93,11 @@ public final class Attempt {
     this.limits = limits;
     trace = new RunTrace(plan);
     measured = new MeasuredRows(subject, 0);
+  }
+
+  /** Returns the plan that runs or last ran, or null before the first. Callable from any thread. */
+  public @Nullable RunningPlan getRunningPlan() {
+    return running;
   }
 
   public RunTrace getTrace() {
@@ -214,10 +219,9 @@ public final class Attempt {
     return rows;
   }
 
-  /** Probes and fixed policies measure the backends, so they read no copies. */
+  /** Fixed policies measure the backends, so they read no copies. */
   private boolean allowsCopy(Table table) {
-    return limits.kind() != Kind.PROBE
-        && (policy.kind() == Policy.Kind.LEARNED || policy.kind() == Policy.Kind.RANDOM)
+    return (policy.kind() == Policy.Kind.LEARNED || policy.kind() == Policy.Kind.RANDOM)
         && subject.valuation().findStatistics(table) instanceof TableStatistics statistics
         && statistics.rowCount() <= BackendSession.MAXIMUM_VERSIONED_ROW_COUNT;
   }

@@ -1,9 +1,8 @@
 package dev.shunter.server.query.execution;
 
-import dev.shunter.core.catalog.Table;
-import java.util.function.Predicate;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import dev.shunter.core.catalog.Table;
 import dev.shunter.core.connector.BackendUnavailableException;
 import dev.shunter.core.connector.RetainedSnapshot;
 import dev.shunter.core.function.EvaluationContext;
@@ -16,6 +15,7 @@ import dev.shunter.executor.compiler.PlanProperties;
 import dev.shunter.planner.search.PhysicalPlan;
 import dev.shunter.server.query.BackendDirectory;
 import java.util.Map;
+import java.util.function.Predicate;
 
 /** Connects physical plans to the executor, and compiles each plan once. Thread-safe. */
 public final class PlanRunner {

@@ -1,6 +1,5 @@
 package dev.shunter.connector.neo4j.cypher;
 
-import dev.shunter.connector.neo4j.schema.Source;
 import static dev.shunter.connector.sql.UnsupportedPushdownException.requireSupport;
 import static java.util.Objects.requireNonNull;
 
@@ -9,6 +8,7 @@ import dev.shunter.connector.neo4j.cypher.Term.Origin;
 import dev.shunter.connector.neo4j.schema.CypherNames;
 import dev.shunter.connector.neo4j.schema.GraphTable;
 import dev.shunter.connector.neo4j.schema.GraphTable.StoredColumn;
+import dev.shunter.connector.neo4j.schema.Source;
 import dev.shunter.connector.neo4j.schema.TableDeclaration;
 import dev.shunter.connector.sql.UnsupportedPushdownException;
 import dev.shunter.core.catalog.TableColumn;
@@ -63,13 +63,19 @@ public final class CypherGenerator {
   public static List<CypherStatement> generateParts(
       PlanNode fragment, FragmentArguments arguments, boolean prefersRowList, int scanPartCount) {
     CypherStatement statement = generateStatement(fragment, arguments, prefersRowList);
-    return scanPartCount > 1 && isRowWise(fragment) && statement.searchedIndexes().isEmpty() && statement.divisibleParameter() == null
+    return scanPartCount > 1
+            && isRowWise(fragment)
+            && statement.searchedIndexes().isEmpty()
+            && statement.divisibleParameter() == null
         ? translateFragment(fragment, arguments, prefersRowList, true).splitByNodes(scanPartCount)
         : statement.splitByKeys();
   }
 
   private static CypherStatement translateFragment(
-      PlanNode fragment, @Nullable FragmentArguments arguments, boolean prefersRowList, boolean isPartitioned) {
+      PlanNode fragment,
+      @Nullable FragmentArguments arguments,
+      boolean prefersRowList,
+      boolean isPartitioned) {
     StatementContext context = new StatementContext(arguments);
     Block block = new CypherGenerator(context, isPartitioned).translateNode(fragment);
     List<String> items = new ArrayList<>();
@@ -134,7 +140,9 @@ public final class CypherGenerator {
     if (needsPartPredicate) {
       needsPartPredicate = false;
       // Neo4j applies a predicate on the start node before it reads that node's relationships.
-      block.addPredicate(CypherStatement.formatPartPredicate(variables.get(declaration.isNode(Source.ENTITY) ? 0 : 1)));
+      block.addPredicate(
+          CypherStatement.formatPartPredicate(
+              variables.get(declaration.isNode(Source.ENTITY) ? 0 : 1)));
     }
     if (table.uniqueKey() != null) {
       context.addUniqueKey(table.uniqueKey());

@@ -1,6 +1,5 @@
 package dev.shunter.connector.neo4j.cypher;
 
-import java.util.stream.LongStream;
 import dev.shunter.connector.neo4j.schema.GraphIndex;
 import dev.shunter.connector.neo4j.schema.GraphTable.StoredColumn;
 import dev.shunter.connector.neo4j.schema.GraphValues;
@@ -15,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -59,7 +59,9 @@ public record CypherStatement(
     int partSize = Math.ceilDiv(keys.size(), partCount);
     List<CypherStatement> parts = new ArrayList<>();
     for (int start = 0; start < keys.size(); start += partSize) {
-      parts.add(createPart(divisibleParameter, keys.subList(start, Math.min(keys.size(), start + partSize))));
+      parts.add(
+          createPart(
+              divisibleParameter, keys.subList(start, Math.min(keys.size(), start + partSize))));
     }
     return parts;
   }
@@ -71,13 +73,24 @@ public record CypherStatement(
   /** Returns the parts of a statement that has the predicate of {@link #formatPartPredicate}. */
   List<CypherStatement> splitByNodes(int desiredCount) {
     long partCount = Math.min(desiredCount, MAXIMUM_PART_COUNT);
-    return LongStream.range(0, partCount).mapToObj(index -> createPart(PART_PARAMETER, List.of(partCount, index))).toList();
+    return LongStream.range(0, partCount)
+        .mapToObj(index -> createPart(PART_PARAMETER, List.of(partCount, index)))
+        .toList();
   }
 
   private CypherStatement createPart(String parameterName, List<?> value) {
     Map<String, @Nullable Object> values = new HashMap<>(parameters);
     values.put(parameterName, value);
-    return new CypherStatement(text, streamText, values, outputs, searchedIndexes, uniqueKeys, tables, sequenceBounds, null);
+    return new CypherStatement(
+        text,
+        streamText,
+        values,
+        outputs,
+        searchedIndexes,
+        uniqueKeys,
+        tables,
+        sequenceBounds,
+        null);
   }
 
   public long estimateByteCount() {

@@ -1,8 +1,8 @@
 package dev.shunter.connector.postgresql.wire;
 
-import dev.shunter.core.catalog.Table;
 import dev.shunter.connector.sql.SqlText;
 import dev.shunter.connector.sql.network.Endpoint;
+import dev.shunter.core.catalog.Table;
 import dev.shunter.core.connector.BackendSession;
 import dev.shunter.core.connector.FragmentArguments;
 import dev.shunter.core.connector.PreparedFragment;

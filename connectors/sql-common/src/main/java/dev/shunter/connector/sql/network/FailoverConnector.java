@@ -210,7 +210,9 @@ public final class FailoverConnector implements Connector {
 
     @Override
     public List<?> readTableVersions(List<Table> tables) {
-      return session.readTableVersions(tables).stream().map(version -> List.of(host.endpoint(), version)).toList();
+      return session.readTableVersions(tables).stream()
+          .map(version -> List.of(host.endpoint(), version))
+          .toList();
     }
 
     @Override

@@ -12,4 +12,12 @@ public interface SpareConnections {
    * desiredCount}. Never waits for one.
    */
   void borrowConnections(int desiredCount, IntConsumer action);
+
+  /**
+   * As {@link #borrowConnections}, but ahead of waiting statements. For short work that would have
+   * to be repeated if it ran serially.
+   */
+  default void borrowWithPriority(int desiredCount, IntConsumer action) {
+    borrowConnections(desiredCount, action);
+  }
 }

@@ -175,6 +175,13 @@ public final class SiteQueue {
     return addedCount;
   }
 
+  /** As {@link #widenSlot}, but also while requests wait. A quarter of the slots is never taken. */
+  synchronized int widenSlotWithPriority(Slot slot, int desiredCount) {
+    int addedCount = Math.clamp((long) getLongCapacity() - activeCount, 0, desiredCount);
+    addWidth(slot, addedCount);
+    return addedCount;
+  }
+
   /** Returns slots that {@link #widenSlot} added. */
   public synchronized void narrowSlot(Slot slot, int count) {
     addWidth(slot, -Math.min(count, slot.width));

@@ -7,7 +7,15 @@ import java.util.function.IntConsumer;
 public record SlotLender(SiteQueue queue, Slot slot) implements SpareConnections {
   @Override
   public void borrowConnections(int desiredCount, IntConsumer action) {
-    int count = queue.widenSlot(slot, desiredCount);
+    lendSlots(queue.widenSlot(slot, desiredCount), action);
+  }
+
+  @Override
+  public void borrowWithPriority(int desiredCount, IntConsumer action) {
+    lendSlots(queue.widenSlotWithPriority(slot, desiredCount), action);
+  }
+
+  private void lendSlots(int count, IntConsumer action) {
     try {
       action.accept(count);
     } finally {

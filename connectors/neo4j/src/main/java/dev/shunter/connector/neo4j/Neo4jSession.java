@@ -217,6 +217,7 @@ final class Neo4jSession implements BackendSession {
         reads,
         reads.size(),
         1,
+        RepeatBudget.isShort(history.estimateDurationNanos(fragment)),
         read -> read.runStatement(runner, bookmark, startVersions, rowConsumer));
     // No other fragment depends on the state of a session's only one, so any state will do.
     if (!options.isMultiStatement() && reads.stream().noneMatch(StatementRead::isDelivered)) {

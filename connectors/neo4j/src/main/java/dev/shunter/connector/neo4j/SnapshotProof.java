@@ -2,6 +2,7 @@ package dev.shunter.connector.neo4j;
 
 import dev.shunter.core.concurrent.ParallelTasks;
 import dev.shunter.core.connector.SessionOptions;
+import dev.shunter.core.connector.SpareConnections;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -78,21 +79,25 @@ final class SnapshotProof {
    * all.
    */
   void runConcurrently(
-      List<StatementRead> reads, int desiredCount, int ownCount, Consumer<StatementRead> action) {
+      List<StatementRead> reads,
+      int desiredCount,
+      int ownCount,
+      boolean isShort,
+      Consumer<StatementRead> action) {
     if (desiredCount == 1) {
       reads.forEach(action);
       return;
     }
-    options
-        .spareConnections()
-        .borrowConnections(
-            desiredCount - ownCount,
-            borrowedCount ->
-                ParallelTasks.runTasks(
-                    reads.size(),
-                    ownCount + borrowedCount,
-                    () -> {},
-                    index -> action.accept(reads.get(index))));
+    SpareConnections lender =
+        isShort ? options.spareConnections()::borrowWithPriority : options.spareConnections();
+    lender.borrowConnections(
+        desiredCount - ownCount,
+        borrowedCount ->
+            ParallelTasks.runTasks(
+                reads.size(),
+                ownCount + borrowedCount,
+                () -> {},
+                index -> action.accept(reads.get(index))));
   }
 
   static long sumDurations(List<StatementRead> reads) {
@@ -125,7 +130,8 @@ final class SnapshotProof {
             1,
             reads.size());
     long expectedNanos = totalNanos / Math.min(desiredCount, EXPECTED_CONNECTION_COUNT);
-    if (RepeatBudget.isShort(expectedNanos) || isDominatedByQueueing(expectedNanos)) {
+    boolean isShort = RepeatBudget.isShort(expectedNanos) || isDominatedByQueueing(expectedNanos);
+    if (isShort) {
       budget.admitShortRepeat();
     } else {
       budget.admitLongRepeat(expectedNanos, () -> isUnchanged(reads, state));
@@ -135,6 +141,7 @@ final class SnapshotProof {
         reads,
         desiredCount,
         Math.min(desiredCount, options.connectionCount()),
+        isShort,
         read -> {
           if (!hasFailed.get()) {
             read.runStatement(runner, state.bookmark, state.versions, null);

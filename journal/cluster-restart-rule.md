@@ -105,6 +105,10 @@ Found by running:
 - **A fork survived 100,000 seeds,** because every simulated cluster began with three or more members. A node that could vote also campaigned after 3 s, whatever its log, since
   its requests would be refused. A log with one voter sends none. This was seen on rereading; with clusters that grow from one node, 5 of 6,000 seeds forked. A node now
   campaigns only with a log that it would vote for.
+- The next 100,000 seeds found two more faults, once each. A node whose file listed only itself discarded its state for a forced recovery, was cut off, and founded a second cluster; a
+  disk with quarantined state now never founds. And a leader whose disk hung just after its election never learned that it led, so it never stepped aside.
+- Pausing elections through Ratis's public API added up to two election timeouts to every founding, 6.4 s in all, because nothing public starts an election at once.
+  `ElectionControl` lives in Ratis's package for that reason.
 - Some restarts took 10 s longer than others, in 0.1.0 too. A Raft call that arrived during the start was dropped, and the leader waited for its timeout.
 - The first rolling upgrade confirmed every observation, while the old leader's log said that it skipped half: one caller encoded in the newest format instead of the
   write format. A leader of 0.1.0 confirms what it skips, so an upgrade test must read its log.

@@ -41,6 +41,9 @@ public interface Environment {
   /** Ends this incarnation. The next one has the same batches, and no Raft state. */
   void discardRaftState();
 
+  /** Returns whether any incarnation on this disk has discarded its Raft state. */
+  boolean hasDiscardedRaftState();
+
   /** Calls {@code onDurable} after the batch is fsynced. */
   void writeBatch(RecordBatch batch, Runnable onDurable);
 

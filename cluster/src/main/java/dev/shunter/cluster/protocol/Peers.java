@@ -77,6 +77,17 @@ public final class Peers {
     return localName.equals(findLeader());
   }
 
+  /**
+   * Also true if this node was elected, but has not applied its log or read its Raft status since.
+   */
+  boolean isFollowed() {
+    String leader = findLeader();
+    return leader != null
+        ? leader.equals(localName)
+        : heartbeats.values().stream()
+            .anyMatch(peer -> peer.hasJoined() && localName.equals(peer.raft().leader()));
+  }
+
   /** Returns the reachable node that claims to lead in the highest term. */
   public @Nullable String findLeader() {
     String leader = localName.equals(raftStatus.leader()) ? localName : null;
@@ -123,9 +134,10 @@ public final class Peers {
     return names;
   }
 
-  /** Returns whether no reachable node knows of a cluster. */
+  /** Returns whether no reachable node knows of a cluster, and this disk never held one. */
   boolean isUnfounded() {
-    return view.clusterId() == 0
+    return !environment.hasDiscardedRaftState()
+        && view.clusterId() == 0
         && heartbeats.values().stream().allMatch(status -> status.clusterId() == 0);
   }
 

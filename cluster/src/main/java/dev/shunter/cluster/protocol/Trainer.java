@@ -52,7 +52,9 @@ final class Trainer<M> {
   void handleTick(AppliedState<M> state, Collection<RecordBatch> untrained) {
     long tick = peers.getTickCount();
     boolean hasWork = peers.isLeader() && !untrained.isEmpty();
-    if (!hasWork || !lastTrained.equals(state.control().trained())) {
+    if (untrained.isEmpty()
+        || !peers.isFollowed()
+        || !lastTrained.equals(state.control().trained())) {
       progressTick = tick;
     } else if (tick - progressTick > STALL_TIMEOUT_TICKS) {
       stallEndTick = tick + STALL_DURATION_TICKS;

@@ -65,12 +65,18 @@ final class Witnesses {
                         .anyMatch(this::isElectable));
   }
 
-  /** Ratis elects a candidate only if its own log and those of a majority list it. */
+  /**
+   * Ratis elects a candidate only if its own log lists it, and those of a majority do and are no
+   * longer.
+   */
   private boolean isElectable(String candidate) {
+    LogPosition lastEntry = Objects.requireNonNull(logs.get(candidate)).lastEntry();
     List<String> refusingNames =
         findVoters(
             log ->
-                !log.voterGroups().isEmpty() && !log.voterGroups().getFirst().contains(candidate));
+                log.lastEntry().compareTo(lastEntry) > 0
+                    || (!log.voterGroups().isEmpty()
+                        && !log.voterGroups().getFirst().contains(candidate)));
     return !refusingNames.contains(candidate)
         && getVoterGroups().stream()
             .allMatch(voters -> countAmong(voters, refusingNames) <= getMinoritySize(voters));

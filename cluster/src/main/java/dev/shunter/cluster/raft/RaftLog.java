@@ -26,7 +26,6 @@ import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.protocol.ClientId;
-import org.apache.ratis.protocol.LeaderElectionManagementRequest;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftClientReply;
 import org.apache.ratis.protocol.RaftClientRequest;
@@ -40,6 +39,7 @@ import org.apache.ratis.rpc.CallId;
 import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.impl.ElectionControl;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
@@ -60,11 +60,9 @@ public final class RaftLog<M> implements Closeable {
   private final ClientId clientId = ClientId.randomId();
   private final ModelStateMachine<M> stateMachine;
   private final RaftServer server;
+  private final ElectionControl elections;
   private volatile RaftAdmission admission = RaftAdmission.CLOSED;
   private volatile boolean hasDiverged;
-
-  /** Accessed by the thread that polls. */
-  private boolean areElectionsPaused;
 
   /** The stored Raft state is damaged. */
   public static final class UnreadableStateException extends IOException {
@@ -100,40 +98,14 @@ public final class RaftLog<M> implements Closeable {
                     owner -> new PeerRpc(owner, setup.calls(), setup.executor(), this)))
             .build();
     try {
-      startWithoutElections();
+      // A log that lists one voter would elect it without any RPC, although the log may be old.
+      elections = new ElectionControl(server.getDivision(GROUP_ID));
+      server.start();
       discardLogBehindSnapshot();
       replayCommittedEntries();
     } catch (IOException | RuntimeException e) {
       server.close();
       throw new UnreadableStateException(directory, e);
-    }
-  }
-
-  /** A log that lists one voter would elect it without any RPC, although the log may be old. */
-  private void startWithoutElections() throws IOException {
-    // Ratis becomes a candidate only under this lock.
-    synchronized (server.getDivision(GROUP_ID)) {
-      server.start();
-      // A node that its log does not list stays STARTING, without a timer, until a leader calls.
-      if (server.getDivision(GROUP_ID).getInfo().getLifeCycleState().isRunning()) {
-        setElectionsPaused(true);
-      }
-    }
-  }
-
-  private void setElectionsPaused(boolean isPaused) throws IOException {
-    long callId = CallId.getAndIncrement();
-    throwIfFailed(
-        server.leaderElectionManagement(
-            isPaused
-                ? LeaderElectionManagementRequest.newPause(
-                    clientId, server.getId(), GROUP_ID, callId)
-                : LeaderElectionManagementRequest.newResume(
-                    clientId, server.getId(), GROUP_ID, callId)));
-    areElectionsPaused = isPaused;
-    // A candidate that was paused has no timer, until a higher term makes it a follower.
-    if (!isPaused && server.getDivision(GROUP_ID).getInfo().isCandidate()) {
-      raiseTerm(getCurrentTerm() + 1);
     }
   }
 
@@ -198,9 +170,7 @@ public final class RaftLog<M> implements Closeable {
       if (info.getCurrentTerm() < current.minimumTerm()) {
         raiseTerm(current.minimumTerm());
       }
-      if (areElectionsPaused == current.canCampaign()) {
-        setElectionsPaused(!current.canCampaign());
-      }
+      elections.setEnabled(current.canCampaign());
     }
     RaftPeerId leaderId = info.getLeaderId();
     boolean hasLeader =

@@ -29,9 +29,7 @@ final class RaftSettings {
     // Long enough for an overloaded machine. The range grows with the number of candidates.
     Rpc.setTimeoutMin(properties, convertMillis(2000));
     Rpc.setTimeoutMax(properties, convertMillis(3000 + 40L * memberCount));
-    Rpc.setFirstElectionTimeoutMin(properties, convertMillis(memberCount == 1 ? 10 : 300));
-    Rpc.setFirstElectionTimeoutMax(
-        properties, convertMillis(memberCount == 1 ? 20 : 600 + 20L * memberCount));
+
     Rpc.setSleepTime(properties, convertMillis(200));
     LeaderElection.setLeaderStepDownWaitTime(properties, convertMillis(4000));
     // One member is added at a time, which Ratis refuses for a single node without this.

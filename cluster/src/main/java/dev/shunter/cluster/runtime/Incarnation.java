@@ -43,6 +43,7 @@ public final class Incarnation<M> implements Environment {
   private final Executor executor;
   private final Replica<M> replica;
   private final RaftLog<M> raftLog;
+  private final boolean hasDiscardedRaftState;
   private final BatchLog batchLog;
   private final BatchWriter writer;
   private volatile boolean isSuperseded;
@@ -55,6 +56,7 @@ public final class Incarnation<M> implements Environment {
       RaftLog.Setup<M> setup, List<Member> members, Transport transport, DataDirectory directory)
       throws IOException {
     this.transport = transport;
+    hasDiscardedRaftState = directory.hasQuarantinedState();
     this.executor = setup.executor();
     // The batch log opens first: a full or read-only disk must not look like damaged Raft state.
     batchLog = new BatchLog(directory.getBatchDirectory(), executor);
@@ -200,6 +202,11 @@ public final class Incarnation<M> implements Environment {
   public void discardRaftState() {
     isSuperseded = true;
     failure = new IOException("a forced recovery has superseded its Raft log");
+  }
+
+  @Override
+  public boolean hasDiscardedRaftState() {
+    return hasDiscardedRaftState;
   }
 
   @Override

@@ -12,6 +12,7 @@ import org.apache.ratis.util.FileUtils;
 
 /** A node's directory, locked against other processes. Private, because it holds the hash key. */
 public final class DataDirectory implements Closeable {
+  private static final String QUARANTINE_NAME = "raft.quarantined";
   private static final String REPLACEMENT_NAME = "raft.replacement";
 
   private final Path root;
@@ -66,9 +67,13 @@ public final class DataDirectory implements Closeable {
    * Moves the Raft state aside, in place of any that was moved earlier, and returns its new path.
    */
   public Path quarantineRaftDirectory() throws IOException {
-    Path target = root.resolve("raft.quarantined");
+    Path target = root.resolve(QUARANTINE_NAME);
     FileUtils.deleteFully(target);
     return Files.move(getRaftDirectory(), target);
+  }
+
+  public boolean hasQuarantinedState() {
+    return Files.exists(root.resolve(QUARANTINE_NAME));
   }
 
   private Path createSubdirectory(String name) throws IOException {

@@ -8,6 +8,7 @@ import java.util.SequencedMap;
 /** The fsynced data of one node. */
 final class SimulatedDisk {
   final SequencedMap<BatchId, RecordBatch> batches = new LinkedHashMap<>();
+  boolean hasDiscardedRaftState;
   long term;
   String votedFor;
   LogEntry lastEntry = LogEntry.NONE;
@@ -24,6 +25,7 @@ final class SimulatedDisk {
   }
 
   void replaceRaftState(LogEntry snapshot) {
+    hasDiscardedRaftState = true;
     term = snapshot.term();
     votedFor = null;
     lastEntry = snapshot;

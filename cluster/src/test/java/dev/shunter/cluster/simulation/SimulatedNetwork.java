@@ -62,7 +62,7 @@ final class SimulatedNetwork {
 
   void sendMessage(String sender, String recipient, Message original) {
     SimulatedNode node = nodes.get(recipient);
-    Message message = applyBug(original);
+    Message message = applyBug(sender, original);
     sendTask(
         sender,
         recipient,
@@ -99,7 +99,7 @@ final class SimulatedNetwork {
         });
   }
 
-  private static Status markJoined(Status status) {
+  private Status markJoined(String sender, Status status) {
     RaftStatus raft = status.raft();
     RaftAdmission actual = raft.admission();
     var claimed =
@@ -110,7 +110,7 @@ final class SimulatedNetwork {
             0,
             LogPosition.NONE,
             actual.token(),
-            actual.peerTokens());
+            nodes.get(sender).raft.admission.peerTokens());
     return new Status(
         status.incarnation(),
         status.clusterId(),
@@ -124,14 +124,15 @@ final class SimulatedNetwork {
         status.latencyNanos());
   }
 
-  private Message applyBug(Message message) {
+  private Message applyBug(String sender, Message message) {
     return switch (message) {
       case Append append when bug == PlantedBug.NO_VERSION_WRITE_BACK ->
           new Append(append.epoch(), append.round(), 0, append.batch());
       case FenceResponse response when bug == PlantedBug.NO_RECOVERY_BARRIER ->
           new FenceResponse(
               response.barrierId(), response.incarnation(), response.isRecovered(), BatchSet.EMPTY);
-      case Status status when bug == PlantedBug.TRUST_RESTARTED_WITNESS -> markJoined(status);
+      case Status status when bug == PlantedBug.TRUST_RESTARTED_WITNESS ->
+          markJoined(sender, status);
       default -> message;
     };
   }

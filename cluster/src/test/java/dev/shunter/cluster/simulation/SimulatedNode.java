@@ -256,6 +256,11 @@ final class SimulatedNode implements Environment {
     restartWithLog(LogEntry.NONE);
   }
 
+  @Override
+  public boolean hasDiscardedRaftState() {
+    return disk.hasDiscardedRaftState;
+  }
+
   void restartWithLog(LogEntry snapshot) {
     crash();
     disk.replaceRaftState(snapshot);

@@ -1,0 +1,36 @@
+package org.apache.ratis.server.impl;
+
+import org.apache.ratis.server.RaftServer;
+
+/**
+ * Pauses and starts a Ratis server's elections, which needs access to its package. The public API
+ * cannot pause a server before it runs, and starts no election on resumption.
+ */
+public final class ElectionControl {
+  private final RaftServerImpl server;
+  private boolean isEnabled;
+
+  /** Pauses the elections of {@code division}. */
+  public ElectionControl(RaftServer.Division division) {
+    server = (RaftServerImpl) division;
+    server.getRole().setLeaderElectionPause(true);
+  }
+
+  /** Enabling starts an election at once, unless the server knows a leader. */
+  public void setEnabled(boolean shouldEnable) {
+    if (shouldEnable == isEnabled) {
+      return;
+    }
+    isEnabled = shouldEnable;
+    synchronized (server) {
+      server.getRole().setLeaderElectionPause(!isEnabled);
+      if (isEnabled && server.getInfo().isCandidate()) {
+        server.getRole().startLeaderElection(server, false);
+      } else if (isEnabled
+          && server.getInfo().isFollower()
+          && server.getInfo().getLeaderId() == null) {
+        server.changeToCandidate(false);
+      }
+    }
+  }
+}

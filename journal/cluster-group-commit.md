@@ -1,5 +1,7 @@
 # The CPU cost of a commit
 
+Superseded by [cluster-bare-majority](cluster-bare-majority.md) as to the recipients of a round and the spacing by latency.
+
 ## Problem
 
 The target was 0.1 ms of CPU per query, summed over 3 nodes, at 5,000 queries/s, and at most 2 ms of added median latency at 1,200. The

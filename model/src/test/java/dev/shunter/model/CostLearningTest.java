@@ -55,6 +55,12 @@ class CostLearningTest {
   }
 
   @Test
+  void unmeasuredOperatorsOfASlowSiteAreSlowToo() {
+    SiteCosts site = trainRounds(20, 100, 100);
+    assertThat(getLoadedNanos(site, WorkFeature.SORTED_ROW.ordinal())).isGreaterThan(4 * WorkFeature.SORTED_ROW.getPriorNanos());
+  }
+
+  @Test
   void attributesASlowOperatorToThatOperator() {
     trainRounds(20, 1000, 1);
     SiteCosts site = trainRounds(10, 20_000, 1);

@@ -145,6 +145,7 @@ public final class PlacementCommand implements Callable<Integer> {
         for (Suite suite : freightSuites) {
           measureSuite(environment, suite, workload);
         }
+reportCosts(environment);
       }
     }
     if (suites.contains(Suite.TPCH)) {
@@ -168,6 +169,7 @@ public final class PlacementCommand implements Callable<Integer> {
         resultLines.add(
             new HeldOutBenchmark(options, failures)
                 .measureQueries(environment, listQueries(environment, Suite.HELD_OUT)));
+reportCosts(environment);
       }
     }
     System.out.printf("%nErrors and wrong answers: %d%n", failures.size());
@@ -178,6 +180,9 @@ public final class PlacementCommand implements Callable<Integer> {
     resultLines.forEach(System.out::println);
     return failures.isEmpty() ? 0 : 1;
   }
+
+private void reportCosts(BenchEnvironment environment) throws SQLException {
+if (environment.hasStandins()) {resultLines.add(CostReport.printCosts(environment));}}
 
   private List<Query> listQueries(BenchEnvironment environment, Suite suite) throws SQLException {
     return suiteOptions.selectQueries(environment.createQueries(suite, UnaryOperator.identity()));

@@ -70,7 +70,8 @@ sealed interface ValueProfile {
       for (float frequent : statistics.frequentFractions()) {
         remainder -= frequent;
       }
-      return Math.max(remainder, 0.01);
+      double rareValueCount = statistics.distinctCount() - statistics.frequentFractions().length;
+return Math.max(remainder * statistics.distinctCount() / Math.max(1, rareValueCount), 0.01);
     }
   }
 

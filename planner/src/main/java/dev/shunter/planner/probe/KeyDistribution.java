@@ -13,13 +13,18 @@ import java.util.function.ToDoubleFunction;
 
 /**
  * The rows along an indexed integer or time, interpolated between a bounded number of short runs of
- * keys. Each run halves the interval whose row count is the least certain.
+ * keys. Each run splits the interval whose row count is the least certain.
  */
 public final class KeyDistribution {
   public static final int RUN_LENGTH = 128;
 
-  private static final int MINIMUM_SPLIT_COUNT = 2;
   private static final int MAXIMUM_SPLIT_COUNT = 12;
+
+/** The exact middle would hit evenly spaced clusters of keys, and miss the gaps between them. */
+private static final double SPLIT_POSITION = 0.46;
+
+/** An interval may be empty although both its neighbors are dense, so none may dominate. */
+private static final double MAXIMUM_UNREAD_SHARE = 0.5;
 
   /**
    * No interval is split once the highest possible row count is within this ratio of the lowest.
@@ -67,14 +72,10 @@ public final class KeyDistribution {
       readRun(first.high + 1, maximum, true);
     }
     for (int splitCount = 0; splitCount < MAXIMUM_SPLIT_COUNT && !isSaturated; splitCount++) {
-      List<Interval> unread = listUnreadIntervals();
-      if (unread.isEmpty()
-          || (splitCount >= MINIMUM_SPLIT_COUNT
-              && sumRows(Interval::maximumCount)
-                  < SUFFICIENT_RATIO * sumRows(Interval::minimumCount))) {
-        return;
-      }
-      splitInterval(Collections.max(unread, Comparator.comparingDouble(Interval::getUncertainty)));
+Interval next = listUnreadIntervals().stream().max(Comparator.comparingDouble(Interval::getUncertainty)).orElse(null);
+double maximumCount = sumRows(Interval::maximumCount);
+if (next == null || (next.maximumCount < MAXIMUM_UNREAD_SHARE * maximumCount && maximumCount < SUFFICIENT_RATIO * sumRows(Interval::minimumCount))) {return;}
+splitInterval(next);
     }
   }
 
@@ -99,7 +100,7 @@ public final class KeyDistribution {
   }
 
   private void splitInterval(Interval interval) {
-    long middle = LongMath.mean(interval.low, interval.high);
+    long middle = interpolateKey(interval, SPLIT_POSITION);
     Run run = readRun(middle, interval.high, false);
     // The middle lies in a gap, whose start a bisection would take many steps to find.
     if (2 * run.getMeanDensity() <= run.peakDensity && middle > interval.low) {
@@ -131,10 +132,8 @@ public final class KeyDistribution {
       keys = keys[0] == last ? keys : Arrays.stream(keys).filter(key -> key != last).toArray();
       end = keys[0] == last ? last : last + (isDescending ? 1 : -1);
     }
-    double peakDensity =
-        keys.length == 0
-            ? 0
-            : keys.length / getWidth(Math.min(keys[0], end), Math.max(keys[0], end));
+// The first keys may be outliers, which would hide the density at the unread side.
+double peakDensity = keys.length == 0 ? 0 : Math.max(getDensity(keys, 0, end), getDensity(keys, keys.length / 2, end) / 2);
     Run run =
         new Run(isDescending ? end : low, isDescending ? high : end, keys.length, peakDensity);
     runs.add(run);
@@ -170,6 +169,10 @@ public final class KeyDistribution {
   private double sumRows(ToDoubleFunction<Interval> rowCount) {
     return listIntervals().stream().mapToDouble(rowCount).sum();
   }
+
+private static double getDensity(long[] keys, int startIndex, long end) {
+long start = keys[startIndex];
+return (keys.length - startIndex) / getWidth(Math.min(start, end), Math.max(start, end));}
 
   /** The offset is added in halves, since it can exceed the range of a long. */
   private static long interpolateKey(Interval interval, double share) {

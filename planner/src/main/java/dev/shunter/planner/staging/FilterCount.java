@@ -31,15 +31,17 @@ public record FilterCount(PlanningSubject subject, PhysicalPlan plan, Quantity e
   /** Lists the counts of a query's filters that each read one table, the fastest first. */
   public static List<FilterCount> listCounts(PlanningSubject subject) {
     LogicalQuery query = subject.query();
-    List<Filter> filters = new ArrayList<>();
-    collectFilters(query.plan(), filters);
     RowEstimator estimator = new RowEstimator(subject.valuation(), query.plan());
-    return filters.stream()
-        .limit(MAXIMUM_FILTER_COUNT)
+    return listFilters(query).stream()
         .map(filter -> createCount(subject, filter, estimator.estimateRows(filter).getRows()))
         .sorted(Comparator.comparingDouble(count -> count.plan.getLatencyNanos()))
         .toList();
   }
+
+static List<Filter> listFilters(LogicalQuery query) {
+List<Filter> filters = new ArrayList<>();
+collectFilters(query.plan(), filters);
+return filters.stream().limit(MAXIMUM_FILTER_COUNT).toList();}
 
   public RowSample createSample(long rowCount) {
     return estimate.createSample(subject.valuation(), rowCount, false);

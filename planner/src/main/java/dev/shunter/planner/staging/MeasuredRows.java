@@ -30,6 +30,9 @@ public record MeasuredRows(PlanningSubject subject, double logError) {
   /** A plan is replaced only by one that is predicted to be faster by this ratio. */
   private static final double REPLACEMENT_RATIO = 1.2;
 
+/** A shorter remainder of a plan does not repay a search. */
+private static final double SEARCHED_REMAINDER_NANOS = 25e6;
+
   public MeasuredRows addSamples(List<RowSample> samples) {
     Valuation valuation = subject.valuation();
     Map<Long, Factor> factors = new HashMap<>(valuation.overrides());
@@ -43,20 +46,20 @@ public record MeasuredRows(PlanningSubject subject, double logError) {
 
   /**
    * Returns a plan that is predicted to end before {@code plan}, which has run for {@code
-   * elapsedNanos}, or null. It searches only if the latest measurements contradict an estimate.
+   * elapsedNanos}, or else that plan with current predictions. It searches only if the latest
+   * measurements contradict an estimate.
    */
-  public @Nullable PhysicalPlan findFasterPlan(
-      PhysicalPlan plan, long elapsedNanos, Restrictions restrictions) {
+  public PhysicalPlan revisePlan(PhysicalPlan plan, long elapsedNanos, Restrictions restrictions) {
     if (logError < SIGNIFICANT_LOG_ERROR) {
-      return null;
+      return plan;
     }
     PlanSearch search = subject.createSearch(restrictions);
-    PhysicalPlan current =
-        search.buildPlan(Objects.requireNonNull(Placement.decodeRecipe(plan.getRecipe())));
+    PhysicalPlan current = Objects.requireNonNullElse(search.buildPlan(Objects.requireNonNull(Placement.decodeRecipe(plan.getRecipe()))), plan);
+    double remainingNanos = current.getCostNanos() - elapsedNanos;
+    if (remainingNanos < SEARCHED_REMAINDER_NANOS) {
+      return current;
+    }
     PhysicalPlan best = search.findBestPlan(Preference.create(Policy.Kind.LEARNED));
-    return current != null
-            && REPLACEMENT_RATIO * best.getCostNanos() < current.getCostNanos() - elapsedNanos
-        ? best
-        : null;
+    return REPLACEMENT_RATIO * best.getCostNanos() < remainingNanos ? best : current;
   }
 }

@@ -1,5 +1,6 @@
 package dev.shunter.server.query.execution;
 
+import dev.shunter.planner.staging.TableSamples;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.shunter.core.catalog.Table;
@@ -25,6 +26,7 @@ public final class PlanRunner {
   private final QueryExecutor executor;
   private final BackendDirectory backends;
   private final long resultByteLimit;
+private final TableSamples tableSamples = new TableSamples();
   private final Cache<PhysicalPlan, CompiledPlan> compiledPlans =
       Caffeine.newBuilder().executor(Runnable::run).weakKeys().maximumSize(8_000).build();
 
@@ -33,6 +35,8 @@ public final class PlanRunner {
     this.backends = backends;
     this.resultByteLimit = resultByteLimit;
   }
+
+public TableSamples getTableSamples() {return tableSamples;}
 
   public BackendDirectory getBackends() {
     return backends;

@@ -1,5 +1,6 @@
 package dev.shunter.server.query.execution;
 
+import dev.shunter.model.Model;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.function.EvaluationContext;
@@ -31,8 +32,11 @@ import java.util.concurrent.TimeUnit;
  * end. The caps of {@link FragmentControls} catch underestimates.
  */
 final class StagedExecution {
+/** Evaluating a filter on a sample takes up to a millisecond. */
+private static final double SAMPLED_PLAN_NANOS = 15e6;
+
   /** For a shorter plan, a further round trip and search would cost too large a share. */
-  private static final double LONG_PLAN_NANOS = 100e6;
+  private static final double LONG_PLAN_NANOS = 50e6;
 
   /** The share of a plan's predicted time that counts may take before its class's first run. */
   private static final double FIRST_RUN_SHARE = 0.05;
@@ -63,16 +67,25 @@ final class StagedExecution {
     this.trace = trace;
   }
 
-  static boolean isWorthStaging(PhysicalPlan plan) {
-    return plan.getStatements().size() > 1
-        && FragmentControls.isHeavy(plan.getLatencyNanos(), plan.getPriorNanos(), LONG_PLAN_NANOS);
-  }
+/** A backend's load makes no plan long, since measuring would add to that load. */
+private static boolean isLongerThan(Start start, double nanos) {
+if (start.plan.getLatencyNanos() < nanos) {return false;}
+Model model = start.measured.subject().valuation().model();
+return start.plan.getLatencyNanos() > nanos * Math.exp(start.plan.getBackends().stream().mapToDouble(model::getLogLoad).max().orElse(0));}
 
-  /** Counts inputs from the cheapest up. A faster plan that this reveals lowers the budget. */
+static boolean isWorthStaging(PhysicalPlan plan) {
+return plan.getStatements().size() > 1 && plan.getLatencyNanos() > SAMPLED_PLAN_NANOS;}
+
+  /** Consults the samples, and then counts inputs from the cheapest up. A faster plan that this reveals lowers the budget. */
   Start countInputs(Start start, Restrictions restrictions) {
     PhysicalPlan plan = start.plan;
     MeasuredRows measured = start.measured;
-    double share = measured.subject().findHistory() == null ? FIRST_RUN_SHARE : LATER_RUN_SHARE;
+boolean isFirstRun = measured.subject().findHistory() == null;
+if (isFirstRun) {
+measured = measured.addSamples(runner.getTableSamples().estimateFilters(measured.subject(), context));
+plan = measured.revisePlan(plan, 0, restrictions);}
+if (!isLongerThan(new Start(plan, measured), LONG_PLAN_NANOS)) {return new Start(plan, measured);}
+    double share = isFirstRun ? FIRST_RUN_SHARE : LATER_RUN_SHARE;
     Deque<FilterCount> counts = new ArrayDeque<>(FilterCount.listCounts(measured.subject()));
     while (!counts.isEmpty() && getNanos(counts.getFirst()) <= share * plan.getLatencyNanos()) {
       double budgetNanos = share * plan.getLatencyNanos();
@@ -84,7 +97,7 @@ final class StagedExecution {
       List<RowSample> samples = runCounts(stage, (long) (DURATION_RATIO * budgetNanos));
       trace.addRowSamples(samples);
       measured = measured.addSamples(samples);
-      plan = Objects.requireNonNullElse(measured.findFasterPlan(plan, 0, restrictions), plan);
+      plan = measured.revisePlan(plan, 0, restrictions);
     }
     return new Start(plan, measured);
   }
@@ -95,6 +108,7 @@ final class StagedExecution {
    */
   CountDownLatch monitorRun(Start start, Restrictions restrictions, Execution execution) {
     CountDownLatch end = new CountDownLatch(1);
+if (!isLongerThan(start, LONG_PLAN_NANOS)) {return end;}
     Thread.startVirtualThread(
         () -> {
           try {
@@ -122,12 +136,12 @@ final class StagedExecution {
       samples.removeIf(RowSample::isLowerBound);
       if (samples.size() > checkedCount) {
         checkedCount = samples.size();
-        PhysicalPlan faster =
+        PhysicalPlan revised =
             start
                 .measured
                 .addSamples(samples)
-                .findFasterPlan(start.plan, System.nanoTime() - startNanos, restrictions);
-        if (faster != null && end.getCount() > 0) {
+                .revisePlan(start.plan, System.nanoTime() - startNanos, restrictions);
+        if (revised.getPlanId() != start.plan.getPlanId() && end.getCount() > 0) {
           statistics.fragments().stream()
               .filter(FragmentStatistics::isPending)
               .forEach(fragment -> execution.abandonRun(fragment.fragmentId()));

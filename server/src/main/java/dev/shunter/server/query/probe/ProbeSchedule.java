@@ -35,13 +35,15 @@ final class ProbeSchedule {
   private static final long SHORTEST_COST_INTERVAL_MILLIS = Duration.ofMinutes(2).toMillis();
   private static final long LONGEST_COST_INTERVAL_MILLIS = Duration.ofMinutes(15).toMillis();
 
+private record CostProbeRun(long tableRowCount, long time) {}
+
   private final long followerDelayMillis;
   private final Set<Table> newlyUsedTables = ConcurrentHashMap.newKeySet();
 
   /** The first use of each table since its last probe. */
   private final Map<Table, Long> useTimes = new HashMap<>();
 
-  private final Map<String, Long> costProbeTimes = new ConcurrentHashMap<>();
+  private final Map<String, CostProbeRun> costProbes = new ConcurrentHashMap<>();
 
   ProbeSchedule(long followerDelayMillis) {
     this.followerDelayMillis = followerDelayMillis;
@@ -96,18 +98,21 @@ final class ProbeSchedule {
 
   /** Tests whether a backend's operators were never timed, or long ago, or before a drift. */
   boolean isCostProbeDue(String backend, Model model, long time) {
-    Long probeTime = costProbeTimes.get(backend);
+    CostProbeRun last = costProbes.get(backend);
     SiteCosts site = model.sites().find(Hashes.hashText(backend));
-    return probeTime == null
-        || time - probeTime
-            > (site == null || site.driftTime() > probeTime
+    return last == null
+        || time - last.time
+            > (site == null || site.driftTime() > last.time
                 ? SHORTEST_COST_INTERVAL_MILLIS
                 : LONGEST_COST_INTERVAL_MILLIS);
   }
 
-  void recordCostProbe(String backend, long time) {
-    costProbeTimes.put(backend, time);
-  }
+  void recordCostProbe(String backend, long tableRowCount, long time) {
+costProbes.put(backend, new CostProbeRun(tableRowCount, time));}
+
+/** Repeats the cost probe for a larger table, or for the same one after the model was replaced. */
+void recordFirstSize(String backend, long rowCount) {
+costProbes.computeIfPresent(backend, (_, last) -> rowCount >= last.tableRowCount ? null : last);}
 
   private static long getIntervalMillis(TableStatistics statistics, boolean isWatched) {
     long watchedMillis =

@@ -8,6 +8,7 @@ import static dev.shunter.planner.probe.ProbeQueries.limitRows;
 import static dev.shunter.planner.probe.ProbeQueries.sortRows;
 import static dev.shunter.server.query.probe.ProbeExecutor.tryMethod;
 
+import dev.shunter.planner.staging.TableSamples;
 import com.google.common.base.Suppliers;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.connector.PreparedFragment;
@@ -59,13 +60,14 @@ final class TableProbe {
   private final ProbeExecutor executor;
   private final Table table;
   private final @Nullable TableStatistics known;
-  private final Scan scan;
+  private final Scan scan;private final TableSamples samples;
   private final ValueHasher hasher;
   private final Supplier<Optional<KeyDistribution>> keys =
       Suppliers.memoize(() -> Optional.ofNullable(tryMethod(this::measureKeys)));
 
   TableProbe(
-      ProbeExecutor executor, Table table, @Nullable TableStatistics known, ValueHasher hasher) {
+      ProbeExecutor executor, Table table, @Nullable TableStatistics known, ValueHasher hasher, TableSamples samples) {
+this.samples = samples;
     this.known = known;
     this.executor = executor;
     this.table = table;
@@ -80,11 +82,14 @@ final class TableProbe {
       size = new TableSize(known.rowCount(), known.logDeviation());
     }
     long sizeMillis = executor.getBusyTime().toMillis();
-    long rowCount = size.rowCount();
+    long rowCount = size.rowCount();boolean isRequested = samples.isRequested(table);
     List<ColumnStatistics> columns =
-        known == null || needsNewSample(known, rowCount, modelClock.getAsLong())
+        known == null || isRequested || needsNewSample(known, rowCount, modelClock.getAsLong())
             ? tryMethod(() -> sampleColumns(rowCount))
             : null;
+if (isRequested && columns == null) {
+// An empty sample ends the requests until it expires.
+samples.putSample(table, List.of(), List.of());}
     long time = modelClock.getAsLong();
     return new TableStatistics(
         table.getQualifiedName(),
@@ -195,6 +200,7 @@ final class TableProbe {
     List<Batch> spreadRows =
         rowCount > rowLimit ? tryMethod(() -> readSpreadRows(rowLimit, rowCount)) : null;
     List<Batch> batches = spreadRows == null ? readFirstRows(rowLimit).batches() : spreadRows;
+samples.putSample(table, scan.columnIndexes(), batches);
     List<ColumnStatistics> columns = new ArrayList<>();
     for (int columnIndex : scan.columnIndexes()) {
       ColumnSample sample =

@@ -61,6 +61,19 @@ class CostLearningTest {
   }
 
   @Test
+  void fixedCostsDoNotReplaceARowCostThatIsFarAboveItsPrior() {
+    List<WorkSample> samples = new ArrayList<>();
+    for (int rowCount : new int[] {2, 16, 17, 18, 128, 510, 511, 512, 513, 2000}) {
+      float[] features = new float[WorkFeature.COUNT];
+      features[WorkFeature.STATEMENT.ordinal()] = 1;
+      features[SCAN] = rowCount;
+      samples.add(new WorkSample("warehouse", rowCount, -1, features, 4_000_000 + 100_000L * rowCount, false));
+    }
+    fixture.trainWork(samples);
+    assertThat(getLoadedNanos(trainRounds(0, 0, 1), SCAN)).isBetween(50_000.0, 150_000.0);
+  }
+
+  @Test
   void attributesASlowOperatorToThatOperator() {
     trainRounds(20, 1000, 1);
     SiteCosts site = trainRounds(10, 20_000, 1);

@@ -1,5 +1,8 @@
 package dev.shunter.model.training;
 
+import java.util.Arrays;
+import java.util.stream.Stream;
+import org.apache.commons.math3.util.MathArrays;
 import dev.shunter.model.Bounds;
 import dev.shunter.model.SiteCosts;
 import dev.shunter.model.WorkFeature;
@@ -22,30 +25,56 @@ final class CostRegression {
   private static final int MAXIMUM_STEP_COUNT = 12;
   private static final double CONVERGED_LOG_STEP = 0.05;
   private static final int STRATUM_CAPACITY = 24;
-  private static final double NOISE_VARIANCE = 0.25;
+  private static final double NOISE_VARIANCE = 0.1;
   private static final double OUTLIER_LOG_ERROR = 0.7;
   private static final double IMPLAUSIBLE_LOG_ERROR = 4 * SiteCosts.PRIOR_LOG_DEVIATION;
   private static final double MAXIMUM_LOG_STEP = 1;
+private static final double SHARED_VARIANCE = 4;
   private static final double STALE_WEIGHT = 0.15;
-  private static final RealMatrix PRIOR_PRECISION = invertMatrix(createPriorCovariance());
+  private static final RealMatrix PRIOR_PRECISION = createPriorPrecision();
 
   private CostRegression() {}
 
   static SiteCosts fitUnitCosts(SiteCosts site, List<WorkSummary> summaries) {
     List<WorkSummary> recent = selectRecent(site, summaries);
-    SiteCosts fitted = site;
-    for (int step = 0; step < MAXIMUM_STEP_COUNT; step++) {
-      float[] before = fitted.unitNanos();
-      fitted = takeStep(fitted, recent);
-      float[] after = fitted.unitNanos();
-      if (IntStream.range(0, WorkFeature.COUNT)
-          .allMatch(
-              index -> Math.abs(Math.log(after[index] / before[index])) < CONVERGED_LOG_STEP)) {
-        break;
-      }
-    }
-    return fitted;
-  }
+SiteCosts fitted = descend(site, recent);
+if (isClose(site, fitted) || recent.isEmpty()) {return fitted;}
+// A cost that is far too low has no share of any prediction and so no gradient, while the fixed costs grow to replace it. A descent from above avoids that local minimum.
+SiteCosts restarted = descend(overestimateCosts(site, recent), recent);
+return computeLoss(restarted, recent) < computeLoss(fitted, recent) ? restarted : fitted;
+}
+
+private static SiteCosts descend(SiteCosts start, List<WorkSummary> summaries) {
+SiteCosts fitted = start;
+for (int step = 0; step < MAXIMUM_STEP_COUNT; step++) {
+SiteCosts previous = fitted;
+fitted = takeStep(previous, summaries);
+if (isClose(previous, fitted)) {break;}}
+return fitted;}
+
+private static boolean isClose(SiteCosts first, SiteCosts second) {
+return Arrays.stream(computeLogRatios(first, second)).allMatch(logRatio -> Math.abs(logRatio) < CONVERGED_LOG_STEP);}
+
+private static double[] computeLogRatios(SiteCosts first, SiteCosts second) {
+return IntStream.range(0, WorkFeature.COUNT).mapToDouble(index -> Math.log((double) first.unitNanos()[index] / second.unitNanos()[index])).toArray();}
+
+/** Scales the prior's variable costs until they alone explain the median summary. */
+private static SiteCosts overestimateCosts(SiteCosts site, List<WorkSummary> summaries) {
+float[] unitNanos = SiteCosts.createPrior(site.name()).unitNanos();
+int[] indexes = Stream.of(WorkFeature.values()).filter(feature -> !feature.isFixed()).mapToInt(WorkFeature::ordinal).toArray();
+double scale = summaries.stream().mapToDouble(summary -> Math.exp(summary.logNanos()) / (1 + Arrays.stream(indexes).mapToDouble(index -> (double) unitNanos[index] * summary.features()[index]).sum())).sorted().toArray()[summaries.size() / 2];
+for (int index : indexes) {unitNanos[index] = Bounds.clampCost(unitNanos[index] * scale);}
+return new SiteCosts(site.name(), unitNanos, site.logDeviations(), site.logLoad(), site.driftTime(), site.updateTime());}
+
+/** Returns the negative logarithm of the posterior, with Huber's loss up to a bound. */
+private static double computeLoss(SiteCosts site, List<WorkSummary> summaries) {
+double[] logRatios = computeLogRatios(site, SiteCosts.createPrior(site.name()));
+double loss = MathArrays.linearCombination(logRatios, PRIOR_PRECISION.operate(logRatios)) / 2;
+for (WorkSummary summary : summaries) {
+double error = Math.min(IMPLAUSIBLE_LOG_ERROR, Math.abs(summary.logNanos() - Math.log(site.predictNanos(summary.features()))));
+double slope = Math.min(error, OUTLIER_LOG_ERROR);
+loss += getWeight(site, summary, 0) * slope * (error - slope / 2);}
+return loss;}
 
   /**
    * Returns the latest summaries of each size and dominant feature, so that a stream of new small
@@ -76,9 +105,8 @@ final class CostRegression {
 
   private static SiteCosts takeStep(SiteCosts site, List<WorkSummary> summaries) {
     int size = WorkFeature.COUNT;
-    double[][] precision = new double[size][size];
-    double[] gradient = new double[size];
-    addPrior(site, precision, gradient);
+double[][] precision = PRIOR_PRECISION.getData();
+double[] gradient = PRIOR_PRECISION.operate(computeLogRatios(SiteCosts.createPrior(site.name()), site));
     double[] shares = new double[size];
     for (WorkSummary summary : summaries) {
       double predictedNanos = site.predictNanos(summary.features());
@@ -107,35 +135,20 @@ final class CostRegression {
   }
 
   /**
-   * The fixed costs of a site share one unknown factor, and its other costs another. Without that,
+   * The fixed costs of a site share one unknown factor, and its variable costs another. Without that,
    * the operators that a slow engine has not run yet would look like its fastest.
    */
-  private static void addPrior(SiteCosts site, double[][] precision, double[] gradient) {
-    float[] priorNanos = SiteCosts.createPrior(site.name()).unitNanos();
-    for (int row = 0; row < WorkFeature.COUNT; row++) {
-      for (int column = 0; column < WorkFeature.COUNT; column++) {
-        // Rounding leaves the inverse slightly asymmetric.
-        precision[row][column] =
-            PRIOR_PRECISION.getEntry(Math.max(row, column), Math.min(row, column));
-        gradient[row] +=
-            precision[row][column]
-                * Math.log((double) priorNanos[column] / site.unitNanos()[column]);
-      }
-    }
-  }
-
-  private static double[][] createPriorCovariance() {
-    double[][] covariance = new double[WorkFeature.COUNT][WorkFeature.COUNT];
-    double totalVariance = Math.pow(SiteCosts.PRIOR_LOG_DEVIATION, 2);
-    double sharedVariance = totalVariance - Math.pow(SiteCosts.UNMEASURED_LOG_DEVIATION, 2);
-    for (WorkFeature row : WorkFeature.values()) {
-      for (WorkFeature column : WorkFeature.values()) {
-        covariance[row.ordinal()][column.ordinal()] =
-            row == column ? totalVariance : row.isFixed() == column.isFixed() ? sharedVariance : 0;
-      }
-    }
-    return covariance;
-  }
+private static RealMatrix createPriorPrecision() {
+double[][] covariance = new double[WorkFeature.COUNT][WorkFeature.COUNT];
+for (WorkFeature row : WorkFeature.values()) {
+for (WorkFeature column : WorkFeature.values()) {
+covariance[row.ordinal()][column.ordinal()] = row.isFixed() == column.isFixed() ? SHARED_VARIANCE : 0;}
+// An engine that joins through indexes has no such cost at all.
+double deviation = row == WorkFeature.JOIN_SCANNED_ROW ? IMPLAUSIBLE_LOG_ERROR / 2 : SiteCosts.UNMEASURED_LOG_DEVIATION;
+covariance[row.ordinal()][row.ordinal()] += deviation * deviation;}
+// Rounding leaves the inverse slightly asymmetric.
+RealMatrix precision = invertMatrix(covariance);
+return precision.add(precision.transpose()).scalarMultiply(0.5);}
 
   private static RealMatrix invertMatrix(double[][] matrix) {
     return new CholeskyDecomposition(new Array2DRowRealMatrix(matrix, false))
@@ -147,7 +160,7 @@ final class CostRegression {
     double evidence = summary.roundCount() / (summary.roundCount() + 1.0);
     double freshness = summary.updateTime() < site.driftTime() ? STALE_WEIGHT : 1;
     // An outlier's influence is bounded, and vanishes once no real unit cost can explain it.
-    double plausibility = 1 / (1 + Math.pow(error / IMPLAUSIBLE_LOG_ERROR, 8));
+    double plausibility = 1 / (1 + Math.pow(error / IMPLAUSIBLE_LOG_ERROR, 16));
     double robustness = plausibility * Math.min(1, OUTLIER_LOG_ERROR / Math.abs(error));
     return evidence * freshness * robustness / NOISE_VARIANCE;
   }

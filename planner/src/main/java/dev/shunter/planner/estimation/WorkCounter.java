@@ -59,7 +59,7 @@ public final class WorkCounter {
   private final List<ScanAccess> scans = new ArrayList<>();
   private long accessShape;
   private int operatorCount;
-  private int indexJoinCount;
+  private int indexJoinCount;private boolean hasKeys;private boolean searchesIndex;
 
   public WorkCounter(RowEstimator estimator) {
     this.estimator = estimator;
@@ -75,12 +75,13 @@ public final class WorkCounter {
     add(WorkFeature.STATEMENT, Quantity.ONE, 1);
     for (Quantity keyCount : keyCounts) {
       add(WorkFeature.INPUT, Quantity.ONE, 1);
-      add(WorkFeature.SEARCHED_KEY, Quantity.getMinimum(keyCount, FIRST_COUNT), 1);
       add(WorkFeature.SENT_KEY, keyCount, 1);
     }
     int columnCount = fragment.columns().size();
     add(WorkFeature.RETURNED_VALUE, returnedRows, columnCount + 1);
+hasKeys = !keyCounts.isEmpty();
     countSubtree(fragment, Map.of(), Quantity.ONE);
+if (searchesIndex) {keyCounts.forEach(this::addSearchedKeys);}
     add(WorkFeature.OPERATOR, Quantity.ONE, operatorCount);
     long shape = Hashes.combine(estimator.estimateRows(fragment).shape(), accessShape, columnCount);
     return new Work(backend, amounts, scans, shape, accessShape, 1);
@@ -306,9 +307,11 @@ public final class WorkCounter {
     }
     scans.add(new ScanAccess(scan, selectivities, share, rows));
     if (share.getValue() < LARGEST_INDEXED_SHARE) {
+searchesIndex = true;
       addIndexedRows(rows, isScattered ? SCATTERED_ROW_WEIGHT : 1);
     } else {
-      rows = isScattered ? size.multiply(readShare) : rows;
+      // Only a range in storage order lets the engine skip the other rows.
+rows = isScattered || hasKeys ? size.multiply(readShare) : rows;
       add(WorkFeature.SCANNED_ROW, rows, 1);
     }
     return rows;
@@ -318,6 +321,8 @@ public final class WorkCounter {
     return expression instanceof Expression.Call call
         && call.arguments().stream().anyMatch(each -> each.type().kind() == TypeKind.TEXT);
   }
+
+private void addSearchedKeys(Quantity keyCount) {add(WorkFeature.SEARCHED_KEY, Quantity.getMinimum(keyCount, FIRST_COUNT), 1);}
 
   private void addIndexedRows(Quantity rows, double weight) {
     add(WorkFeature.INDEXED_ROW, rows, weight);

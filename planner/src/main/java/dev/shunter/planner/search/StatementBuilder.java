@@ -370,8 +370,7 @@ final class StatementBuilder {
   private double estimateSendProbability(List<KeySet> keySets) {
     double keyCount = 1;
     for (KeySet keySet : keySets) {
-      if (keySet.isPartitionable()
-          && context.keysByParameter.get(keySet.parameterIndex()) instanceof SearchContext.Keys keys
+      if (context.keysByParameter.get(keySet.parameterIndex()) instanceof SearchContext.Keys keys
           && keys.count() != null) {
         keyCount = Math.min(keyCount, keys.count().getValue());
       }

@@ -39,7 +39,7 @@ private static final int MINIMUM_INTERVAL_PER_DURATION = 10;
   /** In a larger catalog, a table is probed only once a query has read it. */
   private static final int MAXIMUM_UNUSED_TABLE_COUNT = 200;
 
-  private static final long SHORTEST_COST_INTERVAL_MILLIS = Duration.ofMinutes(2).toMillis();
+  private static final long SHORTEST_COST_INTERVAL_MILLIS = Duration.ofMinutes(5).toMillis();
   private static final long LONGEST_COST_INTERVAL_MILLIS = Duration.ofMinutes(15).toMillis();
 
 private record CostProbeRun(long tableRowCount, long time) {}

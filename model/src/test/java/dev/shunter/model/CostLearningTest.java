@@ -57,7 +57,8 @@ class CostLearningTest {
   @Test
   void unmeasuredOperatorsOfASlowSiteAreSlowToo() {
     SiteCosts site = trainRounds(20, 100, 100);
-    assertThat(getLoadedNanos(site, WorkFeature.SORTED_ROW.ordinal())).isGreaterThan(4 * WorkFeature.SORTED_ROW.getPriorNanos());
+    assertThat(getLoadedNanos(site, WorkFeature.SORTED_ROW.ordinal()))
+        .isGreaterThan(4 * WorkFeature.SORTED_ROW.getPriorNanos());
   }
 
   @Test
@@ -67,7 +68,9 @@ class CostLearningTest {
       float[] features = new float[WorkFeature.COUNT];
       features[WorkFeature.STATEMENT.ordinal()] = 1;
       features[SCAN] = rowCount;
-      samples.add(new WorkSample("warehouse", rowCount, -1, features, 4_000_000 + 100_000L * rowCount, false));
+      samples.add(
+          new WorkSample(
+              "warehouse", rowCount, -1, features, 4_000_000 + 100_000L * rowCount, false));
     }
     fixture.trainWork(samples);
     assertThat(getLoadedNanos(trainRounds(0, 0, 1), SCAN)).isBetween(50_000.0, 150_000.0);

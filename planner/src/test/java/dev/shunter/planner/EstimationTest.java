@@ -1,20 +1,21 @@
 package dev.shunter.planner;
 
-import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.params.provider.CsvSource;
-import dev.shunter.planner.staging.FilterCount;
-import java.util.List;
-import dev.shunter.planner.staging.MeasuredRows;
-import org.junit.jupiter.params.ParameterizedTest;
-import dev.shunter.planner.search.PhysicalPlan;
-import dev.shunter.core.plan.PlanNode;
-import dev.shunter.planner.search.Restrictions;
-import dev.shunter.planner.estimation.RowEstimator;
-import org.junit.jupiter.api.Test;
-import dev.shunter.model.WorkFeature;
 import static dev.shunter.planner.PlannerFixture.summarizePlan;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
+
+import dev.shunter.core.plan.PlanNode;
+import dev.shunter.model.WorkFeature;
+import dev.shunter.planner.estimation.RowEstimator;
+import dev.shunter.planner.search.PhysicalPlan;
+import dev.shunter.planner.search.Restrictions;
+import dev.shunter.planner.staging.FilterCount;
+import dev.shunter.planner.staging.MeasuredRows;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class EstimationTest {
   private static final String VAGUE_JOIN =
@@ -57,7 +58,8 @@ class EstimationTest {
   void predictsAScanFromItsUnitCost() {
     fixture.setUnitNanos("sales", WorkFeature.SCANNED_ROW, 1e6f);
     PhysicalPlan plan = fixture.choosePlan("SELECT kind FROM sales.accounts", "learned").plan();
-    assertThat(plan.getStatements().getFirst().time().median()).isCloseTo(1e10, withinPercentage(1));
+    assertThat(plan.getStatements().getFirst().time().median())
+        .isCloseTo(1e10, withinPercentage(1));
   }
 
   @Test
@@ -67,18 +69,22 @@ class EstimationTest {
     MeasuredRows measured = measureAccounts(decision, 3);
 
     assertThat(summarizePlan(scan)).doesNotContain("charges+Keys");
-    assertThat(summarizePlan(measured.revisePlan(scan, 0, Restrictions.NONE))).contains("charges+Keys");
-    assertThat(measured.revisePlan(scan, (long) scan.getCostNanos(), Restrictions.NONE).getPlanId()).isEqualTo(scan.getPlanId());
+    assertThat(summarizePlan(measured.revisePlan(scan, 0, Restrictions.NONE)))
+        .contains("charges+Keys");
+    assertThat(measured.revisePlan(scan, (long) scan.getCostNanos(), Restrictions.NONE).getPlanId())
+        .isEqualTo(scan.getPlanId());
   }
 
   @Test
   void expectedCountKeepsThePlan() {
     Decision decision = fixture.choosePlan(VAGUE_JOIN, "learned");
-    assertThat(measureAccounts(decision, 9000).revisePlan(decision.plan(), 0, Restrictions.NONE)).isSameAs(decision.plan());
+    assertThat(measureAccounts(decision, 9000).revisePlan(decision.plan(), 0, Restrictions.NONE))
+        .isSameAs(decision.plan());
   }
 
   private static MeasuredRows measureAccounts(Decision decision, long rowCount) {
     FilterCount count = FilterCount.listCounts(decision.subject()).getFirst();
-    return new MeasuredRows(decision.subject(), 0).addSamples(List.of(count.createSample(rowCount)));
+    return new MeasuredRows(decision.subject(), 0)
+        .addSamples(List.of(count.createSample(rowCount)));
   }
 }

@@ -1,38 +1,54 @@
 package dev.shunter.bench.placement;
 
+import dev.shunter.bench.environment.BenchEnvironment;
+import dev.shunter.bench.load.LatencySummary;
+import dev.shunter.bench.report.TextTable;
+import dev.shunter.sandbox.Sandbox;
+import dev.shunter.sandbox.profile.Capability;
+import dev.shunter.sandbox.profile.Profile;
+import dev.shunter.sandbox.profile.WorkUnit;
+import java.sql.Connection;
+import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;
-import dev.shunter.bench.environment.BenchEnvironment;
-import dev.shunter.sandbox.profile.Capability;
-import java.sql.Connection;
 import java.util.HashMap;
-import dev.shunter.bench.load.LatencySummary;
 import java.util.List;
 import java.util.Map;
-import dev.shunter.sandbox.profile.Profile;
-import java.sql.ResultSet;
-import dev.shunter.sandbox.Sandbox;
-import dev.shunter.bench.report.TextTable;
 import java.util.function.ToDoubleFunction;
-import dev.shunter.sandbox.profile.WorkUnit;
+
 /** Compares the learned unit costs with the stand-ins' true ones, which no planner sees. */
 final class CostReport {
   /** Backends whose true costs are closer than this ratio may be ranked either way. */
   private static final double DISTINCT_RATIO = 2;
 
   /** The same work in the units of the cost model and in those of a stand-in. */
-  private record Operation(String name, Map<String, Double> features, Map<WorkUnit, Double> units) {}
+  private record Operation(
+      String name, Map<String, Double> features, Map<WorkUnit, Double> units) {}
 
   private static final List<Operation> OPERATIONS =
       List.of(
-          new Operation("look-up",
-              Map.of("searched_key", 1.0, "sent_key", 1.0, "indexed_row", 1.0, "first_indexed_row", 1.0),
+          new Operation(
+              "look-up",
+              Map.of(
+                  "searched_key",
+                  1.0,
+                  "sent_key",
+                  1.0,
+                  "indexed_row",
+                  1.0,
+                  "first_indexed_row",
+                  1.0),
               Map.of(WorkUnit.SEEK, 1.0, WorkUnit.INDEXED_ROW, 1.0)),
-          new Operation("scan", Map.of("scanned_row", 1.0), Map.of(WorkUnit.SCANNED_ROW, 1.0, WorkUnit.FILTERED_ROW, 1.0)),
+          new Operation(
+              "scan",
+              Map.of("scanned_row", 1.0),
+              Map.of(WorkUnit.SCANNED_ROW, 1.0, WorkUnit.FILTERED_ROW, 1.0)),
           new Operation("join", Map.of("joined_row", 2.5), Map.of(WorkUnit.JOINED_ROW, 3.0)),
-          new Operation("aggregate", Map.of("aggregated_row", 1.0), Map.of(WorkUnit.AGGREGATED_ROW, 1.0)),
+          new Operation(
+              "aggregate", Map.of("aggregated_row", 1.0), Map.of(WorkUnit.AGGREGATED_ROW, 1.0)),
           new Operation("top-N", Map.of("sorted_row", 0.3), Map.of(WorkUnit.SORTED_ROW, 1.0)),
-          new Operation("transfer", Map.of("returned_value", 1.0), Map.of(WorkUnit.TRANSFERRED_VALUE, 1.0)));
+          new Operation(
+              "transfer", Map.of("returned_value", 1.0), Map.of(WorkUnit.TRANSFERRED_VALUE, 1.0)));
 
   private record Cost(double learnedMicros, double trueMicros) {
     double getQError() {
@@ -55,12 +71,20 @@ final class CostReport {
       List<Cost> costs = new ArrayList<>();
       for (String backend : sandbox.getSpecification().schema().backends().keySet()) {
         Profile profile = sandbox.getStandin(backend).readProfile();
-        if (profile.capabilities().contains(operation.units.containsKey(WorkUnit.JOINED_ROW) ? Capability.JOIN : Capability.FILTER)) {
+        if (profile
+            .capabilities()
+            .contains(
+                operation.units.containsKey(WorkUnit.JOINED_ROW)
+                    ? Capability.JOIN
+                    : Capability.FILTER)) {
           Cost cost =
               new Cost(
-                  sumCosts(operation.features, feature -> unitMicros.getOrDefault(List.of(backend, feature), Double.NaN)),
+                  sumCosts(
+                      operation.features,
+                      feature -> unitMicros.getOrDefault(List.of(backend, feature), Double.NaN)),
                   sumCosts(operation.units, unit -> profile.computeMicros(unit, 1)));
-          table.printRow(operation.name + " in " + backend, 1000 * cost.learnedMicros, 1000 * cost.trueMicros);
+          table.printRow(
+              operation.name + " in " + backend, 1000 * cost.learnedMicros, 1000 * cost.trueMicros);
           costs.add(cost);
         }
       }
@@ -75,21 +99,30 @@ final class CostReport {
       allCosts.addAll(costs);
     }
     return TextTable.formatResultLine(
-        "unit_cost_q_error", LatencySummary.computeGeometricMean(allCosts.stream().mapToDouble(Cost::getQError)),
-        "backend_pairs", pairCount, "backend_pairs_ranked_right", rankedPairCount);
+        "unit_cost_q_error",
+        LatencySummary.computeGeometricMean(allCosts.stream().mapToDouble(Cost::getQError)),
+        "backend_pairs",
+        pairCount,
+        "backend_pairs_ranked_right",
+        rankedPairCount);
   }
 
   private static <U> double sumCosts(Map<U, Double> amounts, ToDoubleFunction<U> unitCost) {
-    return amounts.entrySet().stream().mapToDouble(amount -> amount.getValue() * unitCost.applyAsDouble(amount.getKey())).sum();
+    return amounts.entrySet().stream()
+        .mapToDouble(amount -> amount.getValue() * unitCost.applyAsDouble(amount.getKey()))
+        .sum();
   }
 
-  private static Map<List<String>, Double> readUnitCosts(BenchEnvironment environment) throws SQLException {
+  private static Map<List<String>, Double> readUnitCosts(BenchEnvironment environment)
+      throws SQLException {
     Map<List<String>, Double> unitMicros = new HashMap<>();
-    try (Connection connection = environment.listPlanners(PolicyRunner.LEARNED).getFirst().openConnection();
+    try (Connection connection =
+            environment.listPlanners(PolicyRunner.LEARNED).getFirst().openConnection();
         var statement = connection.createStatement();
         ResultSet rows = statement.executeQuery("SELECT * FROM shunter.costs")) {
       while (rows.next()) {
-        unitMicros.put(List.of(rows.getString(1), rows.getString(2)), rows.getDouble(3) * rows.getDouble(5));
+        unitMicros.put(
+            List.of(rows.getString(1), rows.getString(2)), rows.getDouble(3) * rows.getDouble(5));
       }
     }
     return unitMicros;

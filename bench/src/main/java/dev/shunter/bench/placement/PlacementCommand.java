@@ -145,7 +145,7 @@ public final class PlacementCommand implements Callable<Integer> {
         for (Suite suite : freightSuites) {
           measureSuite(environment, suite, workload);
         }
-reportCosts(environment);
+        reportCosts(environment);
       }
     }
     if (suites.contains(Suite.TPCH)) {
@@ -169,7 +169,7 @@ reportCosts(environment);
         resultLines.add(
             new HeldOutBenchmark(options, failures)
                 .measureQueries(environment, listQueries(environment, Suite.HELD_OUT)));
-reportCosts(environment);
+        reportCosts(environment);
       }
     }
     System.out.printf("%nErrors and wrong answers: %d%n", failures.size());
@@ -181,8 +181,11 @@ reportCosts(environment);
     return failures.isEmpty() ? 0 : 1;
   }
 
-private void reportCosts(BenchEnvironment environment) throws SQLException {
-if (environment.hasStandins()) {resultLines.add(CostReport.printCosts(environment));}}
+  private void reportCosts(BenchEnvironment environment) throws SQLException {
+    if (environment.hasStandins()) {
+      resultLines.add(CostReport.printCosts(environment));
+    }
+  }
 
   private List<Query> listQueries(BenchEnvironment environment, Suite suite) throws SQLException {
     return suiteOptions.selectQueries(environment.createQueries(suite, UnaryOperator.identity()));

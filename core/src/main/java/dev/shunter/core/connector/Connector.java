@@ -81,6 +81,11 @@ public interface Connector extends AutoCloseable {
   /** Starts the work of one attempt of one query. Does no I/O. */
   BackendSession openSession(SessionOptions options);
 
+  /** Tests whether the backend finds the first rows in an index's order without reading all. */
+  default boolean canSortByIndex() {
+    return true;
+  }
+
   /** Tests whether a session can run statements on several connections at once. */
   default boolean allowsConcurrentStatements() {
     return true;

@@ -21,8 +21,8 @@ public final class CardinalityTrainer {
   /** An operator that was stopped is assumed to have had this many times its rows. */
   private static final double LOWER_BOUND_MULTIPLIER = 8;
 
-/** Stands for no rows in the running query; other executions of its class may have some. */
-private static final double MEASURED_EMPTY_ROW_COUNT = 0.05;
+  /** Stands for no rows in the running query; other executions of its class may have some. */
+  private static final double MEASURED_EMPTY_ROW_COUNT = 0.05;
 
   private static final double SIGNIFICANT_LOG_ERROR = Math.log(4);
   private static final double SIGNIFICANT_LOG_ROW_COUNT = Math.log(100);
@@ -90,7 +90,8 @@ private static final double MEASURED_EMPTY_ROW_COUNT = 0.05;
       logEstimate += term.coefficient() * factors[index].mean();
       totalVariance += term.coefficient() * term.coefficient() * factors[index].variance();
     }
-    double logRowCount = Math.log(Math.max(isOverriding ? MEASURED_EMPTY_ROW_COUNT : 0.5, sample.rowCount()));
+    double logRowCount =
+        Math.log(Math.max(isOverriding ? MEASURED_EMPTY_ROW_COUNT : 0.5, sample.rowCount()));
     if (sample.isLowerBound()) {
       if (logRowCount <= logEstimate || sample.rowCount() == 0) {
         return 0;

@@ -1,20 +1,20 @@
 package dev.shunter.model.training;
 
-import java.util.Arrays;
-import java.util.stream.Stream;
-import org.apache.commons.math3.util.MathArrays;
 import dev.shunter.model.Bounds;
 import dev.shunter.model.SiteCosts;
 import dev.shunter.model.WorkFeature;
 import dev.shunter.model.WorkSummary;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.commons.math3.linear.Array2DRowRealMatrix;
 import org.apache.commons.math3.linear.CholeskyDecomposition;
 import org.apache.commons.math3.linear.RealMatrix;
+import org.apache.commons.math3.util.MathArrays;
 
 /**
  * Fits a site's unit costs to its summaries: Gauss-Newton steps on the logarithms of the costs,
@@ -29,7 +29,7 @@ final class CostRegression {
   private static final double OUTLIER_LOG_ERROR = 0.7;
   private static final double IMPLAUSIBLE_LOG_ERROR = 4 * SiteCosts.PRIOR_LOG_DEVIATION;
   private static final double MAXIMUM_LOG_STEP = 1;
-private static final double SHARED_VARIANCE = 4;
+  private static final double SHARED_VARIANCE = 4;
   private static final double STALE_WEIGHT = 0.15;
   private static final RealMatrix PRIOR_PRECISION = createPriorPrecision();
 
@@ -37,44 +37,86 @@ private static final double SHARED_VARIANCE = 4;
 
   static SiteCosts fitUnitCosts(SiteCosts site, List<WorkSummary> summaries) {
     List<WorkSummary> recent = selectRecent(site, summaries);
-SiteCosts fitted = descend(site, recent);
-if (isClose(site, fitted) || recent.isEmpty()) {return fitted;}
-// A cost that is far too low has no share of any prediction and so no gradient, while the fixed costs grow to replace it. A descent from above avoids that local minimum.
-SiteCosts restarted = descend(overestimateCosts(site, recent), recent);
-return computeLoss(restarted, recent) < computeLoss(fitted, recent) ? restarted : fitted;
-}
+    SiteCosts fitted = descend(site, recent);
+    if (isClose(site, fitted) || recent.isEmpty()) {
+      return fitted;
+    }
+    // A cost that is far too low has no share of any prediction and so no gradient, while the fixed
+    // costs grow to replace it. A descent from above avoids that local minimum.
+    SiteCosts restarted = descend(overestimateCosts(site, recent), recent);
+    return computeLoss(restarted, recent) < computeLoss(fitted, recent) ? restarted : fitted;
+  }
 
-private static SiteCosts descend(SiteCosts start, List<WorkSummary> summaries) {
-SiteCosts fitted = start;
-for (int step = 0; step < MAXIMUM_STEP_COUNT; step++) {
-SiteCosts previous = fitted;
-fitted = takeStep(previous, summaries);
-if (isClose(previous, fitted)) {break;}}
-return fitted;}
+  private static SiteCosts descend(SiteCosts start, List<WorkSummary> summaries) {
+    SiteCosts fitted = start;
+    for (int step = 0; step < MAXIMUM_STEP_COUNT; step++) {
+      SiteCosts previous = fitted;
+      fitted = takeStep(previous, summaries);
+      if (isClose(previous, fitted)) {
+        break;
+      }
+    }
+    return fitted;
+  }
 
-private static boolean isClose(SiteCosts first, SiteCosts second) {
-return Arrays.stream(computeLogRatios(first, second)).allMatch(logRatio -> Math.abs(logRatio) < CONVERGED_LOG_STEP);}
+  private static boolean isClose(SiteCosts first, SiteCosts second) {
+    return Arrays.stream(computeLogRatios(first, second))
+        .allMatch(logRatio -> Math.abs(logRatio) < CONVERGED_LOG_STEP);
+  }
 
-private static double[] computeLogRatios(SiteCosts first, SiteCosts second) {
-return IntStream.range(0, WorkFeature.COUNT).mapToDouble(index -> Math.log((double) first.unitNanos()[index] / second.unitNanos()[index])).toArray();}
+  private static double[] computeLogRatios(SiteCosts first, SiteCosts second) {
+    return IntStream.range(0, WorkFeature.COUNT)
+        .mapToDouble(
+            index -> Math.log((double) first.unitNanos()[index] / second.unitNanos()[index]))
+        .toArray();
+  }
 
-/** Scales the prior's variable costs until they alone explain the median summary. */
-private static SiteCosts overestimateCosts(SiteCosts site, List<WorkSummary> summaries) {
-float[] unitNanos = SiteCosts.createPrior(site.name()).unitNanos();
-int[] indexes = Stream.of(WorkFeature.values()).filter(feature -> !feature.isFixed()).mapToInt(WorkFeature::ordinal).toArray();
-double scale = summaries.stream().mapToDouble(summary -> Math.exp(summary.logNanos()) / (1 + Arrays.stream(indexes).mapToDouble(index -> (double) unitNanos[index] * summary.features()[index]).sum())).sorted().toArray()[summaries.size() / 2];
-for (int index : indexes) {unitNanos[index] = Bounds.clampCost(unitNanos[index] * scale);}
-return new SiteCosts(site.name(), unitNanos, site.logDeviations(), site.logLoad(), site.driftTime(), site.updateTime());}
+  /** Scales the prior's variable costs until they alone explain the median summary. */
+  private static SiteCosts overestimateCosts(SiteCosts site, List<WorkSummary> summaries) {
+    float[] unitNanos = SiteCosts.createPrior(site.name()).unitNanos();
+    int[] indexes =
+        Stream.of(WorkFeature.values())
+            .filter(feature -> !feature.isFixed())
+            .mapToInt(WorkFeature::ordinal)
+            .toArray();
+    double scale =
+        summaries.stream()
+            .mapToDouble(
+                summary ->
+                    Math.exp(summary.logNanos())
+                        / (1
+                            + Arrays.stream(indexes)
+                                .mapToDouble(
+                                    index -> (double) unitNanos[index] * summary.features()[index])
+                                .sum()))
+            .sorted()
+            .toArray()[summaries.size() / 2];
+    for (int index : indexes) {
+      unitNanos[index] = Bounds.clampCost(unitNanos[index] * scale);
+    }
+    return new SiteCosts(
+        site.name(),
+        unitNanos,
+        site.logDeviations(),
+        site.logLoad(),
+        site.driftTime(),
+        site.updateTime());
+  }
 
-/** Returns the negative logarithm of the posterior, with Huber's loss up to a bound. */
-private static double computeLoss(SiteCosts site, List<WorkSummary> summaries) {
-double[] logRatios = computeLogRatios(site, SiteCosts.createPrior(site.name()));
-double loss = MathArrays.linearCombination(logRatios, PRIOR_PRECISION.operate(logRatios)) / 2;
-for (WorkSummary summary : summaries) {
-double error = Math.min(IMPLAUSIBLE_LOG_ERROR, Math.abs(summary.logNanos() - Math.log(site.predictNanos(summary.features()))));
-double slope = Math.min(error, OUTLIER_LOG_ERROR);
-loss += getWeight(site, summary, 0) * slope * (error - slope / 2);}
-return loss;}
+  /** Returns the negative logarithm of the posterior, with Huber's loss up to a bound. */
+  private static double computeLoss(SiteCosts site, List<WorkSummary> summaries) {
+    double[] logRatios = computeLogRatios(site, SiteCosts.createPrior(site.name()));
+    double loss = MathArrays.linearCombination(logRatios, PRIOR_PRECISION.operate(logRatios)) / 2;
+    for (WorkSummary summary : summaries) {
+      double error =
+          Math.min(
+              IMPLAUSIBLE_LOG_ERROR,
+              Math.abs(summary.logNanos() - Math.log(site.predictNanos(summary.features()))));
+      double slope = Math.min(error, OUTLIER_LOG_ERROR);
+      loss += getWeight(site, summary, 0) * slope * (error - slope / 2);
+    }
+    return loss;
+  }
 
   /**
    * Returns the latest summaries of each size and dominant feature, so that a stream of new small
@@ -105,8 +147,9 @@ return loss;}
 
   private static SiteCosts takeStep(SiteCosts site, List<WorkSummary> summaries) {
     int size = WorkFeature.COUNT;
-double[][] precision = PRIOR_PRECISION.getData();
-double[] gradient = PRIOR_PRECISION.operate(computeLogRatios(SiteCosts.createPrior(site.name()), site));
+    double[][] precision = PRIOR_PRECISION.getData();
+    double[] gradient =
+        PRIOR_PRECISION.operate(computeLogRatios(SiteCosts.createPrior(site.name()), site));
     double[] shares = new double[size];
     for (WorkSummary summary : summaries) {
       double predictedNanos = site.predictNanos(summary.features());
@@ -135,20 +178,27 @@ double[] gradient = PRIOR_PRECISION.operate(computeLogRatios(SiteCosts.createPri
   }
 
   /**
-   * The fixed costs of a site share one unknown factor, and its variable costs another. Without that,
-   * the operators that a slow engine has not run yet would look like its fastest.
+   * The fixed costs of a site share one unknown factor, and its variable costs another. Without
+   * that, the operators that a slow engine has not run yet would look like its fastest.
    */
-private static RealMatrix createPriorPrecision() {
-double[][] covariance = new double[WorkFeature.COUNT][WorkFeature.COUNT];
-for (WorkFeature row : WorkFeature.values()) {
-for (WorkFeature column : WorkFeature.values()) {
-covariance[row.ordinal()][column.ordinal()] = row.isFixed() == column.isFixed() ? SHARED_VARIANCE : 0;}
-// An engine that joins through indexes has no such cost at all.
-double deviation = row == WorkFeature.JOIN_SCANNED_ROW ? IMPLAUSIBLE_LOG_ERROR / 2 : SiteCosts.UNMEASURED_LOG_DEVIATION;
-covariance[row.ordinal()][row.ordinal()] += deviation * deviation;}
-// Rounding leaves the inverse slightly asymmetric.
-RealMatrix precision = invertMatrix(covariance);
-return precision.add(precision.transpose()).scalarMultiply(0.5);}
+  private static RealMatrix createPriorPrecision() {
+    double[][] covariance = new double[WorkFeature.COUNT][WorkFeature.COUNT];
+    for (WorkFeature row : WorkFeature.values()) {
+      for (WorkFeature column : WorkFeature.values()) {
+        covariance[row.ordinal()][column.ordinal()] =
+            row.isFixed() == column.isFixed() ? SHARED_VARIANCE : 0;
+      }
+      // An engine that joins through indexes has no such cost at all.
+      double deviation =
+          row == WorkFeature.JOIN_SCANNED_ROW
+              ? IMPLAUSIBLE_LOG_ERROR / 2
+              : SiteCosts.UNMEASURED_LOG_DEVIATION;
+      covariance[row.ordinal()][row.ordinal()] += deviation * deviation;
+    }
+    // Rounding leaves the inverse slightly asymmetric.
+    RealMatrix precision = invertMatrix(covariance);
+    return precision.add(precision.transpose()).scalarMultiply(0.5);
+  }
 
   private static RealMatrix invertMatrix(double[][] matrix) {
     return new CholeskyDecomposition(new Array2DRowRealMatrix(matrix, false))

@@ -71,7 +71,7 @@ sealed interface ValueProfile {
         remainder -= frequent;
       }
       double rareValueCount = statistics.distinctCount() - statistics.frequentFractions().length;
-return Math.max(remainder * statistics.distinctCount() / Math.max(1, rareValueCount), 0.01);
+      return Math.max(remainder * statistics.distinctCount() / Math.max(1, rareValueCount), 0.01);
     }
   }
 

@@ -59,7 +59,9 @@ public final class WorkCounter {
   private final List<ScanAccess> scans = new ArrayList<>();
   private long accessShape;
   private int operatorCount;
-  private int indexJoinCount;private boolean hasKeys;private boolean searchesIndex;
+  private int indexJoinCount;
+  private boolean hasKeys;
+  private boolean searchesIndex;
 
   public WorkCounter(RowEstimator estimator) {
     this.estimator = estimator;
@@ -79,9 +81,11 @@ public final class WorkCounter {
     }
     int columnCount = fragment.columns().size();
     add(WorkFeature.RETURNED_VALUE, returnedRows, columnCount + 1);
-hasKeys = !keyCounts.isEmpty();
+    hasKeys = !keyCounts.isEmpty();
     countSubtree(fragment, Map.of(), Quantity.ONE);
-if (searchesIndex) {keyCounts.forEach(this::addSearchedKeys);}
+    if (searchesIndex) {
+      keyCounts.forEach(this::addSearchedKeys);
+    }
     add(WorkFeature.OPERATOR, Quantity.ONE, operatorCount);
     long shape = Hashes.combine(estimator.estimateRows(fragment).shape(), accessShape, columnCount);
     return new Work(backend, amounts, scans, shape, accessShape, 1);
@@ -307,11 +311,11 @@ if (searchesIndex) {keyCounts.forEach(this::addSearchedKeys);}
     }
     scans.add(new ScanAccess(scan, selectivities, share, rows));
     if (share.getValue() < LARGEST_INDEXED_SHARE) {
-searchesIndex = true;
+      searchesIndex = true;
       addIndexedRows(rows, isScattered ? SCATTERED_ROW_WEIGHT : 1);
     } else {
       // Only a range in storage order lets the engine skip the other rows.
-rows = isScattered || hasKeys ? size.multiply(readShare) : rows;
+      rows = isScattered || hasKeys ? size.multiply(readShare) : rows;
       add(WorkFeature.SCANNED_ROW, rows, 1);
     }
     return rows;
@@ -322,7 +326,9 @@ rows = isScattered || hasKeys ? size.multiply(readShare) : rows;
         && call.arguments().stream().anyMatch(each -> each.type().kind() == TypeKind.TEXT);
   }
 
-private void addSearchedKeys(Quantity keyCount) {add(WorkFeature.SEARCHED_KEY, Quantity.getMinimum(keyCount, FIRST_COUNT), 1);}
+  private void addSearchedKeys(Quantity keyCount) {
+    add(WorkFeature.SEARCHED_KEY, Quantity.getMinimum(keyCount, FIRST_COUNT), 1);
+  }
 
   private void addIndexedRows(Quantity rows, double weight) {
     add(WorkFeature.INDEXED_ROW, rows, weight);

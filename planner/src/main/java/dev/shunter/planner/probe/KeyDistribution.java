@@ -4,7 +4,6 @@ import com.google.common.math.LongMath;
 import com.google.common.primitives.UnsignedLong;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.SortedSet;
@@ -20,11 +19,11 @@ public final class KeyDistribution {
 
   private static final int MAXIMUM_SPLIT_COUNT = 12;
 
-/** The exact middle would hit evenly spaced clusters of keys, and miss the gaps between them. */
-private static final double SPLIT_POSITION = 0.46;
+  /** The exact middle would hit evenly spaced clusters of keys, and miss the gaps between them. */
+  private static final double SPLIT_POSITION = 0.46;
 
-/** An interval may be empty although both its neighbors are dense, so none may dominate. */
-private static final double MAXIMUM_UNREAD_SHARE = 0.5;
+  /** An interval may be empty although both its neighbors are dense, so none may dominate. */
+  private static final double MAXIMUM_UNREAD_SHARE = 0.5;
 
   /**
    * No interval is split once the highest possible row count is within this ratio of the lowest.
@@ -72,10 +71,17 @@ private static final double MAXIMUM_UNREAD_SHARE = 0.5;
       readRun(first.high + 1, maximum, true);
     }
     for (int splitCount = 0; splitCount < MAXIMUM_SPLIT_COUNT && !isSaturated; splitCount++) {
-Interval next = listUnreadIntervals().stream().max(Comparator.comparingDouble(Interval::getUncertainty)).orElse(null);
-double maximumCount = sumRows(Interval::maximumCount);
-if (next == null || (next.maximumCount < MAXIMUM_UNREAD_SHARE * maximumCount && maximumCount < SUFFICIENT_RATIO * sumRows(Interval::minimumCount))) {return;}
-splitInterval(next);
+      Interval next =
+          listUnreadIntervals().stream()
+              .max(Comparator.comparingDouble(Interval::getUncertainty))
+              .orElse(null);
+      double maximumCount = sumRows(Interval::maximumCount);
+      if (next == null
+          || (next.maximumCount < MAXIMUM_UNREAD_SHARE * maximumCount
+              && maximumCount < SUFFICIENT_RATIO * sumRows(Interval::minimumCount))) {
+        return;
+      }
+      splitInterval(next);
     }
   }
 
@@ -132,8 +138,11 @@ splitInterval(next);
       keys = keys[0] == last ? keys : Arrays.stream(keys).filter(key -> key != last).toArray();
       end = keys[0] == last ? last : last + (isDescending ? 1 : -1);
     }
-// The first keys may be outliers, which would hide the density at the unread side.
-double peakDensity = keys.length == 0 ? 0 : Math.max(getDensity(keys, 0, end), getDensity(keys, keys.length / 2, end) / 2);
+    // The first keys may be outliers, which would hide the density at the unread side.
+    double peakDensity =
+        keys.length == 0
+            ? 0
+            : Math.max(getDensity(keys, 0, end), getDensity(keys, keys.length / 2, end) / 2);
     Run run =
         new Run(isDescending ? end : low, isDescending ? high : end, keys.length, peakDensity);
     runs.add(run);
@@ -170,9 +179,10 @@ double peakDensity = keys.length == 0 ? 0 : Math.max(getDensity(keys, 0, end), g
     return listIntervals().stream().mapToDouble(rowCount).sum();
   }
 
-private static double getDensity(long[] keys, int startIndex, long end) {
-long start = keys[startIndex];
-return (keys.length - startIndex) / getWidth(Math.min(start, end), Math.max(start, end));}
+  private static double getDensity(long[] keys, int startIndex, long end) {
+    long start = keys[startIndex];
+    return (keys.length - startIndex) / getWidth(Math.min(start, end), Math.max(start, end));
+  }
 
   /** The offset is added in halves, since it can exceed the range of a long. */
   private static long interpolateKey(Interval interval, double share) {

@@ -105,6 +105,8 @@ public final class ProbeQueries {
 
   public static PlanNode countRows(PlanNode input, List<Column> groupKeys) {
     return new Aggregate(
-        input, groupKeys, List.of(createCall("count", List.of(), null, 2 * MAXIMUM_COLUMN_COUNT + groupKeys.size())));
+        input,
+        groupKeys,
+        List.of(createCall("count", List.of(), null, 2 * MAXIMUM_COLUMN_COUNT + groupKeys.size())));
   }
 }

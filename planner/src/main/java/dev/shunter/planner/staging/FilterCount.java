@@ -38,10 +38,11 @@ public record FilterCount(PlanningSubject subject, PhysicalPlan plan, Quantity e
         .toList();
   }
 
-static List<Filter> listFilters(LogicalQuery query) {
-List<Filter> filters = new ArrayList<>();
-collectFilters(query.plan(), filters);
-return filters.stream().limit(MAXIMUM_FILTER_COUNT).toList();}
+  static List<Filter> listFilters(LogicalQuery query) {
+    List<Filter> filters = new ArrayList<>();
+    collectFilters(query.plan(), filters);
+    return filters.stream().limit(MAXIMUM_FILTER_COUNT).toList();
+  }
 
   public RowSample createSample(long rowCount) {
     return estimate.createSample(subject.valuation(), rowCount, false);

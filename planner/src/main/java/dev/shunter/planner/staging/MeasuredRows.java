@@ -15,7 +15,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The row counts that one running query has measured, which override the model's estimates.
@@ -30,8 +29,8 @@ public record MeasuredRows(PlanningSubject subject, double logError) {
   /** A plan is replaced only by one that is predicted to be faster by this ratio. */
   private static final double REPLACEMENT_RATIO = 1.2;
 
-/** A shorter remainder of a plan does not repay a search. */
-private static final double SEARCHED_REMAINDER_NANOS = 25e6;
+  /** A shorter remainder of a plan does not repay a search. */
+  private static final double SEARCHED_REMAINDER_NANOS = 25e6;
 
   public MeasuredRows addSamples(List<RowSample> samples) {
     Valuation valuation = subject.valuation();
@@ -54,7 +53,10 @@ private static final double SEARCHED_REMAINDER_NANOS = 25e6;
       return plan;
     }
     PlanSearch search = subject.createSearch(restrictions);
-    PhysicalPlan current = Objects.requireNonNullElse(search.buildPlan(Objects.requireNonNull(Placement.decodeRecipe(plan.getRecipe()))), plan);
+    PhysicalPlan current =
+        Objects.requireNonNullElse(
+            search.buildPlan(Objects.requireNonNull(Placement.decodeRecipe(plan.getRecipe()))),
+            plan);
     double remainingNanos = current.getCostNanos() - elapsedNanos;
     if (remainingNanos < SEARCHED_REMAINDER_NANOS) {
       return current;

@@ -1,34 +1,34 @@
 package dev.shunter.planner.staging;
 
-import java.util.ArrayList;
-import dev.shunter.core.vector.Batch;
-import dev.shunter.core.vector.BatchWriter;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import dev.shunter.core.catalog.Table;
+import dev.shunter.core.error.SqlException;
 import dev.shunter.core.expression.Column;
-import dev.shunter.planner.estimation.ColumnOrigin;
-import dev.shunter.model.TableStatistics.ColumnStatistics;
 import dev.shunter.core.expression.CompiledExpression;
-import java.util.concurrent.ConcurrentHashMap;
-import java.time.Duration;
-import dev.shunter.core.function.EvaluationContext;
 import dev.shunter.core.expression.Expression;
 import dev.shunter.core.expression.ExpressionCompiler;
 import dev.shunter.core.expression.Expressions;
+import dev.shunter.core.function.EvaluationContext;
 import dev.shunter.core.plan.PlanNode.Filter;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
+import dev.shunter.core.plan.PlanNode.Scan;
+import dev.shunter.core.vector.Batch;
+import dev.shunter.core.vector.BatchWriter;
+import dev.shunter.core.vector.Vector;
+import dev.shunter.model.RowSample;
+import dev.shunter.model.TableStatistics;
 import dev.shunter.planner.PlanningSubject;
+import dev.shunter.planner.estimation.ColumnOrigin;
 import dev.shunter.planner.estimation.Quantity;
 import dev.shunter.planner.estimation.RowEstimator;
-import dev.shunter.model.RowSample;
-import dev.shunter.core.plan.PlanNode.Scan;
-import java.util.Set;
-import dev.shunter.core.error.SqlException;
-import dev.shunter.core.catalog.Table;
-import dev.shunter.model.TableStatistics;
 import dev.shunter.planner.estimation.Valuation;
-import dev.shunter.core.vector.Vector;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The rows that this node's probes have sampled, on which a long query evaluates its filters. That
  * covers what column statistics cannot: functions, and correlated columns. The rows stay in this
@@ -59,10 +59,13 @@ public final class TableSamples {
 
   /** Keeps evenly spaced rows of {@code batches}, which hold the table's {@code columnIndexes}. */
   public void putSample(Table table, List<Integer> columnIndexes, List<Batch> batches) {
-    int stride = 1 + (int) (new Sample(columnIndexes, batches).getByteCount() / MAXIMUM_TABLE_BYTE_COUNT);
+    int stride =
+        1 + (int) (new Sample(columnIndexes, batches).getByteCount() / MAXIMUM_TABLE_BYTE_COUNT);
     List<Batch> kept = new ArrayList<>();
     BatchWriter writer =
-        new BatchWriter(columnIndexes.stream().map(index -> table.columns().get(index).type()).toList(), kept::add);
+        new BatchWriter(
+            columnIndexes.stream().map(index -> table.columns().get(index).type()).toList(),
+            kept::add);
     int position = 0;
     for (Batch batch : batches) {
       for (int row = 0; row < batch.rowCount(); row++) {
@@ -90,36 +93,62 @@ public final class TableSamples {
     RowEstimator estimator = new RowEstimator(valuation, subject.query().plan());
     List<RowSample> rowCounts = new ArrayList<>();
     for (Filter filter : FilterCount.listFilters(subject.query())) {
-      if (filter.input() instanceof Scan scan && valuation.findStatistics(scan.table()) instanceof TableStatistics table) {
+      if (filter.input() instanceof Scan scan
+          && valuation.findStatistics(scan.table()) instanceof TableStatistics table) {
         Sample sample = samples.getIfPresent(scan.table());
         if (sample == null) {
           requestedTables.add(scan.table());
-} else if (countMatches(sample, scan, filter.predicate(), context) instanceof Integer matchCount) {
-Quantity estimate = estimator.estimateRows(filter).getRows();
-double scale = (double) table.rowCount() / sample.getRowCount();
-double error = Math.sqrt((matchCount + 0.5) * Math.max(0, 1 - 1 / scale));
-// For a column that follows the storage order, a few runs give only a lower bound.
-double rowCount = scale > 1 && (table.isLowerBound() || readsClusteredColumn(scan, filter.predicate(), table)) ? Math.max(estimate.getValue(), matchCount) : Math.clamp(estimate.getValue(), scale * (matchCount - error), scale * (matchCount + error));
-if (rowCount != estimate.getValue()) {rowCounts.add(estimate.createSample(valuation, Math.round(rowCount), false));}
+        } else if (countMatches(sample, scan, filter.predicate(), context)
+            instanceof Integer matchCount) {
+          Quantity estimate = estimator.estimateRows(filter).getRows();
+          double scale = (double) table.rowCount() / sample.getRowCount();
+          double error = Math.sqrt((matchCount + 0.5) * Math.max(0, 1 - 1 / scale));
+          // For a column that follows the storage order, a few runs give only a lower bound.
+          double rowCount =
+              scale > 1
+                      && (table.isLowerBound()
+                          || readsClusteredColumn(scan, filter.predicate(), table))
+                  ? Math.max(estimate.getValue(), matchCount)
+                  : Math.clamp(
+                      estimate.getValue(),
+                      scale * (matchCount - error),
+                      scale * (matchCount + error));
+          if (rowCount != estimate.getValue()) {
+            rowCounts.add(estimate.createSample(valuation, Math.round(rowCount), false));
+          }
         }
       }
     }
     return rowCounts;
   }
 
-private static boolean readsClusteredColumn(Scan scan, Expression predicate, TableStatistics table) {
-return Expressions.collectColumns(predicate).stream().map(column -> ColumnOrigin.create(scan.table(), getColumnIndex(scan, column)).nameHash()).map(table::findColumn).anyMatch(column -> column == null || column.isClustered());}
+  private static boolean readsClusteredColumn(
+      Scan scan, Expression predicate, TableStatistics table) {
+    return Expressions.collectColumns(predicate).stream()
+        .map(column -> ColumnOrigin.create(scan.table(), getColumnIndex(scan, column)).nameHash())
+        .map(table::findColumn)
+        .anyMatch(column -> column == null || column.isClustered());
+  }
 
   /** Returns null if the sample lacks a column, or the predicate fails on one of its rows. */
-  private static @Nullable Integer countMatches(Sample sample, Scan scan, Expression predicate, EvaluationContext context) {
+  private static @Nullable Integer countMatches(
+      Sample sample, Scan scan, Expression predicate, EvaluationContext context) {
     List<Column> inputs = List.copyOf(Expressions.collectColumns(predicate));
-if (sample.batches.isEmpty() || !inputs.stream().allMatch(column -> sample.columnIndexes.contains(getColumnIndex(scan, column)))) {return null;}
+    if (sample.batches.isEmpty()
+        || !inputs.stream()
+            .allMatch(column -> sample.columnIndexes.contains(getColumnIndex(scan, column)))) {
+      return null;
+    }
     try {
       CompiledExpression compiled = ExpressionCompiler.compile(predicate, inputs);
       int matchCount = 0;
       for (Batch batch : sample.batches) {
         List<Vector> vectors =
-            inputs.stream().map(column -> batch.getColumn(sample.columnIndexes.indexOf(getColumnIndex(scan, column)))).toList();
+            inputs.stream()
+                .map(
+                    column ->
+                        batch.getColumn(sample.columnIndexes.indexOf(getColumnIndex(scan, column))))
+                .toList();
         matchCount += compiled.filter(new Batch(vectors, batch.rowCount()), context).rowCount();
       }
       return matchCount;

@@ -5,14 +5,14 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 import static org.junit.jupiter.api.Named.named;
 
 import java.util.Arrays;
+import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
-import org.junit.jupiter.params.provider.MethodSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.SplittableRandom;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Named;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 
 class KeyDistributionTest {
   private static final int ROW_COUNT = 300_000;
@@ -25,8 +25,13 @@ class KeyDistributionTest {
         named("dense", LongStream.range(0, ROW_COUNT)),
         named("hashed", random.longs(ROW_COUNT)),
         named("repeated", LongStream.range(0, ROW_COUNT).map(row -> row / 7)),
-        named("with outliers", LongStream.concat(LongStream.range(0, ROW_COUNT), LongStream.of(Long.MIN_VALUE, Long.MAX_VALUE))),
-        named("in three clusters", LongStream.range(0, ROW_COUNT).map(row -> (row % 3 << 40) + row / 3)),
+        named(
+            "with outliers",
+            LongStream.concat(
+                LongStream.range(0, ROW_COUNT), LongStream.of(Long.MIN_VALUE, Long.MAX_VALUE))),
+        named(
+            "in three clusters",
+            LongStream.range(0, ROW_COUNT).map(row -> ((row % 3) << 40) + row / 3)),
         named("ever sparser", LongStream.range(0, ROW_COUNT).map(row -> row + row * row / 10_000)));
   }
 
@@ -38,25 +43,29 @@ class KeyDistributionTest {
     long median = distribution.findQuantile(0.5);
 
     assertThat(distribution.estimateSize().rowCount()).isCloseTo(ROW_COUNT, withinPercentage(20));
-    assertThat(Arrays.stream(keys).filter(key -> key < median).count()).isCloseTo(ROW_COUNT / 2, withinPercentage(20));
+    assertThat(Arrays.stream(keys).filter(key -> key < median).count())
+        .isCloseTo(ROW_COUNT / 2, withinPercentage(20));
     assertThat(readCount).isLessThan(55);
   }
 
   @Test
   void countsASmallTableExactly() {
-    assertThat(measureKeys(new long[] {-5, 3, 3, 1L << 50}).estimateSize()).isEqualTo(new TableSize(4, 0));
+    assertThat(measureKeys(new long[] {-5, 3, 3, 1L << 50}).estimateSize())
+        .isEqualTo(new TableSize(4, 0));
   }
 
   @Test
   void reportsTheUncertaintyOfManyClusters() {
-    long[] keys = LongStream.range(0, ROW_COUNT).map(row -> (row / 1000 << 20) + row).toArray();
+    long[] keys = LongStream.range(0, ROW_COUNT).map(row -> ((row / 1000) << 20) + row).toArray();
     TableSize size = measureKeys(keys).estimateSize();
-    assertThat(Math.abs(Math.log((double) size.rowCount() / ROW_COUNT))).isLessThan(2 * size.logDeviation());
+    assertThat(Math.abs(Math.log((double) size.rowCount() / ROW_COUNT)))
+        .isLessThan(2 * size.logDeviation());
   }
 
   @Test
   void reportsALowerBoundIfOneKeyFillsARun() {
-    TableSize size = measureKeys(LongStream.range(0, ROW_COUNT).map(row -> row / 1000).toArray()).estimateSize();
+    TableSize size =
+        measureKeys(LongStream.range(0, ROW_COUNT).map(row -> row / 1000).toArray()).estimateSize();
     assertThat(size.isLowerBound()).isTrue();
     assertThat(size.rowCount()).isLessThan(ROW_COUNT);
   }

@@ -1,56 +1,61 @@
 package dev.shunter.server.query;
 
-import java.util.concurrent.atomic.AtomicLong;
-import dev.shunter.core.connector.BackendSession;
-import dev.shunter.core.vector.Batch;
-import dev.shunter.core.vector.BatchSink;
-import dev.shunter.core.expression.Column;
-import dev.shunter.core.expression.Expression.ColumnReference;
-import dev.shunter.core.expression.Expression.Comparison;
-import dev.shunter.core.expression.CompiledExpression;
-import java.util.concurrent.ConcurrentHashMap;
-import dev.shunter.core.connector.Connector;
-import dev.shunter.core.connector.ConnectorFactory;
-import dev.shunter.core.function.EvaluationContext;
-import dev.shunter.core.expression.Expression;
-import dev.shunter.core.expression.ExpressionCompiler;
-import dev.shunter.core.expression.Expressions;
-import dev.shunter.core.plan.PlanNode.Filter;
-import dev.shunter.core.connector.FragmentArguments;
-import java.util.stream.IntStream;
 import com.google.common.collect.Iterators;
-import dev.shunter.core.plan.PlanNode.Limit;
-import java.util.List;
-import dev.shunter.core.expression.Expression.Literal;
-import java.util.stream.LongStream;
-import java.util.Map;
-import dev.shunter.server.MemoryBackend;
-import dev.shunter.core.expression.Expression.Parameter;
-import dev.shunter.core.plan.PlanNode;
-import dev.shunter.core.plan.Plans;
-import java.util.function.Predicate;
-import dev.shunter.core.connector.PreparedFragment;
-import dev.shunter.core.plan.PlanNode.Project;
-import dev.shunter.core.plan.PlanNode.Scan;
-import dev.shunter.core.connector.SessionOptions;
-import java.util.Set;
-import dev.shunter.core.plan.PlanNode.Sort;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.catalog.TableColumn;
+import dev.shunter.core.connector.BackendSession;
+import dev.shunter.core.connector.Connector;
+import dev.shunter.core.connector.ConnectorFactory;
+import dev.shunter.core.connector.FragmentArguments;
+import dev.shunter.core.connector.PreparedFragment;
+import dev.shunter.core.connector.SessionOptions;
+import dev.shunter.core.expression.Column;
+import dev.shunter.core.expression.CompiledExpression;
+import dev.shunter.core.expression.Expression;
+import dev.shunter.core.expression.Expression.ColumnReference;
+import dev.shunter.core.expression.Expression.Comparison;
+import dev.shunter.core.expression.Expression.Literal;
+import dev.shunter.core.expression.Expression.Parameter;
+import dev.shunter.core.expression.ExpressionCompiler;
+import dev.shunter.core.expression.Expressions;
+import dev.shunter.core.function.EvaluationContext;
+import dev.shunter.core.plan.PlanNode;
+import dev.shunter.core.plan.PlanNode.Filter;
+import dev.shunter.core.plan.PlanNode.Limit;
+import dev.shunter.core.plan.PlanNode.Project;
+import dev.shunter.core.plan.PlanNode.Scan;
+import dev.shunter.core.plan.PlanNode.Sort;
+import dev.shunter.core.plan.Plans;
 import dev.shunter.core.type.Type;
+import dev.shunter.core.vector.Batch;
+import dev.shunter.core.vector.BatchSink;
 import dev.shunter.core.vector.Vector;
 import dev.shunter.core.vector.VectorBuilder;
+import dev.shunter.server.MemoryBackend;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+
 /**
  * A backend of the type {@code sequence}, whose tables have any number of computed rows: {@code id}
- * from 1, {@code kind}, which is "open" in every thousandth row and otherwise "closed", {@code bucket}, the id modulo 100, and {@code account}, which numbers groups of 4,000 rows. It filters, limits and sorts by the id, and finds rows by id and by account.
+ * from 1, {@code kind}, which is "open" in every thousandth row and otherwise "closed", {@code
+ * bucket}, the id modulo 100, and {@code account}, which numbers groups of 4,000 rows. It filters,
+ * limits and sorts by the id, and finds rows by id and by account.
  */
-public final class SequenceBackend implements ConnectorFactory<MemoryBackend.Keys>, Connector, BackendSession {
+public final class SequenceBackend
+    implements ConnectorFactory<MemoryBackend.Keys>, Connector, BackendSession {
   private static final List<TableColumn> COLUMNS =
       List.of(
           new TableColumn("id", Type.BIGINT, false),
           new TableColumn("kind", Type.TEXT, false),
-          new TableColumn("bucket", Type.BIGINT, false), new TableColumn("account", Type.BIGINT, false));
-private static final int ROWS_PER_ACCOUNT = 4000;
+          new TableColumn("bucket", Type.BIGINT, false),
+          new TableColumn("account", Type.BIGINT, false));
+  private static final int ROWS_PER_ACCOUNT = 4000;
 
   private record Fragment(PlanNode root) implements PreparedFragment {
     @Override
@@ -102,11 +107,16 @@ private static final int ROWS_PER_ACCOUNT = 4000;
   }
 
   @Override
-  public void executeFragment(PreparedFragment fragment, FragmentArguments arguments, BatchSink sink) {
-    readRows(((Fragment) fragment).root(), false, arguments.context(), batch -> {
-      sink.accept(batch);
-      return true;
-    });
+  public void executeFragment(
+      PreparedFragment fragment, FragmentArguments arguments, BatchSink sink) {
+    readRows(
+        ((Fragment) fragment).root(),
+        false,
+        arguments.context(),
+        batch -> {
+          sink.accept(batch);
+          return true;
+        });
   }
 
   @Override
@@ -123,45 +133,74 @@ private static final int ROWS_PER_ACCOUNT = 4000;
       case Scan _ -> true;
       case Filter filter -> filter.input() instanceof Scan;
       case Limit _, Project _ -> isSupported(Plans.getChildren(node).getFirst());
-      case Sort(var input, var keys) -> canSort && keys.getFirst().column().name().equals("id") && isSupported(input);
+      case Sort(var input, var keys) ->
+          canSort && keys.getFirst().column().name().equals("id") && isSupported(input);
       default -> false;
     };
   }
 
   /** Passes batches to {@code consumer} until it returns false. */
-  private void readRows(PlanNode node, boolean isDescending, EvaluationContext context, Predicate<Batch> consumer) {
+  private void readRows(
+      PlanNode node, boolean isDescending, EvaluationContext context, Predicate<Batch> consumer) {
     switch (node) {
       case Scan scan -> readTable(scan, Literal.TRUE, isDescending, context, consumer);
-      case Filter(Scan scan, var predicate) -> readTable(scan, predicate, isDescending, context, consumer);
-      case Sort(var input, var keys) -> readRows(input, keys.getFirst().isDescending(), context, consumer);
+      case Filter(Scan scan, var predicate) ->
+          readTable(scan, predicate, isDescending, context, consumer);
+      case Sort(var input, var keys) ->
+          readRows(input, keys.getFirst().isDescending(), context, consumer);
       case Project(var input, var assignments) ->
-          readRows(input, isDescending, context, batch -> consumer.test(new Batch(
-              assignments.stream().map(each -> ExpressionCompiler.compile(each.expression(), input.columns()).evaluate(batch, context)).toList(),
-              batch.rowCount())));
+          readRows(
+              input,
+              isDescending,
+              context,
+              batch ->
+                  consumer.test(
+                      new Batch(
+                          assignments.stream()
+                              .map(
+                                  each ->
+                                      ExpressionCompiler.compile(each.expression(), input.columns())
+                                          .evaluate(batch, context))
+                              .toList(),
+                          batch.rowCount())));
       case Limit limit -> {
-        AtomicLong remaining = new AtomicLong((Long) ExpressionCompiler.evaluateConstant(limit.count(), context));
-        readRows(limit.input(), isDescending, context, batch -> {
-          int count = (int) Math.min(remaining.get(), batch.rowCount());
-          return consumer.test(batch.gather(IntStream.range(0, count).toArray(), count)) && remaining.addAndGet(-count) > 0;
-        });
+        AtomicLong remaining =
+            new AtomicLong((Long) ExpressionCompiler.evaluateConstant(limit.count(), context));
+        readRows(
+            limit.input(),
+            isDescending,
+            context,
+            batch -> {
+              int count = (int) Math.min(remaining.get(), batch.rowCount());
+              return consumer.test(batch.gather(IntStream.range(0, count).toArray(), count))
+                  && remaining.addAndGet(-count) > 0;
+            });
       }
       default -> throw new IllegalArgumentException("unsupported node " + node);
     }
   }
 
-  private void readTable(Scan scan, Expression predicate, boolean isDescending, EvaluationContext context, Predicate<Batch> consumer) {
+  private void readTable(
+      Scan scan,
+      Expression predicate,
+      boolean isDescending,
+      EvaluationContext context,
+      Predicate<Batch> consumer) {
     CompiledExpression filter = ExpressionCompiler.compile(predicate, scan.columns());
-    var pages = Iterators.partition(searchIds(scan, predicate, isDescending, context).iterator(), 128);
+    var pages =
+        Iterators.partition(searchIds(scan, predicate, isDescending, context).iterator(), 128);
     for (boolean isNeeded = true; isNeeded && pages.hasNext(); ) {
       List<Long> ids = pages.next();
       readCounts.merge(scan.table().name(), (long) ids.size(), Long::sum);
-      List<Vector> vectors = scan.columnIndexes().stream().map(index -> computeColumn(index, ids)).toList();
+      List<Vector> vectors =
+          scan.columnIndexes().stream().map(index -> computeColumn(index, ids)).toList();
       Batch matches = filter.filter(new Batch(vectors, ids.size()), context);
       isNeeded = matches.rowCount() == 0 || consumer.test(matches);
     }
   }
 
-  private LongStream searchIds(Scan scan, Expression predicate, boolean isDescending, EvaluationContext context) {
+  private LongStream searchIds(
+      Scan scan, Expression predicate, boolean isDescending, EvaluationContext context) {
     long low = 1;
     long high = rowCounts.get(scan.table().name());
     for (Expression conjunct : Expressions.splitConjuncts(predicate)) {
@@ -169,11 +208,13 @@ private static final int ROWS_PER_ACCOUNT = 4000;
       if (operands.size() == 2
           && operands.getFirst() instanceof ColumnReference(Column column)
           && Set.of("id", "account").contains(column.name())
- && operands.getLast() instanceof Parameter parameter) {
+          && operands.getLast() instanceof Parameter parameter) {
         Object value = context.parameters().get(parameter.index());
         if (value instanceof List<?> keys) {
           long width = column.name().equals("id") ? 1 : ROWS_PER_ACCOUNT;
-return keys.stream().mapToLong(Long.class::cast).flatMap(key -> LongStream.rangeClosed((key - 1) * width + 1, key * width));
+          return keys.stream()
+              .mapToLong(Long.class::cast)
+              .flatMap(key -> LongStream.rangeClosed((key - 1) * width + 1, key * width));
         }
         switch (((Comparison) conjunct).operator()) {
           case GREATER_OR_EQUAL -> low = Math.max(low, (Long) value);
@@ -188,7 +229,15 @@ return keys.stream().mapToLong(Long.class::cast).flatMap(key -> LongStream.range
 
   private static Vector computeColumn(int columnIndex, List<Long> ids) {
     VectorBuilder builder = new VectorBuilder(COLUMNS.get(columnIndex).type(), ids.size());
-    ids.forEach(id -> builder.appendValue(List.of(id, id % 1000 == 0 ? "open" : "closed", id % 100, Math.ceilDiv(id, ROWS_PER_ACCOUNT)).get(columnIndex)));
+    ids.forEach(
+        id ->
+            builder.appendValue(
+                List.of(
+                        id,
+                        id % 1000 == 0 ? "open" : "closed",
+                        id % 100,
+                        Math.ceilDiv(id, ROWS_PER_ACCOUNT))
+                    .get(columnIndex)));
     return builder.build();
   }
 }

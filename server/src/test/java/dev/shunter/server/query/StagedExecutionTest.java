@@ -4,19 +4,19 @@ import static dev.shunter.server.TestNode.runSql;
 import static dev.shunter.server.TestNode.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
+import dev.shunter.server.MemoryBackend;
+import dev.shunter.server.TestNode;
+import java.nio.file.Path;
 import java.sql.Connection;
+import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
-import dev.shunter.server.MemoryBackend;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.nio.file.Path;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import dev.shunter.server.TestNode;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import java.sql.SQLException;
 
 /** Joins a table of 400 million rows, in a backend that cannot join or aggregate. */
 class StagedExecutionTest {
@@ -25,11 +25,16 @@ class StagedExecutionTest {
 
   @BeforeAll
   static void startNode(@TempDir Path directory) throws Exception {
-    BACKEND.rowCounts.putAll(Map.of("regions", 2000L, "accounts", 100_000L, "charges", 400_000_000L));
+    BACKEND.rowCounts.putAll(
+        Map.of("regions", 2000L, "accounts", 100_000L, "charges", 400_000_000L));
     String configuration = TestNode.BASE_CONFIGURATION + "  store: {type: sequence}\n";
     node = new TestNode(directory, configuration, new MemoryBackend(), BACKEND);
-    waitUntil(() -> assertThat(runQuery("SELECT row_count FROM shunter.tables WHERE table_name LIKE 'store.%'"))
-        .containsExactlyInAnyOrder("2000", "100000", "400000000"));
+    waitUntil(
+        () ->
+            assertThat(
+                    runQuery(
+                        "SELECT row_count FROM shunter.tables WHERE table_name LIKE 'store.%'"))
+                .containsExactlyInAnyOrder("2000", "100000", "400000000"));
   }
 
   @AfterAll
@@ -39,9 +44,16 @@ class StagedExecutionTest {
 
   /** These filters are known to be selective from the statistics, the sample, and only a count. */
   @ParameterizedTest
-  @ValueSource(strings = {"a.kind <> 'closed'", "upper(a.kind) NOT LIKE 'CL%'", "(a.id % 1000)::text !~ '^[1-9]'"})
+  @ValueSource(
+      strings = {
+        "a.kind <> 'closed'",
+        "upper(a.kind) NOT LIKE 'CL%'",
+        "(a.id % 1000)::text !~ '^[1-9]'"
+      })
   void overestimatedInputDoesNotPullTheLargeTable(String filter) throws SQLException {
-    String query = "SELECT count(*), max(c.bucket) FROM store.accounts a JOIN store.charges c ON c.account = a.id WHERE " + filter;
+    String query =
+        "SELECT count(*), max(c.bucket) FROM store.accounts a JOIN store.charges c ON c.account = a.id WHERE "
+            + filter;
     assertThat(runQuery(query)).containsExactly("400000|99");
     assertThat(BACKEND.readCounts.get("charges")).isLessThan(10_000_000);
   }
@@ -49,8 +61,12 @@ class StagedExecutionTest {
   /** Without statistics, both tables seem equally large, so neither is counted first. */
   @Test
   void smallResultAbandonsTheRunningScan() throws SQLException {
-    List<String> lines = runQuery("SET shunter.policy = prior", "EXPLAIN ANALYZE SELECT max(c.bucket) FROM store.regions r JOIN store.charges c ON c.account = r.id WHERE r.kind <> 'closed'");
-    assertThat(String.join("\n", lines)).contains("Plans abandoned during execution: 1", "charges keys");
+    List<String> lines =
+        runQuery(
+            "SET shunter.policy = prior",
+            "EXPLAIN ANALYZE SELECT max(c.bucket) FROM store.regions r JOIN store.charges c ON c.account = r.id WHERE r.kind <> 'closed'");
+    assertThat(String.join("\n", lines))
+        .contains("Plans abandoned during execution: 1", "charges keys");
     assertThat(BACKEND.readCounts.get("charges")).isLessThan(10_000_000);
   }
 

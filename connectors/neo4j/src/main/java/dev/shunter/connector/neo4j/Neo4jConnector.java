@@ -67,6 +67,12 @@ final class Neo4jConnector implements Connector {
         : null;
   }
 
+  /** A sort key is wrapped in a check of its type, which no index serves. */
+  @Override
+  public boolean canSortByIndex() {
+    return false;
+  }
+
   @Override
   public BackendSession openSession(SessionOptions options) {
     return new Neo4jSession(backend, options);

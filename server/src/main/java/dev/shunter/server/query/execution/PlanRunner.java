@@ -1,6 +1,5 @@
 package dev.shunter.server.query.execution;
 
-import dev.shunter.planner.staging.TableSamples;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.shunter.core.catalog.Table;
@@ -14,6 +13,7 @@ import dev.shunter.executor.FragmentControl;
 import dev.shunter.executor.QueryExecutor;
 import dev.shunter.executor.compiler.PlanProperties;
 import dev.shunter.planner.search.PhysicalPlan;
+import dev.shunter.planner.staging.TableSamples;
 import dev.shunter.server.query.BackendDirectory;
 import java.util.Map;
 import java.util.function.Predicate;
@@ -26,7 +26,7 @@ public final class PlanRunner {
   private final QueryExecutor executor;
   private final BackendDirectory backends;
   private final long resultByteLimit;
-private final TableSamples tableSamples = new TableSamples();
+  private final TableSamples tableSamples = new TableSamples();
   private final Cache<PhysicalPlan, CompiledPlan> compiledPlans =
       Caffeine.newBuilder().executor(Runnable::run).weakKeys().maximumSize(8_000).build();
 
@@ -36,7 +36,9 @@ private final TableSamples tableSamples = new TableSamples();
     this.resultByteLimit = resultByteLimit;
   }
 
-public TableSamples getTableSamples() {return tableSamples;}
+  public TableSamples getTableSamples() {
+    return tableSamples;
+  }
 
   public BackendDirectory getBackends() {
     return backends;

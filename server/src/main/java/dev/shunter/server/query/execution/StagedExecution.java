@@ -1,6 +1,5 @@
 package dev.shunter.server.query.execution;
 
-import dev.shunter.model.Model;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.function.EvaluationContext;
@@ -8,6 +7,7 @@ import dev.shunter.core.vector.BatchSource;
 import dev.shunter.executor.Execution;
 import dev.shunter.executor.ExecutionStatistics;
 import dev.shunter.executor.FragmentStatistics;
+import dev.shunter.model.Model;
 import dev.shunter.model.RowSample;
 import dev.shunter.planner.Policy;
 import dev.shunter.planner.search.PhysicalPlan;
@@ -18,7 +18,6 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
@@ -32,8 +31,8 @@ import java.util.concurrent.TimeUnit;
  * end. The caps of {@link FragmentControls} catch underestimates.
  */
 final class StagedExecution {
-/** Evaluating a filter on a sample takes up to a millisecond. */
-private static final double SAMPLED_PLAN_NANOS = 15e6;
+  /** Evaluating a filter on a sample takes up to a millisecond. */
+  private static final double SAMPLED_PLAN_NANOS = 15e6;
 
   /** For a shorter plan, a further round trip and search would cost too large a share. */
   private static final double LONG_PLAN_NANOS = 50e6;
@@ -67,24 +66,39 @@ private static final double SAMPLED_PLAN_NANOS = 15e6;
     this.trace = trace;
   }
 
-/** A backend's load makes no plan long, since measuring would add to that load. */
-private static boolean isLongerThan(Start start, double nanos) {
-if (start.plan.getLatencyNanos() < nanos) {return false;}
-Model model = start.measured.subject().valuation().model();
-return start.plan.getLatencyNanos() > nanos * Math.exp(start.plan.getBackends().stream().mapToDouble(model::getLogLoad).max().orElse(0));}
+  /** A backend's load makes no plan long, since measuring would add to that load. */
+  private static boolean isLongerThan(Start start, double nanos) {
+    if (start.plan.getLatencyNanos() < nanos) {
+      return false;
+    }
+    Model model = start.measured.subject().valuation().model();
+    return start.plan.getLatencyNanos()
+        > nanos
+            * Math.exp(
+                start.plan.getBackends().stream().mapToDouble(model::getLogLoad).max().orElse(0));
+  }
 
-static boolean isWorthStaging(PhysicalPlan plan) {
-return plan.getStatements().size() > 1 && plan.getLatencyNanos() > SAMPLED_PLAN_NANOS;}
+  static boolean isWorthStaging(PhysicalPlan plan) {
+    return plan.getStatements().size() > 1 && plan.getLatencyNanos() > SAMPLED_PLAN_NANOS;
+  }
 
-  /** Consults the samples, and then counts inputs from the cheapest up. A faster plan that this reveals lowers the budget. */
+  /**
+   * Consults the samples, and then counts inputs from the cheapest up. A faster plan that this
+   * reveals lowers the budget.
+   */
   Start countInputs(Start start, Restrictions restrictions) {
     PhysicalPlan plan = start.plan;
     MeasuredRows measured = start.measured;
-boolean isFirstRun = measured.subject().findHistory() == null;
-if (isFirstRun) {
-measured = measured.addSamples(runner.getTableSamples().estimateFilters(measured.subject(), context));
-plan = measured.revisePlan(plan, 0, restrictions);}
-if (!isLongerThan(new Start(plan, measured), LONG_PLAN_NANOS)) {return new Start(plan, measured);}
+    boolean isFirstRun = measured.subject().findHistory() == null;
+    if (isFirstRun) {
+      measured =
+          measured.addSamples(
+              runner.getTableSamples().estimateFilters(measured.subject(), context));
+      plan = measured.revisePlan(plan, 0, restrictions);
+    }
+    if (!isLongerThan(new Start(plan, measured), LONG_PLAN_NANOS)) {
+      return new Start(plan, measured);
+    }
     double share = isFirstRun ? FIRST_RUN_SHARE : LATER_RUN_SHARE;
     Deque<FilterCount> counts = new ArrayDeque<>(FilterCount.listCounts(measured.subject()));
     while (!counts.isEmpty() && getNanos(counts.getFirst()) <= share * plan.getLatencyNanos()) {
@@ -108,7 +122,9 @@ if (!isLongerThan(new Start(plan, measured), LONG_PLAN_NANOS)) {return new Start
    */
   CountDownLatch monitorRun(Start start, Restrictions restrictions, Execution execution) {
     CountDownLatch end = new CountDownLatch(1);
-if (!isLongerThan(start, LONG_PLAN_NANOS)) {return end;}
+    if (!isLongerThan(start, LONG_PLAN_NANOS)) {
+      return end;
+    }
     Thread.startVirtualThread(
         () -> {
           try {

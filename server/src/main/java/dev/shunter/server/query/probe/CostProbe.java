@@ -138,7 +138,8 @@ final class CostProbe {
                     scanColumns(keyIndex, 2),
                     range,
                     rows -> limitRows(sortRows(rows, rows.columns().getLast(), false), 1)),
-range -> timeRange(keyScan, range, rows -> countRows(groupByLastColumn(rows), List.of())),
+            range ->
+                timeRange(keyScan, range, rows -> countRows(groupByLastColumn(rows), List.of())),
             range -> timeJoin(keyScan, range, true),
             range -> timeJoin(keyScan, range, false));
     for (ToLongFunction<KeyRange> operator : operators) {

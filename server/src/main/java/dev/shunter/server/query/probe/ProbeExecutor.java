@@ -82,13 +82,16 @@ final class ProbeExecutor {
         sentTables.size(), backend.getName(), fragment, prepared, List.of(), sentTables);
   }
 
-  /** Throws 53000 instead of waiting for a connection, and 57014 after half of the remaining time, which leaves time for another method. */
+  /**
+   * Throws 53000 instead of waiting for a connection, and 57014 after half of the remaining time,
+   * which leaves time for another method.
+   */
   Result runPlan(PlanNode plan, Object... parameters) {
     ExecutionRequest request =
         new ExecutionRequest(
             new EvaluationContext(List.of(parameters), ZoneOffset.UTC, 0, null),
             _ -> backend,
-deadlineNanos - (deadlineNanos - System.nanoTime()) / 2,
+            deadlineNanos - (deadlineNanos - System.nanoTime()) / 2,
             new CancellationToken(),
             Long.MAX_VALUE,
             true);

@@ -22,19 +22,21 @@ import org.jspecify.annotations.Nullable;
 final class ProbeSchedule {
   static final long SHORTEST_INTERVAL_MILLIS = 10_000;
 
-/** With a follower's delay and a training round, growth is noticed within 30 s. */
-private static final long LONGEST_INTERVAL_MILLIS = 17_000;
+  /** With a follower's delay and a training round, growth is noticed within 30 s. */
+  private static final long LONGEST_INTERVAL_MILLIS = 17_000;
 
   private static final long UNUSED_INTERVAL_MILLIS = Duration.ofHours(1).toMillis();
 
   /** A backend's tables tend to change together, so all count as used for this long after one. */
   private static final long DRIFT_PERIOD_MILLIS = Duration.ofMinutes(1).toMillis();
 
-/** Keeps a size probe at a thousandth of one connection, as far as the longest interval allows. */
-private static final int INTERVAL_PER_DURATION = 1000;
+  /**
+   * Keeps a size probe at a thousandth of one connection, as far as the longest interval allows.
+   */
+  private static final int INTERVAL_PER_DURATION = 1000;
 
-/** Extends the longest interval, for a view that is slow to count. */
-private static final int MINIMUM_INTERVAL_PER_DURATION = 10;
+  /** Extends the longest interval, for a view that is slow to count. */
+  private static final int MINIMUM_INTERVAL_PER_DURATION = 10;
 
   /** In a larger catalog, a table is probed only once a query has read it. */
   private static final int MAXIMUM_UNUSED_TABLE_COUNT = 200;
@@ -42,7 +44,7 @@ private static final int MINIMUM_INTERVAL_PER_DURATION = 10;
   private static final long SHORTEST_COST_INTERVAL_MILLIS = Duration.ofMinutes(5).toMillis();
   private static final long LONGEST_COST_INTERVAL_MILLIS = Duration.ofMinutes(15).toMillis();
 
-private record CostProbeRun(long tableRowCount, long time) {}
+  private record CostProbeRun(long tableRowCount, long time) {}
 
   private final long followerDelayMillis;
   private final Set<Table> newlyUsedTables = ConcurrentHashMap.newKeySet();
@@ -115,13 +117,25 @@ private record CostProbeRun(long tableRowCount, long time) {}
   }
 
   void recordCostProbe(String backend, long tableRowCount, long time) {
-costProbes.put(backend, new CostProbeRun(tableRowCount, time));}
+    costProbes.put(backend, new CostProbeRun(tableRowCount, time));
+  }
 
-/** Repeats the cost probe for a larger table, or for the same one after the model was replaced. */
-void recordFirstSize(String backend, long rowCount) {
-costProbes.computeIfPresent(backend, (_, last) -> rowCount >= last.tableRowCount ? null : last);}
+  /**
+   * Repeats the cost probe for a larger table, or for the same one after the model was replaced.
+   */
+  void recordFirstSize(String backend, long rowCount) {
+    costProbes.computeIfPresent(backend, (_, last) -> rowCount >= last.tableRowCount ? null : last);
+  }
 
-private static long getIntervalMillis(TableStatistics statistics, boolean isWatched) {
-if (!isWatched) {return UNUSED_INTERVAL_MILLIS;}
-return statistics.isLowerBound() ? TableProbe.COLUMN_LIFETIME.toMillis() : Math.clamp(INTERVAL_PER_DURATION * statistics.countMillis(), SHORTEST_INTERVAL_MILLIS, LONGEST_INTERVAL_MILLIS + MINIMUM_INTERVAL_PER_DURATION * statistics.countMillis());}
+  private static long getIntervalMillis(TableStatistics statistics, boolean isWatched) {
+    if (!isWatched) {
+      return UNUSED_INTERVAL_MILLIS;
+    }
+    return statistics.isLowerBound()
+        ? TableProbe.COLUMN_LIFETIME.toMillis()
+        : Math.clamp(
+            INTERVAL_PER_DURATION * statistics.countMillis(),
+            SHORTEST_INTERVAL_MILLIS,
+            LONGEST_INTERVAL_MILLIS + MINIMUM_INTERVAL_PER_DURATION * statistics.countMillis());
+  }
 }

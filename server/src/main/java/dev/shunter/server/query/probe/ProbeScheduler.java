@@ -94,7 +94,7 @@ public final class ProbeScheduler implements AutoCloseable {
     List<Table> tables = runner.getBackends().listTables();
     List<Table> dueTables =
         new ArrayList<>(schedule.listDueTables(tables, model, cluster.isLeader(), getModelTime()));
-tables.stream().filter(runner.getTableSamples()::isRequested).forEach(dueTables::add);
+    tables.stream().filter(runner.getTableSamples()::isRequested).forEach(dueTables::add);
     // Tables whose probes keep failing must not starve the others.
     Collections.shuffle(dueTables);
     for (Table table : dueTables) {
@@ -180,14 +180,15 @@ tables.stream().filter(runner.getTableSamples()::isRequested).forEach(dueTables:
   private Duration probeTable(
       ProbeExecutor executor, Table table, @Nullable TableStatistics known) {
     TableStatistics statistics =
-        new TableProbe(executor, table, known, createHasher(), runner.getTableSamples()).measureTable(this::getModelTime);
+        new TableProbe(executor, table, known, createHasher(), runner.getTableSamples())
+            .measureTable(this::getModelTime);
     if (statistics.isLowerBound() && cluster.getWriteFormat() == Formats.OLDEST) {
       // That format would store the bound as the table's size.
       return TableProbe.COLUMN_LIFETIME;
     }
     publishResult(List.of(), List.of(statistics));
     if (known == null) {
-schedule.recordFirstSize(table.backend(), statistics.rowCount());
+      schedule.recordFirstSize(table.backend(), statistics.rowCount());
       pauses.put(table.backend(), FIRST_SIZE_DELAY);
     }
     return RESULT_PAUSE;

@@ -8,7 +8,6 @@ import static dev.shunter.planner.probe.ProbeQueries.limitRows;
 import static dev.shunter.planner.probe.ProbeQueries.sortRows;
 import static dev.shunter.server.query.probe.ProbeExecutor.tryMethod;
 
-import dev.shunter.planner.staging.TableSamples;
 import com.google.common.base.Suppliers;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.connector.PreparedFragment;
@@ -27,6 +26,7 @@ import dev.shunter.planner.probe.ColumnSample;
 import dev.shunter.planner.probe.KeyDistribution;
 import dev.shunter.planner.probe.ProbeQueries;
 import dev.shunter.planner.probe.TableSize;
+import dev.shunter.planner.staging.TableSamples;
 import dev.shunter.server.query.probe.ProbeExecutor.Result;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -60,14 +60,19 @@ final class TableProbe {
   private final ProbeExecutor executor;
   private final Table table;
   private final @Nullable TableStatistics known;
-  private final Scan scan;private final TableSamples samples;
+  private final Scan scan;
+  private final TableSamples samples;
   private final ValueHasher hasher;
   private final Supplier<Optional<KeyDistribution>> keys =
       Suppliers.memoize(() -> Optional.ofNullable(tryMethod(this::measureKeys)));
 
   TableProbe(
-      ProbeExecutor executor, Table table, @Nullable TableStatistics known, ValueHasher hasher, TableSamples samples) {
-this.samples = samples;
+      ProbeExecutor executor,
+      Table table,
+      @Nullable TableStatistics known,
+      ValueHasher hasher,
+      TableSamples samples) {
+    this.samples = samples;
     this.known = known;
     this.executor = executor;
     this.table = table;
@@ -82,14 +87,16 @@ this.samples = samples;
       size = new TableSize(known.rowCount(), known.logDeviation());
     }
     long sizeMillis = executor.getBusyTime().toMillis();
-    long rowCount = size.rowCount();boolean isRequested = samples.isRequested(table);
+    long rowCount = size.rowCount();
+    boolean isRequested = samples.isRequested(table);
     List<ColumnStatistics> columns =
         known == null || isRequested || needsNewSample(known, rowCount, modelClock.getAsLong())
             ? tryMethod(() -> sampleColumns(rowCount))
             : null;
-if (isRequested && columns == null) {
-// An empty sample ends the requests until it expires.
-samples.putSample(table, List.of(), List.of());}
+    if (isRequested && columns == null) {
+      // An empty sample ends the requests until it expires.
+      samples.putSample(table, List.of(), List.of());
+    }
     long time = modelClock.getAsLong();
     return new TableStatistics(
         table.getQualifiedName(),
@@ -151,7 +158,7 @@ samples.putSample(table, List.of(), List.of());}
 
   private @Nullable KeyDistribution measureKeys() {
     List<Integer> keyColumns = ProbeQueries.listKeyColumns(table);
-    if (keyColumns.isEmpty()) {
+    if (keyColumns.isEmpty() || !executor.getConnector().canSortByIndex()) {
       return null;
     }
     Scan keyScan = createScan(table, keyColumns.subList(0, 1));
@@ -200,7 +207,7 @@ samples.putSample(table, List.of(), List.of());}
     List<Batch> spreadRows =
         rowCount > rowLimit ? tryMethod(() -> readSpreadRows(rowLimit, rowCount)) : null;
     List<Batch> batches = spreadRows == null ? readFirstRows(rowLimit).batches() : spreadRows;
-samples.putSample(table, scan.columnIndexes(), batches);
+    samples.putSample(table, scan.columnIndexes(), batches);
     List<ColumnStatistics> columns = new ArrayList<>();
     for (int columnIndex : scan.columnIndexes()) {
       ColumnSample sample =

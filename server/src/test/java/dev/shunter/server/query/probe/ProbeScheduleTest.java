@@ -1,15 +1,16 @@
 package dev.shunter.server.query.probe;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.shunter.core.catalog.Table;
 import dev.shunter.model.Hashes;
-import java.util.stream.IntStream;
-import java.util.List;
 import dev.shunter.model.Model;
 import dev.shunter.model.ModelDelta;
-import dev.shunter.server.query.SequenceBackend;
-import dev.shunter.core.catalog.Table;
 import dev.shunter.model.TableStatistics;
+import dev.shunter.server.query.SequenceBackend;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 
 class ProbeScheduleTest {
   private static final List<Table> TABLES =
@@ -47,7 +48,11 @@ class ProbeScheduleTest {
   private static Model createModel(long probeTime) {
     String name = USED.getQualifiedName();
     ModelDelta delta = ModelDelta.createEmpty();
-    delta.tables().put(Hashes.hashText(name), new TableStatistics(name, 9, 0, 1, 9, 0, 1, List.of(), 0, probeTime));
+    delta
+        .tables()
+        .put(
+            Hashes.hashText(name),
+            new TableStatistics(name, 9, 0, 1, 9, 0, 1, List.of(), 0, probeTime));
     return Model.EMPTY.applyDelta(delta);
   }
 }

@@ -1,25 +1,26 @@
 package dev.shunter.server.query.probe;
 
-import org.junit.jupiter.api.AfterEach;
-import dev.shunter.executor.Backend;
-import org.junit.jupiter.api.BeforeEach;
-import java.time.Duration;
-import dev.shunter.executor.ExecutorOptions;
-import dev.shunter.model.Hashes;
-import java.util.List;
-import java.nio.file.Path;
-import dev.shunter.executor.QueryExecutor;
-import dev.shunter.server.query.SequenceBackend;
-import dev.shunter.core.catalog.Table;
-import dev.shunter.planner.staging.TableSamples;
-import dev.shunter.model.TableStatistics;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
-import dev.shunter.planner.estimation.ValueHasher;
-import dev.shunter.model.WorkFeature;
-import dev.shunter.model.WorkSample;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
+
+import dev.shunter.core.catalog.Table;
+import dev.shunter.executor.Backend;
+import dev.shunter.executor.ExecutorOptions;
+import dev.shunter.executor.QueryExecutor;
+import dev.shunter.model.Hashes;
+import dev.shunter.model.TableStatistics;
+import dev.shunter.model.WorkFeature;
+import dev.shunter.model.WorkSample;
+import dev.shunter.planner.estimation.ValueHasher;
+import dev.shunter.planner.staging.TableSamples;
+import dev.shunter.server.query.SequenceBackend;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class TableProbeTest {
   private static final Table TABLE = SequenceBackend.createTable("t");
@@ -45,9 +46,12 @@ class TableProbeTest {
     long expectedReadCount = backend.readCounts.remove("t");
     TableStatistics statistics = probeTable(TEN_BILLION, null);
 
-    assertThat(backend.readCounts.get("t")).isLessThan(40_000).isCloseTo(expectedReadCount, withinPercentage(10));
+    assertThat(backend.readCounts.get("t"))
+        .isLessThan(40_000)
+        .isCloseTo(expectedReadCount, withinPercentage(10));
     assertThat(statistics.rowCount()).isEqualTo(TEN_BILLION);
-    assertThat(statistics.findColumn(Hashes.hashText("id")).maximum()).isCloseTo(1e10, withinPercentage(0.01));
+    assertThat(statistics.findColumn(Hashes.hashText("id")).maximum())
+        .isCloseTo(1e10, withinPercentage(0.01));
     assertThat(statistics.findColumn(Hashes.hashText("bucket")).distinctCount()).isEqualTo(100);
   }
 
@@ -66,7 +70,9 @@ class TableProbeTest {
   @Test
   void reportsOnlyALowerBoundForALargeTableWithoutAnOrderedIndex() {
     backend.canSort = false;
-    assertThat(probeTable(30_000, null)).returns(30_000L, TableStatistics::rowCount).returns(0f, TableStatistics::logDeviation);
+    assertThat(probeTable(30_000, null))
+        .returns(30_000L, TableStatistics::rowCount)
+        .returns(0f, TableStatistics::logDeviation);
     TableStatistics statistics = probeTable(TEN_BILLION, null);
     assertThat(statistics.isLowerBound()).isTrue();
     assertThat(statistics.rowCount()).isEqualTo(TableProbe.MAXIMUM_COUNTED_ROW_COUNT);
@@ -75,19 +81,26 @@ class TableProbeTest {
   @Test
   void timesOperatorsOnABoundedNumberOfRows() {
     TableStatistics statistics = probeTable(TEN_BILLION, null);
-    List<WorkSample> samples = new CostProbe(createProbeExecutor(), TABLE, statistics, HASHER).measureOperators();
+    List<WorkSample> samples =
+        new CostProbe(createProbeExecutor(), TABLE, statistics, HASHER).measureOperators();
 
     assertThat(List.of(WorkFeature.SEARCHED_KEY, WorkFeature.INDEXED_ROW, WorkFeature.SCANNED_ROW))
-        .allMatch(feature -> samples.stream().anyMatch(sample -> sample.features()[feature.ordinal()] > 0));
+        .allMatch(
+            feature ->
+                samples.stream().anyMatch(sample -> sample.features()[feature.ordinal()] > 0));
     assertThat(backend.readCounts.get("t")).isLessThan(2_000_000);
   }
 
   private TableStatistics probeTable(long rowCount, TableStatistics known) {
     backend.rowCounts.put("t", rowCount);
-    return new TableProbe(createProbeExecutor(), TABLE, known, HASHER, new TableSamples()).measureTable(() -> 1);
+    return new TableProbe(createProbeExecutor(), TABLE, known, HASHER, new TableSamples())
+        .measureTable(() -> 1);
   }
 
   private ProbeExecutor createProbeExecutor() {
-    return new ProbeExecutor(executor, new Backend("store", backend), System.nanoTime() + Duration.ofMinutes(2).toNanos());
+    return new ProbeExecutor(
+        executor,
+        new Backend("store", backend),
+        System.nanoTime() + Duration.ofMinutes(2).toNanos());
   }
 }

@@ -99,6 +99,11 @@ public final class FailoverConnector implements Connector {
   }
 
   @Override
+  public boolean canSortByIndex() {
+    return getConnector().canSortByIndex();
+  }
+
+  @Override
   public boolean allowsConcurrentStatements() {
     return getConnector().allowsConcurrentStatements();
   }

@@ -87,3 +87,34 @@ WITH busy AS (SELECT carrier_id, count(*) AS event_count FROM events.carrier_eve
               WHERE occurred_at >= {hour.start-12} AND occurred_at < {hour.start} GROUP BY 1)
 SELECT k.carrier_id, k.name, b.event_count FROM busy b JOIN sales.carriers k USING (carrier_id)
 WHERE b.event_count > (SELECT avg(event_count) FROM busy) ORDER BY 1;
+
+-- name: fuel_price_before_shipment
+SELECT s.shipment_id,
+    (SELECT f.price_per_litre FROM lake.fuel_prices f
+     WHERE f.region = {region.name} AND f.price_date < s.ship_date ORDER BY f.price_date DESC LIMIT 1) AS price
+FROM warehouse.shipments s WHERE s.ship_date = {day.date} AND s.carrier_id = {carrier.id} ORDER BY 1;
+
+-- name: events_by_local_hour
+SELECT date_trunc('hour', e.occurred_at AT TIME ZONE 'UTC' AT TIME ZONE 'Asia/Kathmandu') AS local_hour, k.mode,
+    count(*) FILTER (WHERE e.delay_minutes > 30) AS late_count, count(DISTINCT e.location_country) AS country_count
+FROM events.carrier_events e LEFT JOIN sales.carriers k USING (carrier_id)
+WHERE e.occurred_at >= {hour.start-5} AND e.occurred_at < {hour.start} GROUP BY 1, 2 ORDER BY 1, 2;
+
+-- name: charges_per_priority
+SELECT o.priority, count(*) AS row_count, count(c.amount) AS charge_count, avg(c.amount) AS mean_charge, sum(o.total_amount) AS total
+FROM sales.orders o
+LEFT JOIN warehouse.shipments s ON s.order_id = o.order_id AND s.is_late IS NOT TRUE
+LEFT JOIN warehouse.shipment_charges c ON c.shipment_id = s.shipment_id AND c.charge_type <> 'fuel'
+WHERE o.ordered_at >= {day.start} AND o.ordered_at < {day.start+8} GROUP BY 1 ORDER BY 1;
+
+-- name: cities_within_two_lanes
+SELECT h.city, min(a.transit_hours + b.transit_hours) AS hours, count(k.carrier_id) AS carrier_count
+FROM routes.lanes a JOIN routes.lanes b ON b.from_hub_id = a.to_hub_id JOIN routes.hubs h ON h.hub_id = b.to_hub_id
+LEFT JOIN sales.carriers k ON k.country = h.country AND k.mode = b.mode AND k.carrier_id <= 100
+WHERE a.lane_id = {lane.id} AND b.lane_id <= 20000 GROUP BY 1 ORDER BY 2, 1 LIMIT 7;
+
+-- name: invoices_above_every_shipment
+SELECT i.invoice_id, i.amount / nullif(i.paid_on - i.issued_on, 0) AS daily_amount,
+    i.amount > ALL (SELECT s.revenue FROM warehouse.shipments s WHERE s.order_id = i.order_id) AS is_above_all
+FROM lake.invoices i WHERE i.invoice_month = {day.month} AND i.issued_on = {day.date}
+ORDER BY 2 DESC NULLS LAST, 1 LIMIT 15;

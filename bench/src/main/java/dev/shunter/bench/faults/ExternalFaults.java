@@ -9,29 +9,41 @@ import dev.shunter.sandbox.support.Tasks;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
-import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.BlockingDeque;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingDeque;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Faults that someone else causes, and announces with HTTP requests on loopback: {@code
  * /start?name=N&stopped=A,B&isolated=C&degraded=D}, {@code /injected} and {@code /repair} for each
- * fault, and {@code /finish} at the end. A response means that the history has the event's time.
+ * fault, and {@code /finish} at the end. {@code /overlap} is {@code /start} without the wait for
+ * earlier faults. Faults are injected and repaired in the order of their starts. A response means
+ * that the history has the event's time.
  */
 final class ExternalFaults implements FaultSource {
   private static final Set<String> PROCESS_PARAMETERS = Set.of("stopped", "isolated", "degraded");
+  private static final long POLL_INTERVAL_MILLIS = 100;
 
-  private final BlockingQueue<HttpExchange> requests = new LinkedBlockingQueue<>();
+  private final BlockingDeque<HttpExchange> requests = new LinkedBlockingDeque<>();
   private final HttpServer server;
   private final Set<String> processNames;
   private final int plannerCount;
-  private @Nullable HttpExchange pendingRequest;
+  private final OutageRecorder recorder;
+  private final Queue<OutageRecorder.ActiveFault> startedFaults = new ArrayDeque<>();
+  private final Queue<OutageRecorder.ActiveFault> injectedFaults = new ArrayDeque<>();
 
-  ExternalFaults(int port, Set<String> processNames, int plannerCount) throws IOException {
+  ExternalFaults(OutageRecorder recorder, int port, Set<String> processNames, int plannerCount)
+      throws IOException {
+    this.recorder = recorder;
     this.processNames = processNames;
     this.plannerCount = plannerCount;
     server =
@@ -41,42 +53,70 @@ final class ExternalFaults implements FaultSource {
   }
 
   @Override
-  public @Nullable Fault takeFault() throws InterruptedException {
-    while (true) {
-      HttpExchange request = takeRequest("/start", "/finish");
-      if (request.getRequestURI().getPath().equals("/finish")) {
-        sendResponse(request, 200, "finished");
-        return null;
+  public boolean runNextGroup() throws InterruptedException {
+    List<CompletableFuture<Void>> recoveries = new ArrayList<>();
+    while (hasUnrepairedFault()
+        || recoveries.isEmpty()
+        || !recoveries.stream().allMatch(CompletableFuture::isDone)) {
+      HttpExchange request = requests.poll(POLL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+      if (request == null) {
+        continue;
       }
-      try {
-        Fault fault = parseFault(request.getRequestURI().getQuery());
-        pendingRequest = request;
-        return fault;
-      } catch (SandboxException e) {
-        sendResponse(request, 400, String.valueOf(e.getMessage()));
+      String path = request.getRequestURI().getPath();
+      if (hasUnrepairedFault() || !List.of("/start", "/finish").contains(path)) {
+        handleEvent(request, recoveries);
+      } else if (!recoveries.isEmpty()) {
+        requests.addFirst(request);
+        break;
+      } else if (path.equals("/start")) {
+        startFault(request);
+      } else {
+        sendResponse(request, 200, "finished");
+        return false;
       }
     }
-  }
-
-  @Override
-  public void injectFault(Fault fault) throws InterruptedException {
-    confirmPendingRequest();
-    sendResponse(takeRequest("/injected"), 200, "recorded");
-  }
-
-  @Override
-  public void waitForRepairTime() throws InterruptedException {
-    pendingRequest = takeRequest("/repair");
-  }
-
-  @Override
-  public void repairFault(Fault fault) {
-    confirmPendingRequest();
+    recoveries.forEach(recovery -> Tasks.runStep("wait for recovery", recovery::get));
+    return true;
   }
 
   @Override
   public void close() {
     server.stop(0);
+  }
+
+  private boolean hasUnrepairedFault() {
+    return !startedFaults.isEmpty() || !injectedFaults.isEmpty();
+  }
+
+  private void handleEvent(HttpExchange request, List<CompletableFuture<Void>> recoveries) {
+    String path = request.getRequestURI().getPath();
+    if (path.equals("/overlap")) {
+      startFault(request);
+    } else if (path.equals("/injected") && !startedFaults.isEmpty()) {
+      startedFaults.element().recordInjection();
+      injectedFaults.add(startedFaults.remove());
+      sendResponse(request, 200, "recorded");
+    } else if (path.equals("/repair") && !injectedFaults.isEmpty()) {
+      OutageRecorder.ActiveFault fault = injectedFaults.remove();
+      fault.recordRepair();
+      sendResponse(request, 200, "recorded");
+      recoveries.add(CompletableFuture.runAsync(fault::recordRecovery, Thread::startVirtualThread));
+    } else {
+      sendResponse(
+          request,
+          409,
+          "unexpected %s; %d faults await /injected, and %d await /repair"
+              .formatted(path, startedFaults.size(), injectedFaults.size()));
+    }
+  }
+
+  private void startFault(HttpExchange request) {
+    try {
+      startedFaults.add(recorder.startFault(parseFault(request.getRequestURI().getQuery())));
+      sendResponse(request, 200, "recorded");
+    } catch (SandboxException e) {
+      sendResponse(request, 400, String.valueOf(e.getMessage()));
+    }
   }
 
   private Fault parseFault(@Nullable String query) {
@@ -103,24 +143,7 @@ final class ExternalFaults implements FaultSource {
         plannerCount);
   }
 
-  private HttpExchange takeRequest(String... expectedPaths) throws InterruptedException {
-    while (true) {
-      HttpExchange request = requests.take();
-      if (List.of(expectedPaths).contains(request.getRequestURI().getPath())) {
-        return request;
-      }
-      sendResponse(request, 409, "expected " + String.join(" or ", expectedPaths));
-    }
-  }
-
-  private void confirmPendingRequest() {
-    if (pendingRequest != null) {
-      sendResponse(pendingRequest, 200, "recorded");
-      pendingRequest = null;
-    }
-  }
-
-  static void sendResponse(HttpExchange request, int status, String text) {
+  private static void sendResponse(HttpExchange request, int status, String text) {
     Tasks.runStep(
         "answer " + request.getRequestURI(),
         () -> {

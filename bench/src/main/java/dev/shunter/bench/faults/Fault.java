@@ -1,6 +1,7 @@
 package dev.shunter.bench.faults;
 
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -20,7 +21,7 @@ record Fault(
   private static final String PLANNER_PREFIX = "planner";
 
   List<String> listProcesses() {
-    return Stream.of(stopped, isolated, degraded).flatMap(List::stream).toList();
+    return Stream.of(stopped, isolated, degraded).flatMap(List::stream).distinct().toList();
   }
 
   List<String> listBackends() {
@@ -32,11 +33,26 @@ record Fault(
   }
 
   boolean removesMajority() {
-    long lostCount =
-        Stream.concat(stopped.stream(), isolated.stream())
-            .filter(name -> name.startsWith(PLANNER_PREFIX))
-            .count();
-    return 2 * lostCount >= plannerCount;
+    return leavesNoMajority(mergeNames(stopped, isolated));
+  }
+
+  /** Returns the effect of both faults. If they may remove the majority, any planner may fail. */
+  Fault combineWith(Fault other) {
+    List<String> degradedByBoth = mergeNames(degraded, other.degraded);
+    if (leavesNoMajority(mergeNames(listProcesses(), other.listProcesses()))) {
+      degradedByBoth =
+          mergeNames(
+              degradedByBoth,
+              IntStream.rangeClosed(1, plannerCount)
+                  .mapToObj(number -> PLANNER_PREFIX + number)
+                  .toList());
+    }
+    return new Fault(
+        name + "+" + other.name,
+        mergeNames(stopped, other.stopped),
+        mergeNames(isolated, other.isolated),
+        degradedByBoth,
+        plannerCount);
   }
 
   /** Tests whether {@code planner} is unable to reach a majority. */
@@ -47,5 +63,14 @@ record Fault(
   @Override
   public String toString() {
     return name + " " + String.join(",", listProcesses()).replace(PLANNER_PREFIX, "");
+  }
+
+  private boolean leavesNoMajority(List<String> lostProcesses) {
+    return 2 * lostProcesses.stream().filter(name -> name.startsWith(PLANNER_PREFIX)).count()
+        >= plannerCount;
+  }
+
+  private static List<String> mergeNames(List<String> first, List<String> second) {
+    return Stream.concat(first.stream(), second.stream()).distinct().toList();
   }
 }

@@ -51,7 +51,7 @@ final class FaultClients {
   private final ClusterMonitor monitor;
   private final Supplier<Query> workload;
   private final List<String> plannerNames;
-  private final List<Query> ledgerQueries;
+  private final List<List<Query>> ledgerQueries;
   private final SplittableRandom random;
   private final Queue<History.Operation> operations = new ConcurrentLinkedQueue<>();
 
@@ -73,7 +73,7 @@ final class FaultClients {
             .toList();
     ledgerQueries =
         environment.getSandbox().getSpecification().schema().backends().keySet().stream()
-            .map(Ledger::createQuery)
+            .map(Ledger::createQueries)
             .toList();
     random = new SplittableRandom(seed);
     double ledgerRate =
@@ -137,7 +137,8 @@ final class FaultClients {
   private Query drawPlannerQuery(SplittableRandom choices) {
     int index = choices.nextInt(ledgerQueries.size() + OTHER_QUERY_KIND_COUNT);
     if (index < ledgerQueries.size()) {
-      return ledgerQueries.get(index);
+      List<Query> queries = ledgerQueries.get(index);
+      return queries.get(choices.nextInt(queries.size()));
     }
     return index == ledgerQueries.size()
         ? VersionCheck.VERSION_QUERY

@@ -16,6 +16,8 @@ enum FaultKind {
   CORRUPT_DISK(Scope.MINORITY),
   /** Every write to a file fails, through a file size limit of 0. */
   FULL_DISK(Scope.MINORITY),
+  /** Stops the next planner in rotation and starts it with this release, which may upgrade it. */
+  RESTART_PLANNER(Scope.PLANNER),
   KILL_MAJORITY(Scope.MAJORITY),
   /** For the remaining planners, this equals a partition in which they are the minority. */
   PAUSE_MAJORITY(Scope.MAJORITY),
@@ -31,6 +33,7 @@ enum FaultKind {
 
   /** The processes that a fault affects. */
   enum Scope {
+    PLANNER,
     MINORITY,
     MAJORITY,
     ALL,
@@ -45,6 +48,10 @@ enum FaultKind {
 
   Scope getScope() {
     return scope;
+  }
+
+  boolean destroysData() {
+    return List.of(OLD_DISK, EMPTY_DISK, CORRUPT_DISK, KILL_ALL_EMPTY_DISK).contains(this);
   }
 
   Fault createFault(List<String> processes, int plannerCount) {

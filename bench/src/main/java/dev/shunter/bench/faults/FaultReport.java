@@ -39,7 +39,9 @@ final class FaultReport {
     System.out.println();
     var table =
         new TextTable(
-            34,
+            history.outages().stream()
+                .mapToInt(outage -> outage.fault().toString().length())
+                .reduce("fault".length(), Math::max),
             "fault",
             "start s",
             "recovery s",

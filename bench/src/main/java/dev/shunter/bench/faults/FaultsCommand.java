@@ -29,7 +29,6 @@ import java.nio.file.StandardCopyOption;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -38,7 +37,9 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.Callable;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -47,7 +48,7 @@ import picocli.CommandLine.Option;
 /** Records a history of queries while processes fail, and checks it against P1 to P5. */
 @Command(
     name = "faults",
-    subcommands = {LedgerDataCommand.class, LedgerServerCommand.class},
+    subcommands = LedgerDataCommand.class,
     description =
         "Fails planners and backends under load and writes, and checks what the clients saw"
             + " against every promise.")
@@ -64,9 +65,12 @@ public final class FaultsCommand implements Callable<Integer> {
   @Option(
       names = "--faults",
       split = ",",
-      paramLabel = "KIND",
-      description = "The faults, in order. Backend faults take the backends in rotation.")
-  private List<FaultKind> faults = List.of(FaultKind.values());
+      paramLabel = "KIND[+KIND...]",
+      converter = FaultGroup.Converter.class,
+      description =
+          "The faults, in order; those joined by + overlap. Backend faults take the backends in rotation.")
+  private List<FaultGroup> faults =
+      Stream.of(FaultKind.values()).map(kind -> new FaultGroup(List.of(kind))).toList();
 
   @Option(
       names = "--announcement-port",
@@ -111,9 +115,16 @@ public final class FaultsCommand implements Callable<Integer> {
   public Integer call() throws IOException, SQLException {
     load.validateOptions(
         faultSeconds, warmUpSeconds, writeIntervalMillis, getLakeWriteIntervalMillis());
-    if ((environmentOptions.directory == null) != (announcementPort == null)) {
+    if (environmentOptions.directory == null && announcementPort != null) {
+      throw new SandboxException("--announcement-port needs --dir");
+    }
+    if (environmentOptions.directory != null
+        && announcementPort == null
+        && faults.stream()
+            .flatMap(group -> group.kinds().stream())
+            .anyMatch(FaultKind::destroysData)) {
       throw new SandboxException(
-          "--dir and --announcement-port go together; --faults destroys data, so it needs its own sandbox");
+          "--dir needs --announcement-port, or --faults that destroy no data");
     }
     if (environmentOptions.plannerCount < 3) {
       throw new SandboxException(
@@ -160,7 +171,6 @@ public final class FaultsCommand implements Callable<Integer> {
     Sandbox sandbox = environment.getSandbox();
     long seed = environmentOptions.seed;
     Duration faultDuration = Duration.ofSeconds(faultSeconds);
-    List<History.Outage> outages = new ArrayList<>();
     try (var monitor = new ClusterMonitor(environment.listPlanners("learned"))) {
       var clients = new FaultClients(environment, load, monitor, faultDuration, seed);
       var writer =
@@ -168,28 +178,31 @@ public final class FaultsCommand implements Callable<Integer> {
               sandbox,
               Duration.ofMillis(writeIntervalMillis),
               Duration.ofMillis(getLakeWriteIntervalMillis()));
+      var recorder = new OutageRecorder(sandbox, writer);
       try (writer;
-          FaultSource source = openFaultSource(sandbox)) {
-        var runner = new FaultRunner(sandbox, source, writer);
-        runner.waitUntilRecovered();
+          FaultSource source = openFaultSource(sandbox, recorder)) {
+        recorder.waitUntilRecovered();
         System.out.println("Warming up");
         clients.runLoadDuring(
             load.createWarmUpRate(warmUpSeconds),
             () -> Thread.sleep(Duration.ofSeconds(warmUpSeconds)));
-        // Each fault gets new connections, until a round finds no further fault.
-        for (int round = 0; round == outages.size(); round++) {
+        // Each group of faults gets new connections.
+        var isFinished = new AtomicBoolean();
+        while (!isFinished.get()) {
           clients.runLoadDuring(
               _ -> load.rate,
               () -> {
                 Thread.sleep(HEALTHY_INTERVAL);
-                if (runner.runNextFault() instanceof History.Outage outage) {
-                  outages.add(outage);
+                if (source.runNextGroup()) {
                   Thread.sleep(HEALTHY_INTERVAL);
+                } else {
+                  isFinished.set(true);
                 }
               });
         }
       }
-      return monitor.completeHistory(clients.getOperations(), outages, writer.getWrites());
+      return monitor.completeHistory(
+          clients.getOperations(), recorder.getOutages(), writer.getWrites());
     }
   }
 
@@ -197,16 +210,16 @@ public final class FaultsCommand implements Callable<Integer> {
     return Objects.requireNonNullElse(lakeWriteIntervalMillis, writeIntervalMillis);
   }
 
-  private FaultSource openFaultSource(Sandbox sandbox) throws IOException {
+  private FaultSource openFaultSource(Sandbox sandbox, OutageRecorder recorder) throws IOException {
     if (announcementPort == null) {
       return new LocalFaults(
-          sandbox, faults, Duration.ofSeconds(faultSeconds), environmentOptions.seed);
+          sandbox, recorder, faults, Duration.ofSeconds(faultSeconds), environmentOptions.seed);
     }
     Set<String> processNames =
         new TreeSet<>(sandbox.getSpecification().schema().backends().keySet());
     sandbox.getCluster().planners().forEach(planner -> processNames.add(planner.name()));
     return new ExternalFaults(
-        announcementPort, processNames, sandbox.getSpecification().plannerCount());
+        recorder, announcementPort, processNames, sandbox.getSpecification().plannerCount());
   }
 
   private int checkHistory(History history, BenchEnvironment environment)

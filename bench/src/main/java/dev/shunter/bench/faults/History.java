@@ -2,6 +2,9 @@ package dev.shunter.bench.faults;
 
 import dev.shunter.bench.history.Execution;
 import dev.shunter.bench.load.QueryRecord;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -45,6 +48,30 @@ record History(
    * @param endNanos after every planner had answered for every backend again
    */
   record Outage(Fault fault, long startNanos, long injectedNanos, long repairNanos, long endNanos) {
+    /** Adds an outage for the common interval of each set of overlapping {@code outages}. */
+    static List<Outage> addIntersections(Collection<Outage> outages) {
+      List<Outage> result = new ArrayList<>();
+      for (Outage outage : outages) {
+        result.addAll(
+            result.stream()
+                .filter(other -> other.overlaps(outage.startNanos, outage.endNanos))
+                .map(other -> other.intersectWith(outage))
+                .toList());
+        result.add(outage);
+      }
+      result.sort(Comparator.comparingLong(Outage::startNanos));
+      return result;
+    }
+
+    private Outage intersectWith(Outage other) {
+      return new Outage(
+          fault.combineWith(other.fault),
+          Math.max(startNanos, other.startNanos),
+          Math.max(injectedNanos, other.injectedNanos),
+          Math.min(repairNanos, other.repairNanos),
+          Math.min(endNanos, other.endNanos));
+    }
+
     boolean overlaps(long fromNanos, long toNanos) {
       return fromNanos <= endNanos && toNanos >= startNanos;
     }
@@ -64,8 +91,10 @@ record History(
     }
   }
 
-  /** The insertion of one row into a backend's {@link Ledger}. One that failed never ends. */
-  record LedgerWrite(String backend, long entryId, long startNanos, long endNanos) {
+  /**
+   * A commit that leaves a backend's {@link Ledger} in {@code state}. One that failed never ends.
+   */
+  record LedgerWrite(String backend, Ledger.State state, long startNanos, long endNanos) {
     boolean hasFailed() {
       return endNanos == Long.MAX_VALUE;
     }

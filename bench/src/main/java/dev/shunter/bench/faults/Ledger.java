@@ -8,13 +8,14 @@ import dev.shunter.sandbox.data.TableDefinition;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.duckdb.DuckDBConnection;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A table in every backend whose committed states are exactly the entries 1 to N, with amounts that
- * sum to 0. So an answer shows which state each of its reads saw.
+ * Two tables in every backend. A committed state of each has exactly the entries 1 to N, with
+ * amounts that sum to 0. So an answer shows which state each of its reads saw.
  */
 final class Ledger {
   static final long INITIAL_ENTRY_COUNT = 1000;
@@ -22,28 +23,49 @@ final class Ledger {
   /** Every account is a key of both sales.carriers and routes.hubs. */
   static final int ACCOUNT_COUNT = 400;
 
-  static final int READ_COUNT = 3;
+  static final String TABLE = "ledger";
+  static final String COPY_TABLE = "ledger_copy";
+  static final List<String> TABLES = List.of(TABLE, COPY_TABLE);
+  static final State INITIAL_STATE = new State(INITIAL_ENTRY_COUNT, INITIAL_ENTRY_COUNT);
 
+  private static final String READ_SEPARATOR = " UNION ALL ";
   private static final String TEMPLATE_PREFIX = "ledger_";
+
+  /** The row counts of the two tables. */
+  record State(long entryCount, long copyCount) {
+    long getRowCount(String table) {
+      return table.equals(TABLE) ? entryCount : copyCount;
+    }
+
+    State addEntry(List<String> tables) {
+      return new State(
+          entryCount + (tables.contains(TABLE) ? 1 : 0),
+          copyCount + (tables.contains(COPY_TABLE) ? 1 : 0));
+    }
+  }
 
   private Ledger() {}
 
   static String formatDefinition(String backend) {
-    return """
-        CREATE TABLE %s.ledger (
-            entry_id bigint PRIMARY KEY,
-            account_id integer NOT NULL,
-            amount integer NOT NULL
-        );
-        """
-        .formatted(backend);
+    return TABLES.stream()
+        .map(
+            table ->
+                """
+                CREATE TABLE %s.%s (
+                    entry_id bigint PRIMARY KEY,
+                    account_id integer NOT NULL,
+                    amount integer NOT NULL
+                );
+                """
+                    .formatted(backend, table))
+        .collect(Collectors.joining());
   }
 
-  private static TableDefinition createTable(String backend) {
+  static Stream<TableDefinition> createTables(String backend) {
     return DatasetSchema.parse(
-            "CREATE SCHEMA " + backend + "; -- row store\n" + formatDefinition(backend))
+        "CREATE SCHEMA " + backend + "; -- row store\n" + formatDefinition(backend))
         .tables()
-        .getFirst();
+        .stream();
   }
 
   static DatasetSchema addTables(DatasetSchema schema) {
@@ -51,7 +73,7 @@ final class Ledger {
         schema.backends(),
         Stream.concat(
                 schema.tables().stream(),
-                schema.backends().keySet().stream().map(Ledger::createTable))
+                schema.backends().keySet().stream().flatMap(Ledger::createTables))
             .toList());
   }
 
@@ -60,47 +82,55 @@ final class Ledger {
   }
 
   static void writeInitialEntries(DatasetSchema schema, Path directory) throws SQLException {
-    for (String backend : schema.backends().keySet()) {
-      writeEntries(schema, backend, 1, INITIAL_ENTRY_COUNT, directory);
-    }
-  }
-
-  /** Writes a backend's entries from {@code firstId} to {@code lastId} into {@code directory}. */
-  static Dataset writeEntries(
-      DatasetSchema schema, String backend, long firstId, long lastId, Path directory)
-      throws SQLException {
-    TableDefinition table = createTable(backend);
-    var entries = new Dataset(new DatasetSchema(schema.backends(), List.of(table)), directory);
+    var entries =
+        new Dataset(addTables(new DatasetSchema(schema.backends(), List.of())), directory);
     try (DuckDBConnection connection = DuckDb.openInMemory()) {
-      DuckDb.writeParquet(
-          connection,
-          "SELECT id AS entry_id, (1 + id %% %d)::INTEGER AS account_id, 0 AS amount FROM generate_series(%d, %d) ids (id)"
-              .formatted(ACCOUNT_COUNT, firstId, lastId),
-          entries.getFile(table));
+      for (TableDefinition table : entries.getTables()) {
+        DuckDb.writeParquet(
+            connection,
+            "SELECT id AS entry_id, (1 + id %% %d)::INTEGER AS account_id, 0 AS amount FROM generate_series(1, %d) ids (id)"
+                .formatted(ACCOUNT_COUNT, INITIAL_ENTRY_COUNT),
+            entries.getFile(table));
+      }
     }
-    return entries;
   }
 
   /**
-   * Returns a query with one row of count and sums per read of the ledger. The joins with another
-   * backend make most plans send several statements.
+   * Returns queries with one row of count, sums and table name per read: three reads of one table,
+   * one read of each table, and three of each. The joins with another backend make most plans send
+   * several statements.
    */
-  static Query createQuery(String backend) {
+  static List<Query> createQueries(String backend) {
+    List<String> reads = formatReads(backend, TABLE);
+    List<String> copyReads = formatReads(backend, COPY_TABLE);
+    return Stream.of(
+            reads,
+            List.of(reads.getFirst(), copyReads.getFirst()),
+            Stream.concat(copyReads.stream(), reads.stream()).toList())
+        .map(
+            texts ->
+                Query.createAdHoc(TEMPLATE_PREFIX + backend, String.join(READ_SEPARATOR, texts)))
+        .toList();
+  }
+
+  static int countReads(Query query) {
+    return query.text().split(READ_SEPARATOR, -1).length;
+  }
+
+  private static List<String> formatReads(String backend, String table) {
     String accounts =
         backend.equals("sales")
             ? "(SELECT hub_id AS id FROM routes.hubs)"
             : "(SELECT carrier_id AS id FROM sales.carriers)";
-    return Query.createAdHoc(
-        TEMPLATE_PREFIX + backend,
-        """
-        SELECT count(*), sum(entry_id), sum(amount) FROM %1$s.ledger
-        UNION ALL
-        SELECT count(*), sum(l.entry_id), sum(l.amount) FROM %1$s.ledger l JOIN %2$s a ON a.id = l.account_id
-        UNION ALL
-        SELECT count(*), sum(m.entry_id), sum(m.amount) FROM %1$s.ledger l JOIN %2$s a ON a.id = l.account_id
-        LEFT JOIN %1$s.ledger m ON m.entry_id = l.entry_id AND m.account_id = a.id
-        """
-            .formatted(backend, accounts));
+    return Stream.of(
+            "%1$s m",
+            "%1$s m JOIN %2$s a ON a.id = m.account_id",
+            "%1$s l JOIN %2$s a ON a.id = l.account_id LEFT JOIN %1$s m ON m.entry_id = l.entry_id AND m.account_id = a.id")
+        .map(
+            from ->
+                "SELECT count(*), sum(m.entry_id), sum(m.amount), '%s'::text FROM %s"
+                    .formatted(table, from.formatted(backend + "." + table, accounts)))
+        .toList();
   }
 
   /** Returns the backend whose ledger {@code query} reads, or null for any other query. */

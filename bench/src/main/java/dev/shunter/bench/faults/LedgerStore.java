@@ -7,25 +7,31 @@ import com.mongodb.client.MongoClient;
 import com.mongodb.client.MongoCollection;
 import com.mongodb.client.model.Filters;
 import com.mongodb.client.model.Updates;
+import dev.shunter.sandbox.Engines;
 import dev.shunter.sandbox.Sandbox;
-import dev.shunter.sandbox.SandboxException;
+import dev.shunter.sandbox.data.BackendKind;
 import dev.shunter.sandbox.data.Sql;
 import dev.shunter.sandbox.engine.BackendServer;
 import dev.shunter.sandbox.engine.MongoDbServer;
 import dev.shunter.sandbox.engine.Neo4jServer;
 import dev.shunter.sandbox.engine.PostgresServer;
-import dev.shunter.sandbox.support.LocalFiles;
+import dev.shunter.sandbox.engine.TableRows;
+import dev.shunter.sandbox.engine.WriteSession;
 import dev.shunter.sandbox.support.Tasks;
 import java.sql.Connection;
+import java.util.Collections;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.bson.Document;
+import org.jspecify.annotations.Nullable;
 import org.neo4j.driver.Driver;
 
 /**
- * Writes to the {@link Ledger}s of this machine's backends, directly. In an engine with
- * transactions, a new entry takes its amount of 1 from an old entry; elsewhere its amount is 0.
+ * Writes to the backends' {@link Ledger}s, directly. In a real engine with transactions on this
+ * machine, a new entry of the first table takes its amount of 1 from an old entry. Any other amount
+ * is 0.
  */
 final class LedgerStore {
   private final Sandbox sandbox;
@@ -40,50 +46,63 @@ final class LedgerStore {
             .collect(Collectors.toMap(server -> server.getAddress().name(), Function.identity()));
   }
 
-  boolean isLocal(String backend) {
-    return servers.containsKey(backend);
+  boolean hasTransactions(String backend) {
+    BackendKind kind = sandbox.getSpecification().schema().getKind(backend);
+    return kind != BackendKind.LAKE
+        && (kind != BackendKind.WAREHOUSE
+            || sandbox.getSpecification().engines() == Engines.STANDIN);
   }
 
-  void appendEntry(String backend, long entryId) {
+  /** Adds an entry to {@code tables} in one commit. */
+  void appendEntry(String backend, List<String> tables, long entryId) {
+    boolean isTransfer = tables.contains(Ledger.TABLE);
+    boolean hasCopy = tables.contains(Ledger.COPY_TABLE);
     Tasks.runStep(
         "write entry " + entryId + " to " + backend,
         () -> {
           switch (servers.get(backend)) {
-            case null -> throw new SandboxException("no backend \"" + backend + "\" runs here");
-            case PostgresServer server -> transferInPostgres(server, backend, entryId);
-            case MongoDbServer server -> transferInMongoDb(server, backend, entryId);
-            case Neo4jServer server -> transferInNeo4j(server, entryId);
-            case BackendServer server ->
-                server.addRows(
-                    Ledger.writeEntries(
-                        sandbox.getSpecification().schema(),
-                        backend,
-                        entryId,
-                        entryId,
-                        LocalFiles.createDirectories(
-                            server.getAddress().directory().resolve("growth"))));
+            case PostgresServer server when isTransfer ->
+                transferInPostgres(server, backend, entryId, hasCopy);
+            case MongoDbServer server when isTransfer ->
+                transferInMongoDb(server, backend, entryId, hasCopy);
+            case Neo4jServer server when isTransfer -> transferInNeo4j(server, entryId, hasCopy);
+            case null, default -> insertEntry(backend, tables, entryId);
           }
         });
+  }
+
+  private void insertEntry(String backend, List<String> tables, long entryId) throws Exception {
+    @Nullable Object[] row = {entryId, (int) Ledger.getAccountId(entryId), 0};
+    try (WriteSession session = sandbox.openWriteSession(backend)) {
+      session.insertRows(
+          Ledger.createTables(backend)
+              .filter(table -> tables.contains(table.name()))
+              .map(table -> new TableRows(table, Collections.singletonList(row)))
+              .toList());
+    }
   }
 
   private static long getSourceId(long entryId) {
     return 1 + entryId % Ledger.INITIAL_ENTRY_COUNT;
   }
 
-  private static void transferInPostgres(PostgresServer server, String backend, long entryId)
-      throws Exception {
+  private static void transferInPostgres(
+      PostgresServer server, String backend, long entryId, boolean hasCopy) throws Exception {
     try (Connection connection = server.openConnection()) {
       Sql.executeStatement(
           connection,
           """
-          WITH source AS (UPDATE %1$s.ledger SET amount = amount - 1 WHERE entry_id = %2$d)
+          WITH source AS (UPDATE %1$s.ledger SET amount = amount - 1 WHERE entry_id = %2$d),
+          copied AS (INSERT INTO %1$s.ledger_copy SELECT %3$d, %4$d, 0 WHERE %5$b)
           INSERT INTO %1$s.ledger VALUES (%3$d, %4$d, 1)
           """
-              .formatted(backend, getSourceId(entryId), entryId, Ledger.getAccountId(entryId)));
+              .formatted(
+                  backend, getSourceId(entryId), entryId, Ledger.getAccountId(entryId), hasCopy));
     }
   }
 
-  private static void transferInMongoDb(MongoDbServer server, String backend, long entryId) {
+  private static void transferInMongoDb(
+      MongoDbServer server, String backend, long entryId, boolean hasCopy) {
     try (MongoClient client = server.openClient();
         ClientSession session = client.startSession()) {
       MongoCollection<Document> ledger = client.getDatabase(backend).getCollection("ledger");
@@ -91,24 +110,32 @@ final class LedgerStore {
           () -> {
             ledger.updateOne(
                 session, Filters.eq("entry_id", getSourceId(entryId)), Updates.inc("amount", -1));
-            return ledger.insertOne(
-                session,
+            var entry =
                 new Document("entry_id", entryId)
-                    .append("account_id", (int) Ledger.getAccountId(entryId))
-                    .append("amount", 1));
+                    .append("account_id", (int) Ledger.getAccountId(entryId));
+            if (hasCopy) {
+              client
+                  .getDatabase(backend)
+                  .getCollection(Ledger.COPY_TABLE)
+                  .insertOne(session, new Document(entry).append("amount", 0));
+            }
+            return ledger.insertOne(session, entry.append("amount", 1));
           },
           TransactionOptions.builder().writeConcern(WriteConcern.MAJORITY).build());
     }
   }
 
-  private static void transferInNeo4j(Neo4jServer server, long entryId) {
+  private static void transferInNeo4j(Neo4jServer server, long entryId, boolean hasCopy) {
     try (Driver driver = server.openDriver()) {
       driver
           .executableQuery(
               """
               MATCH (source:ledger {entry_id: $source}) SET source.amount = source.amount - 1
               CREATE (:ledger {entry_id: $entry, account_id: $account, amount: 1})
-              """)
+              """
+                  + (hasCopy
+                      ? "CREATE (:ledger_copy {entry_id: $entry, account_id: $account, amount: 0})"
+                      : ""))
           .withParameters(
               Map.of(
                   "source",

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import dev.shunter.sandbox.Sandbox;
 import dev.shunter.sandbox.SandboxException;
 import dev.shunter.sandbox.data.BackendKind;
-import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -17,31 +16,32 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.LockSupport;
-import java.util.concurrent.locks.ReentrantLock;
+import java.util.concurrent.locks.StampedLock;
 
 /** Appends one entry at a time to each backend's {@link Ledger}, directly in the backend. */
 final class LedgerWriter implements AutoCloseable {
   private final Queue<History.LedgerWrite> writes = new ConcurrentLinkedQueue<>();
-  private final Map<String, Lock> locks = new HashMap<>();
+  private final Map<String, StampedLock> locks = new HashMap<>();
   private final ExecutorService executor = Executors.newCachedThreadPool();
-  private final Sandbox sandbox;
   private final LedgerStore store;
   private volatile boolean isClosed;
 
   LedgerWriter(Sandbox sandbox, Duration interval, Duration lakeInterval) {
-    this.sandbox = sandbox;
     store = new LedgerStore(sandbox);
     Set<String> backends = sandbox.getSpecification().schema().backends().keySet();
-    backends.forEach(backend -> locks.put(backend, new ReentrantLock(true)));
+    backends.forEach(backend -> locks.put(backend, new StampedLock()));
     for (String backend : backends) {
       boolean isLake = sandbox.getSpecification().schema().getKind(backend) == BackendKind.LAKE;
       executor.execute(() -> runLoop(backend, isLake ? lakeInterval : interval));
     }
   }
 
-  /** Returns the lock to hold while {@code backend} is down, so no write has an unknown outcome. */
+  /**
+   * Returns the lock to hold while {@code backend} is down, so no write has an unknown outcome. It
+   * is shared, and any thread may release it.
+   */
   Lock getLock(String backend) {
-    return requireNonNull(locks.get(backend));
+    return requireNonNull(locks.get(backend)).asReadLock();
   }
 
   List<History.LedgerWrite> getWrites() {
@@ -56,25 +56,37 @@ final class LedgerWriter implements AutoCloseable {
 
   /** Ends at the first write that fails, because its outcome is unknown. */
   private void runLoop(String backend, Duration interval) {
+    Ledger.State state = Ledger.INITIAL_STATE;
     for (long entryId = Ledger.INITIAL_ENTRY_COUNT + 1; !isClosed; entryId++) {
-      Lock lock = getLock(backend);
-      lock.lock();
-      long startNanos = System.nanoTime();
-      try {
-        if (store.isLocal(backend)) {
-          store.appendEntry(backend, entryId);
-        } else {
-          LedgerServerCommand.requestEntry(sandbox.getSpecification(), backend, entryId);
+      for (List<String> tables : listCommits(backend, entryId)) {
+        state = state.addEntry(tables);
+        Lock lock = requireNonNull(locks.get(backend)).asWriteLock();
+        lock.lock();
+        long startNanos = System.nanoTime();
+        try {
+          store.appendEntry(backend, tables, entryId);
+          writes.add(new History.LedgerWrite(backend, state, startNanos, System.nanoTime()));
+        } catch (SandboxException e) {
+          System.out.println("Writes to " + backend + " end at entry " + entryId + ": " + e);
+          writes.add(new History.LedgerWrite(backend, state, startNanos, Long.MAX_VALUE));
+          return;
+        } finally {
+          lock.unlock();
         }
-        writes.add(new History.LedgerWrite(backend, entryId, startNanos, System.nanoTime()));
-      } catch (IOException | InterruptedException | SandboxException e) {
-        System.out.println("Writes to " + backend + " end at entry " + entryId + ": " + e);
-        writes.add(new History.LedgerWrite(backend, entryId, startNanos, Long.MAX_VALUE));
-        return;
-      } finally {
-        lock.unlock();
       }
       LockSupport.parkNanos(interval.toNanos());
     }
+  }
+
+  /**
+   * Returns the tables of each commit: both in one transaction, or one after the other in either
+   * order.
+   */
+  private List<List<String>> listCommits(String backend, long entryId) {
+    if (entryId % 2 == 0 && store.hasTransactions(backend)) {
+      return List.of(Ledger.TABLES);
+    }
+    return (entryId % 4 < 2 ? Ledger.TABLES : Ledger.TABLES.reversed())
+        .stream().map(List::of).toList();
   }
 }

@@ -2,6 +2,7 @@ package dev.shunter.bench.faults;
 
 import dev.shunter.sandbox.PlannerDescription;
 import dev.shunter.sandbox.Sandbox;
+import dev.shunter.sandbox.SandboxException;
 import dev.shunter.sandbox.process.Commands;
 import dev.shunter.sandbox.support.LocalFiles;
 import dev.shunter.sandbox.support.Tasks;
@@ -16,9 +17,9 @@ import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.CountDownLatch;
 import java.util.stream.Stream;
 import org.apache.commons.io.file.PathUtils;
-import org.jspecify.annotations.Nullable;
 
 /** Injects faults into the processes of a sandbox with proxies on this machine. */
 final class LocalFaults implements FaultSource {
@@ -28,14 +29,25 @@ final class LocalFaults implements FaultSource {
   private static final int CORRUPTED_PREFIX_LENGTH = 32 << 10;
 
   private final Sandbox sandbox;
-  private final Deque<FaultKind> remainingKinds;
+  private final OutageRecorder recorder;
+  private final Deque<FaultGroup> remainingGroups;
   private final Duration faultDuration;
   private final Random random;
   private final List<String> backends;
+  private final List<String> planners;
 
-  LocalFaults(Sandbox sandbox, List<FaultKind> kinds, Duration faultDuration, long seed) {
+  LocalFaults(
+      Sandbox sandbox,
+      OutageRecorder recorder,
+      List<FaultGroup> groups,
+      Duration faultDuration,
+      long seed) {
     this.sandbox = sandbox;
-    remainingKinds = new ArrayDeque<>(kinds);
+    this.recorder = recorder;
+    remainingGroups = new ArrayDeque<>(groups);
+    planners =
+        new ArrayList<>(
+            sandbox.getCluster().planners().stream().map(PlannerDescription::name).toList());
     this.faultDuration = faultDuration;
     random = new Random(seed);
     backends = new ArrayList<>(sandbox.getSpecification().schema().backends().keySet());
@@ -43,35 +55,51 @@ final class LocalFaults implements FaultSource {
   }
 
   @Override
-  public @Nullable Fault takeFault() throws InterruptedException {
-    FaultKind kind = remainingKinds.peek();
-    return kind == null
-        ? null
-        : kind.createFault(
-            chooseProcesses(kind.getScope()), sandbox.getSpecification().plannerCount());
-  }
-
-  @Override
-  public void injectFault(Fault fault) {
-    FaultKind kind = remainingKinds.element();
-    List<String> processes = fault.listProcesses();
-    Tasks.runConcurrently("inject " + kind, processes, name -> breakProcess(kind, name));
-    if (kind == FaultKind.KILL_ALL_EMPTY_DISK) {
-      selectMinority(processes)
-          .forEach(name -> LocalFiles.deleteRecursively(getDataDirectory(name)));
+  public boolean runNextGroup() throws InterruptedException {
+    FaultGroup group = remainingGroups.poll();
+    if (group == null) {
+      return false;
     }
+    List<String> usedProcesses = new ArrayList<>();
+    List<Tasks.Action> tasks = new ArrayList<>();
+    var previousInjection = new CountDownLatch(0);
+    for (FaultKind kind : group.kinds()) {
+      List<String> processes = chooseProcesses(kind, usedProcesses);
+      usedProcesses.addAll(processes);
+      Duration delay = tasks.isEmpty() ? Duration.ZERO : faultDuration.dividedBy(2);
+      CountDownLatch trigger = previousInjection;
+      var injection = new CountDownLatch(1);
+      tasks.add(
+          () -> {
+            trigger.await();
+            Thread.sleep(delay);
+            runFault(kind, processes, injection);
+          });
+      previousInjection = injection;
+    }
+    Tasks.runConcurrently("run " + group.kinds(), tasks, Tasks.Action::run);
+    return true;
   }
 
-  @Override
-  public void waitForRepairTime() throws InterruptedException {
+  private void runFault(FaultKind kind, List<String> processes, CountDownLatch injection)
+      throws InterruptedException {
+    OutageRecorder.ActiveFault fault =
+        recorder.startFault(kind.createFault(processes, planners.size()));
+    try {
+      Tasks.runConcurrently("inject " + kind, processes, name -> breakProcess(kind, name));
+      if (kind == FaultKind.KILL_ALL_EMPTY_DISK) {
+        processes
+            .subList(0, getMinoritySize())
+            .forEach(name -> LocalFiles.deleteRecursively(getDataDirectory(name)));
+      }
+    } finally {
+      injection.countDown();
+    }
+    fault.recordInjection();
     Thread.sleep(faultDuration);
-  }
-
-  @Override
-  public void repairFault(Fault fault) {
-    FaultKind kind = remainingKinds.remove();
-    Tasks.runConcurrently(
-        "repair " + kind, fault.listProcesses(), name -> repairProcess(kind, name));
+    fault.recordRepair();
+    Tasks.runConcurrently("repair " + kind, processes, name -> repairProcess(kind, name));
+    fault.recordRecovery();
   }
 
   private void breakProcess(FaultKind kind, String name) throws IOException, InterruptedException {
@@ -80,7 +108,7 @@ final class LocalFaults implements FaultSource {
           sandbox.kill(name);
       case PAUSE_MINORITY, PAUSE_MAJORITY, PAUSE_BACKEND -> sandbox.pause(name);
       case PARTITION_BACKEND -> sandbox.pause(name + "-proxy");
-      case STOP_MINORITY, STOP_BACKEND -> sandbox.stop(name);
+      case STOP_MINORITY, RESTART_PLANNER, STOP_BACKEND -> sandbox.stop(name);
       case FULL_DISK -> limitFileSize(name, "0");
       case OLD_DISK -> restoreOldDirectory(name);
       case EMPTY_DISK -> {
@@ -148,23 +176,41 @@ final class LocalFaults implements FaultSource {
         .orElseThrow();
   }
 
-  private List<String> chooseProcesses(FaultKind.Scope scope) throws InterruptedException {
-    if (scope == FaultKind.Scope.BACKEND) {
-      Collections.rotate(backends, 1);
-      return List.of(backends.getFirst());
+  /** Chooses among the processes that no earlier fault of the group has. */
+  private List<String> chooseProcesses(FaultKind kind, List<String> usedProcesses)
+      throws InterruptedException {
+    List<String> candidates = new ArrayList<>(orderCandidates(kind.getScope()));
+    candidates.removeAll(usedProcesses);
+    int processCount =
+        switch (kind.getScope()) {
+          case BACKEND, PLANNER -> 1;
+          case MINORITY -> getMinoritySize();
+          case MAJORITY -> planners.size() / 2 + 1;
+          case ALL -> planners.size();
+        };
+    if (candidates.size() < processCount) {
+      throw new SandboxException(
+          "%s needs %d processes, but its group leaves only %s"
+              .formatted(kind, processCount, candidates));
     }
-    List<String> names =
-        new ArrayList<>(
-            sandbox.getCluster().planners().stream().map(PlannerDescription::name).toList());
-    Collections.shuffle(names, random);
-    if (scope == FaultKind.Scope.MAJORITY) {
-      return names.subList(0, names.size() / 2 + 1);
-    }
-    Collections.swap(names, 0, names.indexOf(FaultRunner.readLeader(sandbox)));
-    return scope == FaultKind.Scope.ALL ? names : selectMinority(names);
+    return candidates.subList(0, processCount);
   }
 
-  private static List<String> selectMinority(List<String> planners) {
-    return planners.subList(0, (planners.size() - 1) / 2);
+  private List<String> orderCandidates(FaultKind.Scope scope) throws InterruptedException {
+    if (scope == FaultKind.Scope.BACKEND || scope == FaultKind.Scope.PLANNER) {
+      List<String> names = scope == FaultKind.Scope.BACKEND ? backends : planners;
+      Collections.rotate(names, 1);
+      return names;
+    }
+    List<String> names = new ArrayList<>(planners);
+    Collections.shuffle(names, random);
+    if (scope != FaultKind.Scope.MAJORITY) {
+      Collections.swap(names, 0, names.indexOf(recorder.readLeader()));
+    }
+    return names;
+  }
+
+  private int getMinoritySize() {
+    return (planners.size() - 1) / 2;
   }
 }

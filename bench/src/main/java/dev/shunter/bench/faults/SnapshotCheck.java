@@ -5,17 +5,23 @@ import static java.util.Objects.requireNonNull;
 import dev.shunter.bench.answer.Answer;
 import dev.shunter.bench.load.QueryRecord;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /** P1 under writes: all reads of a {@link Ledger} see one state that existed during the query. */
 final class SnapshotCheck {
   static final String TORN_RULE = "the reads of one query see one committed state";
   static final String STALE_RULE = "that state existed while the query ran";
 
+  /** A committed state, and the widest interval in which it can have been the current one. */
+  private record StateInterval(Ledger.State state, long fromNanos, long toNanos) {}
+
   private SnapshotCheck() {}
 
   static List<Violation> findViolations(History history) {
     List<Violation> violations = new ArrayList<>();
+    Map<String, List<StateInterval>> statesByBackend = new HashMap<>();
     for (History.Operation operation : history.getAnsweredOperations()) {
       QueryRecord record = operation.record();
       String backend = Ledger.findBackend(record.query());
@@ -23,44 +29,64 @@ final class SnapshotCheck {
         continue;
       }
       Answer answer = requireNonNull(record.answer());
-      if (!isOneState(answer)) {
+      Map<String, Long> rowCounts = readRowCounts(answer, Ledger.countReads(record.query()));
+      List<StateInterval> matches =
+          statesByBackend.computeIfAbsent(backend, _ -> listStates(history, backend)).stream()
+              .filter(interval -> hasRowCounts(interval.state(), rowCounts))
+              .toList();
+      if (rowCounts.isEmpty() || matches.isEmpty()) {
         violations.add(Violation.describeOperation(TORN_RULE, operation, answer.rows().toString()));
-        continue;
-      }
-      long lowestCount = Ledger.INITIAL_ENTRY_COUNT;
-      long highestCount = Ledger.INITIAL_ENTRY_COUNT;
-      for (History.LedgerWrite write : history.writes()) {
-        if (write.backend().equals(backend)) {
-          lowestCount += write.endNanos() < record.startNanos() ? 1 : 0;
-          highestCount += write.startNanos() < record.endNanos() ? 1 : 0;
-        }
-      }
-      long entryCount = getEntryCount(answer);
-      if (entryCount < lowestCount || entryCount > highestCount) {
+      } else if (matches.stream()
+          .noneMatch(
+              match ->
+                  match.fromNanos() < record.endNanos()
+                      && match.toNanos() >= record.startNanos())) {
         violations.add(
-            Violation.describeOperation(
-                STALE_RULE,
-                operation,
-                "expected %d to %d entries, got %d"
-                    .formatted(lowestCount, highestCount, entryCount)));
+            Violation.describeOperation(STALE_RULE, operation, "row counts " + rowCounts));
       }
     }
     return violations;
   }
 
-  private static boolean isOneState(Answer answer) {
-    if (answer.rows().size() != Ledger.READ_COUNT
-        || answer.rows().stream().distinct().count() > 1) {
-      return false;
+  private static List<StateInterval> listStates(History history, String backend) {
+    List<StateInterval> states = new ArrayList<>();
+    Ledger.State state = Ledger.INITIAL_STATE;
+    long fromNanos = Long.MIN_VALUE;
+    for (History.LedgerWrite write : history.writes()) {
+      if (write.backend().equals(backend)) {
+        states.add(new StateInterval(state, fromNanos, write.endNanos()));
+        state = write.state();
+        fromNanos = write.startNanos();
+      }
     }
-    long entryCount = getEntryCount(answer);
-    return answer
-        .getCells(0)
-        .subList(1, 3)
-        .equals(List.of(Long.toString(entryCount * (entryCount + 1) / 2), "0"));
+    states.add(new StateInterval(state, fromNanos, Long.MAX_VALUE));
+    return states;
   }
 
-  private static long getEntryCount(Answer answer) {
-    return Long.parseLong(answer.getCells(0).getFirst());
+  private static boolean hasRowCounts(Ledger.State state, Map<String, Long> rowCounts) {
+    return rowCounts.entrySet().stream()
+        .allMatch(count -> state.getRowCount(count.getKey()) == count.getValue());
+  }
+
+  /**
+   * Returns each table's row count; nothing if a read is missing, has wrong sums or differs from
+   * another.
+   */
+  private static Map<String, Long> readRowCounts(Answer answer, int readCount) {
+    if (answer.rows().size() != readCount) {
+      return Map.of();
+    }
+    Map<String, Long> rowCounts = new HashMap<>();
+    for (int rowIndex = 0; rowIndex < readCount; rowIndex++) {
+      List<String> cells = answer.getCells(rowIndex);
+      long rowCount = Long.parseLong(cells.getFirst());
+      if (rowCounts.computeIfAbsent(cells.getLast(), _ -> rowCount) != rowCount
+          || !cells
+              .subList(1, 3)
+              .equals(List.of(Long.toString(rowCount * (rowCount + 1) / 2), "0"))) {
+        return Map.of();
+      }
+    }
+    return rowCounts;
   }
 }

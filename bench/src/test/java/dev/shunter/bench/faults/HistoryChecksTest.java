@@ -20,21 +20,30 @@ import org.junit.jupiter.api.Test;
 
 /** Plants one violation at a time into a valid history, and expects exactly its rule to fail. */
 class HistoryChecksTest {
-  private static final Query LEDGER_QUERY = Ledger.createQuery("lake");
+  private static final Query LEDGER_QUERY = Ledger.createQueries("lake").getFirst();
+  private static final Query TWO_TABLE_QUERY = Ledger.createQueries("lake").get(1);
   private static final Query GRAPH_QUERY = Query.createAdHoc("hubs", "TABLE routes.hubs");
   private static final String LAKE_ERROR = "backend \"lake\" is unreachable";
 
   private final History history =
       new History(
           new ArrayList<>(),
+          History.Outage.addIntersections(
+              List.of(
+                  createOutage(100, FaultKind.KILL_MINORITY.createFault(List.of("planner2"), 3)),
+                  createOutage(
+                      200,
+                      FaultKind.PAUSE_MAJORITY.createFault(List.of("planner2", "planner3"), 3)),
+                  createOutage(300, FaultKind.KILL_BACKEND.createFault(List.of("lake"), 3)),
+                  createOutage(
+                      400, new Fault("partition", List.of(), List.of("planner1"), List.of(), 3)),
+                  createOutage(500, FaultKind.KILL_MINORITY.createFault(List.of("planner2"), 3)),
+                  createOutage(510, FaultKind.PAUSE_MINORITY.createFault(List.of("planner3"), 3)))),
           List.of(
-              createOutage(100, FaultKind.KILL_MINORITY.createFault(List.of("planner2"), 3)),
-              createOutage(
-                  200, FaultKind.PAUSE_MAJORITY.createFault(List.of("planner2", "planner3"), 3)),
-              createOutage(300, FaultKind.KILL_BACKEND.createFault(List.of("lake"), 3)),
-              createOutage(
-                  400, new Fault("partition", List.of(), List.of("planner1"), List.of(), 3))),
-          List.of(new History.LedgerWrite("lake", 1001, toNanos(10), toNanos(12))),
+              new History.LedgerWrite(
+                  "lake", new Ledger.State(1001, 1000), toNanos(10), toNanos(12)),
+              new History.LedgerWrite(
+                  "lake", new Ledger.State(1001, 1001), toNanos(12), toNanos(13))),
           new HashMap<>(),
           new HashSet<>(),
           new ArrayList<>(),
@@ -53,6 +62,8 @@ class HistoryChecksTest {
     addError(305, "planner1", LEDGER_QUERY, "HV00N", LAKE_ERROR);
     addError(20, "planner1", GRAPH_QUERY, "40001", "the graph changed");
     addError(20, "planner1", GRAPH_QUERY, "53000", "overload");
+    addError(515, "planner1", LEDGER_QUERY, "57P03", "no majority");
+    addTwoTableAnswer(9, "between the commits", 1001, 1000);
 
     assertThat(findBrokenRules()).isEmpty();
   }
@@ -60,6 +71,30 @@ class HistoryChecksTest {
   @AfterEach
   void checkExpectedRule() {
     assertThat(findBrokenRules()).containsExactly(expectedRule);
+  }
+
+  @Test
+  void findsTheSecondCommitWithoutTheFirst() {
+    addTwoTableAnswer(9, "planted", 1000, 1001);
+    expectedRule = SnapshotCheck.TORN_RULE;
+  }
+
+  @Test
+  void findsAStaleSecondTable() {
+    addTwoTableAnswer(20, "planted", 1001, 1000);
+    expectedRule = SnapshotCheck.STALE_RULE;
+  }
+
+  @Test
+  void findsAnAnswerWhileTwoFaultsRemoveTheMajority() {
+    addAnswer(515, 7, "planted", 1001, 1001, 1001);
+    expectedRule = DurabilityCheck.MAJORITY_RULE;
+  }
+
+  @Test
+  void findsARefusalAfterOneOfTwoFaultsEnded() {
+    addError(527, "planner1", LEDGER_QUERY, "57P03", "no majority");
+    expectedRule = ErrorCheck.PLANNER_RULE;
   }
 
   @Test
@@ -71,7 +106,11 @@ class HistoryChecksTest {
   @Test
   void findsHalfOfATransfer() {
     addOperation(
-        20, 21, LEDGER_QUERY, "planted", Collections.nCopies(3, "1001\u001f501501\u001f1"));
+        20,
+        21,
+        LEDGER_QUERY,
+        "planted",
+        Collections.nCopies(3, "1001\u001f501501\u001f1\u001fledger"));
     expectedRule = SnapshotCheck.TORN_RULE;
   }
 
@@ -213,10 +252,24 @@ class HistoryChecksTest {
         .toList();
   }
 
+  private static String formatRead(long rowCount, String table) {
+    return rowCount + "\u001f" + rowCount * (rowCount + 1) / 2 + "\u001f0\u001f" + table;
+  }
+
+  private void addTwoTableAnswer(
+      double second, String observationId, long entryCount, long copyCount) {
+    addOperation(
+        second,
+        second + 5,
+        TWO_TABLE_QUERY,
+        observationId,
+        List.of(formatRead(entryCount, Ledger.TABLE), formatRead(copyCount, Ledger.COPY_TABLE)));
+  }
+
   private void addAnswer(double second, long version, String observationId, long... entryCounts) {
     List<String> rows = new ArrayList<>();
     for (long count : entryCounts) {
-      rows.add(count + "\u001f" + count * (count + 1) / 2 + "\u001f0");
+      rows.add(formatRead(count, Ledger.TABLE));
     }
     addOperation(second, second + 1, version, LEDGER_QUERY, observationId, rows);
   }

@@ -102,6 +102,9 @@ public interface ClusterNode<M> extends AutoCloseable {
    */
   CompletableFuture<Optional<Permit>> requestPermit(Set<String> backends, Duration timeout);
 
+  /** As {@link #requestPermit}, but outside the query share, which experiments can exhaust. */
+  CompletableFuture<Optional<Permit>> requestProbePermit(String backend, Duration timeout);
+
   /** Sets the budget that this node enforces while it is the leader. */
   void setBudget(ExplorationBudget budget);
 

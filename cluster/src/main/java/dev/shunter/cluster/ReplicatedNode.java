@@ -239,11 +239,16 @@ final class ReplicatedNode<M> implements ClusterNode<M> {
 
   @Override
   public CompletableFuture<Optional<Permit>> requestPermit(Set<String> backends, Duration timeout) {
-    Set<String> backendsCopy = Set.copyOf(backends);
+return requestGrant(Set.copyOf(backends), timeout, false);}
+
+@Override
+public CompletableFuture<Optional<Permit>> requestProbePermit(String backend, Duration timeout) {return requestGrant(Set.of(backend), timeout, true);}
+
+private CompletableFuture<Optional<Permit>> requestGrant(Set<String> backends, Duration timeout, boolean isProbe) {
     Incarnation<M> incarnation = supervisor.getIncarnation();
     PermitClient client = incarnation.getReplica().getPermitClient();
     var grant = new CompletableFuture<Optional<Grant>>();
-    Runnable request = () -> client.requestPermit(backendsCopy, timeout, grant::complete);
+    Runnable request = () -> client.requestPermit(backends, timeout, isProbe, grant::complete);
     if (budget.queryShare() == 0 || !supervisor.getTransport().executeTask(request)) {
       return CompletableFuture.completedFuture(Optional.empty());
     }

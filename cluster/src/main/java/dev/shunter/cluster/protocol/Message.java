@@ -99,8 +99,8 @@ public sealed interface Message {
   /** Messages between a permit's holder and its grantor. */
   sealed interface PermitMessage extends Message {}
 
-  /** Asks for a permit; {@code permitId} is random. */
-  record PermitRequest(long permitId, Set<String> backends, Duration timeout)
+  /** Asks for a permit; {@code permitId} is random. Release 0.1.0 ignores {@code isProbe}. */
+  record PermitRequest(long permitId, Set<String> backends, Duration timeout, boolean isProbe)
       implements PermitMessage {}
 
   /** Grants a permit for {@code timeout} from the time of the request, or none if that is zero. */

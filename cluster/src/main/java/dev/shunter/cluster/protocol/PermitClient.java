@@ -38,7 +38,7 @@ public final class PermitClient {
 
   /** Calls {@code callback} exactly once. */
   public void requestPermit(
-      Set<String> backends, Duration timeout, Consumer<Optional<Grant>> callback) {
+      Set<String> backends, Duration timeout, boolean isProbe, Consumer<Optional<Grant>> callback) {
     String leader = peers.findLeader();
     if (leader == null || isStopped) {
       callback.accept(Optional.empty());
@@ -48,7 +48,7 @@ public final class PermitClient {
     long deadlineTick = peers.getTickCount() + RESPONSE_TIMEOUT_TICKS;
     pendingRequests.put(
         permitId, new PendingRequest(environment.getNanoTime(), deadlineTick, callback));
-    peers.sendTo(leader, new PermitRequest(permitId, backends, timeout));
+    peers.sendTo(leader, new PermitRequest(permitId, backends, timeout, isProbe));
   }
 
   public void releasePermit(Grant grant, Map<String, Duration> busyTime) {

@@ -86,7 +86,7 @@ public final class PermitGrantor {
             && timeout.isPositive()
             && holdsLease(nowNanos)
             && ledger.reservePermit(
-                request.permitId(), request.backends(), timeout.toNanos(), nowNanos);
+                request.permitId(), request.backends(), timeout.toNanos(), request.isProbe(), nowNanos);
     if (!isGranted) {
       ledger.countDenial();
       peers.sendTo(sender, new PermitResponse(request.permitId(), Duration.ZERO));

@@ -72,9 +72,9 @@ final class PermitLedger {
     deniedCount++;
   }
 
-  /** Returns whether the budget allows the experiment, and if so reserves its whole timeout. */
-  boolean reservePermit(long permitId, Set<String> backends, long timeoutNanos, long nowNanos) {
-    if (getQueryTokens() < 1 || reservations.containsKey(permitId)) {
+  /** Returns whether the budget allows the experiment, and if so reserves its whole timeout. A probe is no query, and needs no token of the query share. */
+  boolean reservePermit(long permitId, Set<String> backends, long timeoutNanos, boolean isProbe, long nowNanos) {
+    if ((!isProbe && getQueryTokens() < 1) || reservations.containsKey(permitId)) {
       return false;
     }
     for (String backend : backends) {
@@ -85,8 +85,8 @@ final class PermitLedger {
         return false;
       }
     }
-    queryTokens = getQueryTokens() - 1;
-    grantedCount++;
+if (!isProbe) {queryTokens = getQueryTokens() - 1;
+grantedCount++;}
     for (String backend : backends) {
       Bucket bucket = refillBucket(backend, nowNanos);
       bucket.runningCount++;

@@ -21,7 +21,7 @@ class PermitLedgerTest {
       PermitLedger ledger, long millis, long timeoutMillis, long busyMillis) {
     long permitId = nextPermitId++;
     boolean isGranted =
-        ledger.reservePermit(permitId, BACKENDS, timeoutMillis * MILLISECOND, millis * MILLISECOND);
+        ledger.reservePermit(permitId, BACKENDS, timeoutMillis * MILLISECOND, false, millis * MILLISECOND);
     ledger.releasePermit(
         permitId, Map.of("sales", Duration.ofMillis(busyMillis)), millis * MILLISECOND);
     return isGranted;
@@ -36,6 +36,14 @@ class PermitLedgerTest {
       grantedCount += runExperiment(ledger, millis, 100, 3) ? 1 : 0;
     }
     assertThat(grantedCount).isBetween(655, 60 + 600);
+  }
+
+  @Test
+  void grantsAProbeAfterExperimentsExhaustTheQueryShare() {
+    var ledger = new PermitLedger(BUDGET, true, 0);
+    for (int count = 0; count < BUDGET.queryBurst(); count++) {runExperiment(ledger, 0, 100, 0);}
+    assertThat(runExperiment(ledger, 0, 100, 0)).isFalse();
+    assertThat(ledger.reservePermit(-1, BACKENDS, MILLISECOND, true, 0)).isTrue();
   }
 
   @Test
@@ -57,7 +65,7 @@ class PermitLedgerTest {
   @Test
   void chargesTheWholeTimeoutOfAnUnreleasedPermit() {
     var ledger = new PermitLedger(BUDGET, true, 0);
-    assertThat(ledger.reservePermit(1, BACKENDS, 2000 * MILLISECOND, 0)).isTrue();
+    assertThat(ledger.reservePermit(1, BACKENDS, 2000 * MILLISECOND, false, 0)).isTrue();
     ledger.expirePermits(3000 * MILLISECOND);
     ledger.releasePermit(1, Map.of(), 3001 * MILLISECOND);
     var backend = ledger.getStatus(false, 3001 * MILLISECOND).backends().getFirst();

@@ -155,7 +155,7 @@ public final class ProbeScheduler implements AutoCloseable {
     try {
       Backend backend = runner.getBackends().getBackend(backendName);
       Optional<Permit> permit =
-          cluster.requestPermit(Set.of(backendName), REQUESTED_TIMEOUT).join();
+          cluster.requestProbePermit(backendName, REQUESTED_TIMEOUT).join();
       if (permit.isEmpty()) {
         return DENIAL_PAUSE;
       }

@@ -239,12 +239,16 @@ final class ReplicatedNode<M> implements ClusterNode<M> {
 
   @Override
   public CompletableFuture<Optional<Permit>> requestPermit(Set<String> backends, Duration timeout) {
-return requestGrant(Set.copyOf(backends), timeout, false);}
+    return requestGrant(Set.copyOf(backends), timeout, false);
+  }
 
-@Override
-public CompletableFuture<Optional<Permit>> requestProbePermit(String backend, Duration timeout) {return requestGrant(Set.of(backend), timeout, true);}
+  @Override
+  public CompletableFuture<Optional<Permit>> requestProbePermit(String backend, Duration timeout) {
+    return requestGrant(Set.of(backend), timeout, true);
+  }
 
-private CompletableFuture<Optional<Permit>> requestGrant(Set<String> backends, Duration timeout, boolean isProbe) {
+  private CompletableFuture<Optional<Permit>> requestGrant(
+      Set<String> backends, Duration timeout, boolean isProbe) {
     Incarnation<M> incarnation = supervisor.getIncarnation();
     PermitClient client = incarnation.getReplica().getPermitClient();
     var grant = new CompletableFuture<Optional<Grant>>();

@@ -86,7 +86,11 @@ public final class PermitGrantor {
             && timeout.isPositive()
             && holdsLease(nowNanos)
             && ledger.reservePermit(
-                request.permitId(), request.backends(), timeout.toNanos(), request.isProbe(), nowNanos);
+                request.permitId(),
+                request.backends(),
+                timeout.toNanos(),
+                request.isProbe(),
+                nowNanos);
     if (!isGranted) {
       ledger.countDenial();
       peers.sendTo(sender, new PermitResponse(request.permitId(), Duration.ZERO));

@@ -72,8 +72,12 @@ final class PermitLedger {
     deniedCount++;
   }
 
-  /** Returns whether the budget allows the experiment, and if so reserves its whole timeout. A probe is no query, and needs no token of the query share. */
-  boolean reservePermit(long permitId, Set<String> backends, long timeoutNanos, boolean isProbe, long nowNanos) {
+  /**
+   * Returns whether the budget allows the experiment, and if so reserves its whole timeout. A probe
+   * is no query, and needs no token of the query share.
+   */
+  boolean reservePermit(
+      long permitId, Set<String> backends, long timeoutNanos, boolean isProbe, long nowNanos) {
     if ((!isProbe && getQueryTokens() < 1) || reservations.containsKey(permitId)) {
       return false;
     }
@@ -85,8 +89,10 @@ final class PermitLedger {
         return false;
       }
     }
-if (!isProbe) {queryTokens = getQueryTokens() - 1;
-grantedCount++;}
+    if (!isProbe) {
+      queryTokens = getQueryTokens() - 1;
+      grantedCount++;
+    }
     for (String backend : backends) {
       Bucket bucket = refillBucket(backend, nowNanos);
       bucket.runningCount++;

@@ -21,7 +21,8 @@ class PermitLedgerTest {
       PermitLedger ledger, long millis, long timeoutMillis, long busyMillis) {
     long permitId = nextPermitId++;
     boolean isGranted =
-        ledger.reservePermit(permitId, BACKENDS, timeoutMillis * MILLISECOND, false, millis * MILLISECOND);
+        ledger.reservePermit(
+            permitId, BACKENDS, timeoutMillis * MILLISECOND, false, millis * MILLISECOND);
     ledger.releasePermit(
         permitId, Map.of("sales", Duration.ofMillis(busyMillis)), millis * MILLISECOND);
     return isGranted;
@@ -41,7 +42,9 @@ class PermitLedgerTest {
   @Test
   void grantsAProbeAfterExperimentsExhaustTheQueryShare() {
     var ledger = new PermitLedger(BUDGET, true, 0);
-    for (int count = 0; count < BUDGET.queryBurst(); count++) {runExperiment(ledger, 0, 100, 0);}
+    for (int count = 0; count < BUDGET.queryBurst(); count++) {
+      runExperiment(ledger, 0, 100, 0);
+    }
     assertThat(runExperiment(ledger, 0, 100, 0)).isFalse();
     assertThat(ledger.reservePermit(-1, BACKENDS, MILLISECOND, true, 0)).isTrue();
   }

@@ -44,7 +44,8 @@ final class BudgetChecker {
       Duration timeout = Duration.ofMillis(scheduler.drawEvent(0.7) ? 50 : 1500);
       client.requestPermit(
           Set.of(BACKEND),
-timeout, false,
+          timeout,
+          false,
           grant -> grant.ifPresent(value -> runExperiment(node, client, value)));
     }
   }

@@ -1,5 +1,8 @@
 package dev.shunter.planner.staging;
 
+import dev.shunter.core.error.SqlException;
+import dev.shunter.core.expression.Column;
+import dev.shunter.core.expression.Expressions;
 import dev.shunter.core.plan.PlanNode;
 import dev.shunter.core.plan.PlanNode.Aggregate;
 import dev.shunter.core.plan.PlanNode.Apply;
@@ -32,10 +35,15 @@ public record FilterCount(PlanningSubject subject, PhysicalPlan plan, Quantity e
   public static List<FilterCount> listCounts(PlanningSubject subject) {
     LogicalQuery query = subject.query();
     RowEstimator estimator = new RowEstimator(subject.valuation(), query.plan());
-    return listFilters(query).stream()
-        .map(filter -> createCount(subject, filter, estimator.estimateRows(filter).getRows()))
-        .sorted(Comparator.comparingDouble(count -> count.plan.getLatencyNanos()))
-        .toList();
+    try {
+      return listFilters(query).stream()
+          .map(filter -> createCount(subject, filter, estimator.estimateRows(filter).getRows()))
+          .sorted(Comparator.comparingDouble(count -> count.plan.getLatencyNanos()))
+          .toList();
+    } catch (SqlException _) {
+      // The query itself has a plan, and runs without counts.
+      return List.of();
+    }
   }
 
   static List<Filter> listFilters(LogicalQuery query) {
@@ -53,7 +61,7 @@ public record FilterCount(PlanningSubject subject, PhysicalPlan plan, Quantity e
     LogicalQuery query = subject.query();
     PlanNode count =
         new Aggregate(
-            filter,
+            removeUnusedColumns(filter),
             List.of(),
             List.of(PartialAggregation.createCall("count", List.of(), null, query.columnCount())));
     PlanningSubject counting =
@@ -61,6 +69,20 @@ public record FilterCount(PlanningSubject subject, PhysicalPlan plan, Quantity e
             new LogicalQuery(
                 count, query.parameterCount(), query.columnCount() + 1, query.tables()));
     return new FilterCount(counting, counting.replan(Policy.LEARNED, Restrictions.NONE), estimate);
+  }
+
+  /** A backend that takes only bare scans could not project the other columns away. */
+  private static Filter removeUnusedColumns(Filter filter) {
+    if (!(filter.input() instanceof Scan scan)) {
+      return filter;
+    }
+    List<Column> columns =
+        scan.columns().stream()
+            .filter(Expressions.collectColumns(filter.predicate())::contains)
+            .toList();
+    List<Integer> indexes =
+        columns.stream().map(scan.columns()::indexOf).map(scan.columnIndexes()::get).toList();
+    return new Filter(new Scan(scan.table(), columns, indexes), filter.predicate());
   }
 
   private static void collectFilters(PlanNode node, List<Filter> filters) {

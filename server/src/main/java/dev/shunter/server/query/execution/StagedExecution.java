@@ -14,6 +14,7 @@ import dev.shunter.planner.search.PhysicalPlan;
 import dev.shunter.planner.search.Restrictions;
 import dev.shunter.planner.staging.FilterCount;
 import dev.shunter.planner.staging.MeasuredRows;
+import dev.shunter.server.query.BackendDirectory;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -79,7 +80,9 @@ final class StagedExecution {
   }
 
   static boolean isWorthStaging(PhysicalPlan plan) {
-    return plan.getStatements().size() > 1 && plan.getLatencyNanos() > SAMPLED_PLAN_NANOS;
+    return plan.getStatements().size() > 1
+        && plan.getLatencyNanos() > SAMPLED_PLAN_NANOS
+        && !plan.getBackends().contains(BackendDirectory.SYSTEM_BACKEND);
   }
 
   /**

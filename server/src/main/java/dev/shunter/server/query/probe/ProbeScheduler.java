@@ -154,8 +154,7 @@ public final class ProbeScheduler implements AutoCloseable {
       Object target, String backendName, Function<ProbeExecutor, Duration> probe) {
     try {
       Backend backend = runner.getBackends().getBackend(backendName);
-      Optional<Permit> permit =
-          cluster.requestProbePermit(backendName, REQUESTED_TIMEOUT).join();
+      Optional<Permit> permit = cluster.requestProbePermit(backendName, REQUESTED_TIMEOUT).join();
       if (permit.isEmpty()) {
         return DENIAL_PAUSE;
       }

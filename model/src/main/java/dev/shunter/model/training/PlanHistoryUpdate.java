@@ -146,7 +146,7 @@ final class PlanHistoryUpdate {
   }
 
   private void recordIncumbentBaseline() {
-    plans.getFirst().formerLogCost = Math.min(plans.getFirst().formerLogCost, baselineLogCost);
+    PlanRecordBuilder incumbent = plans.getFirst(); if (incumbent.runCount > 0) { incumbent.formerLogCost = Math.min(incumbent.formerLogCost, baselineLogCost); }
   }
 
   private void addChallengerRun(PlanSample sample) {
@@ -184,7 +184,8 @@ final class PlanHistoryUpdate {
   }
 
   private void promoteChallenger(PlanRecordBuilder winner) {
-    PlanComparison result = winner.comparison;
+    // A lower bound is no measurement to compare with.
+ PlanComparison result = plans.getFirst().runCount == 0 && winner.comparison.pairedMean() > 0 ? PlanComparison.NONE : winner.comparison;
     recordIncumbentBaseline();
     plans.forEach(plan -> plan.comparison = plan.comparison.rebase(result));
     PlanRecordBuilder previous = plans.getFirst();

@@ -11,7 +11,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 /**
  * Adapts one node's hedge delays to the outcomes of its hedges. Losses lengthen the delay, which
  * limits their rate and, unlike an empty token bucket, never leaves a stalled query without a
- * hedge. A win shortens it for all plans with the late operator, whose statements would otherwise
+ * hedge. A win removes it for all plans with the late operator, whose statements would otherwise
  * fill the backend's workers. Thread-safe.
  */
 public final class HedgeLimiter {

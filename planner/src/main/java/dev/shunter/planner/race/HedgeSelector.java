@@ -1,5 +1,6 @@
 package dev.shunter.planner.race;
 
+import java.util.function.Predicate;
 import dev.shunter.model.PlanHistory;
 import dev.shunter.planner.Decision;
 import dev.shunter.planner.QueryClass;
@@ -39,9 +40,9 @@ final class HedgeSelector {
 
   private final Decision decision;
   private final QueryClass queryClass;
-  private final List<LateRun> lateRuns;
+  private final List<LateRun> lateRuns; private final Predicate<PhysicalPlan> avoidsKnownStalls;
 
-  HedgeSelector(Decision decision, QueryClass queryClass, List<LateRun> lateRuns) {
+  HedgeSelector(Decision decision, QueryClass queryClass, List<LateRun> lateRuns, Predicate<PhysicalPlan> avoidsKnownStalls) { this.avoidsKnownStalls = avoidsKnownStalls;
     this.decision = decision;
     this.queryClass = queryClass;
     this.lateRuns = List.copyOf(lateRuns);
@@ -100,7 +101,7 @@ final class HedgeSelector {
 
   /** Returns the probability that a plan avoids the stalled statement of every late run. */
   private double estimateSuccess(PhysicalPlan plan) {
-    double probability = 1;
+    double probability = avoidsKnownStalls.test(plan) ? 1 : 0;
     for (LateRun run : lateRuns) {
       probability *=
           run.planId() == plan.getPlanId()

@@ -1,5 +1,6 @@
 package dev.shunter.planner.race;
 
+import java.util.Objects;
 import static dev.shunter.planner.race.RaceTiming.LATE_RATIO;
 
 import dev.shunter.model.PlanComparison;
@@ -37,7 +38,9 @@ public final class Race {
   private final long startNanos;
   private final Run incumbent;
   private final List<LateRun> lateChallengers = new ArrayList<>(0);
-  private final List<Statement> stallingStatements;
+  
+/** The statements of the incumbent against whose operators other hedges are winning. */
+ private List<Statement> stallingStatements;
 
   /**
    * The main operators of the incumbent's statements that the current hedge was started against.
@@ -72,13 +75,9 @@ public final class Race {
     queryClass = allowsChallengers ? decision.queryClass() : null;
     startNanos = driver.getNanoTime();
     stallingStatements = limits.hedges().listStallingStatements(decision.plan(), startNanos);
-    double longestNanos =
-        stallingStatements.isEmpty() ? Double.POSITIVE_INFINITY : decision.getExpectedNanos();
-    timerNanos =
-        queryClass == null
-            ? Double.POSITIVE_INFINITY
-            : Math.min(longestNanos, RaceTiming.computeHedgeDelay(decision, queryClass));
-    incumbent = new Run(decision.plan(), Role.INCUMBENT, StallSet.EMPTY, 0, timerNanos, 0);
+    double lateNanos = queryClass == null ? Double.POSITIVE_INFINITY : RaceTiming.computeHedgeDelay(decision, queryClass);
+    timerNanos = queryClass == null || stallingStatements.isEmpty() ? lateNanos : 0;
+    incumbent = new Run(decision.plan(), Role.INCUMBENT, StallSet.EMPTY, 0, lateNanos, 0);
   }
 
   public Run getIncumbent() {
@@ -95,15 +94,10 @@ public final class Race {
     return incumbent.result != null && challenger == null;
   }
 
-  /**
-   * Samples the query for an experiment. Returns whether there may be one, in which case the
-   * incumbent can outlive the query.
-   */
+  /** Samples the query for an experiment. Returns whether the incumbent may outlive the query. */
   public synchronized boolean sampleExperiment() {
     QueryClass sampled = queryClass;
-    if (sampled == null) {
-      return false;
-    }
+    if (sampled == null || !stallingStatements.isEmpty()) { return sampled != null; }
     CompletionStage<?> search = decision.search();
     if (search == null) {
       return sampleKnownPlans(sampled);
@@ -168,8 +162,11 @@ public final class Race {
     }
   }
 
-  public synchronized void handleEnd(Run run, Result result) {
-    run.result = result;
+  public synchronized void handleEnd(Run run, Result measured) {
+ boolean hasStalled = finisher != null && finisher.getRole() == Role.HEDGE && measured.status() == Status.CUT_OFF && !lateOperators.isEmpty();
+ // A stalled statement is requeued, so most of its time is a wait that the plan has caused.
+ Result result = hasStalled ? measured.withMinimum(getElapsedNanos()) : measured;
+ run.result = result;
     boolean hasWon = finisher == null && result.status() == Status.COMPLETED;
     if (run.getRole() != Role.INCUMBENT) {
       challenger = null;
@@ -177,13 +174,12 @@ public final class Race {
     if (run.getRole() == Role.HEDGE && !hasWon) {
       limits.hedges().recordEnd(lateOperators, false, driver.getNanoTime());
     } else if (finisher != null && finisher.getRole() == Role.HEDGE && finisher.result != null) {
-      // A hedge that only overtook the incumbent in a queue has added load, and counts as lost.
-      boolean isFaster =
-          finisher.result.elapsedNanos() + decision.getExpectedNanos() / 2 < result.elapsedNanos();
+      // A hedge that only overtook a plain read in a queue has added load, and counts as lost.
+      boolean isFaster = result.status() != Status.COMPLETED && finisher.result.elapsedNanos() < result.elapsedNanos();
       limits.hedges().recordEnd(lateOperators, isFaster, driver.getNanoTime());
     }
     List<PlanSample> samples =
-        RaceSamples.listSamples(decision, run, result, incumbent, experiment);
+        hasWon && run.getRole() == Role.HEDGE && !stallingStatements.isEmpty() ? List.of() : RaceSamples.listSamples(decision, run, result, incumbent, findPairedRun());
     if (finisher != null) {
       driver.reportLoser(run, samples);
     } else if (hasWon) {
@@ -212,7 +208,7 @@ public final class Race {
     List<PhysicalPlan> plans = sampled.listPlans();
     decision = decision.withCurrentPrediction(plans);
     Experiment selected =
-        ExperimentSelector.selectExperiment(decision, plans, limits.experimentRowCap());
+        ExperimentSelector.selectExperiment(decision, plans.stream().filter(this::avoidsStallingOperators).toList(), limits.experimentRowCap());
     // An overloaded backend gets only the experiments that are expected to relieve it.
     if (selected == null
         || (selected.challenger().logRatio() > -PlanComparison.HYSTERESIS
@@ -230,21 +226,21 @@ public final class Race {
 
   private void selectHedgeIfDue(QueryClass hedged) {
     LateRun lateIncumbent = describeLateRun(incumbent);
-    if (!stallingStatements.isEmpty()
-        && getElapsedNanos() < RaceTiming.computeHedgeDelay(decision, hedged)) {
-      // After the shortened delay, healthy statements may be pending too.
+ boolean isEarly = !stallingStatements.isEmpty() && challenger == null && lateChallengers.isEmpty();
+    if (isEarly) {
+      // The incumbent may not have reached them yet.
       lateIncumbent = new LateRun(lateIncumbent.planId(), stallingStatements);
     }
     if (challenger == null || challenger.getRole() != Role.HEDGE) {
       lateOperators = lateIncumbent.listMainOperators();
     }
-    if (isHedgeDue(challenger == null ? incumbent.lateNanos : challenger.lateNanos)) {
+    if (isHedgeDue(isEarly ? 0 : Objects.requireNonNullElse(challenger, incumbent).lateNanos)) {
       List<LateRun> lateRuns = new ArrayList<>(lateChallengers);
       lateRuns.add(lateIncumbent);
       if (challenger != null) {
         lateRuns.add(describeLateRun(challenger));
       }
-      HedgeSelector selector = new HedgeSelector(decision, hedged, lateRuns);
+      HedgeSelector selector = new HedgeSelector(decision, hedged, lateRuns, this::avoidsStallingOperators);
       isSelectingHedge = true;
       driver.runAsync(() -> handleHedge(selector.selectHedge()));
     }
@@ -259,7 +255,8 @@ public final class Race {
     if (hedge == null) {
       // The replaced challengers may only have needed more time, so they become eligible again.
       lateChallengers.clear();
-      timerNanos = LATE_RATIO * elapsedNanos;
+      stallingStatements = List.of();
+ timerNanos = Math.max(incumbent.lateNanos, LATE_RATIO * elapsedNanos);
       return;
     }
     if (!isHedgeDue(
@@ -270,7 +267,7 @@ public final class Race {
     if (challenger == null) {
       limits.hedges().recordStart(lateOperators);
       // Each hedge gets twice the time of all before it, so that underestimated plans finish too.
-      double allowedNanos = Math.max(LATE_RATIO * hedge.expectedNanos(), 2.0 * elapsedNanos);
+      double allowedNanos = Math.max(LATE_RATIO * hedge.expectedNanos() + PlanSample.WARM_UP_NANOS, 2.0 * elapsedNanos);
       timerNanos =
           startChallenger(hedge.challenger(), Role.HEDGE, hedge.stalls(), allowedNanos).lateNanos;
     } else {
@@ -320,12 +317,18 @@ public final class Race {
         && run.result.status() == Status.COMPLETED
         && (loser.getRole() == Role.EXPERIMENT || run.getRole() == Role.EXPERIMENT)) {
       timerNanos = RaceTiming.computeCutOff(loser, getElapsedNanos() - run.startNanos);
-    } else {
-      cancelRun(loser);
-    }
+    } else if (run.getRole() == Role.HEDGE && getElapsedNanos() < incumbent.lateNanos) {
+ // Only an incumbent that gets its usual time shows whether its operator still stalls.
+ timerNanos = incumbent.lateNanos;
+ } else { cancelRun(loser); }
   }
 
-  private void cancelRun(@Nullable Run run) {
+  /** Returns the challenger that started without waiting for the incumbent to be late. */
+ private @Nullable Run findPairedRun() { return finisher != null && finisher.getRole() == Role.HEDGE && !stallingStatements.isEmpty() ? finisher : experiment; }
+
+ private boolean avoidsStallingOperators(PhysicalPlan plan) { return limits.hedges().listStallingStatements(plan, driver.getNanoTime()).isEmpty(); }
+
+ private void cancelRun(@Nullable Run run) {
     if (run != null && run.result == null && !run.isCancelled) {
       run.isCancelled = true;
       driver.cancelRun(run);

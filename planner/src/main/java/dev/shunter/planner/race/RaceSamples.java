@@ -16,19 +16,19 @@ final class RaceSamples {
   private RaceSamples() {}
 
   /**
-   * Lists the samples that the end of {@code run} makes available. That of an experiment is a pair,
-   * which needs the end of the incumbent too.
+   * Lists the samples that the end of {@code run} makes available. That of {@code paired} is a pair,
+ * which needs the end of the incumbent too.
    */
   static List<PlanSample> listSamples(
-      Decision decision, Run run, Result result, Run incumbent, @Nullable Run experiment) {
+      Decision decision, Run run, Result result, Run incumbent, @Nullable Run paired) {
     List<PlanSample> samples = new ArrayList<>(1);
     if (result.status() != Status.FAILED
         && (run.getRole() == Role.INCUMBENT || isInformativeHedge(decision, run, result))) {
       samples.add(createSample(decision, run, result, result.costNanos(), 0, 0));
     }
     if (run.getRole() != Role.HEDGE
-        && experiment != null
-        && experiment.result instanceof Result own
+        && paired != null
+        && paired.result instanceof Result own
         && incumbent.result instanceof Result rival
         && own.status() != Status.FAILED) {
       boolean isComparable =
@@ -39,10 +39,10 @@ final class RaceSamples {
           own.status() == Status.PLAN_FAILED
               ? own.costNanos()
                   + (long) (PlanHistory.SLOWDOWN_BOUND * rival.costNanos())
-                  + experiment.warmUpNanos
+                  + paired.warmUpNanos
               : own.costNanos();
       long rivalId = isComparable ? incumbent.getPlan().getPlanId() : 0;
-      samples.add(createSample(decision, experiment, own, costNanos, rivalId, rival.costNanos()));
+      samples.add(createSample(decision, paired, own, costNanos, rivalId, rival.costNanos()));
     }
     return samples;
   }

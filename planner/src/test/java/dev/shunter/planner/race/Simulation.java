@@ -23,7 +23,7 @@ import java.util.SplittableRandom;
 
 /** Runs the planners, races and trainer of a cluster over simulated backends, from one seed. */
 final class Simulation {
-  private static final int NODE_COUNT = 3;
+  private static final int PLANNER_COUNT = 3;
   private static final int WORKER_COUNT = 64;
   private static final double TRAINING_NANOS = 500e6;
   private static final double SEARCH_NANOS = 10e6;
@@ -51,9 +51,9 @@ final class Simulation {
     this.seed = seed;
     random = new SplittableRandom(seed);
     model = fixture.getModel();
-    while (nodes.size() < NODE_COUNT) {
+    while (nodes.size() < PLANNER_COUNT) {
       ExperimentSampler sampler = new ExperimentSampler(random::nextDouble);
-      sampler.setNodeCount(NODE_COUNT);
+      sampler.setNodeCount(PLANNER_COUNT);
       nodes.add(
           new Node(
               new Planner(_ -> fixture, task -> loop.scheduleTask(SEARCH_NANOS, task)),
@@ -85,7 +85,7 @@ final class Simulation {
   }
 
   SimulatedQuery startQuery(String text) {
-    Node node = nodes.get(random.nextInt(NODE_COUNT));
+    Node node = nodes.get(random.nextInt(PLANNER_COUNT));
     Decision decision =
         fixture.choosePlan(node.planner(), model, text, Policy.LEARNED, loop.getNanoTime());
     permitTokens = Math.min(QUERY_BURST, permitTokens + QUERY_SHARE);

@@ -146,7 +146,10 @@ final class PlanHistoryUpdate {
   }
 
   private void recordIncumbentBaseline() {
-    PlanRecordBuilder incumbent = plans.getFirst(); if (incumbent.runCount > 0) { incumbent.formerLogCost = Math.min(incumbent.formerLogCost, baselineLogCost); }
+    PlanRecordBuilder incumbent = plans.getFirst();
+    if (incumbent.runCount > 0) {
+      incumbent.formerLogCost = Math.min(incumbent.formerLogCost, baselineLogCost);
+    }
   }
 
   private void addChallengerRun(PlanSample sample) {
@@ -185,7 +188,10 @@ final class PlanHistoryUpdate {
 
   private void promoteChallenger(PlanRecordBuilder winner) {
     // A lower bound is no measurement to compare with.
- PlanComparison result = plans.getFirst().runCount == 0 && winner.comparison.pairedMean() > 0 ? PlanComparison.NONE : winner.comparison;
+    PlanComparison result =
+        plans.getFirst().runCount == 0 && winner.comparison.pairedMean() > 0
+            ? PlanComparison.NONE
+            : winner.comparison;
     recordIncumbentBaseline();
     plans.forEach(plan -> plan.comparison = plan.comparison.rebase(result));
     PlanRecordBuilder previous = plans.getFirst();

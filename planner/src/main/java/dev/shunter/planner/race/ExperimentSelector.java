@@ -68,7 +68,9 @@ final class ExperimentSelector {
       }
     }
     double former = record.formerLogCost() - history.baseline().logCost();
-    double optimistic = Math.min(challenger.logRatio(), Math.min(predicted, former));
+    // A few slow runs of the incumbent lower the challenger's ratio, but justify no retest.
+    double measured = comparison.pairCount() > 0 ? comparison.getLogRatio() : challenger.logRatio();
+    double optimistic = Math.min(measured, Math.min(predicted, former));
     if (comparison.pairCount() == 0
         && (record.runCount() > 0 || record.updateTime() < history.driftTime())) {
       // The plan has had only its warm-up, or drift has discarded its comparison.

@@ -1,6 +1,5 @@
 package dev.shunter.planner.race;
 
-import java.util.function.Predicate;
 import dev.shunter.model.PlanHistory;
 import dev.shunter.planner.Decision;
 import dev.shunter.planner.QueryClass;
@@ -13,6 +12,7 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Chooses a plan that is unlikely to stall where the late runs of a query have. Immutable. */
@@ -40,9 +40,15 @@ final class HedgeSelector {
 
   private final Decision decision;
   private final QueryClass queryClass;
-  private final List<LateRun> lateRuns; private final Predicate<PhysicalPlan> avoidsKnownStalls;
+  private final List<LateRun> lateRuns;
+  private final Predicate<PhysicalPlan> avoidsKnownStalls;
 
-  HedgeSelector(Decision decision, QueryClass queryClass, List<LateRun> lateRuns, Predicate<PhysicalPlan> avoidsKnownStalls) { this.avoidsKnownStalls = avoidsKnownStalls;
+  HedgeSelector(
+      Decision decision,
+      QueryClass queryClass,
+      List<LateRun> lateRuns,
+      Predicate<PhysicalPlan> avoidsKnownStalls) {
+    this.avoidsKnownStalls = avoidsKnownStalls;
     this.decision = decision;
     this.queryClass = queryClass;
     this.lateRuns = List.copyOf(lateRuns);

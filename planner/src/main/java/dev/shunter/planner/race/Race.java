@@ -1,6 +1,5 @@
 package dev.shunter.planner.race;
 
-import java.util.Objects;
 import static dev.shunter.planner.race.RaceTiming.LATE_RATIO;
 
 import dev.shunter.model.PlanComparison;
@@ -21,6 +20,7 @@ import dev.shunter.planner.search.PlanAnnotation.Statement;
 import dev.shunter.planner.search.StallSet;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletionStage;
 import org.jspecify.annotations.Nullable;
 
@@ -38,9 +38,9 @@ public final class Race {
   private final long startNanos;
   private final Run incumbent;
   private final List<LateRun> lateChallengers = new ArrayList<>(0);
-  
-/** The statements of the incumbent against whose operators other hedges are winning. */
- private List<Statement> stallingStatements;
+
+  /** The statements of the incumbent against whose operators other hedges are winning. */
+  private List<Statement> stallingStatements;
 
   /**
    * The main operators of the incumbent's statements that the current hedge was started against.
@@ -75,7 +75,10 @@ public final class Race {
     queryClass = allowsChallengers ? decision.queryClass() : null;
     startNanos = driver.getNanoTime();
     stallingStatements = limits.hedges().listStallingStatements(decision.plan(), startNanos);
-    double lateNanos = queryClass == null ? Double.POSITIVE_INFINITY : RaceTiming.computeHedgeDelay(decision, queryClass);
+    double lateNanos =
+        queryClass == null
+            ? Double.POSITIVE_INFINITY
+            : RaceTiming.computeHedgeDelay(decision, queryClass);
     timerNanos = queryClass == null || stallingStatements.isEmpty() ? lateNanos : 0;
     incumbent = new Run(decision.plan(), Role.INCUMBENT, StallSet.EMPTY, 0, lateNanos, 0);
   }
@@ -97,7 +100,9 @@ public final class Race {
   /** Samples the query for an experiment. Returns whether the incumbent may outlive the query. */
   public synchronized boolean sampleExperiment() {
     QueryClass sampled = queryClass;
-    if (sampled == null || !stallingStatements.isEmpty()) { return sampled != null; }
+    if (sampled == null || !stallingStatements.isEmpty()) {
+      return sampled != null;
+    }
     CompletionStage<?> search = decision.search();
     if (search == null) {
       return sampleKnownPlans(sampled);
@@ -163,10 +168,14 @@ public final class Race {
   }
 
   public synchronized void handleEnd(Run run, Result measured) {
- boolean hasStalled = finisher != null && finisher.getRole() == Role.HEDGE && measured.status() == Status.CUT_OFF && !lateOperators.isEmpty();
- // A stalled statement is requeued, so most of its time is a wait that the plan has caused.
- Result result = hasStalled ? measured.withMinimum(getElapsedNanos()) : measured;
- run.result = result;
+    boolean hasStalled =
+        finisher != null
+            && finisher.getRole() == Role.HEDGE
+            && measured.status() == Status.CUT_OFF
+            && !lateOperators.isEmpty();
+    // A stalled statement is requeued, so most of its time is a wait that the plan has caused.
+    Result result = hasStalled ? measured.withMinimum(getElapsedNanos()) : measured;
+    run.result = result;
     boolean hasWon = finisher == null && result.status() == Status.COMPLETED;
     if (run.getRole() != Role.INCUMBENT) {
       challenger = null;
@@ -175,11 +184,15 @@ public final class Race {
       limits.hedges().recordEnd(lateOperators, false, driver.getNanoTime());
     } else if (finisher != null && finisher.getRole() == Role.HEDGE && finisher.result != null) {
       // A hedge that only overtook a plain read in a queue has added load, and counts as lost.
-      boolean isFaster = result.status() != Status.COMPLETED && finisher.result.elapsedNanos() < result.elapsedNanos();
+      boolean isFaster =
+          result.status() != Status.COMPLETED
+              && finisher.result.elapsedNanos() < result.elapsedNanos();
       limits.hedges().recordEnd(lateOperators, isFaster, driver.getNanoTime());
     }
     List<PlanSample> samples =
-        hasWon && run.getRole() == Role.HEDGE && !stallingStatements.isEmpty() ? List.of() : RaceSamples.listSamples(decision, run, result, incumbent, findPairedRun());
+        hasWon && run.getRole() == Role.HEDGE && !stallingStatements.isEmpty()
+            ? List.of()
+            : RaceSamples.listSamples(decision, run, result, incumbent, findPairedRun());
     if (finisher != null) {
       driver.reportLoser(run, samples);
     } else if (hasWon) {
@@ -208,7 +221,10 @@ public final class Race {
     List<PhysicalPlan> plans = sampled.listPlans();
     decision = decision.withCurrentPrediction(plans);
     Experiment selected =
-        ExperimentSelector.selectExperiment(decision, plans.stream().filter(this::avoidsStallingOperators).toList(), limits.experimentRowCap());
+        ExperimentSelector.selectExperiment(
+            decision,
+            plans.stream().filter(this::avoidsStallingOperators).toList(),
+            limits.experimentRowCap());
     // An overloaded backend gets only the experiments that are expected to relieve it.
     if (selected == null
         || (selected.challenger().logRatio() > -PlanComparison.HYSTERESIS
@@ -226,7 +242,8 @@ public final class Race {
 
   private void selectHedgeIfDue(QueryClass hedged) {
     LateRun lateIncumbent = describeLateRun(incumbent);
- boolean isEarly = !stallingStatements.isEmpty() && challenger == null && lateChallengers.isEmpty();
+    boolean isEarly =
+        !stallingStatements.isEmpty() && challenger == null && lateChallengers.isEmpty();
     if (isEarly) {
       // The incumbent may not have reached them yet.
       lateIncumbent = new LateRun(lateIncumbent.planId(), stallingStatements);
@@ -240,7 +257,8 @@ public final class Race {
       if (challenger != null) {
         lateRuns.add(describeLateRun(challenger));
       }
-      HedgeSelector selector = new HedgeSelector(decision, hedged, lateRuns, this::avoidsStallingOperators);
+      HedgeSelector selector =
+          new HedgeSelector(decision, hedged, lateRuns, this::avoidsStallingOperators);
       isSelectingHedge = true;
       driver.runAsync(() -> handleHedge(selector.selectHedge()));
     }
@@ -256,7 +274,7 @@ public final class Race {
       // The replaced challengers may only have needed more time, so they become eligible again.
       lateChallengers.clear();
       stallingStatements = List.of();
- timerNanos = Math.max(incumbent.lateNanos, LATE_RATIO * elapsedNanos);
+      timerNanos = Math.max(incumbent.lateNanos, LATE_RATIO * elapsedNanos);
       return;
     }
     if (!isHedgeDue(
@@ -267,7 +285,9 @@ public final class Race {
     if (challenger == null) {
       limits.hedges().recordStart(lateOperators);
       // Each hedge gets twice the time of all before it, so that underestimated plans finish too.
-      double allowedNanos = Math.max(LATE_RATIO * hedge.expectedNanos() + PlanSample.WARM_UP_NANOS, 2.0 * elapsedNanos);
+      double allowedNanos =
+          Math.max(
+              LATE_RATIO * hedge.expectedNanos() + PlanSample.WARM_UP_NANOS, 2.0 * elapsedNanos);
       timerNanos =
           startChallenger(hedge.challenger(), Role.HEDGE, hedge.stalls(), allowedNanos).lateNanos;
     } else {
@@ -318,17 +338,25 @@ public final class Race {
         && (loser.getRole() == Role.EXPERIMENT || run.getRole() == Role.EXPERIMENT)) {
       timerNanos = RaceTiming.computeCutOff(loser, getElapsedNanos() - run.startNanos);
     } else if (run.getRole() == Role.HEDGE && getElapsedNanos() < incumbent.lateNanos) {
- // Only an incumbent that gets its usual time shows whether its operator still stalls.
- timerNanos = incumbent.lateNanos;
- } else { cancelRun(loser); }
+      // Only an incumbent that gets its usual time shows whether its operator still stalls.
+      timerNanos = incumbent.lateNanos;
+    } else {
+      cancelRun(loser);
+    }
   }
 
   /** Returns the challenger that started without waiting for the incumbent to be late. */
- private @Nullable Run findPairedRun() { return finisher != null && finisher.getRole() == Role.HEDGE && !stallingStatements.isEmpty() ? finisher : experiment; }
+  private @Nullable Run findPairedRun() {
+    return finisher != null && finisher.getRole() == Role.HEDGE && !stallingStatements.isEmpty()
+        ? finisher
+        : experiment;
+  }
 
- private boolean avoidsStallingOperators(PhysicalPlan plan) { return limits.hedges().listStallingStatements(plan, driver.getNanoTime()).isEmpty(); }
+  private boolean avoidsStallingOperators(PhysicalPlan plan) {
+    return limits.hedges().listStallingStatements(plan, driver.getNanoTime()).isEmpty();
+  }
 
- private void cancelRun(@Nullable Run run) {
+  private void cancelRun(@Nullable Run run) {
     if (run != null && run.result == null && !run.isCancelled) {
       run.isCancelled = true;
       driver.cancelRun(run);

@@ -16,8 +16,8 @@ final class RaceSamples {
   private RaceSamples() {}
 
   /**
-   * Lists the samples that the end of {@code run} makes available. That of {@code paired} is a pair,
- * which needs the end of the incumbent too.
+   * Lists the samples that the end of {@code run} makes available. That of {@code paired} is a
+   * pair, which needs the end of the incumbent too.
    */
   static List<PlanSample> listSamples(
       Decision decision, Run run, Result result, Run incumbent, @Nullable Run paired) {

@@ -33,7 +33,12 @@ public final class Run {
    * @param lastPlan differs from the run's plan if it was planned again
    */
   public record Result(
-      Status status, PhysicalPlan lastPlan, long costNanos, long elapsedNanos, float logLoad) { Result withMinimum(long nanos) { return new Result(status, lastPlan, Math.max(nanos, costNanos), Math.max(nanos, elapsedNanos), logLoad); } }
+      Status status, PhysicalPlan lastPlan, long costNanos, long elapsedNanos, float logLoad) {
+    Result withMinimum(long nanos) {
+      return new Result(
+          status, lastPlan, Math.max(nanos, costNanos), Math.max(nanos, elapsedNanos), logLoad);
+    }
+  }
 
   private final PhysicalPlan plan;
   private final Role role;

@@ -8,6 +8,7 @@ import dev.shunter.sandbox.engine.ClickHouseServer;
 import java.io.IOException;
 import java.time.ZoneId;
 import java.util.Set;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -57,5 +58,10 @@ final class ClickHouseConformanceTest extends ConnectorConformance {
                     "SELECT id FROM samples WHERE " + condition, ZoneId.of("America/New_York"))
                 .shortfall())
         .isNull();
+  }
+
+  @Test
+  void failsOverToAnotherHost() {
+    checkFailover();
   }
 }

@@ -1,6 +1,7 @@
 package dev.shunter.systemtest.conformance;
 
 import static dev.shunter.systemtest.conformance.ConformanceData.BACKEND;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shunter.sandbox.Engines;
 import dev.shunter.sandbox.Sandbox;
@@ -8,7 +9,10 @@ import dev.shunter.sandbox.SandboxOptions;
 import dev.shunter.sandbox.data.BackendKind;
 import dev.shunter.sandbox.data.Dataset;
 import dev.shunter.sandbox.engine.BackendServer;
+import dev.shunter.sandbox.process.PortAllocator;
 import dev.shunter.systemtest.support.SharedFixtures;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -63,5 +67,16 @@ abstract class ConnectorFixture {
         .map(BackendServer.class::cast)
         .findFirst()
         .orElseThrow();
+  }
+
+  /** Lists the backend's server only as the replacement of one that is down. */
+  protected void checkFailover() {
+    Map<String, Object> keys = new HashMap<>(getConfiguration());
+    keys.put("failover_hosts", List.of(Map.of("host", keys.get("host"), "port", keys.get("port"))));
+    keys.put("port", PortAllocator.allocateRange(1));
+    String query = "SELECT count(*) FROM samples WHERE id > 3";
+    try (ConnectorHarness failover = new ConnectorHarness(BACKEND, keys).discoverTables()) {
+      assertThat(failover.readRows(query)).isEqualTo(harness.readRows(query));
+    }
   }
 }

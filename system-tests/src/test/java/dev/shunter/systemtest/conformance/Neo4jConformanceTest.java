@@ -365,4 +365,9 @@ final class Neo4jConformanceTest extends ConnectorConformance {
       return session.executeWrite(transaction -> transaction.run(text).list());
     }
   }
+
+  @Test
+  void failsOverToAnotherHost() {
+    checkFailover();
+  }
 }

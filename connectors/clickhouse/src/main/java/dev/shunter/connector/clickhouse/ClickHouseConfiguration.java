@@ -2,6 +2,7 @@ package dev.shunter.connector.clickhouse;
 
 import dev.shunter.connector.clickhouse.catalog.Declarations;
 import dev.shunter.connector.sql.network.Endpoint;
+import dev.shunter.connector.sql.network.HostAddress;
 import dev.shunter.connector.sql.network.TlsConfiguration;
 import java.util.List;
 import java.util.Map;
@@ -21,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 public record ClickHouseConfiguration(
     String host,
     @Nullable Integer port,
+    List<HostAddress> failoverHosts,
     String database,
     @Nullable String user,
     @Nullable String password,
@@ -32,7 +34,7 @@ public record ClickHouseConfiguration(
   private static final int DEFAULT_PORT = 8123;
 
   public ClickHouseConfiguration {
-    new Endpoint(host, port == null ? DEFAULT_PORT : port, tls);
+    HostAddress.createEndpoints(host, port == null ? DEFAULT_PORT : port, failoverHosts, tls);
   }
 
   Declarations getDeclarations() {
@@ -40,12 +42,13 @@ public record ClickHouseConfiguration(
         database, primaryKeys, versionColumns, timestampColumns, externalTables);
   }
 
-  Endpoint createEndpoint() {
-    return new Endpoint(host, port == null ? DEFAULT_PORT : port, tls);
+  List<Endpoint> createEndpoints() {
+    return HostAddress.createEndpoints(
+        host, port == null ? DEFAULT_PORT : port, failoverHosts, tls);
   }
 
   @Override
   public String toString() {
-    return createEndpoint() + "/" + database;
+    return createEndpoints().getFirst() + "/" + database;
   }
 }

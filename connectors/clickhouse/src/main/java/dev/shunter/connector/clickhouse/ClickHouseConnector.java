@@ -9,6 +9,7 @@ import dev.shunter.connector.clickhouse.pruning.ZoneMapCache;
 import dev.shunter.connector.clickhouse.snapshot.TokenReader;
 import dev.shunter.connector.sql.SqlStatement;
 import dev.shunter.connector.sql.StatementGenerator;
+import dev.shunter.connector.sql.network.Endpoint;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.connector.BackendSession;
 import dev.shunter.core.connector.Connector;
@@ -30,12 +31,13 @@ final class ClickHouseConnector implements Connector {
   private final TokenReader tokenReader = new TokenReader();
   private final ZoneMapCache zoneMaps;
 
-  ClickHouseConnector(String backendName, ClickHouseConfiguration configuration) {
+  ClickHouseConnector(
+      String backendName, Endpoint endpoint, ClickHouseConfiguration configuration) {
 
     client =
         new ClickHouseClient(
             backendName,
-            configuration.createEndpoint(),
+            endpoint,
             Objects.requireNonNullElse(configuration.user(), "default"),
             Objects.requireNonNullElse(configuration.password(), ""));
     catalog = new ClickHouseCatalog(client, configuration.getDeclarations());

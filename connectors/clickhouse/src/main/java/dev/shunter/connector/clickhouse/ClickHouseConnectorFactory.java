@@ -1,5 +1,6 @@
 package dev.shunter.connector.clickhouse;
 
+import dev.shunter.connector.sql.network.FailoverConnector;
 import dev.shunter.core.connector.Connector;
 import dev.shunter.core.connector.ConnectorFactory;
 
@@ -17,6 +18,9 @@ public final class ClickHouseConnectorFactory implements ConnectorFactory<ClickH
 
   @Override
   public Connector createConnector(String backendName, ClickHouseConfiguration configuration) {
-    return new ClickHouseConnector(backendName, configuration);
+    return FailoverConnector.createConnector(
+        backendName,
+        configuration.createEndpoints(),
+        endpoint -> new ClickHouseConnector(backendName, endpoint, configuration));
   }
 }

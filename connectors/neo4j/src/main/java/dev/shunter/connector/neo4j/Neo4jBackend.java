@@ -33,11 +33,11 @@ final class Neo4jBackend {
   private final PropertySampler sampler = new PropertySampler(this::queryRows);
   private final BookmarkCache bookmarks = new BookmarkCache();
 
-  Neo4jBackend(String name, Neo4jConfiguration configuration) {
+  Neo4jBackend(String name, Endpoint endpoint, Neo4jConfiguration configuration) {
     this.name = name;
     versionedTables =
         configuration.tables().values().stream().filter(TableDeclaration::isVersioned).toList();
-    endpoint = configuration.createEndpoint();
+    this.endpoint = endpoint;
     Map<String, String> authentication = configuration.createAuthentication();
     pool =
         new ConnectionPool<>(

@@ -2,9 +2,10 @@ package dev.shunter.connector.neo4j;
 
 import dev.shunter.connector.neo4j.schema.TableDeclaration;
 import dev.shunter.connector.sql.network.Endpoint;
+import dev.shunter.connector.sql.network.HostAddress;
 import dev.shunter.connector.sql.network.TlsConfiguration;
+import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 public record Neo4jConfiguration(
     String host,
     @Nullable Integer port,
+    List<HostAddress> failoverHosts,
     @Nullable String database,
     @Nullable String user,
     @Nullable String password,
@@ -29,11 +31,12 @@ public record Neo4jConfiguration(
     if ((user == null) != (password == null)) {
       throw new IllegalArgumentException("user and password must be given together");
     }
-    new Endpoint(host, Objects.requireNonNullElse(port, DEFAULT_PORT), tls);
+    HostAddress.createEndpoints(host, port == null ? DEFAULT_PORT : port, failoverHosts, tls);
   }
 
-  Endpoint createEndpoint() {
-    return new Endpoint(host, Objects.requireNonNullElse(port, DEFAULT_PORT), tls);
+  List<Endpoint> createEndpoints() {
+    return HostAddress.createEndpoints(
+        host, port == null ? DEFAULT_PORT : port, failoverHosts, tls);
   }
 
   Map<String, String> createAuthentication() {
@@ -45,6 +48,6 @@ public record Neo4jConfiguration(
   /** Omits the password. */
   @Override
   public String toString() {
-    return createEndpoint().toString();
+    return createEndpoints().getFirst().toString();
   }
 }

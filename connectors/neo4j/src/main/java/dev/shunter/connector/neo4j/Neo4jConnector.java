@@ -5,6 +5,7 @@ import dev.shunter.connector.neo4j.schema.GraphTable;
 import dev.shunter.connector.neo4j.schema.SchemaReader;
 import dev.shunter.connector.neo4j.schema.TableDeclaration;
 import dev.shunter.connector.sql.UnsupportedPushdownException;
+import dev.shunter.connector.sql.network.Endpoint;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.connector.BackendSession;
 import dev.shunter.core.connector.BackendUnavailableException;
@@ -27,9 +28,9 @@ final class Neo4jConnector implements Connector {
   private final Map<String, TableDeclaration> declarations;
   private final Neo4jBackend backend;
 
-  Neo4jConnector(String backendName, Neo4jConfiguration configuration) {
+  Neo4jConnector(String backendName, Endpoint endpoint, Neo4jConfiguration configuration) {
     declarations = configuration.tables();
-    backend = new Neo4jBackend(backendName, configuration);
+    backend = new Neo4jBackend(backendName, endpoint, configuration);
   }
 
   @Override

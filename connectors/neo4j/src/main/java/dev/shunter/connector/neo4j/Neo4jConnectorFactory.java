@@ -1,5 +1,6 @@
 package dev.shunter.connector.neo4j;
 
+import dev.shunter.connector.sql.network.FailoverConnector;
 import dev.shunter.core.connector.Connector;
 import dev.shunter.core.connector.ConnectorFactory;
 
@@ -17,6 +18,9 @@ public final class Neo4jConnectorFactory implements ConnectorFactory<Neo4jConfig
 
   @Override
   public Connector createConnector(String backendName, Neo4jConfiguration configuration) {
-    return new Neo4jConnector(backendName, configuration);
+    return FailoverConnector.createConnector(
+        backendName,
+        configuration.createEndpoints(),
+        endpoint -> new Neo4jConnector(backendName, endpoint, configuration));
   }
 }

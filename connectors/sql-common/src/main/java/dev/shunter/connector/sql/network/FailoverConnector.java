@@ -178,7 +178,7 @@ public final class FailoverConnector implements Connector {
             .<Callable<Host>>map(
                 host ->
                     () -> {
-                      host.connector().checkHealth();
+                      prepareHost(host.connector(), failedHost.connector());
                       return host;
                     })
             .toList();
@@ -190,6 +190,17 @@ public final class FailoverConnector implements Connector {
       Thread.currentThread().interrupt();
     }
     throw failure;
+  }
+
+  /**
+   * A connector learns its server's settings in a discovery, and must know every inferred column.
+   */
+  private static void prepareHost(Connector connector, Connector previous) {
+    connector.checkHealth();
+    if (connector.findInferredSchema() instanceof InferredSchema schema) {
+      schema.addFacts(Objects.requireNonNull(previous.findInferredSchema()).getFacts());
+    }
+    connector.discoverRelations((_, _) -> false);
   }
 
   private final class PinnedSession implements BackendSession {

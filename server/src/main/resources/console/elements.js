@@ -74,8 +74,9 @@ export function createTiles(valuesByLabel) {
  * @param {Row[]} rows
  * @param {string} emptyText
  * @param {Record<string, (row: Row) => Content>} columns by heading; a leading "#" marks numbers
+ * @param {(row: Row) => string} [getKey] identifies a row across refreshes
  */
-export function createTable(rows, emptyText, columns) {
+export function createTable(rows, emptyText, columns, getKey) {
   if (rows.length === 0) {
     return createElement("p.note", emptyText);
   }
@@ -86,6 +87,7 @@ export function createTable(rows, emptyText, columns) {
   const lines = rows.map((row) =>
     createElement("tr", ...entries.map(([heading, getCell]) => createElement(`td${getClass(heading)}`, getCell(row)))),
   );
+  lines.forEach((line, index) => (line.dataset.key = getKey?.(rows[index]) ?? ""));
   return createElement("table", createElement("thead", createElement("tr", ...headings)), createElement("tbody", ...lines));
 }
 
@@ -112,5 +114,16 @@ export function formatFactor(ratio) {
 
 /** @param {string | number} time */
 export function formatTime(time) {
-  return new Date(time).toLocaleTimeString("en-GB");
+  const date = new Date(time);
+  const isToday = date.toDateString() === new Date().toDateString();
+  return isToday ? date.toLocaleTimeString("en-GB") : date.toLocaleString("en-GB");
+}
+
+/**
+ * @template {string} Field
+ * @param {Record<Field, number>[]} rows
+ * @param {Field} field
+ */
+export function sumField(rows, field) {
+  return rows.reduce((sum, row) => sum + row[field], 0);
 }

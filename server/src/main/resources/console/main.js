@@ -1,73 +1,108 @@
 // @ts-check
-/** @import {Overview} from "./api.js" */
-import { fetchResource } from "./api.js";
-import { setSiteNames } from "./elements.js";
+/** @import {Status} from "./api.js" */
+import { MissingEntryError, cancelQuery, fetchResource, takeWarnings } from "./api.js";
+import { createSection, formatTime, setSiteNames } from "./elements.js";
 import { createCostPage, createTemplateListPage, createTemplatePage } from "./model-pages.js";
 import { createOverviewPage } from "./overview-page.js";
 import { createQueryListPage, createQueryPage } from "./query-pages.js";
+import { updateChildren } from "./refresh.js";
 
 const REFRESH_INTERVAL_MILLISECONDS = 2000;
 const main = /** @type {HTMLElement} */ (document.querySelector("main"));
 const errorBanner = /** @type {HTMLElement} */ (document.getElementById("error"));
 const nodeLabel = /** @type {HTMLElement} */ (document.getElementById("node"));
+const ageLabel = /** @type {HTMLElement} */ (document.getElementById("age"));
 const liveCheckbox = /** @type {HTMLInputElement} */ (document.getElementById("live"));
+const userInput = /** @type {HTMLInputElement} */ (document.getElementById("user"));
+const textInput = /** @type {HTMLInputElement} */ (document.getElementById("text"));
+
+let updateTime = Date.now();
+let renderCount = 0;
 
 function parseRoute() {
   const [, page = "overview", id = ""] = location.hash.match(/^#([a-z]+)(?:\/(\w+))?$/) ?? [];
   return { page, id };
 }
 
-/** @param {Overview} overview */
-function createPage(overview) {
+function createPage() {
   const { page, id } = parseRoute();
+  const filter = new URLSearchParams({ user: userInput.value, text: textInput.value });
   switch (page) {
     case "queries":
-      return id ? createQueryPage(id) : createQueryListPage();
+      return id ? createQueryPage(id) : createQueryListPage(filter);
     case "templates":
-      return id ? createTemplatePage(id) : createTemplateListPage();
+      return id ? createTemplatePage(id) : createTemplateListPage(filter);
     case "costs":
       return createCostPage();
     default:
-      return createOverviewPage(overview);
+      return createOverviewPage();
   }
 }
 
-/** @param {string | null} message */
-function showError(message) {
-  errorBanner.textContent = message;
-  errorBanner.hidden = message === null;
+/** @param {(string | null)[]} messages */
+function showErrors(messages) {
+  errorBanner.textContent = messages.filter((message) => message !== null).join("\n");
+  errorBanner.hidden = errorBanner.textContent === "";
 }
 
-async function renderPage() {
-  const requestedHash = location.hash;
+function updateNavigation() {
+  const { page, id } = parseRoute();
   for (const link of document.querySelectorAll("nav a")) {
-    link.ariaCurrent = link.getAttribute("href") === `#${parseRoute().page}` ? "page" : null;
+    link.ariaCurrent = link.getAttribute("href") === `#${page}` ? "page" : null;
   }
+  userInput.hidden = id !== "" || page !== "queries";
+  textInput.hidden = id !== "" || !["queries", "templates"].includes(page);
+}
+
+/** Only the most recent call changes the page, since responses can overtake each other. */
+async function renderPage() {
+  const renderIndex = ++renderCount;
   try {
-    /** @type {Overview} */
-    const overview = await fetchResource("overview");
-    setSiteNames(overview.backends.map((backend) => backend.name));
-    nodeLabel.textContent = `${overview.nodeName} · ${overview.productVersion}`;
-    const sections = await createPage(overview);
-    if (location.hash === requestedHash) {
-      main.replaceChildren(...sections);
-      showError(overview.isReady ? overview.reloadError : "This node is not ready: it refuses queries.");
+    /** @type {Status} */
+    const status = await fetchResource("status");
+    setSiteNames(status.backendNames);
+    nodeLabel.textContent = `${status.nodeName} · ${status.productVersion}`;
+    const sections = await createPage().catch((error) =>
+      error instanceof MissingEntryError ? [createSection("Not found", error.message)] : Promise.reject(error),
+    );
+    if (renderIndex === renderCount) {
+      updateChildren(main, sections);
+      main.classList.remove("stale");
+      updateTime = Date.now();
+      showErrors([status.isReady ? null : "This planner is not ready: it refuses queries.", status.reloadError, ...takeWarnings()]);
     }
   } catch (error) {
-    showError(error instanceof Error ? error.message : String(error));
+    if (renderIndex === renderCount) {
+      main.classList.add("stale");
+      showErrors([`The planner does not answer (${error}). The data is from ${formatTime(updateTime)}.`]);
+    }
   }
 }
 
-/** A finished query never changes, and a refresh would discard the user's text selection. */
+/** A finished query never changes. */
 function shouldRefresh() {
   const { page, id } = parseRoute();
-  return liveCheckbox.checked && !document.hidden && !(page === "queries" && id) && getSelection()?.isCollapsed;
+  return liveCheckbox.checked && !document.hidden && !(page === "queries" && id && errorBanner.hidden);
 }
 
 addEventListener("hashchange", () => {
   main.replaceChildren();
+  updateNavigation();
   renderPage();
 });
+userInput.addEventListener("change", renderPage);
+textInput.addEventListener("change", renderPage);
+main.addEventListener("click", async ({ target }) => {
+  // A refresh can move another query's button under the pointer, hence the confirmation.
+  if (target instanceof HTMLButtonElement && confirm(target.title)) {
+    await cancelQuery(target.value).catch((error) => alert(error.message));
+    await renderPage();
+  }
+});
+setInterval(() => {
+  ageLabel.textContent = `updated ${Math.round((Date.now() - updateTime) / 1000)} s ago`;
+}, 1000);
+updateNavigation();
 await renderPage();
 for (;;) {
   await new Promise((resolve) => setTimeout(resolve, REFRESH_INTERVAL_MILLISECONDS));

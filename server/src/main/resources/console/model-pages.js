@@ -1,33 +1,47 @@
 // @ts-check
-/** @import {Cost, MeasuredPlan, Template} from "./api.js" */
+/** @import {Cost, MeasuredPlan, NodeTemplate, Template} from "./api.js" */
 /** @import {Series} from "./charts.js" */
 import { fetchResource } from "./api.js";
 import { createLineChart, createSparkline } from "./charts.js";
 import {
   applySiteColor, createElement, createLink, createSection, createTable,
-  formatDuration, formatFactor, formatNumber, formatTime,
+  formatDuration, formatFactor, formatNumber, formatTime, sumField,
 } from "./elements.js";
 
-export async function createTemplateListPage() {
-  /** @type {Template[]} */
-  const templates = await fetchResource("templates");
+/** @param {URLSearchParams} filter */
+export async function createTemplateListPage(filter) {
+  /** @type {{limit: number, histories: NodeTemplate[]}} */
+  const { limit, histories } = await fetchResource(`templates?${filter}`);
+  const templates = sortByRunCount(histories).map((history) => history.template);
+  const groups = [...Map.groupBy(templates, (template) => template.templateId).values()];
+  groups.sort((first, second) => sumField(second, "totalMs") - sumField(first, "totalMs"));
   return [
-    createSection("Templates by total time on this node", createTable(templates, "This node has run no queries yet.", {
-      "Latest query": (template) => createLink(`templates/${template.templateId}`, template.text, "a.sql"),
-      "Learning curve": (template) => createSparkline(createCurve(template)),
-      "#Runs": (template) => formatNumber(template.runCount),
-      "#First run": (template) => formatDuration(createCurve(template).points[0][1]),
-      "#Now": (template) => formatDuration(createCurve(template).points.at(-1)?.[1]),
-      "#Total": (template) => formatDuration(template.totalMs),
-      "#Plan changes": (template) => formatNumber(template.changeCount),
-    })),
+    createSection("Templates by total time", createTable(groups, "None.", {
+      "Latest query": ([template]) => createLink(`templates/${template.templateId}`, template.text, "a.sql"),
+      "Learning curve": ([template]) => createSparkline(createCurve(template)),
+      "#Runs": (group) => formatNumber(sumField(group, "runCount")),
+      "#First run": ([template]) => formatDuration(createCurve(template).points[0][1]),
+      "#Now": ([template]) => formatDuration(createCurve(template).points.at(-1)?.[1]),
+      "#Total": (group) => formatDuration(sumField(group, "totalMs")),
+      "#Plan changes": ([template]) => formatNumber(template.changeCount),
+    }, ([template]) => template.templateId),
+    createElement("p.note", `Each planner contributes its first ${limit} matches. A curve is that of the planner with the most runs.`)),
   ];
+}
+
+/** @param {NodeTemplate[]} histories */
+function sortByRunCount(histories) {
+  return histories.toSorted((first, second) => second.template.runCount - first.template.runCount);
 }
 
 /** @param {string} templateId */
 export async function createTemplatePage(templateId) {
-  /** @type {{template: Template, plans: MeasuredPlan[]}} */
-  const { template, plans } = await fetchResource(`templates/${templateId}`);
+  /** @type {{histories: NodeTemplate[], plans: MeasuredPlan[]}} */
+  const { histories, plans } = await fetchResource(`templates/${templateId}`);
+  const [{ node, template }] = sortByRunCount(histories);
+  const changes = histories
+    .flatMap((history) => history.template.changes.map((change) => ({ ...change, node: history.node })))
+    .sort((first, second) => Date.parse(second.time) - Date.parse(first.time));
   const chart = createLineChart(
     [createCurve(template)],
     { format: (run) => `run ${formatNumber(Math.round(run))}`, isLogarithmic: true },
@@ -40,9 +54,10 @@ export async function createTemplatePage(templateId) {
       createElement("pre", template.text),
       createElement("p.note", createLink(`queries/${template.latestQueryId}`, "Plan of the latest run")),
     ),
-    createSection("Learning curve", chart, createElement("p.note", "A dashed line marks a change of plan.")),
-    createSection("Plan changes", createTable(template.changes, "The plan has not changed.", {
+    createSection(`Learning curve on ${node}`, chart, createElement("p.note", "A dashed line marks a change of plan.")),
+    createSection("Plan changes", createTable(changes, "The plan has not changed.", {
       Time: (change) => formatTime(change.time),
+      Planner: (change) => change.node,
       "#Run": (change) => formatNumber(change.runIndex),
       From: (change) => createElement("code", change.oldPlacement),
       To: (change) => createElement("code", change.newPlacement),
@@ -86,6 +101,7 @@ export async function createCostPage() {
       "Learned time per unit of work",
       createTable(operators, "The model has seen no execution yet.", columns),
       createElement("p.note", "Bars compare the sites of one row. The factor is one standard deviation of the estimate."),
+      createElement("p.note", "Not measured: the runs so far do not determine this cost, or the site cannot do such work."),
     ),
   ];
 }
@@ -99,7 +115,10 @@ function createCostCell(operatorCosts, site) {
   if (cost === undefined) {
     return null;
   }
-  const highest = Math.max(...operatorCosts.map((each) => each.unitMicroseconds));
+  if (!cost.isMeasured) {
+    return createElement("span.note", "not measured");
+  }
+  const highest = Math.max(...operatorCosts.filter((each) => each.isMeasured).map((each) => each.unitMicroseconds));
   const bar = applySiteColor(createElement("div.bar"), site);
   bar.style.width = `${Math.max(2, (100 * cost.unitMicroseconds) / highest)}%`;
   const uncertainty = createElement("span.note", ` ×/÷ ${cost.uncertaintyFactor.toFixed(1)}`);

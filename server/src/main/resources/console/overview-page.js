@@ -1,46 +1,91 @@
 // @ts-check
-/** @import {Budget, ClusterNode, Overview, Sample} from "./api.js" */
+/** @import {Backend, Budget, ClusterNode, Drift, NodeLoad, Overview, Sample} from "./api.js" */
 import { fetchResource } from "./api.js";
 import { createLineChart } from "./charts.js";
 import {
-  createElement, createSection, createSiteLabel, createTable, createTiles,
-  formatDuration, formatFactor, formatNumber, formatTime,
+  createElement, createLink, createSection, createSiteLabel, createTable, createTiles,
+  formatDuration, formatFactor, formatNumber, formatTime, sumField,
 } from "./elements.js";
 
-/** @param {Overview} overview */
-export async function createOverviewPage(overview) {
-  /** @type {ClusterNode[]} */
-  const nodes = await fetchResource("nodes");
-  const latest = overview.traffic.at(-1);
+export async function createOverviewPage() {
+  /** @type {[Overview, ClusterNode[]]} */
+  const [overview, nodes] = await Promise.all([fetchResource("overview"), fetchResource("nodes")]);
+  const { loads } = overview;
+  const traffic = mergeTraffic(loads);
+  const latest = traffic.at(-1);
+  const backends = [...Map.groupBy(loads.flatMap((load) => load.backends), (backend) => backend.name).values()];
   const hasLatency = latest !== undefined && latest.queriesPerSecond > 0;
   return [
     createTiles({
       "Queries per second": formatNumber(latest?.queriesPerSecond),
-      "Median latency": formatDuration(hasLatency ? latest.medianMs : null),
-      "p99 latency": formatDuration(hasLatency ? latest.p99Ms : null),
-      Connections: formatNumber(overview.connectionCount),
+      "Median, slowest planner": formatDuration(hasLatency ? latest.medianMs : null),
+      "p99, slowest planner": formatDuration(hasLatency ? latest.p99Ms : null),
+      Connections: formatNumber(sumField(loads, "connectionCount")),
+      "Planners included": `${loads.length} of ${nodes.length}`,
       "Model version": String(overview.modelVersion),
     }),
-    createTrafficCharts(overview.traffic),
-    createSection("Backends", createTable(overview.backends, "No backends.", {
-      Backend: (backend) => createSiteLabel(backend.name),
-      Type: (backend) => backend.type,
-      State: (backend) => createElement(backend.error ? "span.bad" : "span.good", backend.error ?? "available"),
-      "#Tables": (backend) => formatNumber(backend.tableCount),
-      "#Connections in use": (backend) => `${backend.activeConnections} of ${backend.connectionLimit}`,
-      "#Queued": (backend) => formatNumber(backend.queuedRequests),
-      "#Statements": (backend) => formatNumber(backend.statementCount),
-      "#Rows transferred": (backend) => formatNumber(backend.transferredRows),
-      "#Load factor": (backend) => formatFactor(backend.loadFactor),
+    createTrafficCharts(traffic),
+    createSection("Backends, over all planners", createTable(backends, "No backends.", {
+      Backend: ([backend]) => createSiteLabel(backend.name),
+      Type: ([backend]) => backend.type,
+      State: createBackendState,
+      "#Tables": ([backend]) => formatNumber(backend.tableCount),
+      "#Connections in use": (rows) => `${sumField(rows, "activeConnections")} of ${sumField(rows, "connectionLimit")}`,
+      "#Queued": (rows) => formatNumber(sumField(rows, "queuedRequests")),
+      "#Statements": (rows) => formatNumber(sumField(rows, "statementCount")),
+      "#Rows transferred": (rows) => formatNumber(sumField(rows, "transferredRows")),
+      "#Load factor": ([backend]) => formatFactor(backend.loadFactor),
     })),
-    createElement("div.columns", createBudgetSection(overview.budgets), createNodeSection(nodes)),
-    createSection("Drift", createTable(overview.driftEvents, "No drift has been detected.", {
-      Time: (event) => formatTime(event.detectedAt),
-      Kind: (event) => event.kind,
-      Subject: (event) => event.subject,
-      Change: (event) => event.description,
-    })),
+    createNodeSection(nodes, loads),
+    createBudgetSection(overview.budgets),
+    createSection("Drift", createTable(overview.drift, "No drift has been detected.", {
+      Time: ({ event }) => formatTime(event.detectedAt),
+      Subject: ({ event, templateId }) =>
+        templateId ? createLink(`templates/${templateId}`, "a template's plans") : `${event.kind} ${event.subject}`,
+      Change: ({ event }) => event.description,
+      "#Before": (drift) => formatDriftValue(drift, drift.oldValue),
+      "#After": (drift) => formatDriftValue(drift, drift.newValue),
+    }), createElement("p.note", "The last 200 events that this planner has seen since its start.")),
   ];
+}
+
+/**
+ * @param {Drift} drift
+ * @param {number | null} value
+ */
+function formatDriftValue(drift, value) {
+  return drift.event.kind === "table" ? formatNumber(value) : formatDuration(value);
+}
+
+/** @param {Backend[]} rows one backend, as each planner sees it */
+function createBackendState(rows) {
+  const failures = rows.filter((backend) => backend.error);
+  return failures.length === 0
+    ? createElement("span.good", "available")
+    : createElement("span.bad", `on ${failures.length} of ${rows.length} planners: ${failures[0].error}`);
+}
+
+/**
+ * Aligns the planners' samples by age, which needs no common clock.
+ *
+ * @param {NodeLoad[]} loads
+ * @returns {Sample[]}
+ */
+function mergeTraffic(loads) {
+  const longest = loads.reduce((first, second) => (second.traffic.length > first.traffic.length ? second : first)).traffic;
+  return longest.map(({ timeMs }, index) => {
+    const samples = loads.flatMap((load) => load.traffic.at(index - longest.length) ?? []);
+    /** @param {keyof Sample} field */
+    const findMaximum = (field) => Math.max(...samples.map((sample) => sample[field]));
+    return {
+      timeMs,
+      queriesPerSecond: sumField(samples, "queriesPerSecond"),
+      errorsPerSecond: sumField(samples, "errorsPerSecond"),
+      medianMs: findMaximum("medianMs"),
+      p99Ms: findMaximum("p99Ms"),
+      maximumMs: findMaximum("maximumMs"),
+    };
+  });
 }
 
 /** @param {Sample[]} traffic */
@@ -69,15 +114,17 @@ function createTrafficCharts(traffic) {
   const timeAxis = { format: formatTime };
   return createElement(
     "div.columns",
-    createSection("Queries per second on this node", createLineChart(rates, timeAxis, { format: formatNumber })),
-    createSection("Latency on this node", createLineChart(latencies, timeAxis, { format: formatDuration, isLogarithmic: true })),
+    createSection("Queries per second in the cluster", createLineChart(rates, timeAxis, { format: formatNumber })),
+    createSection("Latency on the slowest planner", createLineChart(latencies, timeAxis, { format: formatDuration, isLogarithmic: true })),
   );
 }
 
 /** @param {Budget[]} budgets each also carries the cluster-wide counters */
 function createBudgetSection(budgets) {
   const total = budgets[0];
-  const usedPercent = (100 * total.grantedCount) / Math.max(1, total.observationCount);
+  if (total === undefined) {
+    return createSection("Exploration budget", "No backends.");
+  }
   return createSection(
     total.isPaused ? "Exploration budget (paused)" : "Exploration budget",
     createTable(budgets, "", {
@@ -88,18 +135,27 @@ function createBudgetSection(budgets) {
     }),
     createElement(
       "p.note",
-      `${formatNumber(total.grantedCount)} experiments in ${formatNumber(total.observationCount)} executions: ` +
-        `${usedPercent.toFixed(1)}% used, ${formatNumber(100 * total.queryShare)}% allowed. ` +
-        `${formatNumber(total.deniedCount)} requests were denied.`,
+      `Since the leader's election, ${formatNumber(total.observationCount)} queries have run, ` +
+        `${formatNumber(total.grantedCount)} experiments and probes were allowed, and ${formatNumber(total.deniedCount)} were denied. ` +
+        `The budget allows ${Math.max(0, Math.floor(total.queryTokens))} more now, ` +
+        `and grows by ${formatNumber(100 * total.queryShare)} per 100 queries.`,
     ),
   );
 }
 
-/** @param {ClusterNode[]} nodes */
-function createNodeSection(nodes) {
+/**
+ * @param {ClusterNode[]} nodes
+ * @param {NodeLoad[]} loads
+ */
+function createNodeSection(nodes, loads) {
+  /** @param {ClusterNode} node */
+  const findLoad = (node) => loads.find((load) => load.node === node.name);
   return createSection("Nodes", createTable(nodes, "No members.", {
     Node: (node) => (node.isLeader ? `${node.name} (leader)` : node.name),
     State: (node) => createElement(node.state === "READY" ? "span.good" : "span.bad", node.state.toLowerCase()),
+    "#Connections": (node) => formatNumber(findLoad(node)?.connectionCount),
+    "#Queries per second": (node) => formatNumber(findLoad(node)?.traffic.at(-1)?.queriesPerSecond),
+    "#p99": (node) => formatDuration(findLoad(node)?.traffic.at(-1)?.p99Ms || null),
     "#Model version": (node) => String(node.modelVersion ?? "–"),
     "#Checksum": (node) => createElement("code", node.modelChecksum),
   }));

@@ -1,5 +1,5 @@
 // @ts-check
-/** @import {Plan, PlanNode, Query} from "./api.js" */
+/** @import {FinishedQuery, Plan, PlanNode, Query, RunningQuery} from "./api.js" */
 import { fetchResource } from "./api.js";
 import {
   applySiteColor, createElement, createLink, createSection, createSiteLabel, createTable, createTiles,
@@ -19,48 +19,97 @@ const REASON_TEXTS = {
   experiment: "It ran as an experiment within the exploration budget, beside the best-known plan",
 };
 
-export async function createQueryListPage() {
-  /** @type {{slowest: Query[], latest: Query[]}} */
-  const { slowest, latest } = await fetchResource("queries");
-  return [createQuerySection("Slowest queries of the last 15 minutes", slowest), createQuerySection("Latest queries", latest)];
+/** @param {URLSearchParams} filter */
+export async function createQueryListPage(filter) {
+  /** @type {{limit: number, slowQueryMs: number, running: RunningQuery[], archived: FinishedQuery[], latest: Query[]}} */
+  const { limit, slowQueryMs, running, archived, latest } = await fetchResource(`queries?${filter}`);
+  /** @param {unknown[]} rows */
+  const createLimitNote = (rows) =>
+    rows.length < limit ? null : createElement("p.note", `Only the first ${limit} are shown. Search to find others.`);
+  return [
+    createSection("Running queries", createRunningTable(running), createLimitNote(running)),
+    createSection(`Failed, or slower than ${formatDuration(slowQueryMs)}`, createFinishedTable(archived), createLimitNote(archived)),
+    createSection("Latest queries and experiments", createFinishedTable(latest), createLimitNote(latest)),
+  ];
+}
+
+/** @param {RunningQuery[]} queries */
+function createRunningTable(queries) {
+  /** @param {RunningQuery} query */
+  const getKey = (query) => String(new URLSearchParams({ pid: String(query.pid), startedAt: query.startedAt }));
+  return createTable(queries, "None.", {
+    Planner: (query) => query.node,
+    User: (query) => query.userName,
+    Query: (query) => createElement("span.sql", query.text),
+    State: (query) => (query.awaitedBackends.length === 0 ? query.phase.toLowerCase() : `waiting for ${query.awaitedBackends.join(", ")}`),
+    "#Statements done": (query) => `${query.completedStatementCount} of ${query.statementCount}`,
+    "#Rows received": (query) => formatNumber(query.receivedRows),
+    "#Elapsed": (query) => formatDuration(query.elapsedMs),
+    Action: (query) =>
+      Object.assign(createElement("button", "Cancel"), {
+        value: getKey(query),
+        title: `Cancel this query of ${query.userName}?\n\n${query.text}`,
+      }),
+  }, getKey);
+}
+
+/** @param {(FinishedQuery | Query)[]} queries */
+function createFinishedTable(queries) {
+  return createTable(queries, "None.", {
+    Time: (query) => formatTime(query.finishedAt),
+    Planner: (query) => query.node,
+    User: (query) => query.userName,
+    Query: (query) => createLink(`queries/${query.queryId}`, query.text, "a.sql"),
+    Result: (query) => createResult(query, "isExploration" in query && query.isExploration),
+    "#Elapsed": (query) => formatDuration(query.elapsedMs),
+  }, (query) => query.queryId);
 }
 
 /**
- * @param {string} title
- * @param {Query[]} queries
+ * @param {FinishedQuery} query
+ * @param {boolean} isExperiment
  */
-function createQuerySection(title, queries) {
-  return createSection(title, createTable(queries, "This node has run no queries yet.", {
-    Time: (query) => formatTime(query.finishedAt),
-    User: (query) => query.userName,
-    Query: (query) => createLink(`queries/${query.queryId}`, query.text, "a.sql"),
-    Plan: (query) => (query.errorCode ? createElement("span.bad", `error ${query.errorCode}`) : query.reason.replace("_", " ")),
-    "#Elapsed": (query) => formatDuration(query.elapsedMs),
-    "#Predicted": (query) => formatDuration(query.predictedMs),
-    "#Rows": (query) => formatNumber(query.rowCount),
-    "#Transferred": (query) => formatNumber(query.transferredRows),
-  }));
+function createResult(query, isExperiment) {
+  if (isExperiment) {
+    return createElement("span.note", query.errorCode ? "experiment, stopped" : "experiment, completed");
+  }
+  return query.errorCode
+    ? createElement("code.bad", `error ${query.errorCode}`, query.errorMessage ? `: ${query.errorMessage}` : null)
+    : `${formatNumber(query.rowCount)}\u00a0${query.rowCount === 1 ? "row" : "rows"}`;
 }
 
 /** @param {string} queryId */
 export async function createQueryPage(queryId) {
-  /** @type {{query: Query, plan: Plan}} */
-  const { query, plan } = await fetchResource(`queries/${queryId}`);
+  /** @type {{summary: FinishedQuery, query: Query?, plan: Plan?, parameters: string[]}} */
+  const { summary, query, plan, parameters } = await fetchResource(`queries/${queryId}`);
   return [
     createSection(
-      `Query ${query.queryId} by ${query.userName} at ${formatTime(query.finishedAt)}`,
-      createElement("pre", query.text),
-      createElement("p.note", createLink(`templates/${query.templateId}`, "Learning curve of this template")),
+      `Query ${summary.queryId} by ${summary.userName} on ${summary.node} at ${formatTime(summary.finishedAt)}`,
+      createElement("pre", summary.text),
+      createElement("p", createResult(summary, query?.isExploration ?? false), ` after ${formatDuration(summary.elapsedMs)}`),
+      createElement("p.note", query ? createLink(`templates/${query.templateId}`, "Learning curve of this template") : "No plan is recorded."),
     ),
+    ...(query && plan ? createPlanSections(query, plan, parameters) : []),
+  ];
+}
+
+/**
+ * @param {Query} query
+ * @param {Plan} plan
+ * @param {string[]} parameters
+ */
+function createPlanSections(query, plan, parameters) {
+  return [
     createTiles({
-      Elapsed: formatDuration(query.elapsedMs),
       Planning: formatDuration(query.planningMs),
+      "Waits for connections": formatDuration(plan.queueMs),
       Execution: formatDuration(query.executionMs),
       "Predicted execution": formatDuration(query.predictedMs),
+      "Shunter's operators": formatDuration(plan.operatorMs),
+      Replication: formatDuration(query.durabilityMs),
       "Rows transferred": formatNumber(query.transferredRows),
-      "Rows returned": formatNumber(query.rowCount),
     }),
-    createSection("Plan", createTable(flattenTree(plan.root, 0), "", {
+    createSection("Plan", createElement("pre", parameters.join(", ")), createTable(flattenTree(plan.root, 0), "", {
       Operator: ({ node, depth }) => createOperatorCell(node, depth),
       Site: ({ node }) => createSiteLabel(node.site),
       "#Predicted rows": ({ node }) => formatNumber(node.predictedRows && Math.round(node.predictedRows)),

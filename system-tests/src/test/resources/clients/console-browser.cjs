@@ -1,5 +1,6 @@
 // Uses the console in Chromium. Arguments: the console's URL, Chromium, a screenshot directory, and
 // a text that occurs in the most recent query, which reads the backends sales and warehouse.
+// Another planner must be running a query whose text contains "to_cancel".
 const assert = require("node:assert/strict");
 const { test } = require("node:test");
 const { chromium } = require("playwright-core");
@@ -37,7 +38,35 @@ test("shows traffic, plans, templates and costs", async (context) => {
   await verifyPage("overview", "Queries per second", "warehouse", "planner3", "Exploration budget", "Drift");
 
   await page.getByRole("link", { name: "Queries" }).click();
-  await verifyPage("queries", queryMarker);
+  await verifyPage("queries", queryMarker, "to_cancel", "executing");
+
+  const search = page.getByLabel("Search text");
+  await search.fill("TO_CANCEL");
+  await search.press("Enter");
+  await page.getByText(queryMarker).first().waitFor({ state: "detached" });
+
+  await page.setViewportSize({ width: 480, height: 800 });
+  const cancelButton = page.getByRole("button", { name: "Cancel" });
+  await cancelButton.focus();
+  const runningSection = page.locator("section").first();
+  const scrollLeft = await runningSection.evaluate((section) => section.scrollLeft);
+  assert.ok(scrollLeft > 0, "the table does not scroll");
+  const oldText = await runningSection.textContent();
+  await runningSection.filter({ hasNotText: oldText }).waitFor();
+  assert.ok(await cancelButton.evaluate((button) => button === document.activeElement), "a refresh moved the focus");
+  assert.equal(await runningSection.evaluate((section) => section.scrollLeft), scrollLeft);
+  assert.equal(await page.evaluate(() => document.documentElement.scrollWidth), 480);
+  await verifyPage("narrow");
+  await page.setViewportSize({ width: 1360, height: 900 });
+
+  page.once("dialog", (dialog) => dialog.accept());
+  await cancelButton.click();
+  await page.getByRole("link", { name: "to_cancel" }).first().click();
+  await verifyPage("failure", "No plan is recorded", "error 57014: canceling statement due to administrator request");
+
+  await page.getByRole("link", { name: "Queries", exact: true }).click();
+  await search.fill(queryMarker);
+  await search.press("Enter");
   await page.getByText(queryMarker).last().click();
   await verifyPage("plan", queryMarker, "Predicted rows", "Why this plan");
   const colors = await page
@@ -53,4 +82,12 @@ test("shows traffic, plans, templates and costs", async (context) => {
   await page.getByRole("link", { name: "Costs" }).click();
   await verifyPage("costs", "Unit of work", "warehouse");
   assert.deepEqual(problems, []);
+
+  await page.evaluate(() => (location.hash = "#queries/1"));
+  await verifyPage("missing", "No reachable planner has this entry");
+
+  // A route that never responds resembles a paused planner.
+  await page.route("**/api/**", () => {});
+  await page.getByRole("link", { name: "Overview" }).click();
+  await page.getByRole("alert").getByText("The planner does not answer").waitFor();
 });

@@ -1,5 +1,7 @@
 package dev.shunter.server;
 
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import dev.shunter.server.activity.ClusterQueries;
 import dev.shunter.cluster.ClusterNode;
 import dev.shunter.executor.QueryExecutor;
 import dev.shunter.model.Model;
@@ -17,4 +19,4 @@ public record NodeServices(
     ClusterNode<Model> cluster,
     StatementAnalyzer analyzer,
     QueryExecutor executor,
-    QueryEngine engine) {}
+    QueryEngine engine, ClusterQueries queries, PrometheusMeterRegistry meters) {}

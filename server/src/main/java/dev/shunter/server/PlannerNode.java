@@ -1,5 +1,13 @@
 package dev.shunter.server;
 
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import io.micrometer.prometheusmetrics.PrometheusConfig;
+import dev.shunter.server.query.report.QueryIds;
+import dev.shunter.server.query.report.BackendMetrics;
+import dev.shunter.server.query.report.QueryLog;
+import dev.shunter.server.activity.NodeQueries;
+import dev.shunter.server.activity.ClusterQueries;
+import java.time.InstantSource;
 import dev.shunter.cluster.ClusterNode;
 import dev.shunter.cluster.ExplorationBudget;
 import dev.shunter.executor.ExecutorOptions;
@@ -162,7 +170,12 @@ public final class PlannerNode implements AutoCloseable {
             root.limits().resultSize().byteCount(),
             root.exploration().rowCap(),
             EngineOptions.DEFAULT.maximumConcurrentQueries());
-    return new NodeServices(
+    String nodeName = root.node().name();
+int nodeIndex = (int) root.cluster().members().stream().filter(member -> member.name().compareTo(nodeName) < 0).count();
+QueryLog log = new QueryLog(nodeName, new QueryIds(nodeIndex, InstantSource.system()));
+PrometheusMeterRegistry meters = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+QueryEngine engine = own(new QueryEngine(cluster, executor, backends, engineOptions, log, new BackendMetrics(meters)));
+return new NodeServices(
         root.node().name(),
         Instant.now(),
         live,
@@ -170,7 +183,7 @@ public final class PlannerNode implements AutoCloseable {
         cluster,
         new StatementAnalyzer(SystemFunctions.createRegistry()),
         executor,
-        own(new QueryEngine(cluster, executor, backends, engineOptions)));
+        engine, new ClusterQueries(cluster, nodeName, own(new NodeQueries(root, engine))), meters);
   }
 
   private static ExplorationBudget createBudget(ServerConfiguration root) {

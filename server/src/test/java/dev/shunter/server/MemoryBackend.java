@@ -1,5 +1,6 @@
 package dev.shunter.server;
 
+import java.util.concurrent.CompletableFuture;
 import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Multiset;
 import dev.shunter.core.catalog.Table;
@@ -44,6 +45,10 @@ public final class MemoryBackend implements ConnectorFactory<MemoryBackend.Keys>
   public final Multiset<String> scannedTableNames = ConcurrentHashMultiset.create();
   public volatile List<String> indexedTableNames = List.of();
   public volatile boolean isDown;
+
+/** Statements wait until this completes. */
+public volatile CompletableFuture<Boolean> statementStart = CompletableFuture.completedFuture(true);
+
   public volatile @Nullable MaintenanceTask maintenanceTask;
   public volatile Type idType = Type.INTEGER;
   public volatile List<String> tableNames = List.of("orders", "salaries");
@@ -117,7 +122,7 @@ public final class MemoryBackend implements ConnectorFactory<MemoryBackend.Keys>
 
     @Override
     public void executeFragment(
-        PreparedFragment fragment, FragmentArguments arguments, BatchSink sink) {
+        PreparedFragment fragment, FragmentArguments arguments, BatchSink sink) { statementStart.join();
       scannedTableNames.add(((Scan) fragment).scan().table().getQualifiedName());
       checkHealth();
       if ("restricted".equals(keys.password())) {

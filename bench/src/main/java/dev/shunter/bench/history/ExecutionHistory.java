@@ -22,7 +22,7 @@ public final class ExecutionHistory implements AutoCloseable {
       SELECT query_id || ' ' || finished_at, extract(epoch FROM finished_at), extract(epoch FROM now() - finished_at),
              current_setting('shunter.node'), observation_id, class_id, plan_id, placement, reason, is_exploration,
              elapsed_ms, error_code
-      FROM shunter.queries
+      FROM shunter.local_queries
       WHERE policy = 'learned' AND plan_id IS NOT NULL AND finished_at > to_timestamp(? - 0.5)
       """;
 

@@ -19,7 +19,7 @@ public record Observation(
     Answer answer =
         Answer.executeText(
             connection,
-            "SELECT class_id, plan_id, placement, elapsed_ms, execution_ms FROM shunter.queries WHERE observation_id = "
+            "SELECT class_id, plan_id, placement, elapsed_ms, execution_ms FROM shunter.local_queries WHERE observation_id = "
                 + Sql.quoteLiteral(id));
     if (answer.rows().isEmpty()) {
       throw new SQLException("shunter.queries has no row for observation " + id);

@@ -2,6 +2,7 @@ package dev.shunter.core.error;
 
 /** The SQLSTATE codes that Shunter reports, under PostgreSQL's condition names. */
 public enum SqlState {
+  WARNING("01000"),
   PROTOCOL_VIOLATION("08P01"),
   FEATURE_NOT_SUPPORTED("0A000"),
   CARDINALITY_VIOLATION("21000"),

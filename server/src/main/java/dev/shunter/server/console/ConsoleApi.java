@@ -1,123 +1,116 @@
 package dev.shunter.server.console;
 
-import com.fasterxml.jackson.core.JsonProcessingException;
-import com.fasterxml.jackson.databind.ObjectMapper;
-import com.fasterxml.jackson.databind.module.SimpleModule;
-import com.fasterxml.jackson.databind.ser.std.ToStringSerializer;
+import java.util.Comparator;
 import dev.shunter.server.NodeServices;
+import dev.shunter.server.activity.FinishedQuery;
+import dev.shunter.server.query.report.PlanRow;
+import java.util.function.Consumer;
+import dev.shunter.server.query.report.QueryRecord;
+import dev.shunter.server.monitoring.DriftHistory;
+import dev.shunter.server.activity.RunningQuery;
+import dev.shunter.server.activity.ClusterQueries;
+import org.jspecify.annotations.Nullable;
+import dev.shunter.server.activity.QueryFilter;
+import dev.shunter.server.backend.BackendStatus;
 import dev.shunter.server.ProductVersion;
-import dev.shunter.server.monitoring.NodeMetrics;
+import java.util.List;
 import dev.shunter.server.monitoring.NodeViews;
+import dev.shunter.server.peer.Json;
+import dev.shunter.server.activity.ClusterCall;
+import java.util.Map;
+import dev.shunter.server.monitoring.NodeMetrics;
+import java.time.Instant;
+import dev.shunter.server.monitoring.TrafficHistory;
+import dev.shunter.server.monitoring.TemplateHistory;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.base.Strings;
+import com.google.common.primitives.Longs;
 import dev.shunter.server.monitoring.NodeViews.BackendRow;
 import dev.shunter.server.monitoring.NodeViews.BudgetRow;
-import dev.shunter.server.monitoring.SlowQueries;
-import dev.shunter.server.monitoring.TemplateHistory;
-import dev.shunter.server.monitoring.TrafficHistory;
-import dev.shunter.server.query.report.DriftEvent;
-import dev.shunter.server.query.report.PlanDescription;
-import dev.shunter.server.query.report.PlanRow;
-import dev.shunter.server.query.report.QueryRecord;
-import java.time.Instant;
-import java.util.Comparator;
-import java.util.List;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
+import java.time.format.DateTimeParseException;
 
 /** The JSON resources that the console's pages read. */
 final class ConsoleApi {
-  private record Overview(
-      String nodeName,
-      String productVersion,
-      boolean isReady,
-      long modelVersion,
-      int connectionCount,
-      @Nullable String reloadError,
-      List<TrafficHistory.Sample> traffic,
-      List<BackendRow> backends,
-      List<BudgetRow> budgets,
-      List<DriftEvent> driftEvents) {}
+  /** What every page shows, from this node alone. */
+  private record Status(String nodeName, String productVersion, boolean isReady, @Nullable String reloadError, List<String> backendNames) {}
 
-  private record QueryLists(List<QueryRecord> slowest, List<QueryRecord> latest) {}
+  private record NodeLoad(String node, int connectionCount, List<TrafficHistory.Sample> traffic, List<BackendRow> backends) {}
 
-  private record TemplateDetail(TemplateHistory.Summary template, List<PlanRow> plans) {}
+  private record Overview(long modelVersion, List<NodeLoad> loads, List<BudgetRow> budgets, List<DriftHistory.Entry> drift) {}
 
-  private static final int LIST_LENGTH = 25;
-  private static final ObjectMapper JSON =
-      new ObjectMapper()
-          .registerModule(
-              new SimpleModule().addSerializer(Instant.class, ToStringSerializer.instance));
+  private record QueryLists(int limit, double slowQueryMs, List<RunningQuery> running, List<FinishedQuery> archived, List<QueryRecord> latest) {}
+
+  private record NodeTemplate(String node, TemplateHistory.Summary template) {}
+
+  private record TemplateList(int limit, List<NodeTemplate> histories) {}
+
+  private record TemplateDetail(List<NodeTemplate> histories, List<PlanRow> plans) {}
+
+  private static final int LIST_LENGTH = 50;
 
   private final NodeServices services;
   private final NodeMetrics metrics;
+  private final ClusterCall<String, NodeLoad> loads;
+  private final ClusterCall<String, NodeTemplate> templates;
 
   ConsoleApi(NodeServices services, NodeMetrics metrics) {
     this.services = services;
     this.metrics = metrics;
+    String nodeName = services.nodeName();
+    loads = new ClusterCall<>(services.cluster(), nodeName, "console.load.1", String.class, NodeLoad[].class, _ -> List.of(new NodeLoad(nodeName, metrics.getSessionCount(), metrics.getTraffic().getSamples(), NodeViews.listBackends(services))));
+    templates = new ClusterCall<>(services.cluster(), nodeName, "console.templates.1", String.class, NodeTemplate[].class,
+        search -> metrics.getLearning().searchTemplates(search, LIST_LENGTH).stream().map(template -> new NodeTemplate(nodeName, template)).toList());
   }
 
   /** Returns the resource at {@code path}, which is relative to {@code /api/}, or null. */
-  @Nullable Response findResource(String path) throws JsonProcessingException {
+  @Nullable Response findResource(String path, Map<String, String> parameters, Consumer<String> warningListener) {
+    String text = parameters.getOrDefault("text", "");
     Object resource =
         switch (path) {
-          case "overview" -> createOverview();
+          case "status" -> new Status(services.nodeName(), ProductVersion.VERSION, services.cluster().isReady(), services.configuration().getReloadError(), services.backends().listStatuses().stream().map(BackendStatus::name).toList());
+          case "overview" -> new Overview(services.cluster().getCurrentModel().version(), loads.gatherRows("", warningListener), NodeViews.listBudgets(services), metrics.getDrift().listEntries());
           case "nodes" -> NodeViews.listNodes(services);
           case "costs" -> services.engine().listCosts();
-          case "queries" -> listQueries();
-          case String _ when path.matches("queries/[0-9]{1,18}") ->
-              findQuery(Long.parseLong(path.substring("queries/".length())));
-          case "templates" -> metrics.getLearning().listTemplates(2 * LIST_LENGTH);
-          case String _ when path.startsWith("templates/") ->
-              findTemplate(path.substring("templates/".length()));
+          case "queries" -> listQueries(new QueryFilter(Strings.emptyToNull(parameters.get("user")), text, LIST_LENGTH), warningListener);
+          case String _ when path.startsWith("queries/") && Longs.tryParse(path.substring("queries/".length())) instanceof Long queryId ->
+              services.queries().findQuery(queryId, warningListener).orElse(null);
+          case "templates" -> new TemplateList(LIST_LENGTH, templates.gatherRows(text, warningListener));
+          case String _ when path.matches("templates/[0-9a-f]{16}") -> findTemplate(path.substring("templates/".length()), warningListener);
           default -> null;
         };
-    return resource == null
-        ? null
-        : new Response(200, "application/json", JSON.writeValueAsString(resource));
+    return resource == null ? null : new Response(200, "application/json", new String(Json.encodeValue(resource), UTF_8));
   }
 
-  private Overview createOverview() {
-    return new Overview(
-        services.nodeName(),
-        ProductVersion.VERSION,
-        services.cluster().isReady(),
-        services.cluster().getCurrentModel().version(),
-        metrics.getSessionCount(),
-        services.configuration().getReloadError(),
-        metrics.getTraffic().getSamples(),
-        NodeViews.listBackends(services),
-        NodeViews.listBudgets(services),
-        services.engine().listDriftEvents().stream()
-            .sorted(Comparator.comparing(DriftEvent::detectedAt).reversed())
-            .limit(LIST_LENGTH)
-            .toList());
+  Response cancelStatement(Map<String, String> parameters, Consumer<String> warningListener) {
+    int processId;
+    Instant startTime;
+    try {
+      processId = Integer.parseInt(parameters.getOrDefault("pid", ""));
+      startTime = Instant.parse(parameters.getOrDefault("startedAt", ""));
+    } catch (NumberFormatException | DateTimeParseException _) {
+      return Response.createText(400, "pid must be an integer, and startedAt an ISO 8601 time.");
+    }
+    return services.queries().cancelStatement(processId, startTime, warningListener) ? Response.createText(200, "Cancelled.") : Response.createText(404, "No planner is running that query.");
   }
 
-  private QueryLists listQueries() {
-    return new QueryLists(
-        metrics.getLearning().listSlowQueries().stream().map(SlowQueries.Entry::query).toList(),
-        services.engine().listQueries().reversed().stream().limit(LIST_LENGTH).toList());
+  private QueryLists listQueries(QueryFilter filter, Consumer<String> warningListener) {
+    ClusterQueries queries = services.queries();
+    return new QueryLists(LIST_LENGTH, (double) services.configuration().getConfiguration().log().slowQueryDuration().toMillis(),
+        queries.listRunning(filter, warningListener).stream().limit(LIST_LENGTH).toList(),
+        queries.listArchived(filter, warningListener).reversed().stream().limit(LIST_LENGTH).toList(),
+        queries.listRecent(filter, warningListener).reversed().stream().limit(LIST_LENGTH).toList());
   }
 
-  private @Nullable TemplateDetail findTemplate(String templateId) {
-    TemplateHistory.Summary template = metrics.getLearning().findTemplate(templateId);
-    if (template == null) {
+  private @Nullable TemplateDetail findTemplate(String templateId, Consumer<String> warningListener) {
+    List<NodeTemplate> histories = templates.gatherRows(templateId, warningListener).stream().filter(history -> history.template().templateId().equals(templateId)).toList();
+    if (histories.isEmpty()) {
       return null;
     }
-    return new TemplateDetail(
-        template,
+    return new TemplateDetail(histories,
         services.engine().listPlans().stream()
             .filter(plan -> plan.templateId().equals(templateId))
             .sorted(Comparator.comparing(PlanRow::classId).thenComparingDouble(PlanRow::elapsedMs))
             .toList());
-  }
-
-  private SlowQueries.@Nullable Entry findQuery(long queryId) {
-    PlanDescription plan = services.engine().describeQuery(queryId);
-    Stream<SlowQueries.Entry> candidates =
-        plan == null
-            ? metrics.getLearning().listSlowQueries().stream()
-            : services.engine().listQueriesAfter(queryId - 1).stream()
-                .map(query -> new SlowQueries.Entry(query, plan));
-    return candidates.filter(entry -> entry.query().queryId() == queryId).findFirst().orElse(null);
   }
 }

@@ -1,5 +1,10 @@
 package dev.shunter.server.console;
 
+import java.util.HashMap;
+import java.util.function.Consumer;
+import com.google.common.base.Strings;
+import com.google.common.base.Splitter;
+import java.net.URLDecoder;
 import com.sun.net.httpserver.Headers;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
@@ -104,10 +109,10 @@ public final class ConsoleServer implements AutoCloseable {
   }
 
   private Response createResponse(HttpExchange exchange) throws IOException {
-    if (!exchange.getRequestMethod().matches("GET|HEAD")) {
-      return Response.createText(405, "Only GET and HEAD are supported.");
-    }
     String path = exchange.getRequestURI().getPath();
+boolean isCancel = path.equals("/api/cancel");
+if (!exchange.getRequestMethod().matches(isCancel ? "POST" : "GET|HEAD")) {
+return Response.createText(405, isCancel ? "Only POST is supported." : "Only GET and HEAD are supported."); }
     if (path.equals("/health")) {
       return Response.createText(200, "alive");
     }
@@ -124,14 +129,26 @@ public final class ConsoleServer implements AutoCloseable {
     if (isMetrics) {
       return new Response(200, "text/plain; version=0.0.4", metrics.formatMetrics());
     }
-    Response response =
+    Map<String, String> parameters = parseParameters(exchange.getRequestURI().getRawQuery());
+Consumer<String> warningListener = warning -> exchange.getResponseHeaders().add("Shunter-Warning", warning);
+if (isCancel) {
+// A page of another origin cannot set this header, though the browser adds the credentials.
+return exchange.getRequestHeaders().containsKey("Shunter-Console") ? api.cancelStatement(parameters, warningListener) : Response.createText(403, "The header Shunter-Console is required."); }
+Response response =
         path.startsWith("/api/")
-            ? api.findResource(path.substring("/api/".length()))
+            ? api.findResource(path.substring("/api/".length()), parameters, warningListener)
             : findAsset(path.equals("/") ? "/index.html" : path);
     return response != null ? response : Response.createText(404, "Not found.");
   }
 
-  private static @Nullable Response findAsset(String path) throws IOException {
+  private static Map<String, String> parseParameters(@Nullable String rawQuery) {
+Map<String, String> parameters = new HashMap<>();
+for (String pair : Splitter.on('&').split(Strings.nullToEmpty(rawQuery))) {
+String[] parts = pair.split("=", 2);
+parameters.put(parts[0], parts.length < 2 ? "" : URLDecoder.decode(parts[1], StandardCharsets.UTF_8)); }
+return parameters; }
+
+private static @Nullable Response findAsset(String path) throws IOException {
     Matcher matcher = ASSET_PATH.matcher(path);
     if (!matcher.matches()) {
       return null;

@@ -23,7 +23,7 @@ import org.slf4j.LoggerFactory;
  * Requests and responses between members, in chunks. One chunk of a call is in flight at a time,
  * because the connection also carries the replication that every query waits for. Thread-safe.
  */
-final class PeerCalls {
+public final class PeerCalls {
   static final int MAXIMUM_MESSAGE_LENGTH = 32 << 20;
 
   private static final Logger LOGGER = LoggerFactory.getLogger(PeerCalls.class);
@@ -47,7 +47,7 @@ final class PeerCalls {
   private final BiFunction<byte[], CancellationToken, byte[]> service;
   private final Map<String, Call> calls = new ConcurrentHashMap<>();
 
-  PeerCalls(
+  public PeerCalls(
       ClusterNode<?> cluster,
       String localMember,
       String topic,
@@ -61,7 +61,7 @@ final class PeerCalls {
   }
 
   /** Returns the response of the service on {@code peer}, for which it waits until cancelled. */
-  byte[] callPeer(String peer, byte[] request, CancellationToken cancellation) {
+  public byte[] callPeer(String peer, byte[] request, CancellationToken cancellation) {
     try (Call call = new Call(UUID.randomUUID().toString(), peer)) {
       cancellation.addListener(call.cancellation::cancel);
       call.sendMessage(request, true);

@@ -1,5 +1,7 @@
 package dev.shunter.server.monitoring;
 
+import dev.shunter.server.query.report.QueryLog;
+import java.util.Locale;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.shunter.planner.Policy;
@@ -9,29 +11,22 @@ import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/**
- * The histories of the most frequent templates, and the slowest queries, collected off the path of
- * queries.
- */
+/** The histories of the most frequent templates, collected off the path of queries. */
 public final class LearningHistory {
   private static final int TEMPLATE_LIMIT = 500;
 
-  private final QueryEngine engine;
+  private final QueryLog log;
   private final Cache<String, TemplateHistory> templates =
       Caffeine.newBuilder().maximumSize(TEMPLATE_LIMIT).executor(Runnable::run).build();
-  private final SlowQueries slowQueries;
+  
   private long lastQueryId;
 
-  LearningHistory(QueryEngine engine) {
-    this.engine = engine;
-    slowQueries = new SlowQueries(engine);
+  LearningHistory(QueryLog log) { this.log = log;
   }
 
   /** Adds the queries since the last call; curves get the successful ones of the learned policy. */
   synchronized void collectQueries() {
-    List<QueryRecord> queries = engine.listQueriesAfter(lastQueryId);
-    slowQueries.addQueries(queries);
-    for (QueryRecord query : queries) {
+    for (QueryRecord query : log.createRecords(log.listEntriesAfter(lastQueryId))) {
       lastQueryId = query.queryId();
       if (query.observationId() != null
           && query.errorCode() == null
@@ -41,21 +36,14 @@ public final class LearningHistory {
     }
   }
 
-  public List<SlowQueries.Entry> listSlowQueries() {
-    return slowQueries.getEntries();
-  }
-
-  /** Returns the {@code limit} templates that took the most time. */
-  public List<TemplateHistory.Summary> listTemplates(int limit) {
+  /** Returns the most time-consuming templates whose id is {@code search} or whose text has it. */
+public List<TemplateHistory.Summary> searchTemplates(String search, int limit) {
     return templates.asMap().values().stream()
-        .map(TemplateHistory::summarize)
+        .map(TemplateHistory::summarize).filter(template -> template.templateId().equals(search) || template.text().toLowerCase(Locale.ROOT).contains(search.toLowerCase(Locale.ROOT)))
         .sorted(Comparator.comparingDouble(TemplateHistory.Summary::totalMs).reversed())
         .limit(limit)
         .toList();
   }
 
-  public TemplateHistory.@Nullable Summary findTemplate(String templateId) {
-    TemplateHistory history = templates.getIfPresent(templateId);
-    return history == null ? null : history.summarize();
-  }
+  
 }

@@ -1,5 +1,8 @@
 package dev.shunter.server.monitoring;
 
+import dev.shunter.server.query.report.BackendMetrics;
+import dev.shunter.server.activity.NodeQueries;
+import io.micrometer.core.instrument.FunctionCounter;
 import dev.shunter.core.error.SqlState;
 import dev.shunter.server.NodeServices;
 import dev.shunter.server.PeriodicTask;
@@ -29,32 +32,25 @@ import java.util.stream.LongStream;
 
 /** The Prometheus metrics of a node. No label holds a user name or a query text. */
 public final class NodeMetrics implements AutoCloseable {
-  private static final Duration[] LATENCY_BUCKETS =
-      LongStream.of(1, 2, 5, 10, 25, 50, 100, 250, 500, 1000, 2500, 10_000, 60_000)
-          .mapToObj(Duration::ofMillis)
-          .toArray(Duration[]::new);
+  
 
   private final NodeServices services;
-  private final PrometheusMeterRegistry registry =
-      new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+  private final PrometheusMeterRegistry registry;
   private final JvmGcMetrics garbageCollection = new JvmGcMetrics();
   private final Map<MultiGauge, Function<BackendStatus, Number>> backendGauges =
       new LinkedHashMap<>();
   private final TrafficHistory traffic = new TrafficHistory();
   private final LearningHistory learning;
   private final PeriodicTask sampler = new PeriodicTask("traffic-sampler");
-  private final Timer queryDuration =
-      Timer.builder("shunter.query.duration")
-          .description("Time until the result of a successful query was complete")
-          .serviceLevelObjectives(LATENCY_BUCKETS)
-          .register(registry);
-  private final Counter resultRows =
-      Counter.builder("shunter.result.rows").description("Rows of results").register(registry);
+  private final Timer queryDuration; private final Counter resultRows; private final DriftHistory drift = new DriftHistory();
   private volatile Supplier<Integer> sessionCount = () -> 0;
 
   public NodeMetrics(NodeServices services) {
-    this.services = services;
-    learning = new LearningHistory(services.engine());
+    this.services = services; registry = services.meters();
+queryDuration = BackendMetrics.createHistogram("shunter.query.duration", "Time until the result of a successful query was complete").register(registry);
+resultRows = Counter.builder("shunter.result.rows").description("Rows of results").register(registry);
+FunctionCounter.builder("shunter.history.dropped", services.queries().getLocal(), NodeQueries::getDroppedCount).description("Slow or failed statements that the history had no room for").register(registry);
+    learning = new LearningHistory(services.engine().getLog());
     List.of(
             garbageCollection,
             new JvmMemoryMetrics(),
@@ -78,7 +74,7 @@ public final class NodeMetrics implements AutoCloseable {
     addBackendGauge("connection.limit", "This node's share", BackendStatus::connectionLimit);
     addBackendGauge("queued.requests", "Waits for a connection", BackendStatus::queuedRequests);
     sampler.start(Duration.ofSeconds(1), traffic::finishInterval);
-    sampler.start(Duration.ofSeconds(1), learning::collectQueries);
+    sampler.start(Duration.ofSeconds(1), learning::collectQueries); sampler.start(Duration.ofSeconds(1), () -> drift.collectEvents(services.cluster().getCurrentModel().model()));
   }
 
   public void trackSessions(SessionManager sessions) {
@@ -105,7 +101,9 @@ public final class NodeMetrics implements AutoCloseable {
     return traffic;
   }
 
-  public LearningHistory getLearning() {
+  public DriftHistory getDrift() { return drift; }
+
+public LearningHistory getLearning() {
     return learning;
   }
 

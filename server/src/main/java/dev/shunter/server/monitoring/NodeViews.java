@@ -30,7 +30,9 @@ public final class NodeViews {
       long transferredRows,
       double busyMs,
       double loadFactor,
-      long savedStatementCount) {}
+      long savedStatementCount,
+      long copyReadCount,
+      long copyBytes) {}
 
   /** A row of {@code shunter.nodes}; the model columns are null for a node that did not answer. */
   public record NodeRow(
@@ -129,6 +131,8 @@ public final class NodeViews {
         usage.transferredRows(),
         usage.busyMs(),
         usage.loadFactor(),
-        status.savedStatementCount());
+        status.savedStatementCount(),
+        status.copyReadCount(),
+        status.copyByteCount());
   }
 }

@@ -1,5 +1,6 @@
 package dev.shunter.server.monitoring;
 
+import com.fasterxml.jackson.annotation.JsonFormat;
 import dev.shunter.server.query.report.QueryRecord;
 import java.time.Instant;
 import java.util.ArrayDeque;
@@ -26,7 +27,7 @@ public final class TemplateHistory {
   public record Summary(
       String templateId,
       String text,
-      long latestQueryId,
+      @JsonFormat(shape = JsonFormat.Shape.STRING) long latestQueryId,
       long runCount,
       double totalMs,
       long changeCount,

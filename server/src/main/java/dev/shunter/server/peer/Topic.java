@@ -13,26 +13,16 @@ import java.util.function.Consumer;
  * @param name ends with the version of the format
  */
 public record Topic<T>(ClusterNode<?> cluster, String name, Class<T> type) {
-  private static final ObjectMapper JSON = new ObjectMapper();
+  
 
   public void registerHandler(Consumer<T> handler) {
     cluster.registerHandler(
         name,
-        bytes -> {
-          try {
-            handler.accept(JSON.readValue(bytes, type));
-          } catch (IOException exception) {
-            throw new UncheckedIOException(exception);
-          }
-        });
+        bytes -> handler.accept(Json.decodeValue(bytes, type)));
   }
 
   public void sendMessage(Collection<String> members, T message) {
-    try {
-      byte[] bytes = JSON.writeValueAsBytes(message);
-      members.forEach(member -> cluster.sendToMember(member, name, bytes));
-    } catch (IOException exception) {
-      throw new UncheckedIOException(exception);
-    }
+    byte[] bytes = Json.encodeValue(message);
+ members.forEach(member -> cluster.sendToMember(member, name, bytes));
   }
 }

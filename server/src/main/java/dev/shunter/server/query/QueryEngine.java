@@ -1,5 +1,8 @@
 package dev.shunter.server.query;
 
+import dev.shunter.server.query.report.ExplainJson;
+import dev.shunter.server.query.report.BackendMetrics;
+import dev.shunter.server.query.report.TextRows;
 import com.google.common.base.Suppliers;
 import dev.shunter.cluster.ClusterNode;
 import dev.shunter.cluster.NoQuorumException;
@@ -60,17 +63,17 @@ public final class QueryEngine implements AutoCloseable {
       ClusterNode<Model> cluster,
       QueryExecutor executor,
       BackendDirectory backends,
-      EngineOptions options) {
+      EngineOptions options, QueryLog log, BackendMetrics metrics) {
     this.cluster = cluster;
     PlanRunner runner = new PlanRunner(executor, backends, options.resultByteLimit());
-    QueryLog log = new QueryLog();
+    
     services =
         new EngineServices(
             cluster,
             Suppliers.memoize(() -> new ValueHasher(cluster.getHashKey())),
             new Planner(name -> backends.getBackend(name).getConnector(), backgroundSearch),
             runner,
-            new RaceRunner(cluster, runner, log, options.experimentRowCap()),
+            new RaceRunner(cluster, runner, log, metrics, options.experimentRowCap()),
             new ProbeScheduler(cluster, runner),
             log);
     maintenance = new MaintenanceScheduler(cluster, runner.getBackends());
@@ -80,21 +83,21 @@ public final class QueryEngine implements AutoCloseable {
     return requireQuorum(() -> new QueryLifecycle(services, requests).runQuery().result());
   }
 
-  /** Returns the plan as one text column; with {@code analyze}, after running it. */
-  public QueryResult explain(RequestSource requests, boolean analyze) {
+  /** Returns the plan as lines of text or one JSON value; with {@code analyze}, after running it. */
+  public QueryResult explain(RequestSource requests, boolean analyze, boolean isJson) {
     return requireQuorum(
         () -> {
           if (!analyze) {
             VersionedModel<Model> model = cluster.beginStatement().finish();
             Decision decision = services.choosePlan(requests.createRequest(), model.model());
             return createExplanation(
-                decision, new RunTrace(decision.plan()), model.version(), null);
+                decision, new RunTrace(decision.plan()), model.version(), null, isJson);
           }
           QueryLifecycle.Answer answer = new QueryLifecycle(services, requests).runQuery();
           QueryResult result = answer.result();
           result.rows().close();
           return createExplanation(
-              answer.decision(), answer.trace(), result.modelVersion(), result.observationId());
+              answer.decision(), answer.trace(), result.modelVersion(), result.observationId(), isJson);
         });
   }
 
@@ -115,25 +118,9 @@ public final class QueryEngine implements AutoCloseable {
     }
   }
 
-  /** Returns this node's recent queries and experiments, oldest first. */
-  public List<QueryRecord> listQueries() {
-    return listQueriesAfter(0);
-  }
+  public QueryLog getLog() { return services.log(); }
 
-  /** Returns those of {@link #listQueries} whose id is above {@code queryId}. */
-  public List<QueryRecord> listQueriesAfter(long queryId) {
-    Map<PhysicalPlan, String> placements = new IdentityHashMap<>();
-    return services.log().listEntriesAfter(queryId).stream()
-        .map(
-            entry ->
-                QueryLog.createRecord(
-                    entry,
-                    placements.computeIfAbsent(
-                        entry.run().plan(), PlanDescriber::summarizePlacement)))
-        .toList();
-  }
-
-  public List<PlanRow> listPlans() {
+public List<PlanRow> listPlans() {
     Map<Long, String> placements = new HashMap<>();
     for (QueryLog.Entry entry : services.log().listEntriesAfter(0)) {
       PhysicalPlan plan = entry.run().plan();
@@ -161,15 +148,10 @@ public final class QueryEngine implements AutoCloseable {
   }
 
   public List<DriftEvent> listDriftEvents() {
-    return ModelViews.listDriftEvents(getModel());
+    return ModelViews.listDriftEvents(getModel(), Model.EMPTY);
   }
 
-  /** Describes a query of {@link #listQueries}, or returns null if it is no longer recent. */
-  public @Nullable PlanDescription describeQuery(long queryId) {
-    QueryLog.Entry entry = services.log().findEntry(queryId);
-    if (entry == null) {
-      return null;
-    }
+  public PlanDescription describePlan(QueryLog.Entry entry) {
     List<PhysicalPlan> candidates =
         services.log().listEntriesAfter(0).stream()
             .filter(other -> other.classKey() == entry.classKey())
@@ -190,15 +172,15 @@ public final class QueryEngine implements AutoCloseable {
   }
 
   private QueryResult createExplanation(
-      Decision decision, RunTrace trace, long modelVersion, @Nullable String observationId) {
+      Decision decision, RunTrace trace, long modelVersion, @Nullable String observationId, boolean isJson) {
     PlanDescription description =
         new PlanDescriber(trace.getLastRun())
             .describePlan(
                 decision.reason().getDescription(),
                 decision.subject().listAlternatives(),
                 getModel().histories().find(decision.subject().classKey()));
-    return new QueryResult(
-        new ExplainText(description, modelVersion, trace.getRunCount() - 1),
+    int replanCount = Math.max(0, trace.getRunCount() - 1);
+return new QueryResult(new TextRows(isJson ? List.of(ExplainJson.formatPlan(description, modelVersion, replanCount)) : new ExplainText(description, modelVersion, replanCount).getLines()),
         modelVersion,
         observationId);
   }

@@ -1,5 +1,6 @@
 package dev.shunter.server.query;
 
+import dev.shunter.server.query.report.QueryProgress;
 import dev.shunter.cluster.CommitResult;
 import dev.shunter.cluster.NoQuorumException;
 import dev.shunter.cluster.StatementTicket;
@@ -62,7 +63,8 @@ final class QueryLifecycle {
 
   /** Returns null if a model that was published meanwhile forbids the plan that answered. */
   private @Nullable Answer runRequest(QueryRequest request) {
-    long planningStartNanos = System.nanoTime();
+    requests.getProgress().setPhase(QueryProgress.Phase.PLANNING);
+long planningStartNanos = System.nanoTime();
     Decision decision = services.choosePlan(request, model.model());
     planningNanos += System.nanoTime() - planningStartNanos;
     if (!readsBackend(decision.plan())) {
@@ -71,7 +73,7 @@ final class QueryLifecycle {
     services.probes().markUsed(decision.subject().query().tables());
     ResultSizeCheck.refuseIfKnownTooLarge(
         decision.subject(), services.runner().getResultByteLimit());
-    RaceOutcome outcome = services.races().runRace(request, decision);
+    RaceOutcome outcome = services.races().runRace(request, decision, requests.getProgress()::startAttempt);
     if (outcome.failure() instanceof SqlException error) {
       logQuery(request, decision, outcome, null, 0, error.getState());
     }
@@ -127,13 +129,14 @@ final class QueryLifecycle {
                 0,
                 Attempt.Kind.QUERY,
                 request.user()));
-    BatchSource rows = attempt.run();
+    requests.getProgress().startAttempt(attempt);
+BatchSource rows = attempt.run();
     long version = awaitQuorum(rows, ticket::finish).version();
     return new Answer(new QueryResult(rows, version, null), decision, attempt.getTrace());
   }
 
   /** Closes {@code rows} if {@code operation} finds no majority. */
-  private static <T> T awaitQuorum(BatchSource rows, Supplier<T> operation) {
+  private <T> T awaitQuorum(BatchSource rows, Supplier<T> operation) { requests.getProgress().setPhase(QueryProgress.Phase.REPLICATING);
     try {
       return operation.get();
     } catch (NoQuorumException failure) {
@@ -160,6 +163,6 @@ final class QueryLifecycle {
             durabilityNanos,
             outcome.rows() == null ? 0 : outcome.rows().getRowCount(),
             error);
-    services.log().addQuery(request, decision, outcome.trace(), completion);
+    requests.getProgress().setLogEntry(services.log().addQuery(request, decision, outcome.trace(), completion));
   }
 }

@@ -1,5 +1,11 @@
 package dev.shunter.server.session;
 
+import java.util.concurrent.ConcurrentLinkedQueue;
+import dev.shunter.server.activity.NodeQueries;
+import dev.shunter.server.activity.ActiveStatement;
+import dev.shunter.server.query.report.QueryProgress;
+import java.util.Queue;
+import java.time.Instant;
 import static dev.shunter.server.settings.SettingDefinitions.ISOLATION;
 import static dev.shunter.server.settings.SettingDefinitions.LAST_OBSERVATION_ID;
 import static dev.shunter.server.settings.SettingDefinitions.MODEL_VERSION;
@@ -64,10 +70,12 @@ final class ClientSession implements Session, SessionContext {
 
   private final SessionManager manager;
   private final NodeServices services;
-  private volatile User user;
+  private final Queue<String> pendingWarnings = new ConcurrentLinkedQueue<>();
+private volatile User user;
   private volatile CancellationToken cancellation = new CancellationToken();
   private volatile String lastObservationId = "";
   private @Nullable String statementObservationId;
+ private QueryProgress progress = new QueryProgress();
   private @Nullable SettingValues reportedValues;
   private long reportedModelVersion = -1;
 
@@ -121,7 +129,7 @@ final class ClientSession implements Session, SessionContext {
       requireUsableTransaction(statement);
       return new SessionStatement(this, statement, text.getText(), parameterTypes);
     } catch (SqlException error) {
-      publishOutcome(text.getText(), false, startNanos, 0, error.getState());
+      publishOutcome(text.getText(), false, startNanos, 0, error);
       boolean isMasked =
           transaction.getStatus() == TransactionStatus.FAILED
               && error.getState() != SqlState.SYNTAX_ERROR;
@@ -169,16 +177,16 @@ final class ClientSession implements Session, SessionContext {
     long startNanos = System.nanoTime();
     transaction.ensureStarted(activity.beginStatement(statement.getText()));
     cancellation = token;
-    StatementResult result;
+    NodeQueries queries = services.queries().getLocal();
+ queries.addActiveStatement(new ActiveStatement(getProcessId(), user.name(), statement.getText(), Instant.now(), token, progress));
+StatementResult result;
     try {
       requireUsableTransaction(statement.getStatement());
       result = runMetered(token, () -> statement.run(parameters, token));
     } catch (RuntimeException | Error failure) {
-      SqlState errorState =
-          failure instanceof SqlException error ? error.getState() : SqlState.INTERNAL_ERROR;
-      publishOutcome(statement.getText(), statement.isQuery(), startNanos, 0, errorState);
-      throw failure;
-    }
+      SqlException error = failure instanceof SqlException known ? known : new SqlException(SqlState.INTERNAL_ERROR, "internal error; see the server log");
+publishOutcome(statement.getText(), statement.isQuery(), startNanos, 0, error);
+throw failure; } finally { queries.removeActiveStatement(getProcessId()); while (pendingWarnings.poll() instanceof String warning) { connection.sendWarning(SqlState.WARNING, warning); } }
     BatchSource rows =
         switch (result) {
           case StatementResult.Rows selected -> selected.rows();
@@ -198,7 +206,10 @@ final class ClientSession implements Session, SessionContext {
   }
 
   private void publishOutcome(
-      String text, boolean isQuery, long startNanos, long rowCount, @Nullable SqlState errorState) {
+      String text, boolean isQuery, long startNanos, long rowCount, @Nullable SqlException error) {
+long elapsedNanos = System.nanoTime() - startNanos;
+services.queries().getLocal().archiveStatement(user.name(), text, elapsedNanos, rowCount, error, progress.getLogEntry());
+progress = new QueryProgress();
     manager.publishOutcome(
         new StatementOutcome(
             user.name(),
@@ -206,9 +217,7 @@ final class ClientSession implements Session, SessionContext {
             connection.getProcessId(),
             text,
             isQuery,
-            System.nanoTime() - startNanos,
-            rowCount,
-            errorState,
+            elapsedNanos, rowCount, error == null ? null : error.getState(),
             statementObservationId));
     statementObservationId = null;
   }
@@ -268,7 +277,11 @@ final class ClientSession implements Session, SessionContext {
     }
   }
 
-  void setUser(User newUser) {
+  QueryProgress getProgress() { return progress; }
+
+@Override public void addWarning(String message) { pendingWarnings.add(message); }
+
+void setUser(User newUser) {
     user = newUser;
   }
 

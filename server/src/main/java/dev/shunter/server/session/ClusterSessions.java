@@ -1,5 +1,6 @@
 package dev.shunter.server.session;
 
+import dev.shunter.server.peer.Topic;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
@@ -34,41 +35,30 @@ final class ClusterSessions implements ActivityDirectory {
   /** A part of one node's response; a large response is split to bound the message size. */
   private record Response(UUID id, List<SessionActivity> sessions, int partCount, String sender) {}
 
-  private static final String CANCEL_TOPIC = "sessions.cancel.1";
-  private static final String REQUEST_TOPIC = "sessions.request.1";
-  private static final String RESPONSE_TOPIC = "sessions.response.1";
+  
   private static final int SESSIONS_PER_RESPONSE = 100;
   private static final long RESPONSE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
-  private static final ObjectMapper JSON = new ObjectMapper();
+  
 
-  private final NodeServices services;
+  private final NodeServices services; private final Topic<CancelRequest> cancelTopic; private final Topic<Request> requestTopic; private final Topic<Response> responseTopic;
   private final Map<Integer, ClientSession> localSessions;
   private final Map<UUID, BlockingQueue<Response>> pendingRequests = new ConcurrentHashMap<>();
 
   ClusterSessions(NodeServices services, Map<Integer, ClientSession> localSessions) {
     this.services = services;
     this.localSessions = localSessions;
-    services
-        .cluster()
-        .registerHandler(REQUEST_TOPIC, bytes -> answerRequest(decode(bytes, Request.class)));
-    services
-        .cluster()
-        .registerHandler(RESPONSE_TOPIC, bytes -> acceptResponse(decode(bytes, Response.class)));
+    cancelTopic = new Topic<>(services.cluster(), "sessions.cancel.1", CancelRequest.class);
+requestTopic = new Topic<>(services.cluster(), "sessions.request.1", Request.class);
+responseTopic = new Topic<>(services.cluster(), "sessions.response.1", Response.class);
+requestTopic.registerHandler(this::answerRequest); responseTopic.registerHandler(this::acceptResponse);
   }
 
   void receiveCancelRequests(BiConsumer<Integer, Integer> handler) {
-    services
-        .cluster()
-        .registerHandler(
-            CANCEL_TOPIC,
-            bytes -> {
-              CancelRequest request = decode(bytes, CancelRequest.class);
-              handler.accept(request.processId(), request.secretKey());
-            });
+    cancelTopic.registerHandler(request -> handler.accept(request.processId(), request.secretKey()));
   }
 
   void forwardCancelRequest(int processId, int secretKey) {
-    listPeers().forEach(peer -> send(peer, CANCEL_TOPIC, new CancelRequest(processId, secretKey)));
+    cancelTopic.sendMessage(listPeers(), new CancelRequest(processId, secretKey));
   }
 
   @Override
@@ -94,7 +84,7 @@ final class ClusterSessions implements ActivityDirectory {
     pendingRequests.put(request.id(), responses);
     List<SessionActivity> sessions = new ArrayList<>();
     try {
-      peers.forEach(peer -> send(peer, REQUEST_TOPIC, request));
+      requestTopic.sendMessage(peers, request);
       Map<String, Integer> receivedPartCounts = new HashMap<>();
       long deadlineNanos = System.nanoTime() + RESPONSE_TIMEOUT_NANOS;
       for (int pendingCount = peers.size(); pendingCount > 0; ) {
@@ -145,9 +135,7 @@ final class ClusterSessions implements ActivityDirectory {
     for (int part = 0; part < partCount; part++) {
       int start = part * SESSIONS_PER_RESPONSE;
       int end = Math.min(sessions.size(), start + SESSIONS_PER_RESPONSE);
-      send(
-          request.sender(),
-          RESPONSE_TOPIC,
+      responseTopic.sendMessage(List.of(request.sender()),
           new Response(request.id(), sessions.subList(start, end), partCount, services.nodeName()));
     }
   }
@@ -163,19 +151,5 @@ final class ClusterSessions implements ActivityDirectory {
     return services.cluster().listReachablePeers();
   }
 
-  private void send(String member, String topic, Object message) {
-    try {
-      services.cluster().sendToMember(member, topic, JSON.writeValueAsBytes(message));
-    } catch (IOException exception) {
-      throw new UncheckedIOException(exception);
-    }
-  }
-
-  private static <T> T decode(byte[] bytes, Class<T> type) {
-    try {
-      return JSON.readValue(bytes, type);
-    } catch (IOException exception) {
-      throw new UncheckedIOException(exception);
-    }
-  }
+  
 }

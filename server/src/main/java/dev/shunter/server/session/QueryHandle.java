@@ -22,8 +22,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A session's query, which follows changes of the catalog and checks grants at every use. */
 final class QueryHandle {
-  static final List<ResultColumn> EXPLAIN_COLUMNS =
-      List.of(new ResultColumn("QUERY PLAN", Type.TEXT));
+  
 
   private final ClientSession session;
   private final String text;
@@ -39,7 +38,9 @@ final class QueryHandle {
     requireGrants(query.getTemplate());
   }
 
-  PreparedQuery getQuery() {
+  static List<ResultColumn> getExplainColumns(boolean isJson) { return List.of(new ResultColumn("QUERY PLAN", isJson ? Type.JSON : Type.TEXT)); }
+
+PreparedQuery getQuery() {
     return query;
   }
 
@@ -68,7 +69,7 @@ final class QueryHandle {
   }
 
   StatementResult.Rows explain(
-      List<@Nullable Object> parameters, boolean isAnalyze, CancellationToken cancellation) {
+      List<@Nullable Object> parameters, boolean isAnalyze, boolean isJson, CancellationToken cancellation) {
     refreshQuery();
     if (readsUngrantedTable()) {
       throw new SqlException(
@@ -80,9 +81,9 @@ final class QueryHandle {
                 session
                     .getServices()
                     .engine()
-                    .explain(new QueryRetries(session, this, parameters, cancellation), isAnalyze));
+                    .explain(new QueryRetries(session, this, parameters, cancellation), isAnalyze, isJson));
     session.recordResult(result);
-    return new StatementResult.Rows("EXPLAIN", EXPLAIN_COLUMNS, result.rows());
+    return new StatementResult.Rows("EXPLAIN", getExplainColumns(isJson), result.rows());
   }
 
   String getText() {

@@ -1,5 +1,6 @@
 package dev.shunter.server.session;
 
+import dev.shunter.server.query.report.QueryProgress;
 import dev.shunter.core.concurrent.CancellationToken;
 import dev.shunter.core.connector.SnapshotChangedException;
 import dev.shunter.core.error.SqlException;
@@ -76,7 +77,9 @@ final class QueryRetries implements RequestSource {
         cancellation);
   }
 
-  @Override
+  @Override public QueryProgress getProgress() { return session.getProgress(); }
+
+@Override
   public void prepareRetry(SqlException error) {
     if (error instanceof SnapshotChangedException change && !change.isRetryable()) {
       throw error;

@@ -72,7 +72,7 @@ final class SessionStatement implements PreparedStatement {
   public @Nullable List<ResultColumn> getColumns() {
     return switch (statement) {
       case Statement.Query _ -> getQuery().getColumns();
-      case Statement.Explain _ -> QueryHandle.EXPLAIN_COLUMNS;
+      case Statement.Explain explain -> QueryHandle.getExplainColumns(isJsonFormat(explain));
       case Statement.Show show -> SettingCommands.getColumns(show);
       case Statement.Execute execute -> findPreparedQuery(execute).getColumns();
       case Statement.Fetch fetch when !fetch.isMove() ->
@@ -162,15 +162,17 @@ final class SessionStatement implements PreparedStatement {
             session.getEvaluationContext());
   }
 
-  private StatementResult explainQuery(
+  private static boolean isJsonFormat(Statement.Explain explain) {
+String format = explain.options().getOrDefault("format", "text");
+if (!format.matches("(?i)text|json")) { throw SqlException.createUnsupported("EXPLAIN in the format " + format); }
+return format.equalsIgnoreCase("json"); }
+
+private StatementResult explainQuery(
       Statement.Explain explain, List<@Nullable Object> parameters, CancellationToken token) {
-    String format = explain.options().getOrDefault("format", "text");
-    if (!format.equalsIgnoreCase("text")) {
-      throw SqlException.createUnsupported("EXPLAIN in the format " + format);
-    }
+    boolean isJson = isJsonFormat(explain);
     return explain.target() instanceof Statement.Execute execute
-        ? findPreparedQuery(execute).explain(evaluateArguments(execute), explain.isAnalyze(), token)
-        : getQuery().explain(parameters, explain.isAnalyze(), token);
+        ? findPreparedQuery(execute).explain(evaluateArguments(execute), explain.isAnalyze(), isJson,  token)
+        : getQuery().explain(parameters, explain.isAnalyze(), isJson, token);
   }
 
   private StatementResult copyQuery(

@@ -56,7 +56,6 @@ class TemplateHistoryTest {
         0,
         0,
         0,
-        0,
-        null);
+        0, null, "planner1");
   }
 }

@@ -1,5 +1,7 @@
 package dev.shunter.server.session;
 
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.JsonNode;
 import static dev.shunter.server.TestNode.catchState;
 import static dev.shunter.server.TestNode.runSql;
 import static dev.shunter.server.TestNode.waitUntil;
@@ -57,6 +59,15 @@ class SessionTest {
   }
 
   @Test
+void explainsAsJson() throws Exception {
+ JsonNode root = new ObjectMapper().readTree(run("EXPLAIN (ANALYZE, FORMAT JSON) SELECT count(*) FROM sales.orders").getFirst()).get(0);
+ assertThat(root.get("Execution Time").doubleValue()).isPositive();
+ assertThat(root.get("Plan").findValuesAsText("Node Type")).containsSubsequence("Aggregate", "Statement", "Scan");
+ assertThat(root.findParent("Remote SQL").get("Actual Rows").intValue()).isEqualTo(10);
+ assertThat(run("EXPLAIN (FORMAT JSON) TABLE sales.orders").getFirst()).contains("Plan Rows").doesNotContain("Actual");
+}
+
+@Test
   void scopesSettingsToTransactionsAndSavepoints() throws SQLException {
     run("SET application_name = 'outer'", "BEGIN", "SET LOCAL application_name = 'local'");
     assertThat(
@@ -191,7 +202,7 @@ class SessionTest {
           22023 | SET statement_timeout = 'soon'
           55P02 | SET server_version = '9'
           0A000 | SET IntervalStyle = 'iso_8601'
-          0A000 | EXPLAIN (FORMAT JSON) SELECT 1
+          0A000 | EXPLAIN (FORMAT XML) SELECT 1
           57014 | SET statement_timeout = 50; SELECT pg_sleep(60)
           """)
   void reportsTheErrorCode(String state, String text) throws SQLException {

@@ -42,7 +42,7 @@ class ReductionTest {
         placement =
             readValue(
                 connection,
-                "SELECT placement FROM shunter.queries WHERE observation_id = ?",
+                "SELECT placement FROM shunter.local_queries WHERE observation_id = ?",
                 readValue(connection, "SHOW shunter.last_observation_id"));
         assertThat(rows).as(placement).isEqualTo(expected);
       }

@@ -64,12 +64,16 @@ public final class Attempt {
 
   public record RunningPlan(PhysicalPlan plan, Execution execution) {}
 
+/** A run that {@code backend} ended, with the cause {@code snapshot} or {@code rejection}. */
+public record Retry(String backend, String cause) {}
+
   private final PlanRunner runner;
   private final PlanningSubject subject;
   private final EvaluationContext context;
   private final Policy policy;
   private final Limits limits;
   private final RunTrace trace;
+ private final List<Retry> retries = new ArrayList<>();
   private final Map<String, RetainedSnapshot> retainedSnapshots = new HashMap<>();
   private PhysicalPlan plan;
   private MeasuredRows measured;
@@ -95,16 +99,18 @@ public final class Attempt {
     measured = new MeasuredRows(subject, 0);
   }
 
-  /** Returns the plan that runs or last ran, or null before the first. Callable from any thread. */
-  public @Nullable RunningPlan getRunningPlan() {
-    return running;
-  }
+  
 
   public RunTrace getTrace() {
     return trace;
   }
 
-  /** Keeps the plans that replace the first one from using {@code stalls}. */
+  public List<Retry> getRetries() { return retries; }
+
+/** Returns the plan that runs or last ran, or null before the first. Callable from any thread. */
+public @Nullable RunningPlan getRunningPlan() { return running; }
+
+/** Keeps the plans that replace the first one from using {@code stalls}. */
   public void avoidStalls(StallSet stalls) {
     restrictions = restrictions.withStalls(stalls);
   }
@@ -139,12 +145,12 @@ public final class Attempt {
           return rows;
         }
       } catch (SnapshotChangedException change) {
-        prepareSnapshotRetry(change);
+        prepareSnapshotRetry(change); retries.add(new Retry(change.getBackend(), "snapshot"));
       } catch (PushdownRejectedException rejection) {
         if (isPlanFixed()
             || restrictions.getPushdownLevel(rejection.getBackend()) == PushdownLevel.SCANS) {
           throw rejection;
-        }
+        } retries.add(new Retry(rejection.getBackend(), "rejection"));
         restrictions = restrictions.withRejection(rejection.getBackend(), plan, context.timeZone());
         replan();
       } catch (SqlException error) {

@@ -1,5 +1,7 @@
 package dev.shunter.server.query.race;
 
+import java.util.function.Consumer;
+import dev.shunter.server.query.report.BackendMetrics;
 import static java.util.Objects.requireNonNull;
 
 import dev.shunter.cluster.ClusterNode;
@@ -41,7 +43,7 @@ final class RaceExecution implements RaceDriver {
   record Services(
       ClusterNode<Model> cluster,
       PlanRunner runner,
-      QueryLog log,
+      QueryLog log, BackendMetrics metrics,
       RaceLimits limits,
       RaceTimer timer) {}
 
@@ -75,8 +77,8 @@ final class RaceExecution implements RaceDriver {
     race = new Race(decision, !isVolatile, services.limits(), this);
   }
 
-  RaceOutcome runRace() {
-    Runnable incumbent = prepareRun(race.getIncumbent());
+  RaceOutcome runRace(Consumer<Attempt> incumbentListener) {
+    Runnable incumbent = prepareRun(race.getIncumbent()); incumbentListener.accept(getState(race.getIncumbent()).attempt);
     if (race.sampleExperiment()) {
       Thread.startVirtualThread(incumbent);
     } else {
@@ -215,7 +217,7 @@ final class RaceExecution implements RaceDriver {
       state.failure = failure;
     }
     RunTrace trace = state.attempt.getTrace();
-    services.log().addUsage(trace);
+    services.log().addUsage(trace); services.metrics().recordAttempt(state.attempt);
     if (run.getRole() == Role.EXPERIMENT) {
       requireNonNull(permit).release(RunTrace.sumBusyTime(List.of(trace)));
     }

@@ -1,5 +1,8 @@
 package dev.shunter.server.query.race;
 
+import java.util.function.Consumer;
+import dev.shunter.server.query.report.BackendMetrics;
+import dev.shunter.server.query.execution.Attempt;
 import dev.shunter.cluster.ClusterNode;
 import dev.shunter.model.Model;
 import dev.shunter.planner.Decision;
@@ -16,16 +19,16 @@ public final class RaceRunner implements AutoCloseable {
   private final RaceExecution.Services services;
 
   public RaceRunner(
-      ClusterNode<Model> cluster, PlanRunner runner, QueryLog log, long experimentRowCap) {
+      ClusterNode<Model> cluster, PlanRunner runner, QueryLog log, BackendMetrics metrics, long experimentRowCap) {
     var sampler = new ExperimentSampler(() -> ThreadLocalRandom.current().nextDouble());
     cluster.addMemberCountListener(sampler::setNodeCount);
     var limits = new RaceLimits(new HedgeLimiter(), sampler, experimentRowCap);
-    services = new RaceExecution.Services(cluster, runner, log, limits, new RaceTimer());
+    services = new RaceExecution.Services(cluster, runner, log, metrics, limits, new RaceTimer());
   }
 
   /** Blocks until a plan has completed or the query has failed. */
-  public RaceOutcome runRace(QueryRequest request, Decision decision) {
-    return new RaceExecution(services, request, decision).runRace();
+  public RaceOutcome runRace(QueryRequest request, Decision decision, Consumer<Attempt> incumbentListener) {
+    return new RaceExecution(services, request, decision).runRace(incumbentListener);
   }
 
   @Override

@@ -14,7 +14,7 @@ import java.util.StringJoiner;
 import org.jspecify.annotations.Nullable;
 
 /** The result of EXPLAIN: one text column with one line per row. */
-public final class ExplainText implements BatchSource {
+public final class ExplainText  {
   private final List<String> lines = new ArrayList<>();
 
   public ExplainText(PlanDescription plan, long modelVersion, int replanCount) {
@@ -42,20 +42,7 @@ public final class ExplainText implements BatchSource {
     }
   }
 
-  @Override
-  public long getRowCount() {
-    return lines.size();
-  }
-
-  @Override
-  public Iterator<Batch> readBatches() {
-    return List.of(
-            new Batch(List.of(new ObjectVector(lines.toArray(), lines.size())), lines.size()))
-        .iterator();
-  }
-
-  @Override
-  public void close() {}
+  public List<String> getLines() { return lines; }
 
   private void addNode(Node node, String indent) {
     StringJoiner figures = new StringJoiner(", ", "  (", ")").setEmptyValue("");

@@ -7,13 +7,15 @@ import org.jspecify.annotations.Nullable;
  * A plan as EXPLAIN and the console show it. Actual values are null unless the plan has run.
  *
  * @param reason why the plan was chosen
+ * @param operatorMs the time in Shunter's own operators, summed over threads
+ * @param queueMs the time for which statements waited for connections, summed over statements
  */
 public record PlanDescription(
     String planId,
     String placement,
     String reason,
     double predictedMs,
-    @Nullable Double actualMs,
+    @Nullable Double actualMs, double operatorMs, double queueMs,
     Node root,
     List<Alternative> alternatives) {
 

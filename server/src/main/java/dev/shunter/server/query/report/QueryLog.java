@@ -1,5 +1,10 @@
 package dev.shunter.server.query.report;
 
+import java.util.Deque;
+import java.util.ArrayDeque;
+import java.util.Optional;
+import dev.shunter.core.text.Texts;
+import java.util.IdentityHashMap;
 import dev.shunter.core.error.SqlState;
 import dev.shunter.planner.Decision;
 import dev.shunter.planner.Planner;
@@ -33,7 +38,7 @@ public final class QueryLog {
       long rowCount,
       @Nullable SqlState error) {}
 
-  /** Holds no parameter values and no results, so its size is bounded by the text and the plan. */
+  /** Holds no results, so its size is bounded by the text and the plan. */
   public record Entry(
       long queryId,
       long finishTime,
@@ -47,46 +52,47 @@ public final class QueryLog {
       int runCount,
       long executionNanos,
       RunTrace.Usage usage,
-      Completion completion) {}
+      Completion completion, ParameterValues parameters, int weight) {}
 
-  private final AtomicReferenceArray<@Nullable Entry> entries =
-      new AtomicReferenceArray<>(CAPACITY);
-  private final AtomicLong nextQueryId = new AtomicLong(1);
+  private final String nodeName; private final QueryIds ids; private final Deque<Entry> entries = new ArrayDeque<>();
   private final Map<String, RunTrace.Usage> totals = new ConcurrentHashMap<>();
 
-  static String formatId(long id) {
+  private int totalWeight;
+
+public QueryLog(String nodeName, QueryIds ids) { this.nodeName = nodeName; this.ids = ids; }
+
+public QueryIds getIds() { return ids; }
+
+public static String truncateText(String text) { return text.length() > MAXIMUM_TEXT_LENGTH ? Texts.getPrefix(text, MAXIMUM_TEXT_LENGTH) : text; }
+
+public static String formatId(long id) {
     return HexFormat.of().toHexDigits(id);
   }
 
-  public void addQuery(
+  public Entry addQuery(
       QueryRequest request, Decision decision, RunTrace trace, Completion completion) {
     // A large plan displaces several entries, which bounds the memory that the log retains.
     int weight = Math.min(CAPACITY, Planner.getWeight(request.template()));
-    long queryId = nextQueryId.getAndAdd(weight);
-    for (int offset = 1; offset < weight; offset++) {
-      entries.set((int) ((queryId + offset) % CAPACITY), null);
-    }
+    
     RunTrace.Usage usage = new RunTrace.Usage(0, 0, 0);
     for (RunTrace.Usage each : trace.getUsages().values()) {
       usage = usage.add(each);
     }
-    String text = request.text();
-    entries.set(
-        (int) (queryId % CAPACITY),
-        new Entry(
-            queryId,
-            System.currentTimeMillis(),
+    ParameterValues parameters = new ParameterValues(request.template().getPlan(), request.context().parameters());
+String policy = request.policy().toString();
+synchronized (entries) { Entry entry = new Entry(ids.createId(), System.currentTimeMillis(),
             request.user(),
-            text.length() > MAXIMUM_TEXT_LENGTH ? text.substring(0, MAXIMUM_TEXT_LENGTH) : text,
-            request.policy().toString(),
+            truncateText(request.text()), policy,
             decision.subject().templateId(),
             decision.subject().classKey(),
             decision.bestKnownNanos(),
             trace.getLastRun(),
             trace.getRunCount(),
             trace.getElapsedNanos(),
-            usage,
-            completion));
+            usage, completion, parameters, weight);
+entries.addLast(entry); totalWeight += weight;
+while (totalWeight > CAPACITY) { totalWeight -= entries.removeFirst().weight(); }
+return entry; }
   }
 
   public void addExperiment(
@@ -110,25 +116,20 @@ public final class QueryLog {
     return totals;
   }
 
-  public @Nullable Entry findEntry(long queryId) {
-    Entry entry = entries.get(Math.floorMod(queryId, CAPACITY));
-    return entry != null && entry.queryId() == queryId ? entry : null;
-  }
+  public Optional<Entry> findEntry(long queryId) { return listEntriesAfter(queryId - 1).stream().findFirst().filter(entry -> entry.queryId() == queryId); }
 
   /** Returns the entries, oldest first. */
   public List<Entry> listEntriesAfter(long lastSeenId) {
-    long endId = nextQueryId.get();
-    List<Entry> recent = new ArrayList<>();
-    for (long queryId = Math.max(lastSeenId + 1, endId - CAPACITY); queryId < endId; queryId++) {
-      Entry entry = findEntry(queryId);
-      if (entry != null) {
-        recent.add(entry);
-      }
-    }
-    return recent;
-  }
+    List<Entry> copy;
+synchronized (entries) { copy = new ArrayList<>(entries); }
+copy.removeIf(entry -> entry.queryId() <= lastSeenId);
+return copy; }
 
-  public static QueryRecord createRecord(Entry entry, String placement) {
+public List<QueryRecord> createRecords(List<Entry> selectedEntries) {
+Map<PhysicalPlan, String> placements = new IdentityHashMap<>();
+return selectedEntries.stream().map(entry -> createRecord(entry, placements.computeIfAbsent(entry.run().plan(), PlanDescriber::summarizePlacement))).toList(); }
+
+  private QueryRecord createRecord(Entry entry, String placement) {
     Completion completion = entry.completion();
     PhysicalPlan plan = entry.run().plan();
     return new QueryRecord(
@@ -155,6 +156,6 @@ public final class QueryLog {
         entry.usage().statementCount(),
         entry.usage().transferredRows(),
         Math.max(0, entry.runCount() - 1),
-        completion.error() == null ? null : completion.error().getCode());
+        completion.error() == null ? null : completion.error().getCode(), nodeName);
   }
 }

@@ -1,10 +1,11 @@
 package dev.shunter.server.query.report;
 
+import com.fasterxml.jackson.annotation.JsonFormat;
 import java.time.Instant;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A row of {@code shunter.queries}: one recent execution or experiment on this node.
+ * A row of {@code shunter.queries}: one recent execution or experiment of a node.
  *
  * @param reason why the plan ran: predicted, best_known, hedge, experiment or forced
  * @param elapsedMs the time in the engine, from planning to the durable observation
@@ -13,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param replanCount how often the plan was changed while the query ran
  */
 public record QueryRecord(
-    long queryId,
+    @JsonFormat(shape = JsonFormat.Shape.STRING) long queryId,
     Instant finishedAt,
     String userName,
     String text,
@@ -36,4 +37,4 @@ public record QueryRecord(
     long statementCount,
     long transferredRows,
     int replanCount,
-    @Nullable String errorCode) {}
+    @Nullable String errorCode, String node) {}

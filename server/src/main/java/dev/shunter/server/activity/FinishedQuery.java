@@ -1,0 +1,17 @@
+package dev.shunter.server.activity;
+
+import org.jspecify.annotations.Nullable;
+import dev.shunter.server.query.report.QueryRecord;
+import java.time.Instant;
+import com.fasterxml.jackson.annotation.JsonFormat;
+
+/**
+ * A statement as its client saw it, and a row of {@code shunter.query_history}.
+ *
+ * @param errorCode null if the statement succeeded
+ */
+public record FinishedQuery(@JsonFormat(shape = JsonFormat.Shape.STRING) long queryId, String node, Instant finishedAt, String userName, String text, double elapsedMs, long rowCount, @Nullable String errorCode, @Nullable String errorMessage) {
+  static FinishedQuery createFromRecord(QueryRecord query) {
+    return new FinishedQuery(query.queryId(), query.node(), query.finishedAt(), query.userName(), query.text(), query.elapsedMs(), query.rowCount(), query.errorCode(), null);
+  }
+}

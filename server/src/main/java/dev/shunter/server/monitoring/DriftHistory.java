@@ -1,0 +1,58 @@
+package dev.shunter.server.monitoring;
+
+import org.jspecify.annotations.Nullable;
+import java.util.HexFormat;
+import java.util.List;
+import dev.shunter.model.PlanHistory;
+import java.util.Queue;
+import dev.shunter.model.Model;
+import dev.shunter.server.query.report.QueryLog;
+import dev.shunter.server.query.report.DriftEvent;
+import dev.shunter.server.query.report.ModelViews;
+import dev.shunter.model.TableStatistics;
+import dev.shunter.model.Hashes;
+import com.google.common.collect.EvictingQueue;
+/**
+ * The drift events that this node has seen. The model holds only each subject's latest event, so
+ * old values come from a comparison with the model of the previous call. Thread-safe.
+ */
+public final class DriftHistory {
+  /**
+   * An event with its figures, which are null if unknown.
+   *
+   * @param oldValue a row count for a table, or the best plan's milliseconds for a class
+   * @param templateId set for a class
+   */
+  public record Entry(DriftEvent event, @Nullable Double oldValue, @Nullable Double newValue, @Nullable String templateId) {}
+
+  private static final int ENTRY_LIMIT = 200;
+
+  private final Queue<Entry> entries = EvictingQueue.create(ENTRY_LIMIT);
+  private Model previousModel = Model.EMPTY;
+
+  synchronized void collectEvents(Model model) {
+    for (DriftEvent event : ModelViews.listDriftEvents(model, previousModel).reversed()) {
+      PlanHistory history = findHistory(model, event);
+      entries.add(new Entry(event, findValue(previousModel, event), findValue(model, event), history == null ? null : QueryLog.formatId(history.templateId())));
+    }
+    previousModel = model;
+  }
+
+  /** Returns the entries, newest first. */
+  public synchronized List<Entry> listEntries() {
+    return List.copyOf(entries).reversed();
+  }
+
+  private static @Nullable Double findValue(Model model, DriftEvent event) {
+    if (event.kind().equals("table")) {
+      TableStatistics table = model.tables().find(Hashes.hashText(event.subject()));
+      return table == null ? null : (double) table.epochRowCount();
+    }
+    PlanHistory history = findHistory(model, event);
+    return history == null ? null : Math.exp(history.getBestPlan().logElapsed()) / 1e6;
+  }
+
+  private static @Nullable PlanHistory findHistory(Model model, DriftEvent event) {
+    return event.kind().equals("class") ? model.histories().find(HexFormat.fromHexDigitsToLong(event.subject())) : null;
+  }
+}

@@ -1,0 +1,46 @@
+package dev.shunter.server.peer;
+
+import com.fasterxml.jackson.databind.ser.std.ToStringSerializer;
+import com.fasterxml.jackson.databind.module.SimpleModule;
+import java.io.UncheckedIOException;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.time.Instant;
+import java.io.IOException;
+import com.fasterxml.jackson.databind.DeserializationContext;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.deser.std.FromStringDeserializer;
+
+/** The JSON form of records in peer messages, the query archive and the console. */
+public final class Json {
+  /** Ignores unknown properties, so that a later release can add some. */
+  private static final ObjectMapper MAPPER =
+      new ObjectMapper()
+          .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+          .registerModule(
+              new SimpleModule()
+                  .addSerializer(Instant.class, ToStringSerializer.instance)
+                  .addDeserializer(Instant.class, new FromStringDeserializer<Instant>(Instant.class) {
+                        @Override
+                        protected Instant _deserialize(String text, DeserializationContext context) {
+                          return Instant.parse(text);
+                        }
+                      }));
+
+  private Json() {}
+
+  public static byte[] encodeValue(Object value) {
+    try {
+      return MAPPER.writeValueAsBytes(value);
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+  }
+
+  public static <T> T decodeValue(byte[] bytes, Class<T> type) {
+    try {
+      return MAPPER.readValue(bytes, type);
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+  }
+}

@@ -1,0 +1,22 @@
+package dev.shunter.server.query.report;
+
+import java.util.Iterator;
+import dev.shunter.core.vector.BatchSource;
+import dev.shunter.core.vector.Batch;
+import java.util.List;
+import dev.shunter.core.vector.ObjectVector;
+/** A result of one column of text or json. */
+public record TextRows(List<String> values) implements BatchSource {
+  @Override
+  public long getRowCount() {
+    return values.size();
+  }
+
+  @Override
+  public Iterator<Batch> readBatches() {
+    return List.of(new Batch(List.of(new ObjectVector(values.toArray(), values.size())), values.size())).iterator();
+  }
+
+  @Override
+  public void close() {}
+}

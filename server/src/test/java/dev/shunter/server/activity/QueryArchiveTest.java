@@ -1,0 +1,67 @@
+package dev.shunter.server.activity;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.stream.Stream;
+import java.time.Duration;
+import java.nio.file.StandardOpenOption;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.Test;
+import java.util.List;
+import java.io.IOException;
+import java.time.Instant;
+import dev.shunter.server.query.report.QueryIds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+class QueryArchiveTest {
+  private static final QueryFilter ALL = new QueryFilter(null, "", 10_000);
+
+  private final Path directory;
+  private final QueryArchive archive;
+
+  QueryArchiveTest(@TempDir Path directory) {
+    this.directory = directory;
+    archive = new QueryArchive(directory, Duration.ofDays(1));
+  }
+
+  @Test
+  void deletesEntriesAfterTheRetention() {
+    addEntry(Instant.now().minus(Duration.ofHours(25)), "expired");
+    addEntry(Instant.now().minus(Duration.ofHours(23)), "retained");
+    archive.deleteExpiredFiles();
+    assertThat(listTexts()).containsExactly("retained");
+  }
+
+  @Test
+  void skipsAnEntryThatACrashTruncated() throws IOException {
+    Instant time = Instant.now();
+    addEntry(time, "tab\tand\nline é");
+    try (Stream<Path> files = Files.list(directory)) {
+      Files.write(files.findAny().orElseThrow(), new byte[] {'\n', '{', '\t', (byte) 0xC3}, StandardOpenOption.APPEND);
+    }
+    addEntry(time, "later");
+    assertThat(listTexts()).containsExactly("later", "tab\tand\nline é");
+  }
+
+  @Test
+  void limitsABurstToItsOwnPeriod() {
+    Instant time = Instant.now().minusSeconds(600);
+    addEntry(time.minusSeconds(600), "before");
+    for (int index = 0; index < 20; index++) {
+      addEntry(time, "x".repeat(QueryArchive.FILE_BYTE_LIMIT / 20));
+    }
+    addEntry(time.plusSeconds(600), "after");
+    assertThat(archive.getDroppedCount()).isEqualTo(11);
+    assertThat(listTexts()).hasSize(11).startsWith("after").endsWith("before");
+  }
+
+  private void addEntry(Instant time, String text) {
+    long queryId = new QueryIds(0, () -> time).createId();
+    var summary = new FinishedQuery(queryId, "planner1", time, "ana", text, 1, 0, null, null); archive.addEntry(summary, () -> new QueryDetail(summary));
+    archive.flushEntries();
+  }
+
+  private List<String> listTexts() {
+    return archive.searchEntries(ALL).stream().map(FinishedQuery::text).toList();
+  }
+}

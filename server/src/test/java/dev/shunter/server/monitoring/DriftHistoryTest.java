@@ -1,0 +1,30 @@
+package dev.shunter.server.monitoring;
+
+import dev.shunter.model.Model;
+import java.util.List;
+import dev.shunter.model.ModelDelta;
+import dev.shunter.model.TableStatistics;
+import dev.shunter.model.Hashes;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
+
+class DriftHistoryTest {
+  @Test
+  void keepsEachChangeOnceWithItsOldAndNewValue() {
+    DriftHistory history = new DriftHistory();
+    for (int epoch : List.of(1, 2, 2, 3)) {
+      history.collectEvents(createModel(epoch, 1000L * epoch));
+    }
+    assertThat(history.listEntries())
+        .extracting(DriftHistory.Entry::oldValue, DriftHistory.Entry::newValue)
+        .containsExactly(tuple(2000.0, 3000.0), tuple(1000.0, 2000.0));
+  }
+
+  private static Model createModel(int epoch, long rowCount) {
+    var table = new TableStatistics("sales.orders", rowCount, 0, epoch, rowCount, epoch, 0, List.of(), 0, epoch);
+    ModelDelta delta = ModelDelta.createEmpty();
+    delta.tables().put(Hashes.hashText(table.name()), table);
+    return Model.EMPTY.applyDelta(delta);
+  }
+}

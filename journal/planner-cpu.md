@@ -105,7 +105,8 @@ would take a minute longer. So it is a step that an operator can take once per r
 (docs/cluster.md), and not part of the build.
 
 A warm-up before the node reports ready was not built. The compiler needs 45 s of CPU, which a few
-seconds at start-up cannot supply, and in-process data would leave the connectors cold.
+seconds at start-up cannot supply, and in-process data would leave the connectors cold. That decision is
+superseded by [cold-start.md](cold-start.md).
 
 ## Garbage collector
 

@@ -1,13 +1,13 @@
 package dev.shunter.server;
 
-import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
-import dev.shunter.server.activity.ClusterQueries;
 import dev.shunter.cluster.ClusterNode;
 import dev.shunter.executor.QueryExecutor;
 import dev.shunter.model.Model;
+import dev.shunter.server.activity.ClusterQueries;
 import dev.shunter.server.backend.BackendRegistry;
 import dev.shunter.server.query.QueryEngine;
 import dev.shunter.sql.StatementAnalyzer;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.time.Instant;
 
 /** The parts of a planner node that its sessions and its console share. */
@@ -19,4 +19,6 @@ public record NodeServices(
     ClusterNode<Model> cluster,
     StatementAnalyzer analyzer,
     QueryExecutor executor,
-    QueryEngine engine, ClusterQueries queries, PrometheusMeterRegistry meters) {}
+    QueryEngine engine,
+    ClusterQueries queries,
+    PrometheusMeterRegistry meters) {}

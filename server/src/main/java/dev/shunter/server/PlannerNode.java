@@ -1,13 +1,5 @@
 package dev.shunter.server;
 
-import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
-import io.micrometer.prometheusmetrics.PrometheusConfig;
-import dev.shunter.server.query.report.QueryIds;
-import dev.shunter.server.query.report.BackendMetrics;
-import dev.shunter.server.query.report.QueryLog;
-import dev.shunter.server.activity.NodeQueries;
-import dev.shunter.server.activity.ClusterQueries;
-import java.time.InstantSource;
 import dev.shunter.cluster.ClusterNode;
 import dev.shunter.cluster.ExplorationBudget;
 import dev.shunter.executor.ExecutorOptions;
@@ -15,6 +7,8 @@ import dev.shunter.executor.QueryExecutor;
 import dev.shunter.model.Model;
 import dev.shunter.pgwire.PgServer;
 import dev.shunter.pgwire.PgServerOptions;
+import dev.shunter.server.activity.ClusterQueries;
+import dev.shunter.server.activity.NodeQueries;
 import dev.shunter.server.backend.BackendRegistry;
 import dev.shunter.server.backend.LeaseExchange;
 import dev.shunter.server.configuration.ConfigurationException;
@@ -27,6 +21,9 @@ import dev.shunter.server.monitoring.NodeMetrics;
 import dev.shunter.server.query.EngineOptions;
 import dev.shunter.server.query.ModelAdapter;
 import dev.shunter.server.query.QueryEngine;
+import dev.shunter.server.query.report.BackendMetrics;
+import dev.shunter.server.query.report.QueryIds;
+import dev.shunter.server.query.report.QueryLog;
 import dev.shunter.server.security.TlsContexts;
 import dev.shunter.server.session.SessionManager;
 import dev.shunter.server.session.StatementOutcome;
@@ -34,11 +31,14 @@ import dev.shunter.server.system.SystemConnector;
 import dev.shunter.server.system.SystemFunctions;
 import dev.shunter.server.warmup.WarmUp;
 import dev.shunter.sql.StatementAnalyzer;
+import io.micrometer.prometheusmetrics.PrometheusConfig;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
 import java.net.BindException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.InstantSource;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
@@ -171,11 +171,18 @@ public final class PlannerNode implements AutoCloseable {
             root.exploration().rowCap(),
             EngineOptions.DEFAULT.maximumConcurrentQueries());
     String nodeName = root.node().name();
-int nodeIndex = (int) root.cluster().members().stream().filter(member -> member.name().compareTo(nodeName) < 0).count();
-QueryLog log = new QueryLog(nodeName, new QueryIds(nodeIndex, InstantSource.system()));
-PrometheusMeterRegistry meters = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
-QueryEngine engine = own(new QueryEngine(cluster, executor, backends, engineOptions, log, new BackendMetrics(meters)));
-return new NodeServices(
+    int nodeIndex =
+        (int)
+            root.cluster().members().stream()
+                .filter(member -> member.name().compareTo(nodeName) < 0)
+                .count();
+    QueryLog log = new QueryLog(nodeName, new QueryIds(nodeIndex, InstantSource.system()));
+    PrometheusMeterRegistry meters = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+    QueryEngine engine =
+        own(
+            new QueryEngine(
+                cluster, executor, backends, engineOptions, log, new BackendMetrics(meters)));
+    return new NodeServices(
         root.node().name(),
         Instant.now(),
         live,
@@ -183,7 +190,9 @@ return new NodeServices(
         cluster,
         new StatementAnalyzer(SystemFunctions.createRegistry()),
         executor,
-        engine, new ClusterQueries(cluster, nodeName, own(new NodeQueries(root, engine))), meters);
+        engine,
+        new ClusterQueries(cluster, nodeName, own(new NodeQueries(root, engine))),
+        meters);
   }
 
   private static ExplorationBudget createBudget(ServerConfiguration root) {

@@ -1,6 +1,5 @@
 package dev.shunter.server;
 
-import java.util.concurrent.CompletableFuture;
 import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Multiset;
 import dev.shunter.core.catalog.Table;
@@ -23,6 +22,7 @@ import dev.shunter.core.vector.BatchSink;
 import dev.shunter.core.vector.BatchWriter;
 import java.math.BigDecimal;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,8 +46,9 @@ public final class MemoryBackend implements ConnectorFactory<MemoryBackend.Keys>
   public volatile List<String> indexedTableNames = List.of();
   public volatile boolean isDown;
 
-/** Statements wait until this completes. */
-public volatile CompletableFuture<Boolean> statementStart = CompletableFuture.completedFuture(true);
+  /** Statements wait until this completes. */
+  public volatile CompletableFuture<Boolean> statementStart =
+      CompletableFuture.completedFuture(true);
 
   public volatile @Nullable MaintenanceTask maintenanceTask;
   public volatile Type idType = Type.INTEGER;
@@ -122,7 +123,8 @@ public volatile CompletableFuture<Boolean> statementStart = CompletableFuture.co
 
     @Override
     public void executeFragment(
-        PreparedFragment fragment, FragmentArguments arguments, BatchSink sink) { statementStart.join();
+        PreparedFragment fragment, FragmentArguments arguments, BatchSink sink) {
+      statementStart.join();
       scannedTableNames.add(((Scan) fragment).scan().table().getQualifiedName());
       checkHealth();
       if ("restricted".equals(keys.password())) {

@@ -1,14 +1,32 @@
 package dev.shunter.server.activity;
 
-import dev.shunter.server.query.report.QueryLog;
-import java.time.Duration;
-import dev.shunter.server.query.report.QueryProgress;
-import java.time.Instant;
 import dev.shunter.core.concurrent.CancellationToken;
+import dev.shunter.server.query.report.QueryLog;
+import dev.shunter.server.query.report.QueryProgress;
+import java.time.Duration;
+import java.time.Instant;
+
 /** A statement that a session of this node is running. */
-public record ActiveStatement(int processId, String userName, String text, Instant startTime, CancellationToken cancellation, QueryProgress progress) {
+public record ActiveStatement(
+    int processId,
+    String userName,
+    String text,
+    Instant startTime,
+    CancellationToken cancellation,
+    QueryProgress progress) {
   RunningQuery describeProgress(String nodeName) {
     QueryProgress.Snapshot snapshot = progress.takeSnapshot();
-    return new RunningQuery(nodeName, processId, userName, QueryLog.truncateText(text), startTime, Duration.between(startTime, Instant.now()).toNanos() / 1e6, snapshot.phase(), snapshot.awaitedBackends(), snapshot.completedStatementCount(), snapshot.statementCount(), snapshot.receivedRows());
+    return new RunningQuery(
+        nodeName,
+        processId,
+        userName,
+        QueryLog.truncateText(text),
+        startTime,
+        Duration.between(startTime, Instant.now()).toNanos() / 1e6,
+        snapshot.phase(),
+        snapshot.awaitedBackends(),
+        snapshot.completedStatementCount(),
+        snapshot.statementCount(),
+        snapshot.receivedRows());
   }
 }

@@ -1,17 +1,35 @@
 package dev.shunter.server.activity;
 
-import org.jspecify.annotations.Nullable;
+import com.fasterxml.jackson.annotation.JsonFormat;
 import dev.shunter.server.query.report.QueryRecord;
 import java.time.Instant;
-import com.fasterxml.jackson.annotation.JsonFormat;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A statement as its client saw it, and a row of {@code shunter.query_history}.
  *
  * @param errorCode null if the statement succeeded
  */
-public record FinishedQuery(@JsonFormat(shape = JsonFormat.Shape.STRING) long queryId, String node, Instant finishedAt, String userName, String text, double elapsedMs, long rowCount, @Nullable String errorCode, @Nullable String errorMessage) {
+public record FinishedQuery(
+    @JsonFormat(shape = JsonFormat.Shape.STRING) long queryId,
+    String node,
+    Instant finishedAt,
+    String userName,
+    String text,
+    double elapsedMs,
+    long rowCount,
+    @Nullable String errorCode,
+    @Nullable String errorMessage) {
   static FinishedQuery createFromRecord(QueryRecord query) {
-    return new FinishedQuery(query.queryId(), query.node(), query.finishedAt(), query.userName(), query.text(), query.elapsedMs(), query.rowCount(), query.errorCode(), null);
+    return new FinishedQuery(
+        query.queryId(),
+        query.node(),
+        query.finishedAt(),
+        query.userName(),
+        query.text(),
+        query.elapsedMs(),
+        query.rowCount(),
+        query.errorCode(),
+        null);
   }
 }

@@ -1,22 +1,23 @@
 package dev.shunter.server.activity;
 
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Function;
-import java.util.Comparator;
-import java.util.concurrent.TimeUnit;
 import dev.shunter.core.error.SqlException;
-import org.jspecify.annotations.Nullable;
+import dev.shunter.core.error.SqlState;
 import dev.shunter.server.PeriodicTask;
-import java.util.List;
+import dev.shunter.server.configuration.ServerConfiguration;
 import dev.shunter.server.query.QueryEngine;
 import dev.shunter.server.query.report.QueryLog;
-import java.util.Map;
-import dev.shunter.server.configuration.ServerConfiguration;
 import dev.shunter.server.query.report.QueryRecord;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
-import dev.shunter.core.error.SqlState;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
 /** The running, recent and archived statements of this node. Thread-safe. */
 public final class NodeQueries implements AutoCloseable {
   /** Names one statement, so that a late request cannot cancel its session's next one. */
@@ -33,7 +34,10 @@ public final class NodeQueries implements AutoCloseable {
     this.engine = engine;
     nodeName = configuration.node().name();
     slowQueryNanos = TimeUnit.NANOSECONDS.convert(configuration.log().slowQueryDuration());
-    archive = new QueryArchive(configuration.node().dataDirectory().resolve("query-history"), configuration.log().historyRetention());
+    archive =
+        new QueryArchive(
+            configuration.node().dataDirectory().resolve("query-history"),
+            configuration.log().historyRetention());
     writer.start(Duration.ofSeconds(1), archive::flushEntries);
     writer.start(Duration.ofMinutes(1), archive::deleteExpiredFiles);
   }
@@ -47,12 +51,30 @@ public final class NodeQueries implements AutoCloseable {
   }
 
   /** Archives a statement if it was slow or failed; {@code entry} is null if no plan ran. */
-  public void archiveStatement(String userName, String text, long elapsedNanos, long rowCount, @Nullable SqlException error, QueryLog.@Nullable Entry entry) {
+  public void archiveStatement(
+      String userName,
+      String text,
+      long elapsedNanos,
+      long rowCount,
+      @Nullable SqlException error,
+      QueryLog.@Nullable Entry entry) {
     if (error == null && elapsedNanos < slowQueryNanos) {
       return;
     }
-    FinishedQuery summary = new FinishedQuery(entry == null ? engine.getLog().getIds().createId() : entry.queryId(), nodeName, Instant.now(), userName, QueryLog.truncateText(text), elapsedNanos / 1e6, rowCount, error == null ? null : error.getState().getCode(), error == null ? null : QueryLog.truncateText(String.valueOf(error.getMessage())));
-    archive.addEntry(summary, () -> entry == null ? new QueryDetail(summary) : describeEntry(entry, _ -> summary));
+    FinishedQuery summary =
+        new FinishedQuery(
+            entry == null ? engine.getLog().getIds().createId() : entry.queryId(),
+            nodeName,
+            Instant.now(),
+            userName,
+            QueryLog.truncateText(text),
+            elapsedNanos / 1e6,
+            rowCount,
+            error == null ? null : error.getState().getCode(),
+            error == null ? null : QueryLog.truncateText(String.valueOf(error.getMessage())));
+    archive.addEntry(
+        summary,
+        () -> entry == null ? new QueryDetail(summary) : describeEntry(entry, _ -> summary));
   }
 
   /** Returns how many slow or failed statements the archive had no room for. */
@@ -70,9 +92,13 @@ public final class NodeQueries implements AutoCloseable {
   }
 
   /** Returns the executions and experiments in memory, newest first. */
-public List<QueryRecord> listRecent(QueryFilter filter) {
+  public List<QueryRecord> listRecent(QueryFilter filter) {
     QueryLog log = engine.getLog();
-    return log.createRecords(log.listEntriesAfter(0).reversed().stream().filter(entry -> filter.matchesQuery(entry.user(), entry.text())).limit(filter.limit()).toList());
+    return log.createRecords(
+        log.listEntriesAfter(0).reversed().stream()
+            .filter(entry -> filter.matchesQuery(entry.user(), entry.text()))
+            .limit(filter.limit())
+            .toList());
   }
 
   List<FinishedQuery> listArchived(QueryFilter filter) {
@@ -80,9 +106,16 @@ public List<QueryRecord> listRecent(QueryFilter filter) {
   }
 
   Optional<QueryDetail> findQuery(long queryId) {
-    Optional<QueryDetail> recent = engine.getLog().findEntry(queryId).map(entry -> describeEntry(entry, FinishedQuery::createFromRecord));
-// Only the archive has error messages.
-return recent.filter(detail -> detail.summary().errorCode() == null).or(() -> archive.findEntry(queryId)).or(() -> recent);
+    Optional<QueryDetail> recent =
+        engine
+            .getLog()
+            .findEntry(queryId)
+            .map(entry -> describeEntry(entry, FinishedQuery::createFromRecord));
+    // Only the archive has error messages.
+    return recent
+        .filter(detail -> detail.summary().errorCode() == null)
+        .or(() -> archive.findEntry(queryId))
+        .or(() -> recent);
   }
 
   /** Returns the cancelled statement, if it ran here. */
@@ -91,7 +124,11 @@ return recent.filter(detail -> detail.summary().errorCode() == null).or(() -> ar
     if (statement == null || !statement.startTime().equals(request.startTime())) {
       return List.of();
     }
-    statement.cancellation().cancel(new SqlException(SqlState.QUERY_CANCELED, "canceling statement due to administrator request"));
+    statement
+        .cancellation()
+        .cancel(
+            new SqlException(
+                SqlState.QUERY_CANCELED, "canceling statement due to administrator request"));
     return List.of(statement.describeProgress(nodeName));
   }
 
@@ -101,8 +138,13 @@ return recent.filter(detail -> detail.summary().errorCode() == null).or(() -> ar
     writer.close();
   }
 
-  private QueryDetail describeEntry(QueryLog.Entry entry, Function<QueryRecord, FinishedQuery> summarizer) {
+  private QueryDetail describeEntry(
+      QueryLog.Entry entry, Function<QueryRecord, FinishedQuery> summarizer) {
     QueryRecord query = engine.getLog().createRecords(List.of(entry)).getFirst();
-    return new QueryDetail(summarizer.apply(query), query, engine.describePlan(entry), entry.parameters().formatValues());
+    return new QueryDetail(
+        summarizer.apply(query),
+        query,
+        engine.describePlan(entry),
+        entry.parameters().formatValues());
   }
 }

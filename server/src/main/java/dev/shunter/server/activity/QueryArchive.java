@@ -1,32 +1,32 @@
 package dev.shunter.server.activity;
 
-import java.util.Deque;
-import java.util.Comparator;
-import java.util.stream.Stream;
-import dev.shunter.core.error.SqlException;
-import dev.shunter.server.query.report.QueryIds;
-import org.slf4j.Logger;
-import java.nio.file.NoSuchFileException;
-import java.nio.file.Path;
-import java.util.concurrent.atomic.LongAdder;
-import java.util.concurrent.ArrayBlockingQueue;
-import java.nio.file.Files;
-import java.util.concurrent.BlockingQueue;
-import dev.shunter.core.error.SqlState;
-import java.io.UncheckedIOException;
-import java.util.ArrayDeque;
-import java.util.function.Supplier;
-import java.util.List;
-import java.nio.file.StandardOpenOption;
-import dev.shunter.server.peer.Json;
-import org.slf4j.LoggerFactory;
-import java.time.Duration;
-import java.time.Instant;
-import java.util.Optional;
-import java.io.IOException;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.common.base.Joiner;
 import com.google.common.primitives.Bytes;
-import static java.nio.charset.StandardCharsets.UTF_8;
+import dev.shunter.core.error.SqlException;
+import dev.shunter.core.error.SqlState;
+import dev.shunter.server.peer.Json;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * This node's slow and failed statements on disk. Each ten minutes have a file of limited size, so
@@ -36,11 +36,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 final class QueryArchive {
   private record PendingEntry(FinishedQuery summary, Supplier<QueryDetail> describer) {}
 
-static final int FILE_BYTE_LIMIT = 2 << 20;
+  static final int FILE_BYTE_LIMIT = 2 << 20;
 
   private static final Logger LOGGER = LoggerFactory.getLogger(QueryArchive.class);
   private static final long FILE_PERIOD_SECONDS = 600;
-  private static final int QUEUE_LENGTH = 1000; private static final int DETAIL_BYTE_LIMIT = 128 << 10;
+  private static final int QUEUE_LENGTH = 1000;
+  private static final int DETAIL_BYTE_LIMIT = 128 << 10;
 
   private final Path directory;
   private final Duration retention;
@@ -91,14 +92,21 @@ static final int FILE_BYTE_LIMIT = 2 << 20;
     return listFiles().stream()
         .flatMap(file -> readLines(file).reversed().stream())
         .flatMap(line -> parseField(line, 0, FinishedQuery.class))
-        .filter(query -> filter.matchesQuery(query.userName(), Joiner.on('\n').skipNulls().join(query.text(), query.errorCode(), query.errorMessage())))
+        .filter(
+            query ->
+                filter.matchesQuery(
+                    query.userName(),
+                    Joiner.on('\n')
+                        .skipNulls()
+                        .join(query.text(), query.errorCode(), query.errorMessage())))
         .limit(filter.limit())
         .toList();
   }
 
   Optional<QueryDetail> findEntry(long queryId) {
     flushEntries();
-    return listFiles().stream().flatMap(file -> readLines(file).stream())
+    return listFiles().stream()
+        .flatMap(file -> readLines(file).stream())
         .filter(line -> line.contains(Long.toString(queryId)))
         .flatMap(line -> parseField(line, 1, QueryDetail.class))
         .filter(detail -> detail.summary().queryId() == queryId)
@@ -107,12 +115,13 @@ static final int FILE_BYTE_LIMIT = 2 << 20;
 
   /** Plans may fill half of a file, which leaves room for many more entries without one. */
   private void appendEntry(PendingEntry entry) throws IOException {
-Path file = getFile(entry.summary().finishedAt());
-long fileSize = file.toFile().length();
-byte[] line = formatLine(new QueryDetail(entry.summary()));
-if (fileSize < FILE_BYTE_LIMIT / 2) {
-byte[] detailedLine = formatLine(entry.describer().get());
-line = detailedLine.length <= DETAIL_BYTE_LIMIT ? detailedLine : line; }
+    Path file = getFile(entry.summary().finishedAt());
+    long fileSize = file.toFile().length();
+    byte[] line = formatLine(new QueryDetail(entry.summary()));
+    if (fileSize < FILE_BYTE_LIMIT / 2) {
+      byte[] detailedLine = formatLine(entry.describer().get());
+      line = detailedLine.length <= DETAIL_BYTE_LIMIT ? detailedLine : line;
+    }
     if (fileSize + line.length > FILE_BYTE_LIMIT) {
       droppedCount.increment();
       return;
@@ -123,14 +132,20 @@ line = detailedLine.length <= DETAIL_BYTE_LIMIT ? detailedLine : line; }
 
   /** The leading line break separates an entry from one that a crash has truncated. */
   private static byte[] formatLine(QueryDetail detail) {
-    return Bytes.concat(new byte[] {'\n'}, Json.encodeValue(detail.summary()), new byte[] {'\t'}, Json.encodeValue(detail));
+    return Bytes.concat(
+        new byte[] {'\n'},
+        Json.encodeValue(detail.summary()),
+        new byte[] {'\t'},
+        Json.encodeValue(detail));
   }
 
   /** Returns nothing for a truncated line. */
   private static <T> Stream<T> parseField(String line, int index, Class<T> type) {
     String[] fields = line.split("\t", 2);
     try {
-      return fields.length < 2 ? Stream.empty() : Stream.of(Json.decodeValue(fields[index].getBytes(UTF_8), type));
+      return fields.length < 2
+          ? Stream.empty()
+          : Stream.of(Json.decodeValue(fields[index].getBytes(UTF_8), type));
     } catch (UncheckedIOException _) {
       return Stream.empty();
     }
@@ -143,7 +158,10 @@ line = detailedLine.length <= DETAIL_BYTE_LIMIT ? detailedLine : line; }
   /** Returns the files, newest first. */
   private List<Path> listFiles() {
     try (Stream<Path> files = Files.list(directory)) {
-      return files.filter(file -> file.getFileName().toString().matches("v1-\\d+\\.tsv")).sorted(Comparator.reverseOrder()).toList();
+      return files
+          .filter(file -> file.getFileName().toString().matches("v1-\\d+\\.tsv"))
+          .sorted(Comparator.reverseOrder())
+          .toList();
     } catch (NoSuchFileException _) {
       return List.of();
     } catch (IOException exception) {

@@ -1,11 +1,16 @@
 package dev.shunter.server.activity;
 
-import dev.shunter.server.query.report.QueryRecord;
-import org.jspecify.annotations.Nullable;
 import dev.shunter.server.query.report.PlanDescription;
+import dev.shunter.server.query.report.QueryRecord;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /** All that is known about a statement; {@code query} and {@code plan} are null if none ran. */
-public record QueryDetail(FinishedQuery summary, @Nullable QueryRecord query, @Nullable PlanDescription plan, List<String> parameters) {
+public record QueryDetail(
+    FinishedQuery summary,
+    @Nullable QueryRecord query,
+    @Nullable PlanDescription plan,
+    List<String> parameters) {
   QueryDetail(FinishedQuery summary) {
     this(summary, null, null, List.of());
   }

@@ -1,7 +1,8 @@
 package dev.shunter.server.activity;
 
-import org.jspecify.annotations.Nullable;
 import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Selects queries on each node.
  *
@@ -12,6 +13,7 @@ import java.util.Locale;
 public record QueryFilter(@Nullable String userName, String text, int limit) {
   boolean matchesQuery(String queryUserName, String queryText) {
     return (userName == null || userName.equals(queryUserName))
-        && (text.isEmpty() || queryText.toLowerCase(Locale.ROOT).contains(text.toLowerCase(Locale.ROOT)));
+        && (text.isEmpty()
+            || queryText.toLowerCase(Locale.ROOT).contains(text.toLowerCase(Locale.ROOT)));
   }
 }

@@ -1,7 +1,19 @@
 package dev.shunter.server.activity;
 
 import dev.shunter.server.query.report.QueryProgress;
-import java.util.List;
 import java.time.Instant;
+import java.util.List;
+
 /** A row of {@code shunter.running_queries}; {@link QueryProgress.Snapshot} has the details. */
-public record RunningQuery(String node, int pid, String userName, String text, Instant startedAt, double elapsedMs, QueryProgress.Phase phase, List<String> awaitedBackends, int completedStatementCount, int statementCount, long receivedRows) {}
+public record RunningQuery(
+    String node,
+    int pid,
+    String userName,
+    String text,
+    Instant startedAt,
+    double elapsedMs,
+    QueryProgress.Phase phase,
+    List<String> awaitedBackends,
+    int completedStatementCount,
+    int statementCount,
+    long receivedRows) {}

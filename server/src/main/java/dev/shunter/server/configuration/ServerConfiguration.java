@@ -116,7 +116,11 @@ public record ServerConfiguration(
    *     journal/access-control.md.
    */
   public record Log(
-      @Default("text") Format format, @Default("info") Level level, @Nullable Path auditFile, @Default("1s") Duration slowQueryDuration, @Default("24h") Duration historyRetention) {
+      @Default("text") Format format,
+      @Default("info") Level level,
+      @Nullable Path auditFile,
+      @Default("1s") Duration slowQueryDuration,
+      @Default("24h") Duration historyRetention) {
     /** The form of a line on standard error. */
     public enum Format {
       TEXT,

@@ -1,45 +1,63 @@
 package dev.shunter.server.console;
 
-import java.util.Comparator;
-import dev.shunter.server.NodeServices;
-import dev.shunter.server.activity.FinishedQuery;
-import dev.shunter.server.query.report.PlanRow;
-import java.util.function.Consumer;
-import dev.shunter.server.query.report.QueryRecord;
-import dev.shunter.server.monitoring.DriftHistory;
-import dev.shunter.server.activity.RunningQuery;
-import dev.shunter.server.activity.ClusterQueries;
-import org.jspecify.annotations.Nullable;
-import dev.shunter.server.activity.QueryFilter;
-import dev.shunter.server.backend.BackendStatus;
-import dev.shunter.server.ProductVersion;
-import java.util.List;
-import dev.shunter.server.monitoring.NodeViews;
-import dev.shunter.server.peer.Json;
-import dev.shunter.server.activity.ClusterCall;
-import java.util.Map;
-import dev.shunter.server.monitoring.NodeMetrics;
-import java.time.Instant;
-import dev.shunter.server.monitoring.TrafficHistory;
-import dev.shunter.server.monitoring.TemplateHistory;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Strings;
 import com.google.common.primitives.Longs;
+import dev.shunter.server.NodeServices;
+import dev.shunter.server.ProductVersion;
+import dev.shunter.server.activity.ClusterCall;
+import dev.shunter.server.activity.ClusterQueries;
+import dev.shunter.server.activity.FinishedQuery;
+import dev.shunter.server.activity.QueryFilter;
+import dev.shunter.server.activity.RunningQuery;
+import dev.shunter.server.backend.BackendStatus;
+import dev.shunter.server.monitoring.DriftHistory;
+import dev.shunter.server.monitoring.NodeMetrics;
+import dev.shunter.server.monitoring.NodeViews;
 import dev.shunter.server.monitoring.NodeViews.BackendRow;
 import dev.shunter.server.monitoring.NodeViews.BudgetRow;
+import dev.shunter.server.monitoring.TemplateHistory;
+import dev.shunter.server.monitoring.TrafficHistory;
+import dev.shunter.server.peer.Json;
+import dev.shunter.server.query.report.PlanRow;
+import dev.shunter.server.query.report.QueryRecord;
+import java.time.Instant;
 import java.time.format.DateTimeParseException;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** The JSON resources that the console's pages read. */
 final class ConsoleApi {
   /** What every page shows, from this node alone. */
-  private record Status(String nodeName, String productVersion, boolean isReady, @Nullable String reloadError, List<String> backendNames) {}
+  private record Status(
+      String nodeName,
+      String productVersion,
+      boolean isReady,
+      @Nullable String reloadError,
+      List<String> backendNames) {}
 
-  private record NodeLoad(String node, int connectionCount, List<TrafficHistory.Sample> traffic, List<BackendRow> backends) {}
+  private record NodeLoad(
+      String node,
+      int connectionCount,
+      List<TrafficHistory.Sample> traffic,
+      List<BackendRow> backends) {}
 
-  private record Overview(long modelVersion, List<NodeLoad> loads, List<BudgetRow> budgets, List<DriftHistory.Entry> drift) {}
+  private record Overview(
+      long modelVersion,
+      List<NodeLoad> loads,
+      List<BudgetRow> budgets,
+      List<DriftHistory.Entry> drift) {}
 
-  private record QueryLists(int limit, double slowQueryMs, List<RunningQuery> running, List<FinishedQuery> archived, List<QueryRecord> latest) {}
+  private record QueryLists(
+      int limit,
+      double slowQueryMs,
+      List<RunningQuery> running,
+      List<FinishedQuery> archived,
+      List<QueryRecord> latest) {}
 
   private record NodeTemplate(String node, TemplateHistory.Summary template) {}
 
@@ -58,28 +76,71 @@ final class ConsoleApi {
     this.services = services;
     this.metrics = metrics;
     String nodeName = services.nodeName();
-    loads = new ClusterCall<>(services.cluster(), nodeName, "console.load.1", String.class, NodeLoad[].class, _ -> List.of(new NodeLoad(nodeName, metrics.getSessionCount(), metrics.getTraffic().getSamples(), NodeViews.listBackends(services))));
-    templates = new ClusterCall<>(services.cluster(), nodeName, "console.templates.1", String.class, NodeTemplate[].class,
-        search -> metrics.getLearning().searchTemplates(search, LIST_LENGTH).stream().map(template -> new NodeTemplate(nodeName, template)).toList());
+    loads =
+        new ClusterCall<>(
+            services.cluster(),
+            nodeName,
+            "console.load.1",
+            String.class,
+            NodeLoad[].class,
+            _ ->
+                List.of(
+                    new NodeLoad(
+                        nodeName,
+                        metrics.getSessionCount(),
+                        metrics.getTraffic().getSamples(),
+                        NodeViews.listBackends(services))));
+    templates =
+        new ClusterCall<>(
+            services.cluster(),
+            nodeName,
+            "console.templates.1",
+            String.class,
+            NodeTemplate[].class,
+            search ->
+                metrics.getLearning().searchTemplates(search, LIST_LENGTH).stream()
+                    .map(template -> new NodeTemplate(nodeName, template))
+                    .toList());
   }
 
   /** Returns the resource at {@code path}, which is relative to {@code /api/}, or null. */
-  @Nullable Response findResource(String path, Map<String, String> parameters, Consumer<String> warningListener) {
+  @Nullable Response findResource(
+      String path, Map<String, String> parameters, Consumer<String> warningListener) {
     String text = parameters.getOrDefault("text", "");
     Object resource =
         switch (path) {
-          case "status" -> new Status(services.nodeName(), ProductVersion.VERSION, services.cluster().isReady(), services.configuration().getReloadError(), services.backends().listStatuses().stream().map(BackendStatus::name).toList());
-          case "overview" -> new Overview(services.cluster().getCurrentModel().version(), loads.gatherRows("", warningListener), NodeViews.listBudgets(services), metrics.getDrift().listEntries());
+          case "status" ->
+              new Status(
+                  services.nodeName(),
+                  ProductVersion.VERSION,
+                  services.cluster().isReady(),
+                  services.configuration().getReloadError(),
+                  services.backends().listStatuses().stream().map(BackendStatus::name).toList());
+          case "overview" ->
+              new Overview(
+                  services.cluster().getCurrentModel().version(),
+                  loads.gatherRows("", warningListener),
+                  NodeViews.listBudgets(services),
+                  metrics.getDrift().listEntries());
           case "nodes" -> NodeViews.listNodes(services);
           case "costs" -> services.engine().listCosts();
-          case "queries" -> listQueries(new QueryFilter(Strings.emptyToNull(parameters.get("user")), text, LIST_LENGTH), warningListener);
-          case String _ when path.startsWith("queries/") && Longs.tryParse(path.substring("queries/".length())) instanceof Long queryId ->
+          case "queries" ->
+              listQueries(
+                  new QueryFilter(Strings.emptyToNull(parameters.get("user")), text, LIST_LENGTH),
+                  warningListener);
+          case String _
+              when path.startsWith("queries/")
+                  && Longs.tryParse(path.substring("queries/".length())) instanceof Long queryId ->
               services.queries().findQuery(queryId, warningListener).orElse(null);
-          case "templates" -> new TemplateList(LIST_LENGTH, templates.gatherRows(text, warningListener));
-          case String _ when path.matches("templates/[0-9a-f]{16}") -> findTemplate(path.substring("templates/".length()), warningListener);
+          case "templates" ->
+              new TemplateList(LIST_LENGTH, templates.gatherRows(text, warningListener));
+          case String _ when path.matches("templates/[0-9a-f]{16}") ->
+              findTemplate(path.substring("templates/".length()), warningListener);
           default -> null;
         };
-    return resource == null ? null : new Response(200, "application/json", new String(Json.encodeValue(resource), UTF_8));
+    return resource == null
+        ? null
+        : new Response(200, "application/json", new String(Json.encodeValue(resource), UTF_8));
   }
 
   Response cancelStatement(Map<String, String> parameters, Consumer<String> warningListener) {
@@ -91,23 +152,36 @@ final class ConsoleApi {
     } catch (NumberFormatException | DateTimeParseException _) {
       return Response.createText(400, "pid must be an integer, and startedAt an ISO 8601 time.");
     }
-    return services.queries().cancelStatement(processId, startTime, warningListener) ? Response.createText(200, "Cancelled.") : Response.createText(404, "No planner is running that query.");
+    return services.queries().cancelStatement(processId, startTime, warningListener)
+        ? Response.createText(200, "Cancelled.")
+        : Response.createText(404, "No planner is running that query.");
   }
 
   private QueryLists listQueries(QueryFilter filter, Consumer<String> warningListener) {
     ClusterQueries queries = services.queries();
-    return new QueryLists(LIST_LENGTH, (double) services.configuration().getConfiguration().log().slowQueryDuration().toMillis(),
+    return new QueryLists(
+        LIST_LENGTH,
+        (double) services.configuration().getConfiguration().log().slowQueryDuration().toMillis(),
         queries.listRunning(filter, warningListener).stream().limit(LIST_LENGTH).toList(),
-        queries.listArchived(filter, warningListener).reversed().stream().limit(LIST_LENGTH).toList(),
-        queries.listRecent(filter, warningListener).reversed().stream().limit(LIST_LENGTH).toList());
+        queries.listArchived(filter, warningListener).reversed().stream()
+            .limit(LIST_LENGTH)
+            .toList(),
+        queries.listRecent(filter, warningListener).reversed().stream()
+            .limit(LIST_LENGTH)
+            .toList());
   }
 
-  private @Nullable TemplateDetail findTemplate(String templateId, Consumer<String> warningListener) {
-    List<NodeTemplate> histories = templates.gatherRows(templateId, warningListener).stream().filter(history -> history.template().templateId().equals(templateId)).toList();
+  private @Nullable TemplateDetail findTemplate(
+      String templateId, Consumer<String> warningListener) {
+    List<NodeTemplate> histories =
+        templates.gatherRows(templateId, warningListener).stream()
+            .filter(history -> history.template().templateId().equals(templateId))
+            .toList();
     if (histories.isEmpty()) {
       return null;
     }
-    return new TemplateDetail(histories,
+    return new TemplateDetail(
+        histories,
         services.engine().listPlans().stream()
             .filter(plan -> plan.templateId().equals(templateId))
             .sorted(Comparator.comparing(PlanRow::classId).thenComparingDouble(PlanRow::elapsedMs))

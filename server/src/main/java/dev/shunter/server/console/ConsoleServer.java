@@ -1,10 +1,7 @@
 package dev.shunter.server.console;
 
-import java.util.HashMap;
-import java.util.function.Consumer;
-import com.google.common.base.Strings;
 import com.google.common.base.Splitter;
-import java.net.URLDecoder;
+import com.google.common.base.Strings;
 import com.sun.net.httpserver.Headers;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
@@ -16,8 +13,11 @@ import dev.shunter.server.monitoring.NodeMetrics;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.InetSocketAddress;
+import java.net.URLDecoder;
 import java.nio.charset.StandardCharsets;
+import java.util.HashMap;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import javax.net.ssl.SSLContext;
@@ -110,9 +110,11 @@ public final class ConsoleServer implements AutoCloseable {
 
   private Response createResponse(HttpExchange exchange) throws IOException {
     String path = exchange.getRequestURI().getPath();
-boolean isCancel = path.equals("/api/cancel");
-if (!exchange.getRequestMethod().matches(isCancel ? "POST" : "GET|HEAD")) {
-return Response.createText(405, isCancel ? "Only POST is supported." : "Only GET and HEAD are supported."); }
+    boolean isCancel = path.equals("/api/cancel");
+    if (!exchange.getRequestMethod().matches(isCancel ? "POST" : "GET|HEAD")) {
+      return Response.createText(
+          405, isCancel ? "Only POST is supported." : "Only GET and HEAD are supported.");
+    }
     if (path.equals("/health")) {
       return Response.createText(200, "alive");
     }
@@ -130,11 +132,15 @@ return Response.createText(405, isCancel ? "Only POST is supported." : "Only GET
       return new Response(200, "text/plain; version=0.0.4", metrics.formatMetrics());
     }
     Map<String, String> parameters = parseParameters(exchange.getRequestURI().getRawQuery());
-Consumer<String> warningListener = warning -> exchange.getResponseHeaders().add("Shunter-Warning", warning);
-if (isCancel) {
-// A page of another origin cannot set this header, though the browser adds the credentials.
-return exchange.getRequestHeaders().containsKey("Shunter-Console") ? api.cancelStatement(parameters, warningListener) : Response.createText(403, "The header Shunter-Console is required."); }
-Response response =
+    Consumer<String> warningListener =
+        warning -> exchange.getResponseHeaders().add("Shunter-Warning", warning);
+    if (isCancel) {
+      // A page of another origin cannot set this header, though the browser adds the credentials.
+      return exchange.getRequestHeaders().containsKey("Shunter-Console")
+          ? api.cancelStatement(parameters, warningListener)
+          : Response.createText(403, "The header Shunter-Console is required.");
+    }
+    Response response =
         path.startsWith("/api/")
             ? api.findResource(path.substring("/api/".length()), parameters, warningListener)
             : findAsset(path.equals("/") ? "/index.html" : path);
@@ -142,13 +148,16 @@ Response response =
   }
 
   private static Map<String, String> parseParameters(@Nullable String rawQuery) {
-Map<String, String> parameters = new HashMap<>();
-for (String pair : Splitter.on('&').split(Strings.nullToEmpty(rawQuery))) {
-String[] parts = pair.split("=", 2);
-parameters.put(parts[0], parts.length < 2 ? "" : URLDecoder.decode(parts[1], StandardCharsets.UTF_8)); }
-return parameters; }
+    Map<String, String> parameters = new HashMap<>();
+    for (String pair : Splitter.on('&').split(Strings.nullToEmpty(rawQuery))) {
+      String[] parts = pair.split("=", 2);
+      parameters.put(
+          parts[0], parts.length < 2 ? "" : URLDecoder.decode(parts[1], StandardCharsets.UTF_8));
+    }
+    return parameters;
+  }
 
-private static @Nullable Response findAsset(String path) throws IOException {
+  private static @Nullable Response findAsset(String path) throws IOException {
     Matcher matcher = ASSET_PATH.matcher(path);
     if (!matcher.matches()) {
       return null;

@@ -1,17 +1,18 @@
 package dev.shunter.server.monitoring;
 
-import org.jspecify.annotations.Nullable;
-import java.util.HexFormat;
-import java.util.List;
-import dev.shunter.model.PlanHistory;
-import java.util.Queue;
+import com.google.common.collect.EvictingQueue;
+import dev.shunter.model.Hashes;
 import dev.shunter.model.Model;
-import dev.shunter.server.query.report.QueryLog;
+import dev.shunter.model.PlanHistory;
+import dev.shunter.model.TableStatistics;
 import dev.shunter.server.query.report.DriftEvent;
 import dev.shunter.server.query.report.ModelViews;
-import dev.shunter.model.TableStatistics;
-import dev.shunter.model.Hashes;
-import com.google.common.collect.EvictingQueue;
+import dev.shunter.server.query.report.QueryLog;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Queue;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The drift events that this node has seen. The model holds only each subject's latest event, so
  * old values come from a comparison with the model of the previous call. Thread-safe.
@@ -23,7 +24,11 @@ public final class DriftHistory {
    * @param oldValue a row count for a table, or the best plan's milliseconds for a class
    * @param templateId set for a class
    */
-  public record Entry(DriftEvent event, @Nullable Double oldValue, @Nullable Double newValue, @Nullable String templateId) {}
+  public record Entry(
+      DriftEvent event,
+      @Nullable Double oldValue,
+      @Nullable Double newValue,
+      @Nullable String templateId) {}
 
   private static final int ENTRY_LIMIT = 200;
 
@@ -33,7 +38,12 @@ public final class DriftHistory {
   synchronized void collectEvents(Model model) {
     for (DriftEvent event : ModelViews.listDriftEvents(model, previousModel).reversed()) {
       PlanHistory history = findHistory(model, event);
-      entries.add(new Entry(event, findValue(previousModel, event), findValue(model, event), history == null ? null : QueryLog.formatId(history.templateId())));
+      entries.add(
+          new Entry(
+              event,
+              findValue(previousModel, event),
+              findValue(model, event),
+              history == null ? null : QueryLog.formatId(history.templateId())));
     }
     previousModel = model;
   }
@@ -53,6 +63,8 @@ public final class DriftHistory {
   }
 
   private static @Nullable PlanHistory findHistory(Model model, DriftEvent event) {
-    return event.kind().equals("class") ? model.histories().find(HexFormat.fromHexDigitsToLong(event.subject())) : null;
+    return event.kind().equals("class")
+        ? model.histories().find(HexFormat.fromHexDigitsToLong(event.subject()))
+        : null;
   }
 }

@@ -1,15 +1,15 @@
 package dev.shunter.server.monitoring;
 
-import dev.shunter.server.query.report.BackendMetrics;
-import dev.shunter.server.activity.NodeQueries;
-import io.micrometer.core.instrument.FunctionCounter;
 import dev.shunter.core.error.SqlState;
 import dev.shunter.server.NodeServices;
 import dev.shunter.server.PeriodicTask;
+import dev.shunter.server.activity.NodeQueries;
 import dev.shunter.server.backend.BackendStatus;
+import dev.shunter.server.query.report.BackendMetrics;
 import dev.shunter.server.session.SessionManager;
 import dev.shunter.server.session.StatementOutcome;
 import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MultiGauge;
 import io.micrometer.core.instrument.Tags;
@@ -19,7 +19,6 @@ import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
 import io.micrometer.core.instrument.binder.system.FileDescriptorMetrics;
 import io.micrometer.core.instrument.binder.system.ProcessorMetrics;
 import io.micrometer.core.instrument.binder.system.UptimeMetrics;
-import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.time.Duration;
 import java.util.LinkedHashMap;
@@ -28,11 +27,9 @@ import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import java.util.stream.LongStream;
 
 /** The Prometheus metrics of a node. No label holds a user name or a query text. */
 public final class NodeMetrics implements AutoCloseable {
-  
 
   private final NodeServices services;
   private final PrometheusMeterRegistry registry;
@@ -42,14 +39,25 @@ public final class NodeMetrics implements AutoCloseable {
   private final TrafficHistory traffic = new TrafficHistory();
   private final LearningHistory learning;
   private final PeriodicTask sampler = new PeriodicTask("traffic-sampler");
-  private final Timer queryDuration; private final Counter resultRows; private final DriftHistory drift = new DriftHistory();
+  private final Timer queryDuration;
+  private final Counter resultRows;
+  private final DriftHistory drift = new DriftHistory();
   private volatile Supplier<Integer> sessionCount = () -> 0;
 
   public NodeMetrics(NodeServices services) {
-    this.services = services; registry = services.meters();
-queryDuration = BackendMetrics.createHistogram("shunter.query.duration", "Time until the result of a successful query was complete").register(registry);
-resultRows = Counter.builder("shunter.result.rows").description("Rows of results").register(registry);
-FunctionCounter.builder("shunter.history.dropped", services.queries().getLocal(), NodeQueries::getDroppedCount).description("Slow or failed statements that the history had no room for").register(registry);
+    this.services = services;
+    registry = services.meters();
+    queryDuration =
+        BackendMetrics.createHistogram(
+                "shunter.query.duration",
+                "Time until the result of a successful query was complete")
+            .register(registry);
+    resultRows =
+        Counter.builder("shunter.result.rows").description("Rows of results").register(registry);
+    FunctionCounter.builder(
+            "shunter.history.dropped", services.queries().getLocal(), NodeQueries::getDroppedCount)
+        .description("Slow or failed statements that the history had no room for")
+        .register(registry);
     learning = new LearningHistory(services.engine().getLog());
     List.of(
             garbageCollection,
@@ -74,7 +82,10 @@ FunctionCounter.builder("shunter.history.dropped", services.queries().getLocal()
     addBackendGauge("connection.limit", "This node's share", BackendStatus::connectionLimit);
     addBackendGauge("queued.requests", "Waits for a connection", BackendStatus::queuedRequests);
     sampler.start(Duration.ofSeconds(1), traffic::finishInterval);
-    sampler.start(Duration.ofSeconds(1), learning::collectQueries); sampler.start(Duration.ofSeconds(1), () -> drift.collectEvents(services.cluster().getCurrentModel().model()));
+    sampler.start(Duration.ofSeconds(1), learning::collectQueries);
+    sampler.start(
+        Duration.ofSeconds(1),
+        () -> drift.collectEvents(services.cluster().getCurrentModel().model()));
   }
 
   public void trackSessions(SessionManager sessions) {
@@ -101,9 +112,11 @@ FunctionCounter.builder("shunter.history.dropped", services.queries().getLocal()
     return traffic;
   }
 
-  public DriftHistory getDrift() { return drift; }
+  public DriftHistory getDrift() {
+    return drift;
+  }
 
-public LearningHistory getLearning() {
+  public LearningHistory getLearning() {
     return learning;
   }
 

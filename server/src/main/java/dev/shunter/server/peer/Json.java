@@ -1,14 +1,14 @@
 package dev.shunter.server.peer;
 
-import com.fasterxml.jackson.databind.ser.std.ToStringSerializer;
-import com.fasterxml.jackson.databind.module.SimpleModule;
-import java.io.UncheckedIOException;
-import com.fasterxml.jackson.databind.ObjectMapper;
-import java.time.Instant;
-import java.io.IOException;
 import com.fasterxml.jackson.databind.DeserializationContext;
 import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.deser.std.FromStringDeserializer;
+import com.fasterxml.jackson.databind.module.SimpleModule;
+import com.fasterxml.jackson.databind.ser.std.ToStringSerializer;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Instant;
 
 /** The JSON form of records in peer messages, the query archive and the console. */
 public final class Json {
@@ -19,9 +19,12 @@ public final class Json {
           .registerModule(
               new SimpleModule()
                   .addSerializer(Instant.class, ToStringSerializer.instance)
-                  .addDeserializer(Instant.class, new FromStringDeserializer<Instant>(Instant.class) {
+                  .addDeserializer(
+                      Instant.class,
+                      new FromStringDeserializer<Instant>(Instant.class) {
                         @Override
-                        protected Instant _deserialize(String text, DeserializationContext context) {
+                        protected Instant _deserialize(
+                            String text, DeserializationContext context) {
                           return Instant.parse(text);
                         }
                       }));

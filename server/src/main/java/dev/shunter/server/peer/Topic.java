@@ -1,9 +1,6 @@
 package dev.shunter.server.peer;
 
-import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.shunter.cluster.ClusterNode;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.Collection;
 import java.util.function.Consumer;
 
@@ -13,16 +10,13 @@ import java.util.function.Consumer;
  * @param name ends with the version of the format
  */
 public record Topic<T>(ClusterNode<?> cluster, String name, Class<T> type) {
-  
 
   public void registerHandler(Consumer<T> handler) {
-    cluster.registerHandler(
-        name,
-        bytes -> handler.accept(Json.decodeValue(bytes, type)));
+    cluster.registerHandler(name, bytes -> handler.accept(Json.decodeValue(bytes, type)));
   }
 
   public void sendMessage(Collection<String> members, T message) {
     byte[] bytes = Json.encodeValue(message);
- members.forEach(member -> cluster.sendToMember(member, name, bytes));
+    members.forEach(member -> cluster.sendToMember(member, name, bytes));
   }
 }

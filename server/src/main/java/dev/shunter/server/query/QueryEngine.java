@@ -1,8 +1,5 @@
 package dev.shunter.server.query;
 
-import dev.shunter.server.query.report.ExplainJson;
-import dev.shunter.server.query.report.BackendMetrics;
-import dev.shunter.server.query.report.TextRows;
 import com.google.common.base.Suppliers;
 import dev.shunter.cluster.ClusterNode;
 import dev.shunter.cluster.NoQuorumException;
@@ -21,19 +18,20 @@ import dev.shunter.server.query.execution.RunTrace;
 import dev.shunter.server.query.probe.ProbeScheduler;
 import dev.shunter.server.query.race.RaceRunner;
 import dev.shunter.server.query.report.AdviceRow;
+import dev.shunter.server.query.report.BackendMetrics;
 import dev.shunter.server.query.report.BackendUsage;
 import dev.shunter.server.query.report.CostRow;
 import dev.shunter.server.query.report.DriftEvent;
+import dev.shunter.server.query.report.ExplainJson;
 import dev.shunter.server.query.report.ExplainText;
 import dev.shunter.server.query.report.ModelViews;
 import dev.shunter.server.query.report.PlanDescriber;
 import dev.shunter.server.query.report.PlanDescription;
 import dev.shunter.server.query.report.PlanRow;
 import dev.shunter.server.query.report.QueryLog;
-import dev.shunter.server.query.report.QueryRecord;
 import dev.shunter.server.query.report.TableRow;
+import dev.shunter.server.query.report.TextRows;
 import java.util.HashMap;
-import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -63,10 +61,12 @@ public final class QueryEngine implements AutoCloseable {
       ClusterNode<Model> cluster,
       QueryExecutor executor,
       BackendDirectory backends,
-      EngineOptions options, QueryLog log, BackendMetrics metrics) {
+      EngineOptions options,
+      QueryLog log,
+      BackendMetrics metrics) {
     this.cluster = cluster;
     PlanRunner runner = new PlanRunner(executor, backends, options.resultByteLimit());
-    
+
     services =
         new EngineServices(
             cluster,
@@ -83,7 +83,9 @@ public final class QueryEngine implements AutoCloseable {
     return requireQuorum(() -> new QueryLifecycle(services, requests).runQuery().result());
   }
 
-  /** Returns the plan as lines of text or one JSON value; with {@code analyze}, after running it. */
+  /**
+   * Returns the plan as lines of text or one JSON value; with {@code analyze}, after running it.
+   */
   public QueryResult explain(RequestSource requests, boolean analyze, boolean isJson) {
     return requireQuorum(
         () -> {
@@ -97,7 +99,11 @@ public final class QueryEngine implements AutoCloseable {
           QueryResult result = answer.result();
           result.rows().close();
           return createExplanation(
-              answer.decision(), answer.trace(), result.modelVersion(), result.observationId(), isJson);
+              answer.decision(),
+              answer.trace(),
+              result.modelVersion(),
+              result.observationId(),
+              isJson);
         });
   }
 
@@ -118,9 +124,11 @@ public final class QueryEngine implements AutoCloseable {
     }
   }
 
-  public QueryLog getLog() { return services.log(); }
+  public QueryLog getLog() {
+    return services.log();
+  }
 
-public List<PlanRow> listPlans() {
+  public List<PlanRow> listPlans() {
     Map<Long, String> placements = new HashMap<>();
     for (QueryLog.Entry entry : services.log().listEntriesAfter(0)) {
       PhysicalPlan plan = entry.run().plan();
@@ -172,7 +180,11 @@ public List<PlanRow> listPlans() {
   }
 
   private QueryResult createExplanation(
-      Decision decision, RunTrace trace, long modelVersion, @Nullable String observationId, boolean isJson) {
+      Decision decision,
+      RunTrace trace,
+      long modelVersion,
+      @Nullable String observationId,
+      boolean isJson) {
     PlanDescription description =
         new PlanDescriber(trace.getLastRun())
             .describePlan(
@@ -180,7 +192,11 @@ public List<PlanRow> listPlans() {
                 decision.subject().listAlternatives(),
                 getModel().histories().find(decision.subject().classKey()));
     int replanCount = Math.max(0, trace.getRunCount() - 1);
-return new QueryResult(new TextRows(isJson ? List.of(ExplainJson.formatPlan(description, modelVersion, replanCount)) : new ExplainText(description, modelVersion, replanCount).getLines()),
+    return new QueryResult(
+        new TextRows(
+            isJson
+                ? List.of(ExplainJson.formatPlan(description, modelVersion, replanCount))
+                : new ExplainText(description, modelVersion, replanCount).getLines()),
         modelVersion,
         observationId);
   }

@@ -1,6 +1,5 @@
 package dev.shunter.server.query;
 
-import dev.shunter.server.query.report.QueryProgress;
 import dev.shunter.cluster.CommitResult;
 import dev.shunter.cluster.NoQuorumException;
 import dev.shunter.cluster.StatementTicket;
@@ -22,6 +21,7 @@ import dev.shunter.server.query.execution.RunTrace;
 import dev.shunter.server.query.probe.ResultSizeCheck;
 import dev.shunter.server.query.race.RaceOutcome;
 import dev.shunter.server.query.report.QueryLog;
+import dev.shunter.server.query.report.QueryProgress;
 import java.util.Locale;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -64,7 +64,7 @@ final class QueryLifecycle {
   /** Returns null if a model that was published meanwhile forbids the plan that answered. */
   private @Nullable Answer runRequest(QueryRequest request) {
     requests.getProgress().setPhase(QueryProgress.Phase.PLANNING);
-long planningStartNanos = System.nanoTime();
+    long planningStartNanos = System.nanoTime();
     Decision decision = services.choosePlan(request, model.model());
     planningNanos += System.nanoTime() - planningStartNanos;
     if (!readsBackend(decision.plan())) {
@@ -73,7 +73,8 @@ long planningStartNanos = System.nanoTime();
     services.probes().markUsed(decision.subject().query().tables());
     ResultSizeCheck.refuseIfKnownTooLarge(
         decision.subject(), services.runner().getResultByteLimit());
-    RaceOutcome outcome = services.races().runRace(request, decision, requests.getProgress()::startAttempt);
+    RaceOutcome outcome =
+        services.races().runRace(request, decision, requests.getProgress()::startAttempt);
     if (outcome.failure() instanceof SqlException error) {
       logQuery(request, decision, outcome, null, 0, error.getState());
     }
@@ -130,13 +131,14 @@ long planningStartNanos = System.nanoTime();
                 Attempt.Kind.QUERY,
                 request.user()));
     requests.getProgress().startAttempt(attempt);
-BatchSource rows = attempt.run();
+    BatchSource rows = attempt.run();
     long version = awaitQuorum(rows, ticket::finish).version();
     return new Answer(new QueryResult(rows, version, null), decision, attempt.getTrace());
   }
 
   /** Closes {@code rows} if {@code operation} finds no majority. */
-  private <T> T awaitQuorum(BatchSource rows, Supplier<T> operation) { requests.getProgress().setPhase(QueryProgress.Phase.REPLICATING);
+  private <T> T awaitQuorum(BatchSource rows, Supplier<T> operation) {
+    requests.getProgress().setPhase(QueryProgress.Phase.REPLICATING);
     try {
       return operation.get();
     } catch (NoQuorumException failure) {
@@ -163,6 +165,8 @@ BatchSource rows = attempt.run();
             durabilityNanos,
             outcome.rows() == null ? 0 : outcome.rows().getRowCount(),
             error);
-    requests.getProgress().setLogEntry(services.log().addQuery(request, decision, outcome.trace(), completion));
+    requests
+        .getProgress()
+        .setLogEntry(services.log().addQuery(request, decision, outcome.trace(), completion));
   }
 }

@@ -20,7 +20,13 @@ public record User(
     QueryLimits limits) {
   /** What everyone may read; these tables filter their rows by user. */
   static final Set<String> PUBLIC_GRANTS =
-      Set.of("pg_catalog", "information_schema", "shunter.queries", "shunter.local_queries", "shunter.running_queries", "shunter.query_history");
+      Set.of(
+          "pg_catalog",
+          "information_schema",
+          "shunter.queries",
+          "shunter.local_queries",
+          "shunter.running_queries",
+          "shunter.query_history");
 
   public boolean canReadRelation(String schema, String relation) {
     return canReadWholeSchema(schema) || grants.contains(schema + "." + relation);

@@ -1,11 +1,5 @@
 package dev.shunter.server.session;
 
-import java.util.concurrent.ConcurrentLinkedQueue;
-import dev.shunter.server.activity.NodeQueries;
-import dev.shunter.server.activity.ActiveStatement;
-import dev.shunter.server.query.report.QueryProgress;
-import java.util.Queue;
-import java.time.Instant;
 import static dev.shunter.server.settings.SettingDefinitions.ISOLATION;
 import static dev.shunter.server.settings.SettingDefinitions.LAST_OBSERVATION_ID;
 import static dev.shunter.server.settings.SettingDefinitions.MODEL_VERSION;
@@ -26,8 +20,11 @@ import dev.shunter.pgwire.Session.TransactionStatus;
 import dev.shunter.pgwire.StatementRegistry;
 import dev.shunter.pgwire.StatementResult;
 import dev.shunter.server.NodeServices;
+import dev.shunter.server.activity.ActiveStatement;
+import dev.shunter.server.activity.NodeQueries;
 import dev.shunter.server.query.QueryResult;
 import dev.shunter.server.query.execution.SessionProfile;
+import dev.shunter.server.query.report.QueryProgress;
 import dev.shunter.server.security.User;
 import dev.shunter.server.settings.SessionSettings;
 import dev.shunter.server.settings.Setting;
@@ -41,11 +38,14 @@ import dev.shunter.sql.StatementAnalyzer;
 import dev.shunter.sql.StatementText;
 import dev.shunter.sql.UndefinedColumnException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -71,11 +71,11 @@ final class ClientSession implements Session, SessionContext {
   private final SessionManager manager;
   private final NodeServices services;
   private final Queue<String> pendingWarnings = new ConcurrentLinkedQueue<>();
-private volatile User user;
+  private volatile User user;
   private volatile CancellationToken cancellation = new CancellationToken();
   private volatile String lastObservationId = "";
   private @Nullable String statementObservationId;
- private QueryProgress progress = new QueryProgress();
+  private QueryProgress progress = new QueryProgress();
   private @Nullable SettingValues reportedValues;
   private long reportedModelVersion = -1;
 
@@ -178,15 +178,26 @@ private volatile User user;
     transaction.ensureStarted(activity.beginStatement(statement.getText()));
     cancellation = token;
     NodeQueries queries = services.queries().getLocal();
- queries.addActiveStatement(new ActiveStatement(getProcessId(), user.name(), statement.getText(), Instant.now(), token, progress));
-StatementResult result;
+    queries.addActiveStatement(
+        new ActiveStatement(
+            getProcessId(), user.name(), statement.getText(), Instant.now(), token, progress));
+    StatementResult result;
     try {
       requireUsableTransaction(statement.getStatement());
       result = runMetered(token, () -> statement.run(parameters, token));
     } catch (RuntimeException | Error failure) {
-      SqlException error = failure instanceof SqlException known ? known : new SqlException(SqlState.INTERNAL_ERROR, "internal error; see the server log");
-publishOutcome(statement.getText(), statement.isQuery(), startNanos, 0, error);
-throw failure; } finally { queries.removeActiveStatement(getProcessId()); while (pendingWarnings.poll() instanceof String warning) { connection.sendWarning(SqlState.WARNING, warning); } }
+      SqlException error =
+          failure instanceof SqlException known
+              ? known
+              : new SqlException(SqlState.INTERNAL_ERROR, "internal error; see the server log");
+      publishOutcome(statement.getText(), statement.isQuery(), startNanos, 0, error);
+      throw failure;
+    } finally {
+      queries.removeActiveStatement(getProcessId());
+      while (pendingWarnings.poll() instanceof String warning) {
+        connection.sendWarning(SqlState.WARNING, warning);
+      }
+    }
     BatchSource rows =
         switch (result) {
           case StatementResult.Rows selected -> selected.rows();
@@ -207,9 +218,12 @@ throw failure; } finally { queries.removeActiveStatement(getProcessId()); while 
 
   private void publishOutcome(
       String text, boolean isQuery, long startNanos, long rowCount, @Nullable SqlException error) {
-long elapsedNanos = System.nanoTime() - startNanos;
-services.queries().getLocal().archiveStatement(user.name(), text, elapsedNanos, rowCount, error, progress.getLogEntry());
-progress = new QueryProgress();
+    long elapsedNanos = System.nanoTime() - startNanos;
+    services
+        .queries()
+        .getLocal()
+        .archiveStatement(user.name(), text, elapsedNanos, rowCount, error, progress.getLogEntry());
+    progress = new QueryProgress();
     manager.publishOutcome(
         new StatementOutcome(
             user.name(),
@@ -217,7 +231,9 @@ progress = new QueryProgress();
             connection.getProcessId(),
             text,
             isQuery,
-            elapsedNanos, rowCount, error == null ? null : error.getState(),
+            elapsedNanos,
+            rowCount,
+            error == null ? null : error.getState(),
             statementObservationId));
     statementObservationId = null;
   }
@@ -277,11 +293,16 @@ progress = new QueryProgress();
     }
   }
 
-  QueryProgress getProgress() { return progress; }
+  QueryProgress getProgress() {
+    return progress;
+  }
 
-@Override public void addWarning(String message) { pendingWarnings.add(message); }
+  @Override
+  public void addWarning(String message) {
+    pendingWarnings.add(message);
+  }
 
-void setUser(User newUser) {
+  void setUser(User newUser) {
     user = newUser;
   }
 

@@ -1,15 +1,12 @@
 package dev.shunter.server.session;
 
-import dev.shunter.server.peer.Topic;
-import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
 import dev.shunter.server.NodeServices;
+import dev.shunter.server.peer.Topic;
 import dev.shunter.server.security.User;
 import dev.shunter.server.system.ActivityDirectory;
 import dev.shunter.server.system.SessionActivity;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -35,12 +32,13 @@ final class ClusterSessions implements ActivityDirectory {
   /** A part of one node's response; a large response is split to bound the message size. */
   private record Response(UUID id, List<SessionActivity> sessions, int partCount, String sender) {}
 
-  
   private static final int SESSIONS_PER_RESPONSE = 100;
   private static final long RESPONSE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
-  
 
-  private final NodeServices services; private final Topic<CancelRequest> cancelTopic; private final Topic<Request> requestTopic; private final Topic<Response> responseTopic;
+  private final NodeServices services;
+  private final Topic<CancelRequest> cancelTopic;
+  private final Topic<Request> requestTopic;
+  private final Topic<Response> responseTopic;
   private final Map<Integer, ClientSession> localSessions;
   private final Map<UUID, BlockingQueue<Response>> pendingRequests = new ConcurrentHashMap<>();
 
@@ -48,13 +46,15 @@ final class ClusterSessions implements ActivityDirectory {
     this.services = services;
     this.localSessions = localSessions;
     cancelTopic = new Topic<>(services.cluster(), "sessions.cancel.1", CancelRequest.class);
-requestTopic = new Topic<>(services.cluster(), "sessions.request.1", Request.class);
-responseTopic = new Topic<>(services.cluster(), "sessions.response.1", Response.class);
-requestTopic.registerHandler(this::answerRequest); responseTopic.registerHandler(this::acceptResponse);
+    requestTopic = new Topic<>(services.cluster(), "sessions.request.1", Request.class);
+    responseTopic = new Topic<>(services.cluster(), "sessions.response.1", Response.class);
+    requestTopic.registerHandler(this::answerRequest);
+    responseTopic.registerHandler(this::acceptResponse);
   }
 
   void receiveCancelRequests(BiConsumer<Integer, Integer> handler) {
-    cancelTopic.registerHandler(request -> handler.accept(request.processId(), request.secretKey()));
+    cancelTopic.registerHandler(
+        request -> handler.accept(request.processId(), request.secretKey()));
   }
 
   void forwardCancelRequest(int processId, int secretKey) {
@@ -135,7 +135,8 @@ requestTopic.registerHandler(this::answerRequest); responseTopic.registerHandler
     for (int part = 0; part < partCount; part++) {
       int start = part * SESSIONS_PER_RESPONSE;
       int end = Math.min(sessions.size(), start + SESSIONS_PER_RESPONSE);
-      responseTopic.sendMessage(List.of(request.sender()),
+      responseTopic.sendMessage(
+          List.of(request.sender()),
           new Response(request.id(), sessions.subList(start, end), partCount, services.nodeName()));
     }
   }
@@ -150,6 +151,4 @@ requestTopic.registerHandler(this::answerRequest); responseTopic.registerHandler
   private List<String> listPeers() {
     return services.cluster().listReachablePeers();
   }
-
-  
 }

@@ -22,7 +22,6 @@ import org.jspecify.annotations.Nullable;
 
 /** A session's query, which follows changes of the catalog and checks grants at every use. */
 final class QueryHandle {
-  
 
   private final ClientSession session;
   private final String text;
@@ -38,9 +37,11 @@ final class QueryHandle {
     requireGrants(query.getTemplate());
   }
 
-  static List<ResultColumn> getExplainColumns(boolean isJson) { return List.of(new ResultColumn("QUERY PLAN", isJson ? Type.JSON : Type.TEXT)); }
+  static List<ResultColumn> getExplainColumns(boolean isJson) {
+    return List.of(new ResultColumn("QUERY PLAN", isJson ? Type.JSON : Type.TEXT));
+  }
 
-PreparedQuery getQuery() {
+  PreparedQuery getQuery() {
     return query;
   }
 
@@ -69,7 +70,10 @@ PreparedQuery getQuery() {
   }
 
   StatementResult.Rows explain(
-      List<@Nullable Object> parameters, boolean isAnalyze, boolean isJson, CancellationToken cancellation) {
+      List<@Nullable Object> parameters,
+      boolean isAnalyze,
+      boolean isJson,
+      CancellationToken cancellation) {
     refreshQuery();
     if (readsUngrantedTable()) {
       throw new SqlException(
@@ -81,7 +85,10 @@ PreparedQuery getQuery() {
                 session
                     .getServices()
                     .engine()
-                    .explain(new QueryRetries(session, this, parameters, cancellation), isAnalyze, isJson));
+                    .explain(
+                        new QueryRetries(session, this, parameters, cancellation),
+                        isAnalyze,
+                        isJson));
     session.recordResult(result);
     return new StatementResult.Rows("EXPLAIN", getExplainColumns(isJson), result.rows());
   }

@@ -1,12 +1,12 @@
 package dev.shunter.server.session;
 
-import dev.shunter.server.query.report.QueryProgress;
 import dev.shunter.core.concurrent.CancellationToken;
 import dev.shunter.core.connector.SnapshotChangedException;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
 import dev.shunter.server.query.RequestSource;
 import dev.shunter.server.query.execution.QueryRequest;
+import dev.shunter.server.query.report.QueryProgress;
 import dev.shunter.server.settings.SessionSettings;
 import dev.shunter.server.settings.SettingValues;
 import dev.shunter.sql.Laziness;
@@ -77,9 +77,12 @@ final class QueryRetries implements RequestSource {
         cancellation);
   }
 
-  @Override public QueryProgress getProgress() { return session.getProgress(); }
+  @Override
+  public QueryProgress getProgress() {
+    return session.getProgress();
+  }
 
-@Override
+  @Override
   public void prepareRetry(SqlException error) {
     if (error instanceof SnapshotChangedException change && !change.isRetryable()) {
       throw error;

@@ -163,15 +163,19 @@ final class SessionStatement implements PreparedStatement {
   }
 
   private static boolean isJsonFormat(Statement.Explain explain) {
-String format = explain.options().getOrDefault("format", "text");
-if (!format.matches("(?i)text|json")) { throw SqlException.createUnsupported("EXPLAIN in the format " + format); }
-return format.equalsIgnoreCase("json"); }
+    String format = explain.options().getOrDefault("format", "text");
+    if (!format.matches("(?i)text|json")) {
+      throw SqlException.createUnsupported("EXPLAIN in the format " + format);
+    }
+    return format.equalsIgnoreCase("json");
+  }
 
-private StatementResult explainQuery(
+  private StatementResult explainQuery(
       Statement.Explain explain, List<@Nullable Object> parameters, CancellationToken token) {
     boolean isJson = isJsonFormat(explain);
     return explain.target() instanceof Statement.Execute execute
-        ? findPreparedQuery(execute).explain(evaluateArguments(execute), explain.isAnalyze(), isJson,  token)
+        ? findPreparedQuery(execute)
+            .explain(evaluateArguments(execute), explain.isAnalyze(), isJson, token)
         : getQuery().explain(parameters, explain.isAnalyze(), isJson, token);
   }
 

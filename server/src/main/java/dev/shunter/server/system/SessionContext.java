@@ -25,8 +25,8 @@ public interface SessionContext extends ObjectNameResolver {
 
   ActivityDirectory getActivityDirectory();
 
-/** Sends a warning when the running statement ends. Callable from any thread. */
-void addWarning(String message);
+  /** Sends a warning when the running statement ends. Callable from any thread. */
+  void addWarning(String message);
 
   /** Returns the registry, which the session leaves unchanged while its statement runs. */
   StatementRegistry getRegistry();

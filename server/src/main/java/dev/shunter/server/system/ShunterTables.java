@@ -1,10 +1,10 @@
 package dev.shunter.server.system;
 
-import dev.shunter.server.activity.RunningQuery;
+import dev.shunter.server.NodeServices;
 import dev.shunter.server.activity.ClusterQueries;
 import dev.shunter.server.activity.FinishedQuery;
 import dev.shunter.server.activity.QueryFilter;
-import dev.shunter.server.NodeServices;
+import dev.shunter.server.activity.RunningQuery;
 import dev.shunter.server.monitoring.NodeViews;
 import dev.shunter.server.monitoring.NodeViews.BackendRow;
 import dev.shunter.server.monitoring.NodeViews.BudgetRow;
@@ -22,17 +22,37 @@ import java.util.function.Function;
 /** The system views of the schema {@code shunter}. */
 final class ShunterTables {
   /** Bounds the memory and the transfer of one scan of a cluster-wide view. */
-private static final int CLUSTER_ROW_LIMIT = 100_000;
+  private static final int CLUSTER_ROW_LIMIT = 100_000;
 
-private ShunterTables() {}
+  private ShunterTables() {}
 
   static List<SystemTable> createTables() {
     return List.of(
         SystemTable.createFromRecords(
-            "shunter.queries", 14_001, QueryRecord.class, session -> getQueries(session).listRecent(createFilter(session), session::addWarning)),
-SystemTable.createFromRecords("shunter.local_queries", 14_020, QueryRecord.class, session -> getQueries(session).getLocal().listRecent(createFilter(session, CLUSTER_ROW_LIMIT)).reversed()),
-SystemTable.createFromRecords("shunter.running_queries", 14_021, RunningQuery.class, session -> getQueries(session).listRunning(createFilter(session), session::addWarning)),
-SystemTable.createFromRecords("shunter.query_history", 14_022, FinishedQuery.class, session -> getQueries(session).listArchived(createFilter(session), session::addWarning)),
+            "shunter.queries",
+            14_001,
+            QueryRecord.class,
+            session -> getQueries(session).listRecent(createFilter(session), session::addWarning)),
+        SystemTable.createFromRecords(
+            "shunter.local_queries",
+            14_020,
+            QueryRecord.class,
+            session ->
+                getQueries(session)
+                    .getLocal()
+                    .listRecent(createFilter(session, CLUSTER_ROW_LIMIT))
+                    .reversed()),
+        SystemTable.createFromRecords(
+            "shunter.running_queries",
+            14_021,
+            RunningQuery.class,
+            session -> getQueries(session).listRunning(createFilter(session), session::addWarning)),
+        SystemTable.createFromRecords(
+            "shunter.query_history",
+            14_022,
+            FinishedQuery.class,
+            session ->
+                getQueries(session).listArchived(createFilter(session), session::addWarning)),
         createTable("plans", 14_002, PlanRow.class, node -> node.engine().listPlans()),
         createTable("costs", 14_003, CostRow.class, node -> node.engine().listCosts()),
         createTable("tables", 14_004, TableRow.class, node -> node.engine().listTableStatistics()),
@@ -50,13 +70,17 @@ SystemTable.createFromRecords("shunter.query_history", 14_022, FinishedQuery.cla
         "shunter." + name, oid, recordClass, session -> records.apply(session.getServices()));
   }
 
-  private static ClusterQueries getQueries(SessionContext session) { return session.getServices().queries(); }
+  private static ClusterQueries getQueries(SessionContext session) {
+    return session.getServices().queries();
+  }
 
-private static QueryFilter createFilter(SessionContext session) {
-int nodeCount = 1 + session.getServices().cluster().listReachablePeers().size();
-return createFilter(session, CLUSTER_ROW_LIMIT / nodeCount); }
+  private static QueryFilter createFilter(SessionContext session) {
+    int nodeCount = 1 + session.getServices().cluster().listReachablePeers().size();
+    return createFilter(session, CLUSTER_ROW_LIMIT / nodeCount);
+  }
 
-private static QueryFilter createFilter(SessionContext session, int limit) {
-User user = session.getUser();
-return new QueryFilter(user.isAdministrator() ? null : user.name(), "", limit); }
+  private static QueryFilter createFilter(SessionContext session, int limit) {
+    User user = session.getUser();
+    return new QueryFilter(user.isAdministrator() ? null : user.name(), "", limit);
+  }
 }

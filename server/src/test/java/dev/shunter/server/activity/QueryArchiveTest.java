@@ -1,17 +1,18 @@
 package dev.shunter.server.activity;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.shunter.server.query.report.QueryIds;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.stream.Stream;
-import java.time.Duration;
 import java.nio.file.StandardOpenOption;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
-import java.util.List;
-import java.io.IOException;
+import java.time.Duration;
 import java.time.Instant;
-import dev.shunter.server.query.report.QueryIds;
-import static org.assertj.core.api.Assertions.assertThat;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class QueryArchiveTest {
   private static final QueryFilter ALL = new QueryFilter(null, "", 10_000);
@@ -37,7 +38,10 @@ class QueryArchiveTest {
     Instant time = Instant.now();
     addEntry(time, "tab\tand\nline é");
     try (Stream<Path> files = Files.list(directory)) {
-      Files.write(files.findAny().orElseThrow(), new byte[] {'\n', '{', '\t', (byte) 0xC3}, StandardOpenOption.APPEND);
+      Files.write(
+          files.findAny().orElseThrow(),
+          new byte[] {'\n', '{', '\t', (byte) 0xC3},
+          StandardOpenOption.APPEND);
     }
     addEntry(time, "later");
     assertThat(listTexts()).containsExactly("later", "tab\tand\nline é");
@@ -57,7 +61,8 @@ class QueryArchiveTest {
 
   private void addEntry(Instant time, String text) {
     long queryId = new QueryIds(0, () -> time).createId();
-    var summary = new FinishedQuery(queryId, "planner1", time, "ana", text, 1, 0, null, null); archive.addEntry(summary, () -> new QueryDetail(summary));
+    var summary = new FinishedQuery(queryId, "planner1", time, "ana", text, 1, 0, null, null);
+    archive.addEntry(summary, () -> new QueryDetail(summary));
     archive.flushEntries();
   }
 

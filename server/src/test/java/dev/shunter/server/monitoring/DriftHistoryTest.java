@@ -1,13 +1,14 @@
 package dev.shunter.server.monitoring;
 
-import dev.shunter.model.Model;
-import java.util.List;
-import dev.shunter.model.ModelDelta;
-import dev.shunter.model.TableStatistics;
-import dev.shunter.model.Hashes;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
+
+import dev.shunter.model.Hashes;
+import dev.shunter.model.Model;
+import dev.shunter.model.ModelDelta;
+import dev.shunter.model.TableStatistics;
+import java.util.List;
+import org.junit.jupiter.api.Test;
 
 class DriftHistoryTest {
   @Test
@@ -22,7 +23,9 @@ class DriftHistoryTest {
   }
 
   private static Model createModel(int epoch, long rowCount) {
-    var table = new TableStatistics("sales.orders", rowCount, 0, epoch, rowCount, epoch, 0, List.of(), 0, epoch);
+    var table =
+        new TableStatistics(
+            "sales.orders", rowCount, 0, epoch, rowCount, epoch, 0, List.of(), 0, epoch);
     ModelDelta delta = ModelDelta.createEmpty();
     delta.tables().put(Hashes.hashText(table.name()), table);
     return Model.EMPTY.applyDelta(delta);

@@ -56,6 +56,8 @@ class TemplateHistoryTest {
         0,
         0,
         0,
-        0, null, "planner1");
+        0,
+        null,
+        "planner1");
   }
 }

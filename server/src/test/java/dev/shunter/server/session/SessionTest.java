@@ -1,12 +1,12 @@
 package dev.shunter.server.session;
 
-import com.fasterxml.jackson.databind.ObjectMapper;
-import com.fasterxml.jackson.databind.JsonNode;
 import static dev.shunter.server.TestNode.catchState;
 import static dev.shunter.server.TestNode.runSql;
 import static dev.shunter.server.TestNode.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.shunter.server.TestNode;
 import java.io.StringWriter;
 import java.nio.file.Path;
@@ -59,15 +59,22 @@ class SessionTest {
   }
 
   @Test
-void explainsAsJson() throws Exception {
- JsonNode root = new ObjectMapper().readTree(run("EXPLAIN (ANALYZE, FORMAT JSON) SELECT count(*) FROM sales.orders").getFirst()).get(0);
- assertThat(root.get("Execution Time").doubleValue()).isPositive();
- assertThat(root.get("Plan").findValuesAsText("Node Type")).containsSubsequence("Aggregate", "Statement", "Scan");
- assertThat(root.findParent("Remote SQL").get("Actual Rows").intValue()).isEqualTo(10);
- assertThat(run("EXPLAIN (FORMAT JSON) TABLE sales.orders").getFirst()).contains("Plan Rows").doesNotContain("Actual");
-}
+  void explainsAsJson() throws Exception {
+    JsonNode root =
+        new ObjectMapper()
+            .readTree(
+                run("EXPLAIN (ANALYZE, FORMAT JSON) SELECT count(*) FROM sales.orders").getFirst())
+            .get(0);
+    assertThat(root.get("Execution Time").doubleValue()).isPositive();
+    assertThat(root.get("Plan").findValuesAsText("Node Type"))
+        .containsSubsequence("Aggregate", "Statement", "Scan");
+    assertThat(root.findParent("Remote SQL").get("Actual Rows").intValue()).isEqualTo(10);
+    assertThat(run("EXPLAIN (FORMAT JSON) TABLE sales.orders").getFirst())
+        .contains("Plan Rows")
+        .doesNotContain("Actual");
+  }
 
-@Test
+  @Test
   void scopesSettingsToTransactionsAndSavepoints() throws SQLException {
     run("SET application_name = 'outer'", "BEGIN", "SET LOCAL application_name = 'local'");
     assertThat(

@@ -1,12 +1,11 @@
 package dev.shunter.systemtest.clients;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import java.util.concurrent.FutureTask;
 import static dev.shunter.systemtest.clients.ClientPrograms.getScript;
 import static dev.shunter.systemtest.clients.ClientPrograms.runNodeScript;
 import static dev.shunter.systemtest.clients.ClientPrograms.runProgram;
 import static dev.shunter.systemtest.clients.ClientPrograms.runPsql;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.shunter.sandbox.PlannerDescription;
 import dev.shunter.systemtest.support.Queries;
@@ -14,6 +13,7 @@ import dev.shunter.systemtest.support.SharedFixtures;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -77,7 +77,10 @@ class ClientTest {
   void showsTheConsoleInABrowser() throws Exception {
     Path chromium = ClientPrograms.installChromium();
     String markup = "<img src=x onerror=alert(1)>";
-    try (Connection connection = DriverManager.getConnection(SharedFixtures.getStandinSandbox().getCluster().planners().getLast().jdbcUrl())) { for (int run = 0; run < 20; run++) {
+    try (Connection connection =
+        DriverManager.getConnection(
+            SharedFixtures.getStandinSandbox().getCluster().planners().getLast().jdbcUrl())) {
+      for (int run = 0; run < 20; run++) {
         // The sleep ranks the template among the most expensive, which the console lists.
         Queries.readRows(
             connection,
@@ -86,10 +89,19 @@ class ClientTest {
             FROM sales.customers JOIN warehouse.shipments USING (customer_id)"""
                 .formatted(markup));
       }
-FutureTask<?> sleep = new FutureTask<>(() -> Queries.readRows(connection, "SELECT pg_sleep(300) AS to_cancel"));
-Thread.startVirtualThread(sleep);
-Path screenshotDirectory = SharedFixtures.createDirectory("screenshots");
-assertThat(runNodeScript("console-browser.cjs", planner.consoleUrl(), chromium, screenshotDirectory, markup)).contains("# pass 1");
-assertThatThrownBy(sleep::get).hasMessageContaining("administrator request"); }
+      FutureTask<?> sleep =
+          new FutureTask<>(() -> Queries.readRows(connection, "SELECT pg_sleep(300) AS to_cancel"));
+      Thread.startVirtualThread(sleep);
+      Path screenshotDirectory = SharedFixtures.createDirectory("screenshots");
+      assertThat(
+              runNodeScript(
+                  "console-browser.cjs",
+                  planner.consoleUrl(),
+                  chromium,
+                  screenshotDirectory,
+                  markup))
+          .contains("# pass 1");
+      assertThatThrownBy(sleep::get).hasMessageContaining("administrator request");
+    }
   }
 }

@@ -64,8 +64,8 @@ public final class Attempt {
 
   public record RunningPlan(PhysicalPlan plan, Execution execution) {}
 
-/** A run that {@code backend} ended, with the cause {@code snapshot} or {@code rejection}. */
-public record Retry(String backend, String cause) {}
+  /** A run that {@code backend} ended, with the cause {@code snapshot} or {@code rejection}. */
+  public record Retry(String backend, String cause) {}
 
   private final PlanRunner runner;
   private final PlanningSubject subject;
@@ -73,7 +73,7 @@ public record Retry(String backend, String cause) {}
   private final Policy policy;
   private final Limits limits;
   private final RunTrace trace;
- private final List<Retry> retries = new ArrayList<>();
+  private final List<Retry> retries = new ArrayList<>();
   private final Map<String, RetainedSnapshot> retainedSnapshots = new HashMap<>();
   private PhysicalPlan plan;
   private MeasuredRows measured;
@@ -99,18 +99,20 @@ public record Retry(String backend, String cause) {}
     measured = new MeasuredRows(subject, 0);
   }
 
-  
-
   public RunTrace getTrace() {
     return trace;
   }
 
-  public List<Retry> getRetries() { return retries; }
+  public List<Retry> getRetries() {
+    return retries;
+  }
 
-/** Returns the plan that runs or last ran, or null before the first. Callable from any thread. */
-public @Nullable RunningPlan getRunningPlan() { return running; }
+  /** Returns the plan that runs or last ran, or null before the first. Callable from any thread. */
+  public @Nullable RunningPlan getRunningPlan() {
+    return running;
+  }
 
-/** Keeps the plans that replace the first one from using {@code stalls}. */
+  /** Keeps the plans that replace the first one from using {@code stalls}. */
   public void avoidStalls(StallSet stalls) {
     restrictions = restrictions.withStalls(stalls);
   }
@@ -145,12 +147,14 @@ public @Nullable RunningPlan getRunningPlan() { return running; }
           return rows;
         }
       } catch (SnapshotChangedException change) {
-        prepareSnapshotRetry(change); retries.add(new Retry(change.getBackend(), "snapshot"));
+        prepareSnapshotRetry(change);
+        retries.add(new Retry(change.getBackend(), "snapshot"));
       } catch (PushdownRejectedException rejection) {
         if (isPlanFixed()
             || restrictions.getPushdownLevel(rejection.getBackend()) == PushdownLevel.SCANS) {
           throw rejection;
-        } retries.add(new Retry(rejection.getBackend(), "rejection"));
+        }
+        retries.add(new Retry(rejection.getBackend(), "rejection"));
         restrictions = restrictions.withRejection(rejection.getBackend(), plan, context.timeZone());
         replan();
       } catch (SqlException error) {

@@ -1,7 +1,5 @@
 package dev.shunter.server.query.race;
 
-import java.util.function.Consumer;
-import dev.shunter.server.query.report.BackendMetrics;
 import static java.util.Objects.requireNonNull;
 
 import dev.shunter.cluster.ClusterNode;
@@ -29,6 +27,7 @@ import dev.shunter.server.query.execution.Attempt;
 import dev.shunter.server.query.execution.PlanRunner;
 import dev.shunter.server.query.execution.QueryRequest;
 import dev.shunter.server.query.execution.RunTrace;
+import dev.shunter.server.query.report.BackendMetrics;
 import dev.shunter.server.query.report.QueryLog;
 import java.time.Duration;
 import java.util.List;
@@ -36,6 +35,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Carries out the decisions of one {@link Race} with threads, attempts and permits. */
@@ -43,7 +43,8 @@ final class RaceExecution implements RaceDriver {
   record Services(
       ClusterNode<Model> cluster,
       PlanRunner runner,
-      QueryLog log, BackendMetrics metrics,
+      QueryLog log,
+      BackendMetrics metrics,
       RaceLimits limits,
       RaceTimer timer) {}
 
@@ -78,7 +79,8 @@ final class RaceExecution implements RaceDriver {
   }
 
   RaceOutcome runRace(Consumer<Attempt> incumbentListener) {
-    Runnable incumbent = prepareRun(race.getIncumbent()); incumbentListener.accept(getState(race.getIncumbent()).attempt);
+    Runnable incumbent = prepareRun(race.getIncumbent());
+    incumbentListener.accept(getState(race.getIncumbent()).attempt);
     if (race.sampleExperiment()) {
       Thread.startVirtualThread(incumbent);
     } else {
@@ -217,7 +219,8 @@ final class RaceExecution implements RaceDriver {
       state.failure = failure;
     }
     RunTrace trace = state.attempt.getTrace();
-    services.log().addUsage(trace); services.metrics().recordAttempt(state.attempt);
+    services.log().addUsage(trace);
+    services.metrics().recordAttempt(state.attempt);
     if (run.getRole() == Role.EXPERIMENT) {
       requireNonNull(permit).release(RunTrace.sumBusyTime(List.of(trace)));
     }

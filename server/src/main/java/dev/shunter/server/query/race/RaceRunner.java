@@ -1,25 +1,29 @@
 package dev.shunter.server.query.race;
 
-import java.util.function.Consumer;
-import dev.shunter.server.query.report.BackendMetrics;
-import dev.shunter.server.query.execution.Attempt;
 import dev.shunter.cluster.ClusterNode;
 import dev.shunter.model.Model;
 import dev.shunter.planner.Decision;
 import dev.shunter.planner.race.ExperimentSampler;
 import dev.shunter.planner.race.HedgeLimiter;
 import dev.shunter.planner.race.RaceLimits;
+import dev.shunter.server.query.execution.Attempt;
 import dev.shunter.server.query.execution.PlanRunner;
 import dev.shunter.server.query.execution.QueryRequest;
+import dev.shunter.server.query.report.BackendMetrics;
 import dev.shunter.server.query.report.QueryLog;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Consumer;
 
 /** Runs the races of one node. Thread-safe. */
 public final class RaceRunner implements AutoCloseable {
   private final RaceExecution.Services services;
 
   public RaceRunner(
-      ClusterNode<Model> cluster, PlanRunner runner, QueryLog log, BackendMetrics metrics, long experimentRowCap) {
+      ClusterNode<Model> cluster,
+      PlanRunner runner,
+      QueryLog log,
+      BackendMetrics metrics,
+      long experimentRowCap) {
     var sampler = new ExperimentSampler(() -> ThreadLocalRandom.current().nextDouble());
     cluster.addMemberCountListener(sampler::setNodeCount);
     var limits = new RaceLimits(new HedgeLimiter(), sampler, experimentRowCap);
@@ -27,7 +31,8 @@ public final class RaceRunner implements AutoCloseable {
   }
 
   /** Blocks until a plan has completed or the query has failed. */
-  public RaceOutcome runRace(QueryRequest request, Decision decision, Consumer<Attempt> incumbentListener) {
+  public RaceOutcome runRace(
+      QueryRequest request, Decision decision, Consumer<Attempt> incumbentListener) {
     return new RaceExecution(services, request, decision).runRace(incumbentListener);
   }
 

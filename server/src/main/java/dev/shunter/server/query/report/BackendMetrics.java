@@ -1,15 +1,15 @@
 package dev.shunter.server.query.report;
 
-import java.util.concurrent.ConcurrentHashMap;
-import io.micrometer.core.instrument.Timer;
-import java.util.Map;
-import java.util.concurrent.TimeUnit;
-import java.time.Duration;
-import dev.shunter.server.query.execution.RunTrace;
-import java.util.stream.LongStream;
-import dev.shunter.server.query.execution.Attempt;
 import dev.shunter.executor.FragmentStatistics;
+import dev.shunter.server.query.execution.Attempt;
+import dev.shunter.server.query.execution.RunTrace;
 import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Timer;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.LongStream;
 
 /** The latency of each backend's statements, and the retries that it causes. Thread-safe. */
 public final class BackendMetrics {
@@ -24,7 +24,12 @@ public final class BackendMetrics {
 
   /** Starts a timer with the buckets that all latency histograms share. */
   public static Timer.Builder createHistogram(String name, String description) {
-    return Timer.builder(name).description(description).serviceLevelObjectives(LongStream.of(1, 2, 5, 10, 25, 50, 100, 250, 500, 1000, 2500, 10_000, 60_000).mapToObj(Duration::ofMillis).toArray(Duration[]::new));
+    return Timer.builder(name)
+        .description(description)
+        .serviceLevelObjectives(
+            LongStream.of(1, 2, 5, 10, 25, 50, 100, 250, 500, 1000, 2500, 10_000, 60_000)
+                .mapToObj(Duration::ofMillis)
+                .toArray(Duration[]::new));
   }
 
   /** Records the retries of an attempt that has ended, and the statements of its last plan. */
@@ -32,19 +37,31 @@ public final class BackendMetrics {
     RunTrace.Run run = attempt.getTrace().getLastRun();
     for (FragmentStatistics fragment : run.fragments()) {
       if (fragment.statementCount() > 0) {
-        Timers timers = timersByBackend.computeIfAbsent(run.plan().getStatement(fragment.fragmentId()).remote().backend(), this::createTimers);
+        Timers timers =
+            timersByBackend.computeIfAbsent(
+                run.plan().getStatement(fragment.fragmentId()).remote().backend(),
+                this::createTimers);
         timers.statementDuration().record(fragment.backendNanos(), TimeUnit.NANOSECONDS);
         timers.queueDuration().record(fragment.slotWaitNanos(), TimeUnit.NANOSECONDS);
       }
     }
     for (Attempt.Retry retry : attempt.getRetries()) {
-      registry.counter("shunter.backend.retries", "backend", retry.backend(), "cause", retry.cause()).increment();
+      registry
+          .counter("shunter.backend.retries", "backend", retry.backend(), "cause", retry.cause())
+          .increment();
     }
   }
 
   private Timers createTimers(String backend) {
     return new Timers(
-        createHistogram("shunter.backend.statement.duration", "Time of a plan's statement in its backend").tag("backend", backend).register(registry),
-        createHistogram("shunter.backend.queue.duration", "Time for which a statement waited for a connection").tag("backend", backend).register(registry));
+        createHistogram(
+                "shunter.backend.statement.duration", "Time of a plan's statement in its backend")
+            .tag("backend", backend)
+            .register(registry),
+        createHistogram(
+                "shunter.backend.queue.duration",
+                "Time for which a statement waited for a connection")
+            .tag("backend", backend)
+            .register(registry));
   }
 }

@@ -11,4 +11,5 @@ public record CostRow(
     String operator,
     double unitMicroseconds,
     double uncertaintyFactor,
-    double loadFactor, boolean isMeasured) {}
+    double loadFactor,
+    boolean isMeasured) {}

@@ -1,20 +1,16 @@
 package dev.shunter.server.query.report;
 
-import dev.shunter.core.vector.Batch;
-import dev.shunter.core.vector.BatchSource;
-import dev.shunter.core.vector.ObjectVector;
 import dev.shunter.server.query.report.PlanDescription.Alternative;
 import dev.shunter.server.query.report.PlanDescription.Interval;
 import dev.shunter.server.query.report.PlanDescription.Node;
 import java.util.ArrayList;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
 import java.util.StringJoiner;
 import org.jspecify.annotations.Nullable;
 
 /** The result of EXPLAIN: one text column with one line per row. */
-public final class ExplainText  {
+public final class ExplainText {
   private final List<String> lines = new ArrayList<>();
 
   public ExplainText(PlanDescription plan, long modelVersion, int replanCount) {
@@ -42,7 +38,9 @@ public final class ExplainText  {
     }
   }
 
-  public List<String> getLines() { return lines; }
+  public List<String> getLines() {
+    return lines;
+  }
 
   private void addNode(Node node, String indent) {
     StringJoiner figures = new StringJoiner(", ", "  (", ")").setEmptyValue("");

@@ -1,12 +1,10 @@
 package dev.shunter.server.query.report;
 
-import java.util.function.Function;
-import dev.shunter.model.PlanHistory;
-import java.util.function.ToLongFunction;
 import dev.shunter.model.BoundedTable;
-import dev.shunter.model.ModelEntry;
 import dev.shunter.model.Hashes;
 import dev.shunter.model.Model;
+import dev.shunter.model.ModelEntry;
+import dev.shunter.model.PlanHistory;
 import dev.shunter.model.PlanRecord;
 import dev.shunter.model.SiteCosts;
 import dev.shunter.model.WorkFeature;
@@ -17,15 +15,19 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.function.Function;
+import java.util.function.ToLongFunction;
 
 /** Presents a model as the rows of the system views. */
 public final class ModelViews {
-  private interface DriftVisitor<E> { void visitDrift(long key, E entry, Instant time); }
+  private interface DriftVisitor<E> {
+    void visitDrift(long key, E entry, Instant time);
+  }
 
-/** Measurements of other units leave a unit at least this uncertain. */
-private static final double UNMEASURED_LOG_DEVIATION = 0.99 * SiteCosts.UNMEASURED_LOG_DEVIATION;
+  /** Measurements of other units leave a unit at least this uncertain. */
+  private static final double UNMEASURED_LOG_DEVIATION = 0.99 * SiteCosts.UNMEASURED_LOG_DEVIATION;
 
-private ModelViews() {}
+  private ModelViews() {}
 
   /** {@code placements} is keyed by the combined hash of template id and plan id. */
   public static List<PlanRow> listPlans(Model model, Map<Long, String> placements) {
@@ -65,7 +67,8 @@ private ModelViews() {}
                 feature.name().toLowerCase(Locale.ROOT),
                 site.unitNanos()[feature.ordinal()] / 1e3,
                 Math.exp(site.logDeviations()[feature.ordinal()]),
-                Math.exp(site.logLoad()), site.logDeviations()[feature.ordinal()] < UNMEASURED_LOG_DEVIATION));
+                Math.exp(site.logLoad()),
+                site.logDeviations()[feature.ordinal()] < UNMEASURED_LOG_DEVIATION));
       }
     }
     return rows;
@@ -99,21 +102,63 @@ private ModelViews() {}
   }
 
   /** Returns the events that {@code model} has and {@code earlierModel} lacks, newest first. */
-public static List<DriftEvent> listDriftEvents(Model model, Model earlierModel) {
-List<DriftEvent> events = new ArrayList<>();
-visitDrifts(model, earlierModel, Model::tables, table -> table.epoch() > 1 ? table.epochTime() : 0, (_, table, time) -> events.add(new DriftEvent(time, "table", table.name(), "the row count changed to " + table.epochRowCount())));
-visitDrifts(model, earlierModel, Model::sites, SiteCosts::driftTime, (_, site, time) -> events.add(new DriftEvent(time, "backend", site.name(), "a statement changed its speed")));
-visitDrifts(model, earlierModel, Model::histories, PlanHistory::driftTime, (classKey, _, time) -> events.add(new DriftEvent(time, "class", QueryLog.formatId(classKey), "the best-known plan became slower")));
-events.sort(Comparator.comparing(DriftEvent::detectedAt).reversed());
+  public static List<DriftEvent> listDriftEvents(Model model, Model earlierModel) {
+    List<DriftEvent> events = new ArrayList<>();
+    visitDrifts(
+        model,
+        earlierModel,
+        Model::tables,
+        table -> table.epoch() > 1 ? table.epochTime() : 0,
+        (_, table, time) ->
+            events.add(
+                new DriftEvent(
+                    time,
+                    "table",
+                    table.name(),
+                    "the row count changed to " + table.epochRowCount())));
+    visitDrifts(
+        model,
+        earlierModel,
+        Model::sites,
+        SiteCosts::driftTime,
+        (_, site, time) ->
+            events.add(
+                new DriftEvent(time, "backend", site.name(), "a statement changed its speed")));
+    visitDrifts(
+        model,
+        earlierModel,
+        Model::histories,
+        PlanHistory::driftTime,
+        (classKey, _, time) ->
+            events.add(
+                new DriftEvent(
+                    time,
+                    "class",
+                    QueryLog.formatId(classKey),
+                    "the best-known plan became slower")));
+    events.sort(Comparator.comparing(DriftEvent::detectedAt).reversed());
     return events;
   }
 
-  private static <E extends ModelEntry> void visitDrifts(Model model, Model earlierModel, Function<Model, BoundedTable<E>> getTable, ToLongFunction<E> getDriftTime, DriftVisitor<E> visitor) {
-getTable.apply(model).forEach((key, entry) -> {
-long time = getDriftTime.applyAsLong(entry);
-if (time != 0) {
-E earlier = getTable.apply(earlierModel).find(key);
-if (earlier == null || getDriftTime.applyAsLong(earlier) != time) { visitor.visitDrift(key, entry, toInstant(model, time)); } } }); }
+  private static <E extends ModelEntry> void visitDrifts(
+      Model model,
+      Model earlierModel,
+      Function<Model, BoundedTable<E>> getTable,
+      ToLongFunction<E> getDriftTime,
+      DriftVisitor<E> visitor) {
+    getTable
+        .apply(model)
+        .forEach(
+            (key, entry) -> {
+              long time = getDriftTime.applyAsLong(entry);
+              if (time != 0) {
+                E earlier = getTable.apply(earlierModel).find(key);
+                if (earlier == null || getDriftTime.applyAsLong(earlier) != time) {
+                  visitor.visitDrift(key, entry, toInstant(model, time));
+                }
+              }
+            });
+  }
 
   /** Model time stays ahead after a wall clock has been ahead, which a date must not show. */
   private static Instant toInstant(Model model, long modelTime) {

@@ -1,21 +1,20 @@
 package dev.shunter.server.query.report;
 
-import dev.shunter.sql.algebra.PlanExpressions;
-import dev.shunter.core.plan.PlanNode;
-import dev.shunter.core.type.Type;
-import java.util.TreeMap;
-import org.jspecify.annotations.Nullable;
-import dev.shunter.core.type.TextCodec;
-import java.util.List;
 import dev.shunter.core.expression.Expression;
-import dev.shunter.executor.compiler.PlanProperties;
-import java.util.Map;
-import java.util.function.Consumer;
-import java.time.ZoneOffset;
-import dev.shunter.core.plan.Plans;
-import java.math.BigDecimal;
 import dev.shunter.core.expression.Expressions;
+import dev.shunter.core.plan.PlanNode;
 import dev.shunter.core.text.Quoting;
+import dev.shunter.core.type.TextCodec;
+import dev.shunter.core.type.Type;
+import dev.shunter.sql.algebra.PlanExpressions;
+import java.math.BigDecimal;
+import java.time.ZoneOffset;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
 /** Keeps and formats the parameters of a plan, which are a query's bound values and literals. */
 public final class ParameterValues {
   private static final int MAXIMUM_TEXT_LENGTH = 100;
@@ -47,15 +46,26 @@ public final class ParameterValues {
     Map<Integer, Type> types = new TreeMap<>();
     Consumer<Expression> collector =
         expression -> {
-          if (expression instanceof Expression.Parameter(int index, Type type) && index < values.length) {
+          if (expression instanceof Expression.Parameter(int index, Type type)
+              && index < values.length) {
             types.put(index, type);
           }
         };
     PlanExpressions.getAll(plan).forEach(root -> Expressions.visitAll(root, collector));
-    return types.entrySet().stream().map(entry -> "$" + (entry.getKey() + 1) + " = " + formatValue(entry.getValue(), values[entry.getKey()])).toList();
+    return types.entrySet().stream()
+        .map(
+            entry ->
+                "$"
+                    + (entry.getKey() + 1)
+                    + " = "
+                    + formatValue(entry.getValue(), values[entry.getKey()]))
+        .toList();
   }
 
   private static String formatValue(Type type, @Nullable Object value) {
-    return OMITTED.equals(value) ? "(not kept)" : Quoting.quoteLiteral(value == null ? null : TextCodec.format(type, value, ZoneOffset.UTC));
+    return OMITTED.equals(value)
+        ? "(not kept)"
+        : Quoting.quoteLiteral(
+            value == null ? null : TextCodec.format(type, value, ZoneOffset.UTC));
   }
 }

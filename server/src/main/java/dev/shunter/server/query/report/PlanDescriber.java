@@ -84,7 +84,10 @@ public final class PlanDescriber {
         summarizePlacement(plan),
         reason,
         plan.getLatencyNanos() / 1e6,
-        run.elapsedNanos() == 0 ? null : run.elapsedNanos() / 1e6, (run.workNanos() - run.fragments().stream().mapToLong(FragmentStatistics::workNanos).sum()) / 1e6, run.fragments().stream().mapToLong(FragmentStatistics::slotWaitNanos).sum() / 1e6,
+        run.elapsedNanos() == 0 ? null : run.elapsedNanos() / 1e6,
+        (run.workNanos() - run.fragments().stream().mapToLong(FragmentStatistics::workNanos).sum())
+            / 1e6,
+        run.fragments().stream().mapToLong(FragmentStatistics::slotWaitNanos).sum() / 1e6,
         describeNode(plan.getRoot(), CENTRAL_SITE),
         List.copyOf(alternatives.values()));
   }

@@ -15,7 +15,9 @@ public record PlanDescription(
     String placement,
     String reason,
     double predictedMs,
-    @Nullable Double actualMs, double operatorMs, double queueMs,
+    @Nullable Double actualMs,
+    double operatorMs,
+    double queueMs,
     Node root,
     List<Alternative> alternatives) {
 

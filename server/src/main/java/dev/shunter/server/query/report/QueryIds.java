@@ -1,9 +1,10 @@
 package dev.shunter.server.query.report;
 
 import java.time.Instant;
-import java.util.concurrent.atomic.AtomicLong;
-import java.time.temporal.ChronoUnit;
 import java.time.InstantSource;
+import java.time.temporal.ChronoUnit;
+import java.util.concurrent.atomic.AtomicLong;
+
 /**
  * Creates ids from the time in microseconds and the node's index among the members, so that neither
  * another node nor a restart repeats one. Thread-safe.
@@ -11,6 +12,7 @@ import java.time.InstantSource;
 public final class QueryIds {
   /** The 51 bits of time last until 2096. */
   private static final Instant EPOCH = Instant.parse("2025-01-01T00:00:00Z");
+
   private static final int NODE_BIT_COUNT = 12;
 
   private final int nodeIndex;
@@ -24,9 +26,10 @@ public final class QueryIds {
 
   /** Returns an id above all earlier ones of this object. */
   public long createId() {
-    long micros = lastMicros.accumulateAndGet(ChronoUnit.MICROS.between(EPOCH, clock.instant()), (last, now) -> Math.max(last + 1, now));
+    long micros =
+        lastMicros.accumulateAndGet(
+            ChronoUnit.MICROS.between(EPOCH, clock.instant()),
+            (last, now) -> Math.max(last + 1, now));
     return (micros << NODE_BIT_COUNT) | nodeIndex;
   }
-
-  
 }

@@ -1,24 +1,22 @@
 package dev.shunter.server.query.report;
 
-import java.util.Deque;
-import java.util.ArrayDeque;
-import java.util.Optional;
-import dev.shunter.core.text.Texts;
-import java.util.IdentityHashMap;
 import dev.shunter.core.error.SqlState;
+import dev.shunter.core.text.Texts;
 import dev.shunter.planner.Decision;
 import dev.shunter.planner.Planner;
 import dev.shunter.planner.search.PhysicalPlan;
 import dev.shunter.server.query.execution.QueryRequest;
 import dev.shunter.server.query.execution.RunTrace;
 import java.time.Instant;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.HexFormat;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
 
 /** This node's most recent executions, and its totals per backend. Thread-safe. */
@@ -52,20 +50,31 @@ public final class QueryLog {
       int runCount,
       long executionNanos,
       RunTrace.Usage usage,
-      Completion completion, ParameterValues parameters, int weight) {}
+      Completion completion,
+      ParameterValues parameters,
+      int weight) {}
 
-  private final String nodeName; private final QueryIds ids; private final Deque<Entry> entries = new ArrayDeque<>();
+  private final String nodeName;
+  private final QueryIds ids;
+  private final Deque<Entry> entries = new ArrayDeque<>();
   private final Map<String, RunTrace.Usage> totals = new ConcurrentHashMap<>();
 
   private int totalWeight;
 
-public QueryLog(String nodeName, QueryIds ids) { this.nodeName = nodeName; this.ids = ids; }
+  public QueryLog(String nodeName, QueryIds ids) {
+    this.nodeName = nodeName;
+    this.ids = ids;
+  }
 
-public QueryIds getIds() { return ids; }
+  public QueryIds getIds() {
+    return ids;
+  }
 
-public static String truncateText(String text) { return text.length() > MAXIMUM_TEXT_LENGTH ? Texts.getPrefix(text, MAXIMUM_TEXT_LENGTH) : text; }
+  public static String truncateText(String text) {
+    return text.length() > MAXIMUM_TEXT_LENGTH ? Texts.getPrefix(text, MAXIMUM_TEXT_LENGTH) : text;
+  }
 
-public static String formatId(long id) {
+  public static String formatId(long id) {
     return HexFormat.of().toHexDigits(id);
   }
 
@@ -73,26 +82,39 @@ public static String formatId(long id) {
       QueryRequest request, Decision decision, RunTrace trace, Completion completion) {
     // A large plan displaces several entries, which bounds the memory that the log retains.
     int weight = Math.min(CAPACITY, Planner.getWeight(request.template()));
-    
+
     RunTrace.Usage usage = new RunTrace.Usage(0, 0, 0);
     for (RunTrace.Usage each : trace.getUsages().values()) {
       usage = usage.add(each);
     }
-    ParameterValues parameters = new ParameterValues(request.template().getPlan(), request.context().parameters());
-String policy = request.policy().toString();
-synchronized (entries) { Entry entry = new Entry(ids.createId(), System.currentTimeMillis(),
-            request.user(),
-            truncateText(request.text()), policy,
-            decision.subject().templateId(),
-            decision.subject().classKey(),
-            decision.bestKnownNanos(),
-            trace.getLastRun(),
-            trace.getRunCount(),
-            trace.getElapsedNanos(),
-            usage, completion, parameters, weight);
-entries.addLast(entry); totalWeight += weight;
-while (totalWeight > CAPACITY) { totalWeight -= entries.removeFirst().weight(); }
-return entry; }
+    ParameterValues parameters =
+        new ParameterValues(request.template().getPlan(), request.context().parameters());
+    String policy = request.policy().toString();
+    synchronized (entries) {
+      Entry entry =
+          new Entry(
+              ids.createId(),
+              System.currentTimeMillis(),
+              request.user(),
+              truncateText(request.text()),
+              policy,
+              decision.subject().templateId(),
+              decision.subject().classKey(),
+              decision.bestKnownNanos(),
+              trace.getLastRun(),
+              trace.getRunCount(),
+              trace.getElapsedNanos(),
+              usage,
+              completion,
+              parameters,
+              weight);
+      entries.addLast(entry);
+      totalWeight += weight;
+      while (totalWeight > CAPACITY) {
+        totalWeight -= entries.removeFirst().weight();
+      }
+      return entry;
+    }
   }
 
   public void addExperiment(
@@ -116,18 +138,33 @@ return entry; }
     return totals;
   }
 
-  public Optional<Entry> findEntry(long queryId) { return listEntriesAfter(queryId - 1).stream().findFirst().filter(entry -> entry.queryId() == queryId); }
+  public Optional<Entry> findEntry(long queryId) {
+    return listEntriesAfter(queryId - 1).stream()
+        .findFirst()
+        .filter(entry -> entry.queryId() == queryId);
+  }
 
   /** Returns the entries, oldest first. */
   public List<Entry> listEntriesAfter(long lastSeenId) {
     List<Entry> copy;
-synchronized (entries) { copy = new ArrayList<>(entries); }
-copy.removeIf(entry -> entry.queryId() <= lastSeenId);
-return copy; }
+    synchronized (entries) {
+      copy = new ArrayList<>(entries);
+    }
+    copy.removeIf(entry -> entry.queryId() <= lastSeenId);
+    return copy;
+  }
 
-public List<QueryRecord> createRecords(List<Entry> selectedEntries) {
-Map<PhysicalPlan, String> placements = new IdentityHashMap<>();
-return selectedEntries.stream().map(entry -> createRecord(entry, placements.computeIfAbsent(entry.run().plan(), PlanDescriber::summarizePlacement))).toList(); }
+  public List<QueryRecord> createRecords(List<Entry> selectedEntries) {
+    Map<PhysicalPlan, String> placements = new IdentityHashMap<>();
+    return selectedEntries.stream()
+        .map(
+            entry ->
+                createRecord(
+                    entry,
+                    placements.computeIfAbsent(
+                        entry.run().plan(), PlanDescriber::summarizePlacement)))
+        .toList();
+  }
 
   private QueryRecord createRecord(Entry entry, String placement) {
     Completion completion = entry.completion();
@@ -156,6 +193,7 @@ return selectedEntries.stream().map(entry -> createRecord(entry, placements.comp
         entry.usage().statementCount(),
         entry.usage().transferredRows(),
         Math.max(0, entry.runCount() - 1),
-        completion.error() == null ? null : completion.error().getCode(), nodeName);
+        completion.error() == null ? null : completion.error().getCode(),
+        nodeName);
   }
 }

@@ -1,9 +1,10 @@
 package dev.shunter.server.query.report;
 
-import org.jspecify.annotations.Nullable;
+import dev.shunter.executor.FragmentStatistics;
 import dev.shunter.server.query.execution.Attempt;
 import java.util.List;
-import dev.shunter.executor.FragmentStatistics;
+import org.jspecify.annotations.Nullable;
+
 /** How far one statement has come. Its session's thread writes, and any thread reads. */
 public final class QueryProgress {
   /** What a statement is doing. */
@@ -19,7 +20,12 @@ public final class QueryProgress {
    *
    * @param awaitedBackends those at which a statement is queued or running
    */
-  public record Snapshot(Phase phase, List<String> awaitedBackends, int completedStatementCount, int statementCount, long receivedRows) {}
+  public record Snapshot(
+      Phase phase,
+      List<String> awaitedBackends,
+      int completedStatementCount,
+      int statementCount,
+      long receivedRows) {}
 
   private volatile Phase phase = Phase.PLANNING;
   private volatile @Nullable Attempt attempt;
@@ -52,7 +58,10 @@ public final class QueryProgress {
     List<FragmentStatistics> fragments = running.execution().getStatistics().fragments();
     return new Snapshot(
         phase,
-        current.listPendingStatements().stream().map(statement -> statement.remote().backend()).distinct().toList(),
+        current.listPendingStatements().stream()
+            .map(statement -> statement.remote().backend())
+            .distinct()
+            .toList(),
         (int) fragments.stream().filter(FragmentStatistics::isComplete).count(),
         running.plan().getStatements().size(),
         fragments.stream().mapToLong(FragmentStatistics::rowCount).sum());

@@ -37,4 +37,5 @@ public record QueryRecord(
     long statementCount,
     long transferredRows,
     int replanCount,
-    @Nullable String errorCode, String node) {}
+    @Nullable String errorCode,
+    String node) {}

@@ -1,10 +1,11 @@
 package dev.shunter.server.query.report;
 
-import java.util.Iterator;
-import dev.shunter.core.vector.BatchSource;
 import dev.shunter.core.vector.Batch;
-import java.util.List;
+import dev.shunter.core.vector.BatchSource;
 import dev.shunter.core.vector.ObjectVector;
+import java.util.Iterator;
+import java.util.List;
+
 /** A result of one column of text or json. */
 public record TextRows(List<String> values) implements BatchSource {
   @Override
@@ -14,7 +15,9 @@ public record TextRows(List<String> values) implements BatchSource {
 
   @Override
   public Iterator<Batch> readBatches() {
-    return List.of(new Batch(List.of(new ObjectVector(values.toArray(), values.size())), values.size())).iterator();
+    return List.of(
+            new Batch(List.of(new ObjectVector(values.toArray(), values.size())), values.size()))
+        .iterator();
   }
 
   @Override

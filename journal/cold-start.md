@@ -1,0 +1,74 @@
+# Cold start
+
+**Problem.** At 1,200 queries/s, a new cluster on real engines had a median latency of 1 to 11 s for 40 s. The target is a
+planner that is ready within 10 s of its start, and then has no error and a p99 under 1 s from the fifth second.
+
+## Method
+
+Three planners and the real engines at scale 0.1. The peak mix starts at its full rate, over 640 connections, as soon as all
+planners answer. The 32 cores were shared with builds and tests, at a load average of 50 to 330. **Every row is a single run, and
+latencies are only indicative.** Answers were not checked. At 1,200 queries/s the old version had a median of 12 to 24 s there,
+so the runs use 400 or 300. The target itself was not measured. A series of three alternations was abandoned when starting a planner took 15 s.
+
+## Where the first seconds went
+
+Mean ms per query on one planner of a new cluster, at 400 queries/s:
+
+| Queries that ended in second | Total | Planning | Execution | Wait for a majority |
+|---|---|---|---|---|
+| 0-2 | 1,346 | 879 | 180 | 229 |
+| 2-4 | 1,696 | 977 | 327 | 231 |
+| 4-6 | 334 | 65 | 97 | 148 |
+| 12-14 | 21 | 0 | 12 | 6 |
+
+I had expected bad first plans, but the rows transferred per query did not fall over time, and a restart with a learned model was about as
+slow. Plan search had only 18% of the CPU outside the compiler, so the profile hid the cause: a **cache stampede**. The caches of
+templates and plans deliberately never made one query wait for another's search. A cold search takes hundreds of ms, in which
+every further query of the template starts the same search. A restarted planner rebuilt its stored plans in the same way.
+
+The rest is the JVM. The compiler takes 12 to 19 ms of CPU per query in the first 10 s, about as much as the queries themselves.
+
+## Changes
+
+1. **Single flight.** Concurrent misses of one key wait for the first. A loading cache would pass the first statement's timeout
+   or cancellation to the others, and ignore theirs. So a waiter checks its own limits, and computes by itself if the value is still missing.
+2. **A warm-up** with queries generated from the catalog. Joins of whole tables are only planned. Look-ups with `LIMIT 50`, and
+   joins of such look-ups, also run. Read barriers exercise replication.
+
+| 400 queries/s | Load average | Planning ms, seconds 0-2, 2-4 | p99 ms, seconds 0-5, 5-10 | CPU ms per query without compiler and collector, seconds 0-5 |
+|---|---|---|---|---|
+| Before | 124 | 879, 977 | 4,691, 783 | 18.7 |
+| Single flight | 50 | 202, 8 | 3,682, 541 | 17.7 |
+| Both, with 2.9 s of warm-up | 62 | 46, 6 | 1,593, 386 | 14.7 |
+| Both, after a slow restart that left 0.2 s of warm-up | 80 | 172, 94 | 5,291, 2,402 | 17.3 |
+| Before | 167 | 879, 1,952 | 10,027, 30 errors | not comparable under a backlog |
+| Single flight | 255 | 1,236, 1,252 | 8,233, 6,155 | not comparable under a backlog |
+
+| 300 queries/s | Load average | Planning ms, first 1,000 queries | p99 ms, seconds 0-5, 5-10 | CPU ms per query: queries, compiler |
+|---|---|---|---|---|
+| Before | 274 | 1,368 | 9,015, 6,593 | 22.7, 15.3 |
+| Both, with the whole warm-up, which took 19 s there | 316 | 18 | 1,360, 616 | 15.4, 12.4 |
+
+The whole warm-up costs a planner about 44 s of CPU, of which 27 s are the compiler's. It is cut off 9 s after the process's
+start, so a planner on a busy machine reports ready while it is partly cold.
+
+## Rejected
+
+- **Replaying frequent templates** would warm the right plans, but stores users' texts and values.
+- **A warm-up through the wire protocol** needs a client and an account inside the server. The protocol had about 2% of the profile.
+- **Diagnostic observations** in place of barriers would warm the batch log and the trainer too, but would count as queries and
+  earn exploration budget. The wait for a majority is now the largest part of the first two seconds, at 200 to 700 ms.
+- **Compiler options**, on the old version at a load average of about 60. None is clearly outside the noise, and C1 alone is
+  slower once warm ([planner-cpu.md](planner-cpu.md)). Fewer compiler threads deserve a trial on a quiet machine.
+
+| Options | p99 ms, seconds 0-5, 5-10 | Compiler ms per query, seconds 0-5 |
+|---|---|---|
+| Default, after a restart | 2,950, 249 | 15.5 |
+| C1 only | 3,465, 81 | 4.7 |
+| `CICompilerCount=4` | 3,149, 190 | 9.5 |
+| No profiling while C2 has a queue | 4,053, 291 | 15.3 |
+
+## What remains
+
+A planner uses 23 s of CPU before its warm-up, over half of it in the compiler. A class data archive would shorten that, but must
+be written per release. A backend that restarts with cold caches was not studied.

@@ -1,5 +1,6 @@
 package dev.shunter.connector.mongodb.codec;
 
+import dev.shunter.core.number.NonFiniteNumerics;
 import dev.shunter.connector.mongodb.schema.Field;
 import dev.shunter.connector.mongodb.schema.Field.Encoding;
 import dev.shunter.core.datetime.DateTimes;
@@ -78,7 +79,8 @@ final class ValueConverter {
         requireFit(value.isDouble() || new BigDecimal(number).compareTo(toBigDecimal(value)) == 0);
         yield number;
       }
-      case NUMERIC -> convertDecimal(value, type);
+      case NUMERIC -> value.isDecimal128() && !value.asDecimal128().getValue().isFinite()
+ ? convertNonFinite(value.asDecimal128().getValue(), field) : convertDecimal(value, type);
       case TEXT, VARCHAR ->
           value.isObjectId()
               ? value.asObjectId().getValue().toHexString()
@@ -117,7 +119,13 @@ final class ValueConverter {
     return elements;
   }
 
-  private static BigDecimal convertDecimal(BsonValue value, Type type) {
+  /** An infinity that a pipeline computed is an overflow of Decimal128, and never fits. */
+private static BigDecimal convertNonFinite(Decimal128 value, Field field) {
+ requireFit(!field.isComputed() && (value.isNaN() || field.type().precision() == Type.UNCONSTRAINED));
+ return NonFiniteNumerics.fromDouble(value.doubleValue());
+}
+
+private static BigDecimal convertDecimal(BsonValue value, Type type) {
     BigDecimal number = toBigDecimal(value);
     if (type.precision() == Type.UNCONSTRAINED) {
       return number.setScale(Math.max(0, number.scale()));

@@ -1,5 +1,6 @@
 package dev.shunter.connector.mongodb.pipeline;
 
+import dev.shunter.core.type.TypeKind;
 import static dev.shunter.connector.mongodb.pipeline.Template.createDocument;
 
 import dev.shunter.connector.mongodb.schema.CollectionHandle;
@@ -185,7 +186,8 @@ final class Pipeline {
     if (!fields.isEmpty()) {
       queries.add(TypeChecks.createValidation(fields, checkedFields));
     }
-    return prependQuery(queries);
+    fields.stream().filter(field -> field.type().kind() == TypeKind.NUMERIC).forEach(field -> queries.add(TypeChecks.requireFinite(field)));
+return prependQuery(queries);
   }
 
   private Template prependQuery(List<Template> queries) {

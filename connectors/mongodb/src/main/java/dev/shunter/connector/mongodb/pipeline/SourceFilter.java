@@ -1,5 +1,6 @@
 package dev.shunter.connector.mongodb.pipeline;
 
+import dev.shunter.core.type.TypeKind;
 import dev.shunter.connector.mongodb.schema.CollectionHandle;
 import dev.shunter.connector.mongodb.schema.Field;
 import dev.shunter.core.expression.ComparisonOperator;
@@ -101,11 +102,17 @@ final class SourceFilter {
         if (keyList != null) {
           indexedKeyLists.put(field.path(), keyList);
         } else if (conjunct instanceof Comparison comparison) {
-          addIndexedComparison(field, comparison.operator(), query);
-        }
+          addIndexedComparison(field, comparison.operator(), query); }
+ // No one has promised an inferred type, so the index search also covers the other types.
+ if (collection.schemaKey() != null && field.isComparable()) {
+   alternatives.add(Template.create(field.selectWrongTypes()));
+ }
       } else if (TypeChecks.isCheckable(field)) {
-        alternatives.add(TypeChecks.selectMismatches(field));
-      }
+        alternatives.add(TypeChecks.selectMismatches(field)); }
+ if (query == null && field.type().kind() == TypeKind.NUMERIC) {
+   alternatives.add(TypeChecks.selectNonFinite(field));
+   conditions.add(TypeChecks.requireFinite(field));
+ }
     }
     alternatives.add(query == null ? expressions.createQuery(conjunct) : query);
     conditions.add(Template.combine("$or", alternatives));

@@ -37,7 +37,9 @@ final class TypeChecks {
           "double", new BsonDouble(0.5),
           "decimal", new BsonDecimal128(Decimal128.parse("0.5")));
 
-  private TypeChecks() {}
+  private static final List<BsonDouble> NON_FINITE_NUMBERS = List.of(new BsonDouble(Double.NaN), new BsonDouble(Double.POSITIVE_INFINITY), new BsonDouble(Double.NEGATIVE_INFINITY));
+
+private TypeChecks() {}
 
   /** Returns the mismatch that the failure of {@link #createValidation} reports, or else null. */
   static @Nullable MismatchException parseFailure(
@@ -83,7 +85,21 @@ final class TypeChecks {
     return selectValid(suspicions, Template.combine("$and", checks));
   }
 
-  /** Tests whether MongoDB can find any mismatch of {@code field}. */
+  /** Returns a query for the documents in which {@code field} is NaN or infinite. */
+static Template selectNonFinite(Field field) {
+ return createDocument(field.path(), createDocument("$in", NON_FINITE_NUMBERS));
+}
+
+/**
+ * Returns a query that fails the command at a NaN or an infinity of the numeric {@code field}.
+ * Aggregation expressions are exact only for finite numerics, so the query then runs with less pushed.
+ */
+static Template requireFinite(Field field) {
+ Template isNonFinite = createCall("$in", "$" + field.path(), NON_FINITE_NUMBERS);
+ return selectValid(List.of(selectNonFinite(field)), createCall("$toInt", createCall("$cond", isNonFinite, "not finite", "1")));
+}
+
+/** Tests whether MongoDB can find any mismatch of {@code field}. */
   static boolean isCheckable(Field field) {
     return field.isComparable() || field.path().contains(".");
   }
@@ -145,7 +161,7 @@ final class TypeChecks {
         createCall("$cond", isAccepted, testRange(field), field.isNullable() ? isNull : false));
   }
 
-  /** Tests a value of an accepted type. NaN fails the lower bounds, because it sorts first. */
+  /** Tests a value of an accepted type. NaN sorts first, so it fails only a lower bound. */
   private static Template testRange(Field field) {
     String value = "$" + field.path();
     Type type = field.type();
@@ -159,13 +175,13 @@ final class TypeChecks {
       case DOUBLE -> createCall("$eq", createCall("$toDouble", value), value);
       case NUMERIC -> {
         if (type.precision() == Type.UNCONSTRAINED) {
-          yield testBounds(value, Decimal128.NEGATIVE_INFINITY, Decimal128.POSITIVE_INFINITY);
+          yield Template.create(true);
         }
         BigDecimal bound = BigDecimal.ONE.scaleByPowerOfTen(type.precision() - type.scale());
         yield createCall(
             "$and",
             createCall("$eq", createCall("$trunc", value, type.scale()), value),
-            testBounds(value, new Decimal128(bound.negate()), new Decimal128(bound)));
+            createCall("$lt", createCall("$abs", createCall("$toDecimal", value)), new BsonDecimal128(new Decimal128(bound))));
       }
       case DATE ->
           createCall(
@@ -176,10 +192,5 @@ final class TypeChecks {
     };
   }
 
-  private static Template testBounds(String value, Decimal128 lower, Decimal128 upper) {
-    return createCall(
-        "$and",
-        createCall("$gt", value, new BsonDecimal128(lower)),
-        createCall("$lt", value, new BsonDecimal128(upper)));
-  }
+  
 }

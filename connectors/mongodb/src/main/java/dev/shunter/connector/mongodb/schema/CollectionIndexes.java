@@ -63,19 +63,6 @@ public final class CollectionIndexes {
   }
 
   private boolean hasWrongType(BsonDocument key, Field field) {
-    // An index cannot be searched for arrays, and it files the two obsolete types under others.
-    Set<BsonType> skippedTypes = new HashSet<>(field.getAcceptedTypes());
-    skippedTypes.addAll(
-        List.of(
-            BsonType.ARRAY,
-            BsonType.SYMBOL,
-            BsonType.UNDEFINED,
-            BsonType.MIN_KEY,
-            BsonType.MAX_KEY));
-    if (skippedTypes.contains(BsonType.INT32)) {
-      skippedTypes.addAll(List.of(BsonType.DOUBLE, BsonType.DECIMAL128));
-    }
-    BsonDocument wrongType = new BsonDocument("$type", BsonTypes.listOtherNames(skippedTypes));
-    return collection.find(new BsonDocument(field.path(), wrongType)).hint(key).first() != null;
+    return collection.find(field.selectWrongTypes()).hint(key).first() != null;
   }
 }

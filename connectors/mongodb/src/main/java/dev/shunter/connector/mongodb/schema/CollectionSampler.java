@@ -1,5 +1,9 @@
 package dev.shunter.connector.mongodb.schema;
 
+import org.bson.Document;
+import org.bson.BsonInt64;
+import com.mongodb.client.model.Aggregates;
+import com.mongodb.client.MongoIterable;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.mongodb.MongoException;
@@ -32,7 +36,8 @@ public final class CollectionSampler {
   private static final int BATCH_SIZE = 5000;
   private static final Duration SAMPLE_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration NEW_DOCUMENTS_TIMEOUT = Duration.ofSeconds(1);
-  private static final Duration SLOW_SAMPLE_DURATION = Duration.ofSeconds(1);
+  private static final Duration SHORT_SEARCH_TIMEOUT = Duration.ofMillis(100);
+private static final Duration SLOW_SAMPLE_DURATION = Duration.ofSeconds(1);
   private static final Duration SLOW_VIEW_INTERVAL = Duration.ofMinutes(10);
 
   private final MongoDatabase database;
@@ -85,11 +90,10 @@ public final class CollectionSampler {
       collection.find().hint(NEWEST_FIRST).limit(tailSize).forEach(sample::addValue);
     }
     fields.addSample(sample);
-    if (readsNewDocuments) {
-      long documentCount = collection.estimatedDocumentCount();
-      Long earlierCount = documentCounts.asMap().put(schemaKey, documentCount);
-      long newCount = documentCount - Objects.requireNonNullElse(earlierCount, 0L);
-      if (newCount > tailSize) {
+    long documentCount = collection.estimatedDocumentCount();
+    long newCount = documentCount - documentCounts.asMap().getOrDefault(schemaKey, 0L);
+    if (newCount > tailSize) {
+      if (readsNewDocuments) {
         readUntilTimeout(
             openCollection(name, NEW_DOCUMENTS_TIMEOUT)
                 .find()
@@ -98,7 +102,39 @@ public final class CollectionSampler {
             sample);
         fields.addSample(sample);
       }
+      searchFractions(name, fields, newCount, readsNewDocuments ? SAMPLE_TIMEOUT : SHORT_SEARCH_TIMEOUT);
     }
+    if (readsNewDocuments) {
+      documentCounts.put(schemaKey, documentCount);
+    }
+  }
+
+  /**
+   * Widens the integer columns that hold a fraction in one of the newest {@code documentCount}
+   * documents. The server searches, so only one document per widened column is transferred.
+   */
+  private void searchFractions(String name, InferredFields fields, long documentCount, Duration timeout) {
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    List<String> paths = fields.listIntegerPaths();
+    while (!paths.isEmpty()) {
+      List<Bson> stages = List.of(
+          new BsonDocument("$limit", new BsonInt64(documentCount)),
+          Aggregates.match(Filters.or(paths.stream().map(CollectionSampler::selectFractions).toList())),
+          Aggregates.limit(1));
+      Shape sample = new Shape();
+      readUntilTimeout(openCollection(name, Duration.ofNanos(deadlineNanos - System.nanoTime())).aggregate(stages).hint(NEWEST_FIRST), sample);
+      sample.listPaths().forEach(fields::widenColumn);
+      List<String> remainingPaths = fields.listIntegerPaths();
+      paths = remainingPaths.equals(paths) ? List.of() : remainingPaths;
+    }
+  }
+
+  private static Bson selectFractions(String path) {
+    String value = "$" + path;
+    Document remainder = new Document("$mod", List.of(value, 1));
+    return Filters.and(
+        new Document(path, new Document("$type", List.of("double", "decimal"))),
+        Filters.expr(new Document("$cond", List.of(new Document("$isNumber", value), remainder, false))));
   }
 
   private void searchColumn(Table table, String columnName, long deadlineNanos) {
@@ -149,7 +185,7 @@ public final class CollectionSampler {
   }
 
   /** Returns false after a timeout, which leaves the documents read so far in {@code sample}. */
-  private static boolean readUntilTimeout(FindIterable<BsonDocument> documents, Shape sample) {
+  private static boolean readUntilTimeout(MongoIterable<BsonDocument> documents, Shape sample) {
     try {
       documents.batchSize(BATCH_SIZE).forEach(sample::addValue);
       return true;

@@ -55,7 +55,11 @@ public final class InferredFields {
     return attributesByPath.isEmpty();
   }
 
-  void addSample(Shape documents) {
+  List<String> listIntegerPaths() {
+ return attributesByPath.keySet().stream().filter(path -> getTypeName(path).equals("bigint")).toList();
+}
+
+void addSample(Shape documents) {
     documents
         .listLeaves()
         .forEach(
@@ -128,7 +132,7 @@ public final class InferredFields {
     }
   }
 
-  private void widenColumn(String path, Shape shape) {
+  void widenColumn(String path, Shape shape) {
     if (!attributesByPath.containsKey(path)) {
       return;
     }

@@ -126,7 +126,8 @@ final class SourceResolver {
   /** Returns the source that is read by {@code name}, and whose rows {@code storage} holds. */
   private Source classifyStorage(TableName name, TableDefinition storage) {
     String engine = storage.engine();
-    if (storage.isMergeTree() && isGranted("parts")) {
+    // Only the counts of scanned parts show the effect of a row policy that the user may not list.
+if (storage.isMergeTree() && isGranted("parts") && (isGranted("row_policies") || !hasOnlyVisibleParts(storage))) {
       return new Source.ListedParts(
           name,
           storage.name(),

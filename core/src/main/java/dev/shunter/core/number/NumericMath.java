@@ -1,5 +1,6 @@
 package dev.shunter.core.number;
 
+import dev.shunter.core.concurrent.WorkMeter;
 import static dev.shunter.core.error.SqlState.INVALID_ARGUMENT_FOR_LOGARITHM;
 import static dev.shunter.core.error.SqlState.INVALID_ARGUMENT_FOR_POWER_FUNCTION;
 import static dev.shunter.core.error.SqlState.PROGRAM_LIMIT_EXCEEDED;
@@ -204,7 +205,9 @@ public final class NumericMath {
     return sum;
   }
 
-  private static boolean isSignificant(BigDecimal term, BigDecimal sum, MathContext context) {
-    return term.abs().compareTo(sum.abs().scaleByPowerOfTen(-context.getPrecision())) > 0;
+  /** Also charges the work of one term of a series. */
+private static boolean isSignificant(BigDecimal term, BigDecimal sum, MathContext context) {
+    WorkMeter.chargeLoop((long) context.getPrecision() * context.getPrecision() / 100);
+return term.abs().compareTo(sum.abs().scaleByPowerOfTen(-context.getPrecision())) > 0;
   }
 }

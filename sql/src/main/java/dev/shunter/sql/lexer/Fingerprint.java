@@ -1,5 +1,6 @@
 package dev.shunter.sql.lexer;
 
+import dev.shunter.core.concurrent.WorkMeter;
 import dev.shunter.sql.lexer.Token.Kind;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,8 +18,10 @@ public record Fingerprint(String text, List<LiteralSlot> slots, int highestParam
     StringBuilder text = new StringBuilder(Math.min(tokens.size() * 8, 4096));
     List<LiteralSlot> slots = new ArrayList<>();
     int highestParameter = 0;
+WorkMeter meter = WorkMeter.getCurrent();
     for (int index = 0; index < tokens.size() - 1; index++) {
-      Token token = tokens.get(index);
+      meter.chargeSteps(Lexer.TOKEN_STEP_COUNT);
+Token token = tokens.get(index);
       if (index > 0 && needsSpace(tokens.get(index - 1), token)) {
         text.append(' ');
       }
@@ -36,7 +39,7 @@ public record Fingerprint(String text, List<LiteralSlot> slots, int highestParam
         default -> {
           text.append(token.text());
           if (token.matches("in") && tokens.get(index + 1).matches("(")) {
-            index = collapseList(tokens, index, text, slots);
+            index = collapseList(tokens, index, text, slots, meter);
           }
         }
       }
@@ -56,12 +59,12 @@ public record Fingerprint(String text, List<LiteralSlot> slots, int highestParam
    * besides NULL. Returns the index of the last token consumed.
    */
   private static int collapseList(
-      List<Token> tokens, int keywordIndex, StringBuilder text, List<LiteralSlot> slots) {
-    List<@Nullable String> texts = new ArrayList<>();
+      List<Token> tokens, int keywordIndex, StringBuilder text, List<LiteralSlot> slots, WorkMeter meter) { List<@Nullable String> texts = new ArrayList<>();
     LiteralClass widest = null;
     int index = keywordIndex + 1;
     do {
-      Token element = tokens.get(++index);
+      meter.chargeSteps(Lexer.TOKEN_STEP_COUNT);
+Token element = tokens.get(++index);
       boolean isNegated = element.matches("-") && tokens.get(index + 1).kind() == Kind.NUMBER;
       if (isNegated) {
         element = tokens.get(++index);

@@ -1,5 +1,6 @@
 package dev.shunter.sql.lexer;
 
+import dev.shunter.core.concurrent.WorkMeter;
 import static dev.shunter.sql.lexer.SqlErrors.createSyntaxError;
 import static dev.shunter.sql.lexer.SqlErrors.createUnsupported;
 import static dev.shunter.sql.lexer.SqlErrors.quote;
@@ -18,7 +19,8 @@ public final class Lexer {
   private static final String NONSTANDARD_OPERATOR_CHARACTERS = "~!@#%^&|`?";
   private static final int MAXIMUM_NAME_BYTES = 63;
   private static final int MAXIMUM_RADIX_DIGITS = 1_000;
-  private static final char BYTE_ORDER_MARK = '\uFEFF';
+  static final long TOKEN_STEP_COUNT = 8;
+private static final char BYTE_ORDER_MARK = '\uFEFF';
 
   private final String source;
   private final int end;
@@ -38,11 +40,12 @@ public final class Lexer {
       lexer.offset++;
     }
     List<Token> tokens = new ArrayList<>(Math.min((end - start) / 3 + 2, 1024));
-    Token token;
-    do {
+    WorkMeter meter = WorkMeter.getCurrent();
+Token token; do {
       SqlLimit.TOKEN_COUNT.checkCount(tokens.size());
       token = lexer.readToken();
       tokens.add(token);
+meter.chargeSteps(TOKEN_STEP_COUNT + token.end() - token.start());
     } while (token.kind() != Kind.END);
     return tokens;
   }

@@ -1,5 +1,6 @@
 package dev.shunter.core.function.builtin;
 
+import dev.shunter.core.concurrent.WorkMeter;
 import static dev.shunter.core.error.SqlState.INVALID_ARGUMENT_FOR_WIDTH_BUCKET_FUNCTION;
 import static dev.shunter.core.error.SqlState.INVALID_PARAMETER_VALUE;
 import static dev.shunter.core.error.SqlState.INVALID_TABLESAMPLE_ARGUMENT;
@@ -259,10 +260,12 @@ final class MathFunctions {
           NUMERIC_VALUE_OUT_OF_RANGE,
           "the argument of factorial must be between 0 and " + MAXIMUM_FACTORIAL_ARGUMENT);
     }
-    return new BigDecimal(
-        LongStream.rangeClosed(1, value)
-            .mapToObj(BigInteger::valueOf)
-            .reduce(BigInteger.ONE, BigInteger::multiply));
+    BigInteger product = BigInteger.ONE;
+for (long factor = 2; factor <= value; factor++) {
+ product = product.multiply(BigInteger.valueOf(factor));
+ WorkMeter.chargeLoop(product.bitLength() / Long.SIZE);
+}
+return new BigDecimal(product);
   }
 
   private static void defineDivisors(FunctionDefinitions overflowing) {

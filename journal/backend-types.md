@@ -21,7 +21,7 @@ Every type outside the built-in list was read as text. `max` of an enum (low, me
 - **Nondeterministic collations are opaque.** Reproducing them needs the backend's ICU version.
 - **Deterministic collations are ignored,** also explicit ones, since the reference orders text by code
   point. An opaque type would refuse their equality, which is exact. Refusing only order and case would
-  need collation derivation in the binder.
+  need collation derivation in the binder. Both decisions are superseded by [collations](collations.md).
 - **Parameters are bound by OID.** A cast that names the type needs `USAGE` on its schema, and a cast from
   text to an enum is only stable, so PostgreSQL would not fold it.
 - **`column::text = keys`** gains the condition `column = ANY (parsed keys) OR NULL`, which an index can

@@ -11,6 +11,8 @@ select case when 1 = 2 then 1 else 2.5 end, case 1 when 1 then 'a' end, case whe
 select extract(year from date '2024-03-01'), date_part('dow', date '2024-03-03'), position('b' in 'abc'), substring('abcde' from 2 for 2), substring('abcde' for 2), trim(both 'x' from 'xax'), trim(leading from ' a '), overlay('abcd' placing 'x' from 2 for 2);
 select timestamp '2024-06-01 12:00' at time zone 'Europe/Berlin', make_interval(days => 3, mins => 2), current_date - current_date, pg_typeof(1 + 1.0), int4('12'), date(timestamp '2024-01-01 10:00');
 select 'abc' like 'a%', 'abc' not ilike 'A%', 'a_c' like 'a#_c' escape '#', 'abc' similar to '(a|b)%', 'abc' operator(pg_catalog.~) '^a' collate pg_catalog.default, 'abc' !~ 'x';
+select 'a' ~ '$()|^\1', 'a' ~ '.. ()|\1', 'a' ~ '()*\1', 'ab' ~ '$()|^\1', '' ~ '$()|^\1';
+select lower('É' collate "C"), upper('é'::name), 'a'::char(3) = 'a ' collate "C", lower(x) from (select 'É' collate "POSIX" as x) t;
 select 2 between 1 and 3, 2 not between 3 and 1, 2 between symmetric 3 and 1, null is unknown, true is not false, 1 is distinct from null, null is not distinct from null, 1 isnull, 1 notnull;
 select 1 in (1, 2), 1 in (2, null), 1 not in (2, null), 1 in (1.0, 2), 'a' in ('a'), 1 in ('1', 2), -1 in (-1, 3000000000), 0.1::real in (0.1), 0.1::real in (0.1, 2);
 select array[1, 2.5], array[]::int[], (array[1, 2, 3])[2], (array[1, 2, 3])[2:], (array['a', 'b'])[5], 2 = any(array[1, 2]), 2 > all('{1,null}'), 1 = any(null::int[]), array[1] || 2;

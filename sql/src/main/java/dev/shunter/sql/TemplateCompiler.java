@@ -1,5 +1,6 @@
 package dev.shunter.sql;
 
+import dev.shunter.sql.binder.CollationResolver;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.shunter.core.expression.Expression;
@@ -40,7 +41,7 @@ final class TemplateCompiler {
     BoundQuery bound = new QueryBinder(binding).bindQuery(query);
     PlanNormalizer.NormalForms forms =
         PlanNormalizer.normalizePlan(
-            bound.projectOutputs(binding), factory, environment.hasFixedOffset());
+            CollationResolver.resolveCollations(bound.projectOutputs(binding)), factory, environment.hasFixedOffset());
     PlanNode plan = forms.plan();
     List<Expression> expressions = PlanExpressions.getAll(plan);
     if (forms.perRowPlan() != null) {

@@ -1,5 +1,6 @@
 package dev.shunter.core.catalog;
 
+import java.util.Map;
 import dev.shunter.core.type.Type;
 import dev.shunter.core.type.TypeKind;
 import java.util.List;
@@ -38,6 +39,12 @@ public record Table(
    * estimates.
    */
   public interface UnenforcedKey {}
+
+/** A handle of an engine in which a column can have a collation other than the default. */
+public interface Collated {
+ /** Returns the name of each such collation, by column name. */
+ Map<String, String> collationsByColumn();
+}
 
   /**
    * A handle of an engine that prunes by a disjunction of conditions on the sort key, and that

@@ -35,7 +35,7 @@ public final class BindingContext {
   private final Set<View> views = new LinkedHashSet<>();
   private final Map<Expression, List<NameResolver.NamedValue>> rowFields = new IdentityHashMap<>();
   private int queryBlockCount;
-  private int asciiCollationCount;
+  
 
   public BindingContext(AnalysisContext analysis, PlanFactory factory, boolean hasViewBarriers) {
     this.hasViewBarriers = hasViewBarriers;
@@ -129,14 +129,6 @@ public final class BindingContext {
 
   @Nullable List<NameResolver.NamedValue> findRowFields(Expression row) {
     return rowFields.get(row);
-  }
-
-  void countAsciiCollation() {
-    asciiCollationCount++;
-  }
-
-  int getAsciiCollationCount() {
-    return asciiCollationCount;
   }
 
   void countQueryBlock() {

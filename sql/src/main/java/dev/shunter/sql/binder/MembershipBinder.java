@@ -1,5 +1,6 @@
 package dev.shunter.sql.binder;
 
+import dev.shunter.core.function.CollatedComparison;
 import static dev.shunter.sql.lexer.SqlErrors.createError;
 
 import dev.shunter.core.error.SqlException;
@@ -57,7 +58,8 @@ final class MembershipBinder {
     if (literalClass == null || value.type().kind() == TypeKind.REAL) {
       return null;
     }
-    Type elementType = findElementType(List.of(value.type(), literalClass.getType(false)));
+    Type valueType = CollatedComparison.isApplicable(value.type()) ? Type.TEXT : value.type();
+Type elementType = findElementType(List.of(valueType, literalClass.getType(false)));
     return elementType == null
         ? null
         : createArrayComparison(
@@ -169,7 +171,10 @@ final class MembershipBinder {
 
   private Expression createArrayComparison(
       ComparisonOperator operator, boolean isAll, Expression value, Expression array) {
-    Type elementType = Coercer.isUnknown(array) ? Type.UNKNOWN : array.type().getElementType();
+    if (operators.bindCollatedComparison(operator.getSymbol() + (isAll ? " ALL" : " ANY"), value, array, Type.createArray(Type.TEXT)) instanceof Expression comparison) {
+ return comparison;
+}
+Type elementType = Coercer.isUnknown(array) ? Type.UNKNOWN : array.type().getElementType();
     List<Type> types = Types.resolveComparison(operator.getSymbol(), value.type(), elementType);
     return new ArrayComparison(
         operator,

@@ -1,5 +1,6 @@
 package dev.shunter.sql.binder;
 
+import dev.shunter.core.type.TypeCategory;
 import static dev.shunter.sql.lexer.SqlErrors.createError;
 import static dev.shunter.sql.lexer.SqlErrors.createUnsupported;
 import static dev.shunter.sql.lexer.SqlErrors.locateErrors;
@@ -40,13 +41,6 @@ import java.util.regex.Pattern;
 
 /** Binds the expressions of one scope. The result has the type unknown for an untyped literal. */
 final class TermBinder {
-  private static final Set<String> UNICODE_COLLATIONS = Set.of("default", "pg_c_utf8");
-
-  /** These order bytewise too, but only ASCII letters have a case and a character class. */
-  private static final Set<String> ASCII_COLLATIONS = Set.of("C", "POSIX", "ucs_basic");
-
-  private static final Pattern LOCALE_DEPENDENT_FUNCTION =
-      Pattern.compile("lower|upper|initcap|casefold|regexp_.*|~~\\*|!?~\\*?");
   private static final Pattern TWO_CLOCK_FIELDS =
       Pattern.compile("(?<![\\d:])\\d+:\\d+(?![\\d:.])");
   private static final Literal UNTYPED_NULL = new Literal(null, Type.UNKNOWN);
@@ -65,17 +59,7 @@ final class TermBinder {
 
   Expression bindTerm(Term term) {
     PlanningBudget.chargeStep();
-    int collationCount = context.getAsciiCollationCount();
-    Expression value = locateErrors(term.offset(), () -> bindByKind(term));
-    if (context.getAsciiCollationCount() > collationCount
-        && !(term instanceof Term.Collation)
-        && (value instanceof Not(var operand) ? operand : value) instanceof Call call
-        && LOCALE_DEPENDENT_FUNCTION.matcher(call.function().getName()).matches()) {
-      throw createUnsupported(
-          term.offset(), call.function().getName() + " under an ASCII-only collation");
-    }
-    return value;
-  }
+    return locateErrors(term.offset(), () -> bindByKind(term)); }
 
   List<Expression> bindTerms(List<Term> terms) {
     return terms.stream().map(this::bindTerm).toList();
@@ -250,18 +234,16 @@ final class TermBinder {
     if (type.kind() == TypeKind.OPAQUE) {
       throw Types.createOpaqueError(type, "COLLATE");
     }
-    if (!Types.isString(type) && !Coercer.isUnknown(operand)) {
+    if (TypeCategory.classify(type) != TypeCategory.STRING && !Coercer.isUnknown(operand)) {
       throw createError(
           SqlState.DATATYPE_MISMATCH,
           collation.offset(),
           "collations are not supported by type " + type);
     }
-    if (ASCII_COLLATIONS.contains(collation.name())) {
-      context.countAsciiCollation();
-    } else if (!UNICODE_COLLATIONS.contains(collation.name())) {
-      throw createUnsupported(collation.offset(), "collation " + quote(collation.name()));
-    }
-    return operand;
+    if (!CollationResolver.ASCII_COLLATIONS.contains(collation.name()) && !CollationResolver.UNICODE_COLLATIONS.contains(collation.name())) {
+ throw createUnsupported(collation.offset(), "collation " + quote(collation.name()));
+}
+return new CollateClause(collation.name()).createCall(operand);
   }
 
   private Expression bindCase(Term.Conditional term) {

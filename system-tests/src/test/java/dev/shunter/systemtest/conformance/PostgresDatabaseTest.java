@@ -89,11 +89,11 @@ final class PostgresDatabaseTest {
             "SELECT @, count(*) FROM words GROUP BY @ ORDER BY 1 LIMIT 6",
             "SELECT a.id, b.id FROM words a JOIN words b ON a.@ = b.german ORDER BY 1, 2",
             "SELECT id FROM words WHERE @ IN (SELECT folded::text FROM words WHERE id < 3) ORDER BY id",
-            "SELECT w FROM (SELECT @::text AS w FROM words UNION SELECT german FROM words) u ORDER BY w",
+            "SELECT w FROM (SELECT (@)::text AS w FROM words UNION SELECT german COLLATE pg_c_utf8 FROM words) u ORDER BY w",
             "SELECT id, rank() OVER (ORDER BY @) FROM words WHERE tags < '{a}' ORDER BY id");
     try (ConnectorHarness harness =
         server.createHarness(Map.of("database", database)).discoverTables()) {
-      for (String column : List.of("plain", "german", "folded::text", "padded")) {
+      for (String column : List.of("plain", "german COLLATE pg_c_utf8", "folded::text COLLATE pg_c_utf8", "padded")) {
         for (String template : templates) {
           String query = template.replace("@", column);
           PushedRun run = harness.runPushed(query, ZoneOffset.UTC);

@@ -43,6 +43,9 @@ final class PostgresDefinitionTest {
         CREATE TYPE period AS (level priority, days int4range);
         CREATE TYPE pair AS (name text, amount money);
         CREATE TABLE anchor (id int);
+        CREATE TABLE words AS
+          SELECT w COLLATE "de-x-icu" AS german, w COLLATE "C" AS code, w::name COLLATE "C" AS label, w AS plain
+          FROM unnest(ARRAY['Äpfel', 'apfel', 'Zoë b']) w;
         CREATE TABLE typed (id int, level priority, email citext, address inet, amount money, code char(4),
           token uuid, span int4range, folded text COLLATE folding, period period, pairs pair[]);
         INSERT INTO typed VALUES
@@ -62,6 +65,10 @@ final class PostgresDefinitionTest {
   @ValueSource(
       strings = {
         "SELECT * FROM typed ORDER BY level, id",
+"SELECT lower(code), upper(label), initcap(label || 'é'), code ILIKE 'ä%', label ~* '^ä', code ~ '^[À-Ö]' FROM words ORDER BY code",
+"SELECT regexp_replace(w, '[[:alpha:]]', 'é', 'g'), lower(w COLLATE pg_c_utf8), lower('É'::name) FROM (SELECT plain COLLATE \"C\" AS w FROM words) s ORDER BY w",
+"SELECT german, count(*) FROM words WHERE german IN ('apfel', 'Äpfel') OR german LIKE 'Z%' GROUP BY 1 ORDER BY german COLLATE \"C\"",
+"SELECT count(*) FROM words WHERE german < 'b' COLLATE \"C\"",
         "SELECT max(level), max(email), max(address), max(amount), sum(amount * 2) FROM typed",
         "SELECT id FROM typed WHERE level >= 'medium' AND email LIKE 'zÜ%' AND address << '10.0.0.0/8'",
         "SELECT id, level::text = 'none', code::text IN ('ab ', 'c'), email::text = 'B' FROM typed ORDER BY id",
@@ -80,7 +87,7 @@ final class PostgresDefinitionTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "folded = 'alpha'",
+        "folded = code",
         "max(span)",
         "greatest(span, span)",
         "ARRAY[folded] @> ARRAY[folded]",
@@ -93,9 +100,22 @@ final class PostgresDefinitionTest {
   void refusesOperationsOnOpaqueTypes(String expression) {
     try (ConnectorHarness harness = server.createHarness(Map.of()).discoverTables()) {
       assertThatThrownBy(() -> harness.readRows("SELECT " + expression + " FROM typed"))
-          .hasMessageContaining("::text");
-    }
-  }
+          .hasMessageContaining("::text"); } }
+
+@ParameterizedTest
+@ValueSource(strings = {
+ "SELECT 1 FROM words ORDER BY german || 'x'",
+ "SELECT 1 FROM words WHERE german BETWEEN 'a' AND 'b'",
+ "SELECT upper(german::varchar) FROM words",
+ "SELECT rank() OVER (ORDER BY german) FROM words",
+ "SELECT string_agg(plain, '' ORDER BY german) FROM words",
+ "SELECT max(w) FROM (SELECT plain AS w FROM words UNION SELECT german FROM words) u",
+ "WITH w AS (SELECT german FROM words) SELECT (SELECT 1 FROM w i WHERE i.german < o.german) FROM w o"})
+void refusesOrderAndCaseUnderABackendsCollation(String query) {
+ try (ConnectorHarness harness = server.createHarness(Map.of()).discoverTables()) {
+  assertThatThrownBy(() -> harness.readRows(query)).hasMessageContaining("collation \"de-x-icu\"; add COLLATE");
+ }
+}
 
   @ParameterizedTest
   @CsvSource(
@@ -110,6 +130,8 @@ final class PostgresDefinitionTest {
       email   | email IN ('ZÜRICH', 'x')
       address | address = '10.0.0.1'
       amount  | amount = '$9'
+      folded  | folded = 'ALPHA'
+      folded  | folded IN ('älpha', 'x')
       code    | code = ANY ('{ab,x}'::text[])
       token   | token::text IN ('d41d8cd9-8f00-b204-e980-0998ecf8427e', 'x')
       """)

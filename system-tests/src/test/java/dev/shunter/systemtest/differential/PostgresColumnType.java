@@ -19,7 +19,7 @@ record PostgresColumnType(
       CREATE DOMAIN rank AS priority;
       CREATE DOMAIN email AS citext;
       CREATE DOMAIN price AS numeric(8,2);
-      CREATE DOMAIN title AS text COLLATE "en-x-icu"
+      CREATE DOMAIN title AS text COLLATE pg_c_utf8
       """;
 
   private static final String WORDS = "|a|A|a |b|B|Zürich|ZÜRICH|ß|é|_|10|9|\\|NULL|it's|🚚";
@@ -62,8 +62,8 @@ record PostgresColumnType(
           createAlias("rank[]", "priority[]", "{}|{low}|{high,low}"),
           createAlias("email", "citext", WORDS),
           createAlias("title", "text", WORDS),
-          createAlias("text COLLATE \"de-x-icu\"", "text", WORDS),
-          createAlias("citext COLLATE \"en-x-icu\"", "citext", WORDS));
+          createAlias("text COLLATE pg_c_utf8", "text", WORDS),
+          createAlias("citext COLLATE pg_c_utf8", "citext", WORDS));
 
   private static PostgresColumnType createType(String name, String successorType, String values) {
     return new PostgresColumnType(name, name, successorType, List.of(values.split("\\|", -1)));

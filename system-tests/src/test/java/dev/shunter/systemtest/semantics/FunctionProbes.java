@@ -1,5 +1,9 @@
 package dev.shunter.systemtest.semantics;
 
+import dev.shunter.sql.algebra.PlanExpressions;
+import dev.shunter.sql.binder.CollationResolver;
+import dev.shunter.core.expression.Column;
+import dev.shunter.core.plan.PlanNode;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
 import dev.shunter.core.expression.Expression;
@@ -182,7 +186,7 @@ final class FunctionProbes {
 
   static Probe createScalarProbe(String name, List<Sample> arguments) {
     return new Probe(
-        formatCall(name, arguments.stream().map(FunctionProbes::formatArgument).toList()),
+        formatCall(name, arguments.stream().map(Sample::formatSql).toList()),
         context -> {
           Resolved<ScalarFunction> resolved = REGISTRY.resolveScalar(name, getTypes(arguments));
           List<Object> values = castArguments(arguments, resolved.argumentTypes(), context);
@@ -191,15 +195,15 @@ final class FunctionProbes {
                   .<Expression>mapToObj(
                       index -> new Literal(values.get(index), resolved.argumentTypes().get(index)))
                   .toList();
-          Object result =
-              ExpressionCompiler.evaluateConstant(
-                  new Call(resolved.function(), literals, resolved.resultType()), context);
+          ScalarFunction function = applyCollation(resolved, arguments);
+Object result = ExpressionCompiler.evaluateConstant(
+                  new Call(function, literals, resolved.resultType()), context);
           String description = Probe.describe(resolved.resultType(), result, context);
           if (result != null) {
             String rowDescription =
                 Probe.describe(
                     resolved.resultType(),
-                    resolved.function().apply(values.toArray(), context),
+                    function.apply(values.toArray(), context),
                     context);
             return rowDescription.equals(description)
                 ? description
@@ -209,12 +213,12 @@ final class FunctionProbes {
         });
   }
 
-  /** Shunter has one collation, whereas PostgreSQL gives the name type the collation "C". */
-  private static String formatArgument(Sample sample) {
-    return sample.type().equals(Type.NAME)
-        ? "(" + sample.formatSql() + " COLLATE \"default\")"
-        : sample.formatSql();
-  }
+  /** Returns the function that a query calls under the collation of {@code arguments}. */
+private static ScalarFunction applyCollation(Resolved<ScalarFunction> resolved, List<Sample> arguments) {
+ List<Expression> operands = arguments.stream().<Expression>map(sample -> new Literal(null, sample.type())).toList();
+ PlanNode plan = new PlanNode.Values(List.of(new Column(0, "result", resolved.resultType())), List.of(List.of(new Call(resolved.function(), operands, resolved.resultType()))));
+ return ((Call) PlanExpressions.getOwn(CollationResolver.resolveCollations(plan)).getFirst()).function();
+}
 
   private static Probe createTableProbe(String name, List<Sample> arguments) {
     String call = formatCall(name, arguments.stream().map(Sample::formatSql).toList());

@@ -52,7 +52,8 @@ final class PostgresCatalog {
              coalesce(k.collname::text, ''),
              a.attnotnull AND r.is_constrained AND NOT EXISTS (
                SELECT FROM pg_catalog.pg_constraint x
-               WHERE x.conrelid = r.oid AND x.contype = 'n' AND NOT x.convalidated)
+               WHERE x.conrelid = r.oid AND x.contype = 'n' AND NOT x.convalidated),
+             coalesce((SELECT collname::text FROM pg_catalog.pg_collation WHERE oid = a.attcollation), 'default')
       FROM relations r
       JOIN pg_catalog.pg_attribute a ON a.attrelid = r.oid AND a.attnum > 0
       LEFT JOIN pg_catalog.pg_collation k ON k.oid = a.attcollation AND NOT k.collisdeterministic
@@ -121,9 +122,7 @@ final class PostgresCatalog {
                         Type.TEXT,
                         Type.BIGINT,
                         Type.BIGINT,
-                        Type.BIGINT,
-                        Type.TEXT,
-                        Type.BOOLEAN)),
+                        Type.BIGINT, Type.TEXT, Type.BOOLEAN, Type.TEXT)),
                 createQuery(
                     INDEX_QUERY, List.of(Type.BIGINT, Type.BOOLEAN, Type.createArray(Type.TEXT))),
                 createQuery(SOURCE_QUERY, List.of(Type.BIGINT, Type.BIGINT))));
@@ -188,10 +187,12 @@ final class PostgresCatalog {
             usage.enumDigests,
             isSelfContained,
             sourceOids);
-    return table.buildTable(
+    Map<String, String> collationsByColumn = columns.stream().filter(column -> !column.getString(7).equals("default"))
+ .collect(Collectors.toMap(column -> column.getString(1), column -> column.getString(7)));
+return table.buildTable(
         sqlTable ->
             new PostgresTable(
-                sqlTable, definition, usage.typeOids, usage.citextSchema, relation.getBoolean(6)));
+                sqlTable, definition, usage.typeOids, usage.citextSchema, relation.getBoolean(6), collationsByColumn));
   }
 
   private void addColumn(TableBuilder table, Row column, TypeCatalog.Usage usage) {

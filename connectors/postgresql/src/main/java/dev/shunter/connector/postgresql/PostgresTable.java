@@ -25,8 +25,7 @@ record PostgresTable(
     TableDefinition definition,
     Map<Type, Integer> typeOids,
     @Nullable String citextSchema,
-    boolean isPartition)
-    implements Table.InheritanceMember, Table.Indexable {
+    boolean isPartition, Map<String, String> collationsByColumn) implements Table.Collated, Table.InheritanceMember, Table.Indexable {
 
   /** The values of {@code pg_class.relkind} whose rows lie in pages of their own. */
   static final Set<String> HEAP_KINDS = Set.of("r", "m");
@@ -54,8 +53,7 @@ record PostgresTable(
         new SqlTable("ONLY " + definition.sqlName(), sqlTable.storageTypes(), sqlTable.kind()),
         definition,
         typeOids,
-        citextSchema,
-        isPartition);
+        citextSchema, isPartition, collationsByColumn);
   }
 
   @Override

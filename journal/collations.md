@@ -1,0 +1,28 @@
+# Collations of columns
+
+## Problem
+
+A column declared `COLLATE "de-x-icu"` sorted Zebra before Äpfel without a word. `lower` on a `name` or on a
+`COLLATE "C"` column changed É, which PostgreSQL leaves alone. `name = 'alpha'` under a case-insensitive
+collation was refused, although that filter is the reason why such a column exists.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| The collation as part of the type | Every function's result type would have to carry it, and type equality is used everywhere |
+| ICU4J in the planner | Its version is not the backend's, and libc's collations have no counterpart |
+| **One pass over the bound plan** | Chosen. `COLLATE` binds to an identity call, which the pass removes; no later stage knows of collations |
+
+- Under "C", a case function or pattern match receives each non-ASCII character as a private-use one, and
+  its result is mapped back. One wrapper thus serves all of them, and the regular expression engine needs no
+  second mode. The private-use planes hold only two planes, so a character above U+1FFFF is refused.
+- Under a backend's own deterministic collation, order and case are refused when the query is bound.
+- A comparison of a nondeterministic column with constants is a function that only the PostgreSQL connector
+  can translate. Every policy pushes filters. Where it is not pushed, as in a select list under `pull`, it
+  raises 0A000: that error can depend on the plan, but no answer does.
+
+The first version refused `\u00fc` in a pattern under "C". `ValueSemanticsTest` showed that as soon as it
+stopped adding `COLLATE "default"` to `name` arguments; such escapes are now mapped too.
+
+The collation of a composite type's field is still ignored.

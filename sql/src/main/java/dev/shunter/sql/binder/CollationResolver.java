@@ -1,0 +1,223 @@
+package dev.shunter.sql.binder;
+
+import dev.shunter.core.catalog.Table;
+import dev.shunter.core.error.SqlException;
+import dev.shunter.core.error.SqlState;
+import dev.shunter.core.expression.Column;
+import dev.shunter.core.expression.ComparisonOperator;
+import dev.shunter.core.expression.Expression;
+import dev.shunter.core.expression.Expression.Call;
+import dev.shunter.core.expression.Expressions;
+import dev.shunter.core.function.AsciiOnlyFunction;
+import dev.shunter.core.plan.AggregateCall;
+import dev.shunter.core.plan.PlanNode;
+import dev.shunter.core.plan.Plans;
+import dev.shunter.core.plan.SortKey;
+import dev.shunter.core.type.Type;
+import dev.shunter.core.type.TypeCategory;
+import dev.shunter.core.type.TypeKind;
+import dev.shunter.sql.algebra.PlanExpressions;
+import dev.shunter.sql.algebra.Nodes;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/**
+ * Derives the collation of each text value of a bound plan, as PostgreSQL does. Under "C", case
+ * functions and pattern matches become ASCII-only. Under a backend's own collation, they and every
+ * ordering are refused; equality is bytewise under any deterministic collation.
+ */
+public final class CollationResolver {
+  static final String DEFAULT = "default";
+  static final Set<String> UNICODE_COLLATIONS = Set.of(DEFAULT, "pg_c_utf8", "C.utf8", "C.UTF-8");
+
+  /** These order bytewise too, but only ASCII letters have a case and a character class. */
+  static final Set<String> ASCII_COLLATIONS = Set.of("C", "POSIX", "ucs_basic");
+
+  private static final Pattern CHARACTER_CLASS_FUNCTION =
+      Pattern.compile("lower|upper|initcap|casefold|regexp_.*|~~\\*|!?~\\*?");
+  private static final Set<String> ORDERING_FUNCTIONS =
+      Set.of("min", "max", "greatest", "least", "array_sort", "width_bucket", "mode", "percentile_disc");
+
+  private record Collation(String name, boolean isExplicit) {
+    static final Collation NONE = new Collation(DEFAULT, false);
+    static final Comparator<Collation> PRECEDENCE =
+        Comparator.comparing(Collation::isExplicit).thenComparing(Collation::isForeign).thenComparing(Collation::isAscii);
+
+    boolean isAscii() { return ASCII_COLLATIONS.contains(name); }
+
+    boolean isForeign() { return !isAscii() && !UNICODE_COLLATIONS.contains(name); }
+  }
+
+  private final Map<Column, Collation> collationsByColumn = new HashMap<>();
+  private final Map<Expression, Collation> collationsByValue = new IdentityHashMap<>();
+  private final Map<Integer, PlanNode> definitionsByRelation = new HashMap<>();
+
+  private CollationResolver() {}
+
+  /** Returns {@code plan} without COLLATE clauses, or raises 0A000. */
+  public static PlanNode resolveCollations(PlanNode plan) {
+    return new CollationResolver().resolveNode(plan);
+  }
+
+  static boolean isCollatable(Type type) {
+    return TypeCategory.classify(type) == TypeCategory.STRING
+        || type.components().stream().anyMatch(CollationResolver::isCollatable);
+  }
+
+  private PlanNode resolveNode(PlanNode bound) {
+    if (bound instanceof PlanNode.With with) {
+      definitionsByRelation.put(with.relationId(), with.definition());
+    } else if (bound instanceof PlanNode.Recursion recursion) {
+      definitionsByRelation.put(recursion.relationId(), recursion.initial());
+    }
+    PlanNode node = PlanExpressions.mapOwn(Plans.mapChildren(bound, this::resolveNode), this::resolveExpression);
+    resolveOperator(bound);
+    return node;
+  }
+
+  /** Derives the collations of the columns that {@code node} defines, and checks its orderings. */
+  private void resolveOperator(PlanNode node) {
+    switch (node) {
+      case PlanNode.Scan(var table, var columns, var indexes) -> {
+        for (int index = 0; index < columns.size(); index++) {
+          if (table.handle() instanceof Table.Collated collated
+              && collated.collationsByColumn().get(table.columns().get(indexes.get(index)).name()) instanceof String name) {
+            collationsByColumn.put(columns.get(index), new Collation(name, false));
+          }
+        }
+      }
+      case PlanNode.Project project ->
+          project.assignments().forEach(each -> defineColumn(each.column(), List.of(each.expression())));
+      case PlanNode.Values(var columns, var rows) -> defineColumns(columns, rows);
+      case PlanNode.Union _, PlanNode.Recursion _ ->
+          defineColumns(node.columns(), Plans.getChildren(node).stream().map(input -> Nodes.createReferences(input.columns())).toList());
+      case PlanNode.Reference(var relationId, var columns, var indexes)
+          when definitionsByRelation.get(relationId) instanceof PlanNode definition ->
+          defineColumns(columns, List.of(Nodes.createReferences(indexes.stream().map(definition.columns()::get).toList())));
+      case PlanNode.Sort sort -> checkSortKeys(sort.keys());
+      case PlanNode.Aggregate aggregate -> {
+        for (AggregateCall call : aggregate.calls()) {
+          checkSortKeys(call.ordering());
+          defineResult(call.output(), call.function().getName(), call.arguments());
+        }
+      }
+      case PlanNode.Window window -> {
+        checkSortKeys(window.ordering());
+        window.calls().forEach(call -> defineResult(call.output(), call.name(), call.arguments()));
+      }
+      case PlanNode.Expand expand -> expand.generators().forEach(this::resolveGenerator);
+      default -> {}
+    }
+  }
+
+  private void resolveGenerator(PlanNode.Generator generator) {
+    String name = generator.function().getName();
+    Collation collation = combineCollations(generator.arguments());
+    if (!UNICODE_COLLATIONS.contains(collation.name) && CHARACTER_CLASS_FUNCTION.matcher(name).matches()) {
+      throw createRefusal(name, collation);
+    }
+    generator.outputs().forEach(output -> defineColumn(output, generator.arguments()));
+  }
+
+  private Expression resolveExpression(Expression bound) {
+    Expression value = Expressions.mapChildren(bound, this::resolveExpression);
+    Collation collation = combineCollations(Expressions.getChildren(bound));
+    if (value instanceof Call(CollateClause(var name), var operands, _)) {
+      collationsByValue.put(bound, new Collation(name, true));
+      return operands.getFirst();
+    }
+    if (collation.equals(Collation.NONE)) {
+      return value;
+    }
+    if (isCollatable(value.type())) {
+      collationsByValue.put(bound, collation);
+    }
+    if (isOrdering(value)) {
+      checkOrdering(collation);
+    }
+    if (value instanceof Call call && usesCharacterClasses(call)) {
+      if (collation.isForeign()) {
+        throw createRefusal(call.function().getName(), collation);
+      } else if (collation.isAscii()) {
+        return new Call(new AsciiOnlyFunction(call.function()), call.arguments(), call.type());
+      }
+    }
+    return value;
+  }
+
+  private static boolean isOrdering(Expression value) {
+    return switch (value) {
+      case Expression.Comparison comparison -> isOrdering(comparison.operator());
+      case Expression.ArrayComparison comparison -> isOrdering(comparison.operator());
+      case Call call -> ORDERING_FUNCTIONS.contains(call.function().getName());
+      default -> false;
+    };
+  }
+
+  private static boolean isOrdering(ComparisonOperator operator) {
+    return switch (operator) {
+      case LESS, LESS_OR_EQUAL, GREATER, GREATER_OR_EQUAL -> true;
+      default -> false;
+    };
+  }
+
+  private static boolean usesCharacterClasses(Call call) {
+    String name = call.function().getName();
+    return CHARACTER_CLASS_FUNCTION.matcher(name).matches()
+        || (name.equals("substring") && isCollatable(call.arguments().get(1).type()));
+  }
+
+  private void defineColumns(List<Column> columns, List<List<Expression>> rows) {
+    for (int index = 0; index < columns.size(); index++) {
+      int columnIndex = index;
+      defineColumn(columns.get(index), rows.stream().map(row -> row.get(columnIndex)).toList());
+    }
+  }
+
+  private void defineResult(Column output, String functionName, List<Column> arguments) {
+    List<Expression> values = Nodes.createReferences(arguments);
+    if (ORDERING_FUNCTIONS.contains(functionName)) {
+      checkOrdering(combineCollations(values));
+    }
+    defineColumn(output, values);
+  }
+
+  private void defineColumn(Column column, List<Expression> sources) {
+    if (isCollatable(column.type())) {
+      collationsByColumn.put(column, new Collation(combineCollations(sources).name, false));
+    }
+  }
+
+  private Collation combineCollations(List<Expression> values) {
+    return values.stream().map(this::getCollation).max(Collation.PRECEDENCE).orElse(Collation.NONE);
+  }
+
+  private Collation getCollation(Expression value) {
+    Collation ofType = value.type().containsKind(TypeKind.NAME) ? new Collation("C", false) : Collation.NONE;
+    return value instanceof Expression.ColumnReference(var column)
+        ? collationsByColumn.getOrDefault(column, ofType)
+        : collationsByValue.getOrDefault(value, ofType);
+  }
+
+  private void checkSortKeys(List<SortKey> keys) {
+    keys.forEach(key -> checkOrdering(collationsByColumn.getOrDefault(key.column(), Collation.NONE)));
+  }
+
+  private static void checkOrdering(Collation collation) {
+    if (collation.isForeign()) {
+      throw createRefusal("ordering", collation);
+    }
+  }
+
+  private static SqlException createRefusal(String operation, Collation collation) {
+    return new SqlException(SqlState.FEATURE_NOT_SUPPORTED,
+        "%s is not supported under collation \"%s\"; add COLLATE \"default\" to use code point order and Unicode case"
+            .formatted(operation, collation.name));
+  }
+}

@@ -1,6 +1,5 @@
 package dev.shunter.sql;
 
-import dev.shunter.sql.binder.CollationResolver;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.shunter.core.expression.Expression;
@@ -11,6 +10,7 @@ import dev.shunter.sql.algebra.PlanFactory;
 import dev.shunter.sql.algebra.ViewBarriers;
 import dev.shunter.sql.binder.BindingContext;
 import dev.shunter.sql.binder.BoundQuery;
+import dev.shunter.sql.binder.CollationResolver;
 import dev.shunter.sql.binder.QueryBinder;
 import dev.shunter.sql.lexer.Fingerprint;
 import dev.shunter.sql.parameter.LiteralDependencies;
@@ -41,7 +41,9 @@ final class TemplateCompiler {
     BoundQuery bound = new QueryBinder(binding).bindQuery(query);
     PlanNormalizer.NormalForms forms =
         PlanNormalizer.normalizePlan(
-            CollationResolver.resolveCollations(bound.projectOutputs(binding)), factory, environment.hasFixedOffset());
+            CollationResolver.resolveCollations(bound.projectOutputs(binding)),
+            factory,
+            environment.hasFixedOffset());
     PlanNode plan = forms.plan();
     List<Expression> expressions = PlanExpressions.getAll(plan);
     if (forms.perRowPlan() != null) {

@@ -1,9 +1,9 @@
 package dev.shunter.core.catalog;
 
-import java.util.Map;
 import dev.shunter.core.type.Type;
 import dev.shunter.core.type.TypeKind;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -40,11 +40,11 @@ public record Table(
    */
   public interface UnenforcedKey {}
 
-/** A handle of an engine in which a column can have a collation other than the default. */
-public interface Collated {
- /** Returns the name of each such collation, by column name. */
- Map<String, String> collationsByColumn();
-}
+  /** A handle of an engine in which a column can have a collation other than the default. */
+  public interface Collated {
+    /** Returns the name of each such collation, by column name. */
+    Map<String, String> collationsByColumn();
+  }
 
   /**
    * A handle of an engine that prunes by a disjunction of conditions on the sort key, and that

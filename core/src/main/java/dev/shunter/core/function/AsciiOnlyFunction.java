@@ -1,10 +1,10 @@
 package dev.shunter.core.function;
 
-import java.util.regex.MatchResult;
-import java.util.regex.Matcher;
 import dev.shunter.core.error.SqlException;
 import java.util.List;
 import java.util.function.IntUnaryOperator;
+import java.util.regex.MatchResult;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -20,18 +20,28 @@ public record AsciiOnlyFunction(ScalarFunction function) implements ScalarFuncti
   private static final int PRIVATE_USE_OFFSET = 0xF0000;
   private static final int FIRST_NON_ASCII = 0x80;
   private static final Pattern REGEX_ESCAPE =
- Pattern.compile("\\\\(?:(u\\p{XDigit}{4}|U\\p{XDigit}{8}|x\\p{XDigit}{1,8})|([23][0-7]{2})|.)");
-
-@Override public String getName() { return function.getName() + NAME_SUFFIX; }
-
-  @Override
-  public boolean isStrict() { return function.isStrict(); }
+      Pattern.compile(
+          "\\\\(?:(u\\p{XDigit}{4}|U\\p{XDigit}{8}|x\\p{XDigit}{1,8})|([23][0-7]{2})|.)");
 
   @Override
-  public Volatility getVolatility() { return function.getVolatility(); }
+  public String getName() {
+    return function.getName() + NAME_SUFFIX;
+  }
 
   @Override
-  public FailureMode getFailureMode() { return function.getFailureMode(); }
+  public boolean isStrict() {
+    return function.isStrict();
+  }
+
+  @Override
+  public Volatility getVolatility() {
+    return function.getVolatility();
+  }
+
+  @Override
+  public FailureMode getFailureMode() {
+    return function.getFailureMode();
+  }
 
   @Override
   public @Nullable Object apply(@Nullable Object[] arguments, EvaluationContext context) {
@@ -39,19 +49,27 @@ public record AsciiOnlyFunction(ScalarFunction function) implements ScalarFuncti
     for (int index = 0; index < arguments.length; index++) {
       encoded[index] = mapCodePoints(arguments[index], AsciiOnlyFunction::encodeCodePoint);
     }
-    if (arguments.length > 1 && !function.getName().equals("~~*") && encoded[1] instanceof String pattern) {
- encoded[1] = REGEX_ESCAPE.matcher(pattern).replaceAll(AsciiOnlyFunction::encodeEscape);
-}
-return mapCodePoints(function.apply(encoded, context),
+    if (arguments.length > 1
+        && !function.getName().equals("~~*")
+        && encoded[1] instanceof String pattern) {
+      encoded[1] = REGEX_ESCAPE.matcher(pattern).replaceAll(AsciiOnlyFunction::encodeEscape);
+    }
+    return mapCodePoints(
+        function.apply(encoded, context),
         codePoint -> codePoint < PRIVATE_USE_OFFSET ? codePoint : codePoint - PRIVATE_USE_OFFSET);
   }
 
   private static String encodeEscape(MatchResult escape) {
- long codePoint = escape.group(1) != null ? Long.parseLong(escape.group(1).substring(1), 16) : escape.group(2) != null ? Long.parseLong(escape.group(2), 8) : 0;
- return codePoint < FIRST_NON_ASCII || codePoint > Character.MAX_CODE_POINT ? Matcher.quoteReplacement(escape.group()) : Character.toString(encodeCodePoint((int) codePoint));
-}
+    long codePoint =
+        escape.group(1) != null
+            ? Long.parseLong(escape.group(1).substring(1), 16)
+            : escape.group(2) != null ? Long.parseLong(escape.group(2), 8) : 0;
+    return codePoint < FIRST_NON_ASCII || codePoint > Character.MAX_CODE_POINT
+        ? Matcher.quoteReplacement(escape.group())
+        : Character.toString(encodeCodePoint((int) codePoint));
+  }
 
-private static int encodeCodePoint(int codePoint) {
+  private static int encodeCodePoint(int codePoint) {
     if (codePoint > Character.MAX_CODE_POINT - PRIVATE_USE_OFFSET) {
       throw createUnsupported("a character above U+1FFFF in a case function or pattern match");
     }
@@ -64,7 +82,8 @@ private static int encodeCodePoint(int codePoint) {
       return new String(codePoints, 0, codePoints.length);
     }
     return value instanceof List<?> elements
-        ? elements.stream().map(element -> mapCodePoints(element, mapper)).toList() : value;
+        ? elements.stream().map(element -> mapCodePoints(element, mapper)).toList()
+        : value;
   }
 
   private static SqlException createUnsupported(String construct) {

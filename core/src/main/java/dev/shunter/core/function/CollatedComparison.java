@@ -15,20 +15,29 @@ public record CollatedComparison(Type columnType, String operator) implements Sc
   public static final String NAME_PREFIX = "collated ";
 
   public static boolean isApplicable(Type columnType) {
-    return columnType.kind() == TypeKind.OPAQUE && columnType.toString().matches("(text|varchar) COLLATE .*");
+    return columnType.kind() == TypeKind.OPAQUE
+        && columnType.toString().matches("(text|varchar) COLLATE .*");
   }
 
   @Override
-  public String getName() { return NAME_PREFIX + operator; }
+  public String getName() {
+    return NAME_PREFIX + operator;
+  }
 
   @Override
-  public boolean isStrict() { return !operator.endsWith("ANY") && !operator.endsWith("ALL"); }
+  public boolean isStrict() {
+    return !operator.endsWith("ANY") && !operator.endsWith("ALL");
+  }
 
   @Override
-  public Volatility getVolatility() { return Volatility.IMMUTABLE; }
+  public Volatility getVolatility() {
+    return Volatility.IMMUTABLE;
+  }
 
   @Override
-  public FailureMode getFailureMode() { return FailureMode.NEVER; }
+  public FailureMode getFailureMode() {
+    return FailureMode.NEVER;
+  }
 
   @Override
   public @Nullable Object apply(@Nullable Object[] arguments, EvaluationContext context) {

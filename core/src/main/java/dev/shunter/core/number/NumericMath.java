@@ -1,10 +1,10 @@
 package dev.shunter.core.number;
 
-import dev.shunter.core.concurrent.WorkMeter;
 import static dev.shunter.core.error.SqlState.INVALID_ARGUMENT_FOR_LOGARITHM;
 import static dev.shunter.core.error.SqlState.INVALID_ARGUMENT_FOR_POWER_FUNCTION;
 import static dev.shunter.core.error.SqlState.PROGRAM_LIMIT_EXCEEDED;
 
+import dev.shunter.core.concurrent.WorkMeter;
 import dev.shunter.core.error.SqlException;
 import java.math.BigDecimal;
 import java.math.BigInteger;
@@ -206,8 +206,8 @@ public final class NumericMath {
   }
 
   /** Also charges the work of one term of a series. */
-private static boolean isSignificant(BigDecimal term, BigDecimal sum, MathContext context) {
+  private static boolean isSignificant(BigDecimal term, BigDecimal sum, MathContext context) {
     WorkMeter.chargeLoop((long) context.getPrecision() * context.getPrecision() / 100);
-return term.abs().compareTo(sum.abs().scaleByPowerOfTen(-context.getPrecision())) > 0;
+    return term.abs().compareTo(sum.abs().scaleByPowerOfTen(-context.getPrecision())) > 0;
   }
 }

@@ -1,10 +1,10 @@
 package dev.shunter.core.regex;
 
-import dev.shunter.core.concurrent.WorkMeter;
 import static dev.shunter.core.error.SqlState.INVALID_PARAMETER_VALUE;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import dev.shunter.core.concurrent.WorkMeter;
 import dev.shunter.core.error.SqlException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -17,11 +17,11 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Regex {
   private static final int MAXIMUM_CACHED_STATE_COUNT = 1_000_000;
-  
-/** The memory for one group of a match, with the text that a caller extracts for it. */
-private static final long GROUP_BYTE_COUNT = 96;
 
-private static final Cache<List<String>, Regex> CACHE =
+  /** The memory for one group of a match, with the text that a caller extracts for it. */
+  private static final long GROUP_BYTE_COUNT = 96;
+
+  private static final Cache<List<String>, Regex> CACHE =
       Caffeine.newBuilder()
           .executor(Runnable::run)
           .maximumWeight(MAXIMUM_CACHED_STATE_COUNT)
@@ -99,7 +99,9 @@ private static final Cache<List<String>, Regex> CACHE =
         break;
       }
       matches.add(match);
-WorkMeter.requireTemporaryBytes((long) Integer.BYTES * subject.getLength() + GROUP_BYTE_COUNT * (groupCount + 1) * matches.size());
+      WorkMeter.requireTemporaryBytes(
+          (long) Integer.BYTES * subject.getLength()
+              + GROUP_BYTE_COUNT * (groupCount + 1) * matches.size());
       position = Math.max(match.getEnd(0), match.getStart(0) + 1);
     }
     return matches;
@@ -111,13 +113,21 @@ WorkMeter.requireTemporaryBytes((long) Integer.BYTES * subject.getLength() + GRO
       Arrays.fill(captures, -1);
       subject.countSteps(captures.length);
       int candidateEnd = Integer.MAX_VALUE;
-for (int start = earliestStart; start <= subject.getLength(); start++) {
- if (root.matchAt(subject, start, captures)) { return new Match(subject, captures); }
- // PostgreSQL resumes after the earliest end of a rejected candidate, but not at the end of the text.
- if (hasBackreference) {
-  candidateEnd = Math.min(candidateEnd < start ? Integer.MAX_VALUE : candidateEnd, root.findEarliestEnd(subject, start));
-  if (start == candidateEnd && start + 1 == subject.getLength()) { return null; }
- }
+      for (int start = earliestStart; start <= subject.getLength(); start++) {
+        if (root.matchAt(subject, start, captures)) {
+          return new Match(subject, captures);
+        }
+        // PostgreSQL resumes after the earliest end of a rejected candidate, but not at the end of
+        // the text.
+        if (hasBackreference) {
+          candidateEnd =
+              Math.min(
+                  candidateEnd < start ? Integer.MAX_VALUE : candidateEnd,
+                  root.findEarliestEnd(subject, start));
+          if (start == candidateEnd && start + 1 == subject.getLength()) {
+            return null;
+          }
+        }
       }
     }
     return null;

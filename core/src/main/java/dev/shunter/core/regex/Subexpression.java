@@ -230,12 +230,12 @@ final class Subexpression {
   }
 
   /** Returns the end of the shortest candidate at {@code start}, or the largest int without one. */
-int findEarliestEnd(Subject subject, int start) {
- int length = automaton.findLengths(subject, start, subject.getLength()).nextSetBit(0);
- return length < 0 ? Integer.MAX_VALUE : start + length;
-}
+  int findEarliestEnd(Subject subject, int start) {
+    int length = automaton.findLengths(subject, start, subject.getLength()).nextSetBit(0);
+    return length < 0 ? Integer.MAX_VALUE : start + length;
+  }
 
-/** Finds the preferred match that starts at {@code start}; group 0 receives its extent. */
+  /** Finds the preferred match that starts at {@code start}; group 0 receives its extent. */
   boolean matchAt(Subject subject, int start, int[] captures) {
     BitSet lengths = automaton.findLengths(subject, start, subject.getLength());
     while (!lengths.isEmpty()) {

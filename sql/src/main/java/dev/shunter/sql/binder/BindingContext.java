@@ -35,7 +35,6 @@ public final class BindingContext {
   private final Set<View> views = new LinkedHashSet<>();
   private final Map<Expression, List<NameResolver.NamedValue>> rowFields = new IdentityHashMap<>();
   private int queryBlockCount;
-  
 
   public BindingContext(AnalysisContext analysis, PlanFactory factory, boolean hasViewBarriers) {
     this.hasViewBarriers = hasViewBarriers;

@@ -85,7 +85,8 @@ public final class Coercer {
       case Parameter parameter -> context.getParameters().resolveUnknown(parameter, type);
       case Literal(String text, _) -> Constants.createFromText(text, type);
       case Literal _ -> new Literal(null, type);
-case Expression.Call(CollateClause clause, var operands, _) -> clause.createCall(coerce(operands.getFirst(), type));
+      case Expression.Call(CollateClause clause, var operands, _) ->
+          clause.createCall(coerce(operands.getFirst(), type));
       default -> new Cast(expression, type);
     };
   }

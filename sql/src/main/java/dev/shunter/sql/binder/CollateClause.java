@@ -15,16 +15,24 @@ record CollateClause(String collation) implements ScalarFunction {
   }
 
   @Override
-  public String getName() { return "collate"; }
+  public String getName() {
+    return "collate";
+  }
 
   @Override
-  public boolean isStrict() { return true; }
+  public boolean isStrict() {
+    return true;
+  }
 
   @Override
-  public Volatility getVolatility() { return Volatility.IMMUTABLE; }
+  public Volatility getVolatility() {
+    return Volatility.IMMUTABLE;
+  }
 
   @Override
-  public FailureMode getFailureMode() { return FailureMode.NEVER; }
+  public FailureMode getFailureMode() {
+    return FailureMode.NEVER;
+  }
 
   @Override
   public @Nullable Object apply(@Nullable Object[] arguments, EvaluationContext context) {

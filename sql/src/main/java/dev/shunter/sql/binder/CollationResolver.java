@@ -16,8 +16,8 @@ import dev.shunter.core.plan.SortKey;
 import dev.shunter.core.type.Type;
 import dev.shunter.core.type.TypeCategory;
 import dev.shunter.core.type.TypeKind;
-import dev.shunter.sql.algebra.PlanExpressions;
 import dev.shunter.sql.algebra.Nodes;
+import dev.shunter.sql.algebra.PlanExpressions;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
@@ -25,7 +25,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 
 /**
  * Derives the collation of each text value of a bound plan, as PostgreSQL does. Under "C", case
@@ -42,16 +41,30 @@ public final class CollationResolver {
   private static final Pattern CHARACTER_CLASS_FUNCTION =
       Pattern.compile("lower|upper|initcap|casefold|regexp_.*|~~\\*|!?~\\*?");
   private static final Set<String> ORDERING_FUNCTIONS =
-      Set.of("min", "max", "greatest", "least", "array_sort", "width_bucket", "mode", "percentile_disc");
+      Set.of(
+          "min",
+          "max",
+          "greatest",
+          "least",
+          "array_sort",
+          "width_bucket",
+          "mode",
+          "percentile_disc");
 
   private record Collation(String name, boolean isExplicit) {
     static final Collation NONE = new Collation(DEFAULT, false);
     static final Comparator<Collation> PRECEDENCE =
-        Comparator.comparing(Collation::isExplicit).thenComparing(Collation::isForeign).thenComparing(Collation::isAscii);
+        Comparator.comparing(Collation::isExplicit)
+            .thenComparing(Collation::isForeign)
+            .thenComparing(Collation::isAscii);
 
-    boolean isAscii() { return ASCII_COLLATIONS.contains(name); }
+    boolean isAscii() {
+      return ASCII_COLLATIONS.contains(name);
+    }
 
-    boolean isForeign() { return !isAscii() && !UNICODE_COLLATIONS.contains(name); }
+    boolean isForeign() {
+      return !isAscii() && !UNICODE_COLLATIONS.contains(name);
+    }
   }
 
   private final Map<Column, Collation> collationsByColumn = new HashMap<>();
@@ -76,7 +89,9 @@ public final class CollationResolver {
     } else if (bound instanceof PlanNode.Recursion recursion) {
       definitionsByRelation.put(recursion.relationId(), recursion.initial());
     }
-    PlanNode node = PlanExpressions.mapOwn(Plans.mapChildren(bound, this::resolveNode), this::resolveExpression);
+    PlanNode node =
+        PlanExpressions.mapOwn(
+            Plans.mapChildren(bound, this::resolveNode), this::resolveExpression);
     resolveOperator(bound);
     return node;
   }
@@ -87,19 +102,30 @@ public final class CollationResolver {
       case PlanNode.Scan(var table, var columns, var indexes) -> {
         for (int index = 0; index < columns.size(); index++) {
           if (table.handle() instanceof Table.Collated collated
-              && collated.collationsByColumn().get(table.columns().get(indexes.get(index)).name()) instanceof String name) {
+              && collated.collationsByColumn().get(table.columns().get(indexes.get(index)).name())
+                  instanceof String name) {
             collationsByColumn.put(columns.get(index), new Collation(name, false));
           }
         }
       }
       case PlanNode.Project project ->
-          project.assignments().forEach(each -> defineColumn(each.column(), List.of(each.expression())));
+          project
+              .assignments()
+              .forEach(each -> defineColumn(each.column(), List.of(each.expression())));
       case PlanNode.Values(var columns, var rows) -> defineColumns(columns, rows);
       case PlanNode.Union _, PlanNode.Recursion _ ->
-          defineColumns(node.columns(), Plans.getChildren(node).stream().map(input -> Nodes.createReferences(input.columns())).toList());
+          defineColumns(
+              node.columns(),
+              Plans.getChildren(node).stream()
+                  .map(input -> Nodes.createReferences(input.columns()))
+                  .toList());
       case PlanNode.Reference(var relationId, var columns, var indexes)
           when definitionsByRelation.get(relationId) instanceof PlanNode definition ->
-          defineColumns(columns, List.of(Nodes.createReferences(indexes.stream().map(definition.columns()::get).toList())));
+          defineColumns(
+              columns,
+              List.of(
+                  Nodes.createReferences(
+                      indexes.stream().map(definition.columns()::get).toList())));
       case PlanNode.Sort sort -> checkSortKeys(sort.keys());
       case PlanNode.Aggregate aggregate -> {
         for (AggregateCall call : aggregate.calls()) {
@@ -119,7 +145,8 @@ public final class CollationResolver {
   private void resolveGenerator(PlanNode.Generator generator) {
     String name = generator.function().getName();
     Collation collation = combineCollations(generator.arguments());
-    if (!UNICODE_COLLATIONS.contains(collation.name) && CHARACTER_CLASS_FUNCTION.matcher(name).matches()) {
+    if (!UNICODE_COLLATIONS.contains(collation.name)
+        && CHARACTER_CLASS_FUNCTION.matcher(name).matches()) {
       throw createRefusal(name, collation);
     }
     generator.outputs().forEach(output -> defineColumn(output, generator.arguments()));
@@ -199,14 +226,16 @@ public final class CollationResolver {
   }
 
   private Collation getCollation(Expression value) {
-    Collation ofType = value.type().containsKind(TypeKind.NAME) ? new Collation("C", false) : Collation.NONE;
+    Collation ofType =
+        value.type().containsKind(TypeKind.NAME) ? new Collation("C", false) : Collation.NONE;
     return value instanceof Expression.ColumnReference(var column)
         ? collationsByColumn.getOrDefault(column, ofType)
         : collationsByValue.getOrDefault(value, ofType);
   }
 
   private void checkSortKeys(List<SortKey> keys) {
-    keys.forEach(key -> checkOrdering(collationsByColumn.getOrDefault(key.column(), Collation.NONE)));
+    keys.forEach(
+        key -> checkOrdering(collationsByColumn.getOrDefault(key.column(), Collation.NONE)));
   }
 
   private static void checkOrdering(Collation collation) {
@@ -216,7 +245,8 @@ public final class CollationResolver {
   }
 
   private static SqlException createRefusal(String operation, Collation collation) {
-    return new SqlException(SqlState.FEATURE_NOT_SUPPORTED,
+    return new SqlException(
+        SqlState.FEATURE_NOT_SUPPORTED,
         "%s is not supported under collation \"%s\"; add COLLATE \"default\" to use code point order and Unicode case"
             .formatted(operation, collation.name));
   }

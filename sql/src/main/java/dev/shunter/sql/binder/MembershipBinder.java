@@ -1,6 +1,5 @@
 package dev.shunter.sql.binder;
 
-import dev.shunter.core.function.CollatedComparison;
 import static dev.shunter.sql.lexer.SqlErrors.createError;
 
 import dev.shunter.core.error.SqlException;
@@ -12,6 +11,7 @@ import dev.shunter.core.expression.Expression.ArrayComparison;
 import dev.shunter.core.expression.Expression.ColumnReference;
 import dev.shunter.core.expression.Expression.Constructor;
 import dev.shunter.core.expression.Expressions;
+import dev.shunter.core.function.CollatedComparison;
 import dev.shunter.core.plan.PlanNode;
 import dev.shunter.core.plan.PlanNode.Expand;
 import dev.shunter.core.plan.PlanNode.Generator;
@@ -59,7 +59,7 @@ final class MembershipBinder {
       return null;
     }
     Type valueType = CollatedComparison.isApplicable(value.type()) ? Type.TEXT : value.type();
-Type elementType = findElementType(List.of(valueType, literalClass.getType(false)));
+    Type elementType = findElementType(List.of(valueType, literalClass.getType(false)));
     return elementType == null
         ? null
         : createArrayComparison(
@@ -171,10 +171,15 @@ Type elementType = findElementType(List.of(valueType, literalClass.getType(false
 
   private Expression createArrayComparison(
       ComparisonOperator operator, boolean isAll, Expression value, Expression array) {
-    if (operators.bindCollatedComparison(operator.getSymbol() + (isAll ? " ALL" : " ANY"), value, array, Type.createArray(Type.TEXT)) instanceof Expression comparison) {
- return comparison;
-}
-Type elementType = Coercer.isUnknown(array) ? Type.UNKNOWN : array.type().getElementType();
+    if (operators.bindCollatedComparison(
+            operator.getSymbol() + (isAll ? " ALL" : " ANY"),
+            value,
+            array,
+            Type.createArray(Type.TEXT))
+        instanceof Expression comparison) {
+      return comparison;
+    }
+    Type elementType = Coercer.isUnknown(array) ? Type.UNKNOWN : array.type().getElementType();
     List<Type> types = Types.resolveComparison(operator.getSymbol(), value.type(), elementType);
     return new ArrayComparison(
         operator,

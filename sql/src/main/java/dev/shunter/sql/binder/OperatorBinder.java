@@ -1,7 +1,5 @@
 package dev.shunter.sql.binder;
 
-import dev.shunter.core.type.CoercionContext;
-import dev.shunter.core.function.CollatedComparison;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
 import dev.shunter.core.expression.ComparisonOperator;
@@ -11,6 +9,8 @@ import dev.shunter.core.expression.Expression.Comparison;
 import dev.shunter.core.expression.Expression.IsNull;
 import dev.shunter.core.expression.Expression.Or;
 import dev.shunter.core.expression.Expressions;
+import dev.shunter.core.function.CollatedComparison;
+import dev.shunter.core.type.CoercionContext;
 import dev.shunter.core.type.Type;
 import dev.shunter.core.type.TypeKind;
 import dev.shunter.core.type.Types;
@@ -95,31 +95,45 @@ final class OperatorBinder {
           new IsNull(terms.coercer.resolveUnknown(Constants.isNullLiteral(left) ? right : left));
       return operator == ComparisonOperator.DISTINCT ? Predicates.negate(isNull) : isNull;
     }
-    if (!isNullSafe && bindCollatedComparison(operator.getSymbol(), left, right, Type.TEXT) instanceof Expression comparison) {
- return comparison;
-}
-if (!isNullSafe && bindCollatedComparison(operator.swapOperands().getSymbol(), right, left, Type.TEXT) instanceof Expression comparison) {
- return comparison;
-}
-List<Type> types = Types.resolveComparison(isNullSafe ? "=" : operator.getSymbol(), left.type(), right.type());
+    if (!isNullSafe
+        && bindCollatedComparison(operator.getSymbol(), left, right, Type.TEXT)
+            instanceof Expression comparison) {
+      return comparison;
+    }
+    if (!isNullSafe
+        && bindCollatedComparison(operator.swapOperands().getSymbol(), right, left, Type.TEXT)
+            instanceof Expression comparison) {
+      return comparison;
+    }
+    List<Type> types =
+        Types.resolveComparison(isNullSafe ? "=" : operator.getSymbol(), left.type(), right.type());
     return new Comparison(
         operator,
         terms.coercer.coerce(left, types.getFirst()),
         terms.coercer.coerce(right, types.getLast()));
   }
 
-  /** Returns null unless {@code value} has a nondeterministic collation, and {@code constant} is text without columns. */
-@Nullable Expression bindCollatedComparison(String operator, Expression value, Expression constant, Type constantType) {
- if (!CollatedComparison.isApplicable(value.type()) || Constants.hasColumns(constant)
-     || !Types.canCoerce(constant.type(), constantType, CoercionContext.IMPLICIT)
-     || Expressions.containsMatch(constant, part -> part instanceof Expression.Call(CollateClause _, _, _))) {
-  return null;
- }
- return new Expression.Call(new CollatedComparison(value.type(), operator), List.of(value, terms.coercer.coerce(constant, constantType)), Type.BOOLEAN);
-}
+  /**
+   * Returns null unless {@code value} has a nondeterministic collation, and {@code constant} is
+   * text without columns.
+   */
+  @Nullable Expression bindCollatedComparison(
+      String operator, Expression value, Expression constant, Type constantType) {
+    if (!CollatedComparison.isApplicable(value.type())
+        || Constants.hasColumns(constant)
+        || !Types.canCoerce(constant.type(), constantType, CoercionContext.IMPLICIT)
+        || Expressions.containsMatch(
+            constant, part -> part instanceof Expression.Call(CollateClause _, _, _))) {
+      return null;
+    }
+    return new Expression.Call(
+        new CollatedComparison(value.type(), operator),
+        List.of(value, terms.coercer.coerce(constant, constantType)),
+        Type.BOOLEAN);
+  }
 
-/**
- * Compares two rows field by field, so that a NULL field makes the result unknown only if it
+  /**
+   * Compares two rows field by field, so that a NULL field makes the result unknown only if it
    * decides it.
    */
   Expression compareRows(

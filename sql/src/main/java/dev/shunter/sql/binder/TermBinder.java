@@ -1,6 +1,5 @@
 package dev.shunter.sql.binder;
 
-import dev.shunter.core.type.TypeCategory;
 import static dev.shunter.sql.lexer.SqlErrors.createError;
 import static dev.shunter.sql.lexer.SqlErrors.createUnsupported;
 import static dev.shunter.sql.lexer.SqlErrors.locateErrors;
@@ -15,7 +14,6 @@ import dev.shunter.core.expression.Column;
 import dev.shunter.core.expression.ComparisonOperator;
 import dev.shunter.core.expression.Expression;
 import dev.shunter.core.expression.Expression.And;
-import dev.shunter.core.expression.Expression.Call;
 import dev.shunter.core.expression.Expression.Case;
 import dev.shunter.core.expression.Expression.ColumnReference;
 import dev.shunter.core.expression.Expression.Comparison;
@@ -27,6 +25,7 @@ import dev.shunter.core.expression.Expression.Or;
 import dev.shunter.core.expression.ExpressionProperties;
 import dev.shunter.core.expression.Expressions;
 import dev.shunter.core.type.Type;
+import dev.shunter.core.type.TypeCategory;
 import dev.shunter.core.type.TypeKind;
 import dev.shunter.core.type.Types;
 import dev.shunter.sql.algebra.Nodes;
@@ -36,7 +35,6 @@ import dev.shunter.sql.syntax.Term;
 import dev.shunter.sql.syntax.TypeName;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import java.util.regex.Pattern;
 
 /** Binds the expressions of one scope. The result has the type unknown for an untyped literal. */
@@ -59,7 +57,8 @@ final class TermBinder {
 
   Expression bindTerm(Term term) {
     PlanningBudget.chargeStep();
-    return locateErrors(term.offset(), () -> bindByKind(term)); }
+    return locateErrors(term.offset(), () -> bindByKind(term));
+  }
 
   List<Expression> bindTerms(List<Term> terms) {
     return terms.stream().map(this::bindTerm).toList();
@@ -240,10 +239,11 @@ final class TermBinder {
           collation.offset(),
           "collations are not supported by type " + type);
     }
-    if (!CollationResolver.ASCII_COLLATIONS.contains(collation.name()) && !CollationResolver.UNICODE_COLLATIONS.contains(collation.name())) {
- throw createUnsupported(collation.offset(), "collation " + quote(collation.name()));
-}
-return new CollateClause(collation.name()).createCall(operand);
+    if (!CollationResolver.ASCII_COLLATIONS.contains(collation.name())
+        && !CollationResolver.UNICODE_COLLATIONS.contains(collation.name())) {
+      throw createUnsupported(collation.offset(), "collation " + quote(collation.name()));
+    }
+    return new CollateClause(collation.name()).createCall(operand);
   }
 
   private Expression bindCase(Term.Conditional term) {

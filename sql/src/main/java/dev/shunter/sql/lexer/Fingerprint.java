@@ -18,10 +18,10 @@ public record Fingerprint(String text, List<LiteralSlot> slots, int highestParam
     StringBuilder text = new StringBuilder(Math.min(tokens.size() * 8, 4096));
     List<LiteralSlot> slots = new ArrayList<>();
     int highestParameter = 0;
-WorkMeter meter = WorkMeter.getCurrent();
+    WorkMeter meter = WorkMeter.getCurrent();
     for (int index = 0; index < tokens.size() - 1; index++) {
       meter.chargeSteps(Lexer.TOKEN_STEP_COUNT);
-Token token = tokens.get(index);
+      Token token = tokens.get(index);
       if (index > 0 && needsSpace(tokens.get(index - 1), token)) {
         text.append(' ');
       }
@@ -59,12 +59,17 @@ Token token = tokens.get(index);
    * besides NULL. Returns the index of the last token consumed.
    */
   private static int collapseList(
-      List<Token> tokens, int keywordIndex, StringBuilder text, List<LiteralSlot> slots, WorkMeter meter) { List<@Nullable String> texts = new ArrayList<>();
+      List<Token> tokens,
+      int keywordIndex,
+      StringBuilder text,
+      List<LiteralSlot> slots,
+      WorkMeter meter) {
+    List<@Nullable String> texts = new ArrayList<>();
     LiteralClass widest = null;
     int index = keywordIndex + 1;
     do {
       meter.chargeSteps(Lexer.TOKEN_STEP_COUNT);
-Token element = tokens.get(++index);
+      Token element = tokens.get(++index);
       boolean isNegated = element.matches("-") && tokens.get(index + 1).kind() == Kind.NUMBER;
       if (isNegated) {
         element = tokens.get(++index);

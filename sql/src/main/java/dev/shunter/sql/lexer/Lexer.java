@@ -1,10 +1,10 @@
 package dev.shunter.sql.lexer;
 
-import dev.shunter.core.concurrent.WorkMeter;
 import static dev.shunter.sql.lexer.SqlErrors.createSyntaxError;
 import static dev.shunter.sql.lexer.SqlErrors.createUnsupported;
 import static dev.shunter.sql.lexer.SqlErrors.quote;
 
+import dev.shunter.core.concurrent.WorkMeter;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.sql.lexer.Token.Kind;
 import java.math.BigInteger;
@@ -20,7 +20,7 @@ public final class Lexer {
   private static final int MAXIMUM_NAME_BYTES = 63;
   private static final int MAXIMUM_RADIX_DIGITS = 1_000;
   static final long TOKEN_STEP_COUNT = 8;
-private static final char BYTE_ORDER_MARK = '\uFEFF';
+  private static final char BYTE_ORDER_MARK = '\uFEFF';
 
   private final String source;
   private final int end;
@@ -41,11 +41,12 @@ private static final char BYTE_ORDER_MARK = '\uFEFF';
     }
     List<Token> tokens = new ArrayList<>(Math.min((end - start) / 3 + 2, 1024));
     WorkMeter meter = WorkMeter.getCurrent();
-Token token; do {
+    Token token;
+    do {
       SqlLimit.TOKEN_COUNT.checkCount(tokens.size());
       token = lexer.readToken();
       tokens.add(token);
-meter.chargeSteps(TOKEN_STEP_COUNT + token.end() - token.start());
+      meter.chargeSteps(TOKEN_STEP_COUNT + token.end() - token.start());
     } while (token.kind() != Kind.END);
     return tokens;
   }

@@ -183,35 +183,40 @@ final class MongoDocumentsTest {
   }
 
   @Test
-void findsAWrongTypeThatArrivesInAnIndexAfterDiscovery() {
- insertDocuments("parts", "{x: 7, y: 7}");
- database.getCollection("parts").createIndex(Indexes.ascending("x", "y"));
- try (ConnectorHarness harness = connect(Map.of())) {
-  insertDocuments("parts", "{x: '7', y: '7'}");
-  for (String condition : List.of("x = 7", "x > 1", "y = 7", "x IN (7, 8) AND y < 9")) {
-    assertThatThrownBy(() -> harness.readRows("SELECT 1 FROM parts WHERE " + condition)).hasMessageContaining("BSON string");
+  void findsAWrongTypeThatArrivesInAnIndexAfterDiscovery() {
+    insertDocuments("parts", "{x: 7, y: 7}");
+    database.getCollection("parts").createIndex(Indexes.ascending("x", "y"));
+    try (ConnectorHarness harness = connect(Map.of())) {
+      insertDocuments("parts", "{x: '7', y: '7'}");
+      for (String condition : List.of("x = 7", "x > 1", "y = 7", "x IN (7, 8) AND y < 9")) {
+        assertThatThrownBy(() -> harness.readRows("SELECT 1 FROM parts WHERE " + condition))
+            .hasMessageContaining("BSON string");
+      }
+    }
   }
- }
-}
 
-@Test
-void findsFractionsBeyondTheTransferredSample() {
- runCommand(database, """
+  @Test
+  void findsFractionsBeyondTheTransferredSample() {
+    runCommand(
+        database,
+        """
         {aggregate: 1, cursor: {}, pipeline: [
           {$documents: [{n: {$range: [0, 110000]}}]}, {$unwind: '$n'},
           {$set: {a: {$cond: [{$eq: ['$n', 2000]}, 7.5, 7]},
                   b: {$cond: [{$eq: ['$n', 3000]}, NumberDecimal('7.5'), 7]}}},
           {$out: 'large'}]}
         """);
- try (ConnectorHarness harness = connect(Map.of())) {
-  assertThat(harness.getTable("large").columns()).map(column -> Types.formatName(column.type()))
-     .containsExactly("text", "bigint", "double precision", "numeric");
- } finally {
-  database.getCollection("large").drop();
- }
-}
+    try (ConnectorHarness harness = connect(Map.of())) {
+      assertThat(harness.getTable("large").columns())
+          .map(column -> Types.formatName(column.type()))
+          .containsExactly("text", "bigint", "double precision", "numeric");
+    } finally {
+      database.getCollection("large").drop();
+    }
+  }
 
-@Test void findsAWrongTypeThatAFilterWouldSkip() {
+  @Test
+  void findsAWrongTypeThatAFilterWouldSkip() {
     insertDocuments("codes", "{x: 7, y: 7}", "{x: '7', y: '7'}");
     runCommand(database, "{createIndexes: 'codes', indexes: [{key: {y: 1}, name: 'y'}]}");
     List<?> columns =

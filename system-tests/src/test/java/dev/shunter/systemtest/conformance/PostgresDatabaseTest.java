@@ -93,7 +93,9 @@ final class PostgresDatabaseTest {
             "SELECT id, rank() OVER (ORDER BY @) FROM words WHERE tags < '{a}' ORDER BY id");
     try (ConnectorHarness harness =
         server.createHarness(Map.of("database", database)).discoverTables()) {
-      for (String column : List.of("plain", "german COLLATE pg_c_utf8", "folded::text COLLATE pg_c_utf8", "padded")) {
+      for (String column :
+          List.of(
+              "plain", "german COLLATE pg_c_utf8", "folded::text COLLATE pg_c_utf8", "padded")) {
         for (String template : templates) {
           String query = template.replace("@", column);
           PushedRun run = harness.runPushed(query, ZoneOffset.UTC);

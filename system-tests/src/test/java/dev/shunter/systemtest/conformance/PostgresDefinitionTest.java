@@ -65,10 +65,10 @@ final class PostgresDefinitionTest {
   @ValueSource(
       strings = {
         "SELECT * FROM typed ORDER BY level, id",
-"SELECT lower(code), upper(label), initcap(label || 'é'), code ILIKE 'ä%', label ~* '^ä', code ~ '^[À-Ö]' FROM words ORDER BY code",
-"SELECT regexp_replace(w, '[[:alpha:]]', 'é', 'g'), lower(w COLLATE pg_c_utf8), lower('É'::name) FROM (SELECT plain COLLATE \"C\" AS w FROM words) s ORDER BY w",
-"SELECT german, count(*) FROM words WHERE german IN ('apfel', 'Äpfel') OR german LIKE 'Z%' GROUP BY 1 ORDER BY german COLLATE \"C\"",
-"SELECT count(*) FROM words WHERE german < 'b' COLLATE \"C\"",
+        "SELECT lower(code), upper(label), initcap(label || 'é'), code ILIKE 'ä%', label ~* '^ä', code ~ '^[À-Ö]' FROM words ORDER BY code",
+        "SELECT regexp_replace(w, '[[:alpha:]]', 'é', 'g'), lower(w COLLATE pg_c_utf8), lower('É'::name) FROM (SELECT plain COLLATE \"C\" AS w FROM words) s ORDER BY w",
+        "SELECT german, count(*) FROM words WHERE german IN ('apfel', 'Äpfel') OR german LIKE 'Z%' GROUP BY 1 ORDER BY german COLLATE \"C\"",
+        "SELECT count(*) FROM words WHERE german < 'b' COLLATE \"C\"",
         "SELECT max(level), max(email), max(address), max(amount), sum(amount * 2) FROM typed",
         "SELECT id FROM typed WHERE level >= 'medium' AND email LIKE 'zÜ%' AND address << '10.0.0.0/8'",
         "SELECT id, level::text = 'none', code::text IN ('ab ', 'c'), email::text = 'B' FROM typed ORDER BY id",
@@ -100,22 +100,27 @@ final class PostgresDefinitionTest {
   void refusesOperationsOnOpaqueTypes(String expression) {
     try (ConnectorHarness harness = server.createHarness(Map.of()).discoverTables()) {
       assertThatThrownBy(() -> harness.readRows("SELECT " + expression + " FROM typed"))
-          .hasMessageContaining("::text"); } }
+          .hasMessageContaining("::text");
+    }
+  }
 
-@ParameterizedTest
-@ValueSource(strings = {
- "SELECT 1 FROM words ORDER BY german || 'x'",
- "SELECT 1 FROM words WHERE german BETWEEN 'a' AND 'b'",
- "SELECT upper(german::varchar) FROM words",
- "SELECT rank() OVER (ORDER BY german) FROM words",
- "SELECT string_agg(plain, '' ORDER BY german) FROM words",
- "SELECT max(w) FROM (SELECT plain AS w FROM words UNION SELECT german FROM words) u",
- "WITH w AS (SELECT german FROM words) SELECT (SELECT 1 FROM w i WHERE i.german < o.german) FROM w o"})
-void refusesOrderAndCaseUnderABackendsCollation(String query) {
- try (ConnectorHarness harness = server.createHarness(Map.of()).discoverTables()) {
-  assertThatThrownBy(() -> harness.readRows(query)).hasMessageContaining("collation \"de-x-icu\"; add COLLATE");
- }
-}
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT 1 FROM words ORDER BY german || 'x'",
+        "SELECT 1 FROM words WHERE german BETWEEN 'a' AND 'b'",
+        "SELECT upper(german::varchar) FROM words",
+        "SELECT rank() OVER (ORDER BY german) FROM words",
+        "SELECT string_agg(plain, '' ORDER BY german) FROM words",
+        "SELECT max(w) FROM (SELECT plain AS w FROM words UNION SELECT german FROM words) u",
+        "WITH w AS (SELECT german FROM words) SELECT (SELECT 1 FROM w i WHERE i.german < o.german) FROM w o"
+      })
+  void refusesOrderAndCaseUnderABackendsCollation(String query) {
+    try (ConnectorHarness harness = server.createHarness(Map.of()).discoverTables()) {
+      assertThatThrownBy(() -> harness.readRows(query))
+          .hasMessageContaining("collation \"de-x-icu\"; add COLLATE");
+    }
+  }
 
   @ParameterizedTest
   @CsvSource(

@@ -22,7 +22,10 @@ final class MongoSchemaTest extends InferredSchemaSuite {
               "0",
               "-0.001",
               "7",
-              "2.5", "NaN", "Infinity", "-Infinity",
+              "2.5",
+              "NaN",
+              "Infinity",
+              "-Infinity",
               "1234567890123456789012345678901234",
               "0.000000000000000000000001"),
           Domain.create(

@@ -1,11 +1,8 @@
 package dev.shunter.systemtest.semantics;
 
-import dev.shunter.sql.algebra.PlanExpressions;
-import dev.shunter.sql.binder.CollationResolver;
-import dev.shunter.core.expression.Column;
-import dev.shunter.core.plan.PlanNode;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
+import dev.shunter.core.expression.Column;
 import dev.shunter.core.expression.Expression;
 import dev.shunter.core.expression.Expression.Call;
 import dev.shunter.core.expression.Expression.Literal;
@@ -17,6 +14,7 @@ import dev.shunter.core.function.FunctionRegistry;
 import dev.shunter.core.function.Resolved;
 import dev.shunter.core.function.ResolvedTable;
 import dev.shunter.core.function.ScalarFunction;
+import dev.shunter.core.plan.PlanNode;
 import dev.shunter.core.text.Texts;
 import dev.shunter.core.type.Casts;
 import dev.shunter.core.type.Type;
@@ -24,6 +22,8 @@ import dev.shunter.core.type.Types;
 import dev.shunter.core.type.ValueOrdering;
 import dev.shunter.core.vector.Vector;
 import dev.shunter.core.vector.VectorBuilder;
+import dev.shunter.sql.algebra.PlanExpressions;
+import dev.shunter.sql.binder.CollationResolver;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -196,15 +196,14 @@ final class FunctionProbes {
                       index -> new Literal(values.get(index), resolved.argumentTypes().get(index)))
                   .toList();
           ScalarFunction function = applyCollation(resolved, arguments);
-Object result = ExpressionCompiler.evaluateConstant(
+          Object result =
+              ExpressionCompiler.evaluateConstant(
                   new Call(function, literals, resolved.resultType()), context);
           String description = Probe.describe(resolved.resultType(), result, context);
           if (result != null) {
             String rowDescription =
                 Probe.describe(
-                    resolved.resultType(),
-                    function.apply(values.toArray(), context),
-                    context);
+                    resolved.resultType(), function.apply(values.toArray(), context), context);
             return rowDescription.equals(description)
                 ? description
                 : "kernel " + description + " but row implementation " + rowDescription;
@@ -214,11 +213,17 @@ Object result = ExpressionCompiler.evaluateConstant(
   }
 
   /** Returns the function that a query calls under the collation of {@code arguments}. */
-private static ScalarFunction applyCollation(Resolved<ScalarFunction> resolved, List<Sample> arguments) {
- List<Expression> operands = arguments.stream().<Expression>map(sample -> new Literal(null, sample.type())).toList();
- PlanNode plan = new PlanNode.Values(List.of(new Column(0, "result", resolved.resultType())), List.of(List.of(new Call(resolved.function(), operands, resolved.resultType()))));
- return ((Call) PlanExpressions.getOwn(CollationResolver.resolveCollations(plan)).getFirst()).function();
-}
+  private static ScalarFunction applyCollation(
+      Resolved<ScalarFunction> resolved, List<Sample> arguments) {
+    List<Expression> operands =
+        arguments.stream().<Expression>map(sample -> new Literal(null, sample.type())).toList();
+    PlanNode plan =
+        new PlanNode.Values(
+            List.of(new Column(0, "result", resolved.resultType())),
+            List.of(List.of(new Call(resolved.function(), operands, resolved.resultType()))));
+    return ((Call) PlanExpressions.getOwn(CollationResolver.resolveCollations(plan)).getFirst())
+        .function();
+  }
 
   private static Probe createTableProbe(String name, List<Sample> arguments) {
     String call = formatCall(name, arguments.stream().map(Sample::formatSql).toList());

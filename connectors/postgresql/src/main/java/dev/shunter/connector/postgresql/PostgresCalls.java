@@ -1,10 +1,10 @@
 package dev.shunter.connector.postgresql;
 
-import dev.shunter.core.function.CollatedComparison;
-import dev.shunter.core.function.AsciiOnlyFunction;
 import static dev.shunter.connector.sql.UnsupportedPushdownException.requireSupport;
 
 import dev.shunter.connector.sql.SqlExpression;
+import dev.shunter.core.function.AsciiOnlyFunction;
+import dev.shunter.core.function.CollatedComparison;
 import dev.shunter.core.type.Type;
 import dev.shunter.core.type.TypeCategory;
 import dev.shunter.core.type.TypeKind;
@@ -23,8 +23,8 @@ record PostgresCalls(PostgresValues values, StatementRequirements requirements) 
   private static final Pattern LOCALIZED_REGEX = Pattern.compile("\\\\[wWsSmMyY]|\\[:|\\(\\?[a-z]");
 
   SqlExpression translateCall(String functionName, List<SqlExpression> arguments, Type type) {
-String name = functionName.replace(AsciiOnlyFunction.NAME_SUFFIX, "");
-boolean isAsciiOnly = !name.equals(functionName);
+    String name = functionName.replace(AsciiOnlyFunction.NAME_SUFFIX, "");
+    boolean isAsciiOnly = !name.equals(functionName);
     requirements.recordOperand(type);
     for (SqlExpression argument : arguments) {
       Type argumentType = argument.type();
@@ -47,9 +47,12 @@ boolean isAsciiOnly = !name.equals(functionName);
           "a template that depends on the locale");
     }
     if (name.startsWith(CollatedComparison.NAME_PREFIX)) {
- return translateCollatedComparison(name.substring(CollatedComparison.NAME_PREFIX.length()), arguments.getFirst(), arguments.getLast());
-}
-boolean isCitextMatch =
+      return translateCollatedComparison(
+          name.substring(CollatedComparison.NAME_PREFIX.length()),
+          arguments.getFirst(),
+          arguments.getLast());
+    }
+    boolean isCitextMatch =
         name.startsWith("~~") && arguments.getFirst().getKind() == TypeKind.CITEXT;
     if (!isCitextMatch
         && !PostgresFunctions.CHARACTER_CLASS_FUNCTIONS.contains(name)
@@ -59,24 +62,33 @@ boolean isCitextMatch =
     }
     String textName = isCitextMatch ? "~~*" : name;
     String text =
-        isAsciiOnly || values.profile().hasBuiltinCollation() ? formatCall(textName, collateAll(arguments, isAsciiOnly ? PostgresValues::collateAsAscii : values::collateAsReference))
+        isAsciiOnly || values.profile().hasBuiltinCollation()
+            ? formatCall(
+                textName,
+                collateAll(
+                    arguments,
+                    isAsciiOnly ? PostgresValues::collateAsAscii : values::collateAsReference))
             : formatUnderAscii(textName, arguments);
     return values.createValue(
         PostgresValues.isCollatable(type) ? values.collateBytewise(text) : text, type);
   }
 
   /** The stored column has its own collation, which takes precedence over the constant's. */
-private static SqlExpression translateCollatedComparison(String operator, SqlExpression column, SqlExpression constant) {
- requireSupport(column.stored() != null, "a computed value with a nondeterministic collation");
- requireSupport(constant.constant() != null, "a computed operand of a nondeterministic collation");
- return new SqlExpression("(%s %s (%s))".formatted(getStoredText(column), operator, getStoredText(constant)), Type.BOOLEAN);
-}
+  private static SqlExpression translateCollatedComparison(
+      String operator, SqlExpression column, SqlExpression constant) {
+    requireSupport(column.stored() != null, "a computed value with a nondeterministic collation");
+    requireSupport(
+        constant.constant() != null, "a computed operand of a nondeterministic collation");
+    return new SqlExpression(
+        "(%s %s (%s))".formatted(getStoredText(column), operator, getStoredText(constant)),
+        Type.BOOLEAN);
+  }
 
-private static String getStoredText(SqlExpression value) {
- return value.stored() == null ? value.text() : value.stored().text();
-}
+  private static String getStoredText(SqlExpression value) {
+    return value.stored() == null ? value.text() : value.stored().text();
+  }
 
-/** Before version 17, pushes the patterns that mean the same under the collation "C". */
+  /** Before version 17, pushes the patterns that mean the same under the collation "C". */
   private String formatUnderAscii(String name, List<SqlExpression> arguments) {
     List<String> operands = new ArrayList<>(collateAll(arguments, PostgresValues::collateAsAscii));
     if (name.equals("~~*")) {

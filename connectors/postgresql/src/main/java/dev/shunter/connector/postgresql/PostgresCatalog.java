@@ -122,7 +122,10 @@ final class PostgresCatalog {
                         Type.TEXT,
                         Type.BIGINT,
                         Type.BIGINT,
-                        Type.BIGINT, Type.TEXT, Type.BOOLEAN, Type.TEXT)),
+                        Type.BIGINT,
+                        Type.TEXT,
+                        Type.BOOLEAN,
+                        Type.TEXT)),
                 createQuery(
                     INDEX_QUERY, List.of(Type.BIGINT, Type.BOOLEAN, Type.createArray(Type.TEXT))),
                 createQuery(SOURCE_QUERY, List.of(Type.BIGINT, Type.BIGINT))));
@@ -187,12 +190,20 @@ final class PostgresCatalog {
             usage.enumDigests,
             isSelfContained,
             sourceOids);
-    Map<String, String> collationsByColumn = columns.stream().filter(column -> !column.getString(7).equals("default"))
- .collect(Collectors.toMap(column -> column.getString(1), column -> column.getString(7)));
-return table.buildTable(
+    Map<String, String> collationsByColumn =
+        columns.stream()
+            .filter(column -> !column.getString(7).equals("default"))
+            .collect(
+                Collectors.toMap(column -> column.getString(1), column -> column.getString(7)));
+    return table.buildTable(
         sqlTable ->
             new PostgresTable(
-                sqlTable, definition, usage.typeOids, usage.citextSchema, relation.getBoolean(6), collationsByColumn));
+                sqlTable,
+                definition,
+                usage.typeOids,
+                usage.citextSchema,
+                relation.getBoolean(6),
+                collationsByColumn));
   }
 
   private void addColumn(TableBuilder table, Row column, TypeCatalog.Usage usage) {

@@ -25,7 +25,9 @@ record PostgresTable(
     TableDefinition definition,
     Map<Type, Integer> typeOids,
     @Nullable String citextSchema,
-    boolean isPartition, Map<String, String> collationsByColumn) implements Table.Collated, Table.InheritanceMember, Table.Indexable {
+    boolean isPartition,
+    Map<String, String> collationsByColumn)
+    implements Table.Collated, Table.InheritanceMember, Table.Indexable {
 
   /** The values of {@code pg_class.relkind} whose rows lie in pages of their own. */
   static final Set<String> HEAP_KINDS = Set.of("r", "m");
@@ -53,7 +55,9 @@ record PostgresTable(
         new SqlTable("ONLY " + definition.sqlName(), sqlTable.storageTypes(), sqlTable.kind()),
         definition,
         typeOids,
-        citextSchema, isPartition, collationsByColumn);
+        citextSchema,
+        isPartition,
+        collationsByColumn);
   }
 
   @Override

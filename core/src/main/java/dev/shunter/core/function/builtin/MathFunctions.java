@@ -1,6 +1,5 @@
 package dev.shunter.core.function.builtin;
 
-import dev.shunter.core.concurrent.WorkMeter;
 import static dev.shunter.core.error.SqlState.INVALID_ARGUMENT_FOR_WIDTH_BUCKET_FUNCTION;
 import static dev.shunter.core.error.SqlState.INVALID_PARAMETER_VALUE;
 import static dev.shunter.core.error.SqlState.INVALID_TABLESAMPLE_ARGUMENT;
@@ -11,6 +10,7 @@ import static dev.shunter.core.number.NonFiniteNumerics.apply;
 import static dev.shunter.core.number.NonFiniteNumerics.isFinite;
 import static dev.shunter.core.number.NonFiniteNumerics.toDouble;
 
+import dev.shunter.core.concurrent.WorkMeter;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.function.FailureMode;
 import dev.shunter.core.function.FunctionDefinitions;
@@ -33,7 +33,6 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BinaryOperator;
 import java.util.function.DoubleUnaryOperator;
 import java.util.function.LongSupplier;
-import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** Powers, logarithms, trigonometry and number theory. */
@@ -261,11 +260,11 @@ final class MathFunctions {
           "the argument of factorial must be between 0 and " + MAXIMUM_FACTORIAL_ARGUMENT);
     }
     BigInteger product = BigInteger.ONE;
-for (long factor = 2; factor <= value; factor++) {
- product = product.multiply(BigInteger.valueOf(factor));
- WorkMeter.chargeLoop(product.bitLength() / Long.SIZE);
-}
-return new BigDecimal(product);
+    for (long factor = 2; factor <= value; factor++) {
+      product = product.multiply(BigInteger.valueOf(factor));
+      WorkMeter.chargeLoop(product.bitLength() / Long.SIZE);
+    }
+    return new BigDecimal(product);
   }
 
   private static void defineDivisors(FunctionDefinitions overflowing) {

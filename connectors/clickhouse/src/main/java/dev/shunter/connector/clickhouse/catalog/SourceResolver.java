@@ -127,7 +127,9 @@ final class SourceResolver {
   private Source classifyStorage(TableName name, TableDefinition storage) {
     String engine = storage.engine();
     // Only the counts of scanned parts show the effect of a row policy that the user may not list.
-if (storage.isMergeTree() && isGranted("parts") && (isGranted("row_policies") || !hasOnlyVisibleParts(storage))) {
+    if (storage.isMergeTree()
+        && isGranted("parts")
+        && (isGranted("row_policies") || !hasOnlyVisibleParts(storage))) {
       return new Source.ListedParts(
           name,
           storage.name(),

@@ -1,10 +1,10 @@
 package dev.shunter.connector.mongodb.codec;
 
-import dev.shunter.core.number.NonFiniteNumerics;
 import dev.shunter.connector.mongodb.schema.Field;
 import dev.shunter.connector.mongodb.schema.Field.Encoding;
 import dev.shunter.core.datetime.DateTimes;
 import dev.shunter.core.json.Jsonb;
+import dev.shunter.core.number.NonFiniteNumerics;
 import dev.shunter.core.number.Numerics;
 import dev.shunter.core.type.Type;
 import dev.shunter.core.type.TypeKind;
@@ -79,8 +79,10 @@ final class ValueConverter {
         requireFit(value.isDouble() || new BigDecimal(number).compareTo(toBigDecimal(value)) == 0);
         yield number;
       }
-      case NUMERIC -> value.isDecimal128() && !value.asDecimal128().getValue().isFinite()
- ? convertNonFinite(value.asDecimal128().getValue(), field) : convertDecimal(value, type);
+      case NUMERIC ->
+          value.isDecimal128() && !value.asDecimal128().getValue().isFinite()
+              ? convertNonFinite(value.asDecimal128().getValue(), field)
+              : convertDecimal(value, type);
       case TEXT, VARCHAR ->
           value.isObjectId()
               ? value.asObjectId().getValue().toHexString()
@@ -120,12 +122,13 @@ final class ValueConverter {
   }
 
   /** An infinity that a pipeline computed is an overflow of Decimal128, and never fits. */
-private static BigDecimal convertNonFinite(Decimal128 value, Field field) {
- requireFit(!field.isComputed() && (value.isNaN() || field.type().precision() == Type.UNCONSTRAINED));
- return NonFiniteNumerics.fromDouble(value.doubleValue());
-}
+  private static BigDecimal convertNonFinite(Decimal128 value, Field field) {
+    requireFit(
+        !field.isComputed() && (value.isNaN() || field.type().precision() == Type.UNCONSTRAINED));
+    return NonFiniteNumerics.fromDouble(value.doubleValue());
+  }
 
-private static BigDecimal convertDecimal(BsonValue value, Type type) {
+  private static BigDecimal convertDecimal(BsonValue value, Type type) {
     BigDecimal number = toBigDecimal(value);
     if (type.precision() == Type.UNCONSTRAINED) {
       return number.setScale(Math.max(0, number.scale()));

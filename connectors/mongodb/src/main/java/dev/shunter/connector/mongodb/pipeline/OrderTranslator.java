@@ -56,7 +56,8 @@ final class OrderTranslator {
     if (operand.field().isNullable() && key.isNullsFirst() == key.isDescending()) {
       addHelper(createCall("$not", operand.testPresence()), direction);
     }
-    if (operand.getType().kind() == TypeKind.DOUBLE || operand.getType().kind() == TypeKind.NUMERIC) {
+    if (operand.getType().kind() == TypeKind.DOUBLE
+        || operand.getType().kind() == TypeKind.NUMERIC) {
       addHelper(NumberFunctions.testNaN(operand.raw()), direction);
     }
     if (operand.hasPath()) {

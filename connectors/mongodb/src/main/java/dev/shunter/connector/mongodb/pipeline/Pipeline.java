@@ -1,6 +1,5 @@
 package dev.shunter.connector.mongodb.pipeline;
 
-import dev.shunter.core.type.TypeKind;
 import static dev.shunter.connector.mongodb.pipeline.Template.createDocument;
 
 import dev.shunter.connector.mongodb.schema.CollectionHandle;
@@ -11,6 +10,7 @@ import dev.shunter.core.expression.CompiledExpression;
 import dev.shunter.core.expression.Expression;
 import dev.shunter.core.expression.ExpressionCompiler;
 import dev.shunter.core.expression.Expressions;
+import dev.shunter.core.type.TypeKind;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -186,8 +186,10 @@ final class Pipeline {
     if (!fields.isEmpty()) {
       queries.add(TypeChecks.createValidation(fields, checkedFields));
     }
-    fields.stream().filter(field -> field.type().kind() == TypeKind.NUMERIC).forEach(field -> queries.add(TypeChecks.requireFinite(field)));
-return prependQuery(queries);
+    fields.stream()
+        .filter(field -> field.type().kind() == TypeKind.NUMERIC)
+        .forEach(field -> queries.add(TypeChecks.requireFinite(field)));
+    return prependQuery(queries);
   }
 
   private Template prependQuery(List<Template> queries) {

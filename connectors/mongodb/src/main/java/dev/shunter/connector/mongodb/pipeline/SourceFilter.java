@@ -1,6 +1,5 @@
 package dev.shunter.connector.mongodb.pipeline;
 
-import dev.shunter.core.type.TypeKind;
 import dev.shunter.connector.mongodb.schema.CollectionHandle;
 import dev.shunter.connector.mongodb.schema.Field;
 import dev.shunter.core.expression.ComparisonOperator;
@@ -8,6 +7,7 @@ import dev.shunter.core.expression.Expression;
 import dev.shunter.core.expression.Expression.ArrayComparison;
 import dev.shunter.core.expression.Expression.Comparison;
 import dev.shunter.core.expression.Expressions;
+import dev.shunter.core.type.TypeKind;
 import dev.shunter.core.type.Types;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -102,17 +102,19 @@ final class SourceFilter {
         if (keyList != null) {
           indexedKeyLists.put(field.path(), keyList);
         } else if (conjunct instanceof Comparison comparison) {
-          addIndexedComparison(field, comparison.operator(), query); }
- // No one has promised an inferred type, so the index search also covers the other types.
- if (collection.schemaKey() != null && field.isComparable()) {
-   alternatives.add(Template.create(field.selectWrongTypes()));
- }
+          addIndexedComparison(field, comparison.operator(), query);
+        }
+        // No one has promised an inferred type, so the index search also covers the other types.
+        if (collection.schemaKey() != null && field.isComparable()) {
+          alternatives.add(Template.create(field.selectWrongTypes()));
+        }
       } else if (TypeChecks.isCheckable(field)) {
-        alternatives.add(TypeChecks.selectMismatches(field)); }
- if (query == null && field.type().kind() == TypeKind.NUMERIC) {
-   alternatives.add(TypeChecks.selectNonFinite(field));
-   conditions.add(TypeChecks.requireFinite(field));
- }
+        alternatives.add(TypeChecks.selectMismatches(field));
+      }
+      if (query == null && field.type().kind() == TypeKind.NUMERIC) {
+        alternatives.add(TypeChecks.selectNonFinite(field));
+        conditions.add(TypeChecks.requireFinite(field));
+      }
     }
     alternatives.add(query == null ? expressions.createQuery(conjunct) : query);
     conditions.add(Template.combine("$or", alternatives));

@@ -37,9 +37,13 @@ final class TypeChecks {
           "double", new BsonDouble(0.5),
           "decimal", new BsonDecimal128(Decimal128.parse("0.5")));
 
-  private static final List<BsonDouble> NON_FINITE_NUMBERS = List.of(new BsonDouble(Double.NaN), new BsonDouble(Double.POSITIVE_INFINITY), new BsonDouble(Double.NEGATIVE_INFINITY));
+  private static final List<BsonDouble> NON_FINITE_NUMBERS =
+      List.of(
+          new BsonDouble(Double.NaN),
+          new BsonDouble(Double.POSITIVE_INFINITY),
+          new BsonDouble(Double.NEGATIVE_INFINITY));
 
-private TypeChecks() {}
+  private TypeChecks() {}
 
   /** Returns the mismatch that the failure of {@link #createValidation} reports, or else null. */
   static @Nullable MismatchException parseFailure(
@@ -86,20 +90,23 @@ private TypeChecks() {}
   }
 
   /** Returns a query for the documents in which {@code field} is NaN or infinite. */
-static Template selectNonFinite(Field field) {
- return createDocument(field.path(), createDocument("$in", NON_FINITE_NUMBERS));
-}
+  static Template selectNonFinite(Field field) {
+    return createDocument(field.path(), createDocument("$in", NON_FINITE_NUMBERS));
+  }
 
-/**
- * Returns a query that fails the command at a NaN or an infinity of the numeric {@code field}.
- * Aggregation expressions are exact only for finite numerics, so the query then runs with less pushed.
- */
-static Template requireFinite(Field field) {
- Template isNonFinite = createCall("$in", "$" + field.path(), NON_FINITE_NUMBERS);
- return selectValid(List.of(selectNonFinite(field)), createCall("$toInt", createCall("$cond", isNonFinite, "not finite", "1")));
-}
+  /**
+   * Returns a query that fails the command at a NaN or an infinity of the numeric {@code field}.
+   * Aggregation expressions are exact only for finite numerics, so the query then runs with less
+   * pushed.
+   */
+  static Template requireFinite(Field field) {
+    Template isNonFinite = createCall("$in", "$" + field.path(), NON_FINITE_NUMBERS);
+    return selectValid(
+        List.of(selectNonFinite(field)),
+        createCall("$toInt", createCall("$cond", isNonFinite, "not finite", "1")));
+  }
 
-/** Tests whether MongoDB can find any mismatch of {@code field}. */
+  /** Tests whether MongoDB can find any mismatch of {@code field}. */
   static boolean isCheckable(Field field) {
     return field.isComparable() || field.path().contains(".");
   }
@@ -181,7 +188,10 @@ static Template requireFinite(Field field) {
         yield createCall(
             "$and",
             createCall("$eq", createCall("$trunc", value, type.scale()), value),
-            createCall("$lt", createCall("$abs", createCall("$toDecimal", value)), new BsonDecimal128(new Decimal128(bound))));
+            createCall(
+                "$lt",
+                createCall("$abs", createCall("$toDecimal", value)),
+                new BsonDecimal128(new Decimal128(bound))));
       }
       case DATE ->
           createCall(
@@ -191,6 +201,4 @@ static Template requireFinite(Field field) {
       default -> Template.create(true);
     };
   }
-
-  
 }

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param indexes the paths of each usable index
  * @param uniquePaths the primary key, if it depends on a unique index that could be dropped
  * @param trustedPaths the indexed paths in which no value of a wrong type is known; a filter on
- * them does not test each document for such values, because that would defeat the index
+ *     them does not test each document for such values, because that would defeat the index
  * @param hasCollation whether the collection's default collation must be overridden
  * @param isView whether it is a view or a time series, whose collation cannot be overridden
  * @param supportsSnapshots whether the server is a replica set or a sharded cluster

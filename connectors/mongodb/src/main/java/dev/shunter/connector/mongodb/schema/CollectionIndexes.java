@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.Set;
 import org.bson.BsonBoolean;
 import org.bson.BsonDocument;
-import org.bson.BsonType;
 
 /** The indexes of one collection that cover all its documents. */
 public final class CollectionIndexes {

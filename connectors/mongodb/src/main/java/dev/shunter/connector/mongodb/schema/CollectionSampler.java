@@ -1,17 +1,14 @@
 package dev.shunter.connector.mongodb.schema;
 
-import org.bson.Document;
-import org.bson.BsonInt64;
-import com.mongodb.client.model.Aggregates;
-import com.mongodb.client.MongoIterable;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.mongodb.MongoException;
 import com.mongodb.MongoExecutionTimeoutException;
 import com.mongodb.MongoOperationTimeoutException;
-import com.mongodb.client.FindIterable;
 import com.mongodb.client.MongoCollection;
 import com.mongodb.client.MongoDatabase;
+import com.mongodb.client.MongoIterable;
+import com.mongodb.client.model.Aggregates;
 import com.mongodb.client.model.Filters;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.connector.InferredSchema;
@@ -23,6 +20,8 @@ import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.bson.BsonDocument;
 import org.bson.BsonInt32;
+import org.bson.BsonInt64;
+import org.bson.Document;
 import org.bson.conversions.Bson;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -37,7 +36,7 @@ public final class CollectionSampler {
   private static final Duration SAMPLE_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration NEW_DOCUMENTS_TIMEOUT = Duration.ofSeconds(1);
   private static final Duration SHORT_SEARCH_TIMEOUT = Duration.ofMillis(100);
-private static final Duration SLOW_SAMPLE_DURATION = Duration.ofSeconds(1);
+  private static final Duration SLOW_SAMPLE_DURATION = Duration.ofSeconds(1);
   private static final Duration SLOW_VIEW_INTERVAL = Duration.ofMinutes(10);
 
   private final MongoDatabase database;
@@ -102,7 +101,8 @@ private static final Duration SLOW_SAMPLE_DURATION = Duration.ofSeconds(1);
             sample);
         fields.addSample(sample);
       }
-      searchFractions(name, fields, newCount, readsNewDocuments ? SAMPLE_TIMEOUT : SHORT_SEARCH_TIMEOUT);
+      searchFractions(
+          name, fields, newCount, readsNewDocuments ? SAMPLE_TIMEOUT : SHORT_SEARCH_TIMEOUT);
     }
     if (readsNewDocuments) {
       documentCounts.put(schemaKey, documentCount);
@@ -113,16 +113,23 @@ private static final Duration SLOW_SAMPLE_DURATION = Duration.ofSeconds(1);
    * Widens the integer columns that hold a fraction in one of the newest {@code documentCount}
    * documents. The server searches, so only one document per widened column is transferred.
    */
-  private void searchFractions(String name, InferredFields fields, long documentCount, Duration timeout) {
+  private void searchFractions(
+      String name, InferredFields fields, long documentCount, Duration timeout) {
     long deadlineNanos = System.nanoTime() + timeout.toNanos();
     List<String> paths = fields.listIntegerPaths();
     while (!paths.isEmpty()) {
-      List<Bson> stages = List.of(
-          new BsonDocument("$limit", new BsonInt64(documentCount)),
-          Aggregates.match(Filters.or(paths.stream().map(CollectionSampler::selectFractions).toList())),
-          Aggregates.limit(1));
+      List<Bson> stages =
+          List.of(
+              new BsonDocument("$limit", new BsonInt64(documentCount)),
+              Aggregates.match(
+                  Filters.or(paths.stream().map(CollectionSampler::selectFractions).toList())),
+              Aggregates.limit(1));
       Shape sample = new Shape();
-      readUntilTimeout(openCollection(name, Duration.ofNanos(deadlineNanos - System.nanoTime())).aggregate(stages).hint(NEWEST_FIRST), sample);
+      readUntilTimeout(
+          openCollection(name, Duration.ofNanos(deadlineNanos - System.nanoTime()))
+              .aggregate(stages)
+              .hint(NEWEST_FIRST),
+          sample);
       sample.listPaths().forEach(fields::widenColumn);
       List<String> remainingPaths = fields.listIntegerPaths();
       paths = remainingPaths.equals(paths) ? List.of() : remainingPaths;
@@ -134,7 +141,8 @@ private static final Duration SLOW_SAMPLE_DURATION = Duration.ofSeconds(1);
     Document remainder = new Document("$mod", List.of(value, 1));
     return Filters.and(
         new Document(path, new Document("$type", List.of("double", "decimal"))),
-        Filters.expr(new Document("$cond", List.of(new Document("$isNumber", value), remainder, false))));
+        Filters.expr(
+            new Document("$cond", List.of(new Document("$isNumber", value), remainder, false))));
   }
 
   private void searchColumn(Table table, String columnName, long deadlineNanos) {

@@ -1,11 +1,11 @@
 package dev.shunter.connector.mongodb.schema;
 
-import org.bson.BsonDocument;
-import java.util.EnumSet;
 import dev.shunter.core.type.Type;
 import dev.shunter.core.type.TypeKind;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
+import org.bson.BsonDocument;
 import org.bson.BsonType;
 
 /**
@@ -32,9 +32,11 @@ public record Field(
     return new Field("", "", "", type, Encoding.NATIVE, isNullable);
   }
 
-  public boolean isComputed() { return table.isEmpty(); }
+  public boolean isComputed() {
+    return table.isEmpty();
+  }
 
-public Field withPath(String newPath) {
+  public Field withPath(String newPath) {
     return new Field(table, name, newPath, type, encoding, isNullable);
   }
 
@@ -76,7 +78,7 @@ public Field withPath(String newPath) {
   public Set<BsonType> getExactTypes() {
     return switch (type.kind()) {
       case SMALLINT, DATE -> Set.of();
-case NUMERIC -> type.precision() == Type.UNCONSTRAINED ? getAcceptedTypes() : Set.of();
+      case NUMERIC -> type.precision() == Type.UNCONSTRAINED ? getAcceptedTypes() : Set.of();
       case INTEGER -> Set.of(BsonType.INT32);
       case BIGINT -> Set.of(BsonType.INT32, BsonType.INT64);
       case DOUBLE -> Set.of(BsonType.INT32, BsonType.DOUBLE);
@@ -85,17 +87,24 @@ case NUMERIC -> type.precision() == Type.UNCONSTRAINED ? getAcceptedTypes() : Se
   }
 
   /** Returns a query for the values of a wrong BSON type that an index can find. */
-public BsonDocument selectWrongTypes() {
+  public BsonDocument selectWrongTypes() {
     // An index cannot be searched for arrays, and it files the two obsolete types under others.
-    Set<BsonType> skippedTypes = EnumSet.of(BsonType.ARRAY, BsonType.SYMBOL, BsonType.UNDEFINED, BsonType.MIN_KEY, BsonType.MAX_KEY);
+    Set<BsonType> skippedTypes =
+        EnumSet.of(
+            BsonType.ARRAY,
+            BsonType.SYMBOL,
+            BsonType.UNDEFINED,
+            BsonType.MIN_KEY,
+            BsonType.MAX_KEY);
     skippedTypes.addAll(getAcceptedTypes());
     if (skippedTypes.contains(BsonType.INT32)) {
       skippedTypes.addAll(List.of(BsonType.DOUBLE, BsonType.DECIMAL128));
     }
-    return new BsonDocument(path, new BsonDocument("$type", BsonTypes.listOtherNames(skippedTypes)));
-}
+    return new BsonDocument(
+        path, new BsonDocument("$type", BsonTypes.listOtherNames(skippedTypes)));
+  }
 
-public boolean isTemporal() {
+  public boolean isTemporal() {
     return type.kind() == TypeKind.DATE
         || type.kind() == TypeKind.TIMESTAMP
         || type.kind() == TypeKind.TIMESTAMPTZ;

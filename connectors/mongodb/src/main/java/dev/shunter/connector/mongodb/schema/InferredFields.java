@@ -56,10 +56,12 @@ public final class InferredFields {
   }
 
   List<String> listIntegerPaths() {
- return attributesByPath.keySet().stream().filter(path -> getTypeName(path).equals("bigint")).toList();
-}
+    return attributesByPath.keySet().stream()
+        .filter(path -> getTypeName(path).equals("bigint"))
+        .toList();
+  }
 
-void addSample(Shape documents) {
+  void addSample(Shape documents) {
     documents
         .listLeaves()
         .forEach(

@@ -103,19 +103,33 @@ public final class PropertySampler {
           schemaKey,
           "%s WITH entity LIMIT %d WHERE rand() < $share%smax(value), valueType(value), toIntegerOrNull(value) = value"
               .formatted(match, SURVEY_RANGE, unwind),
-          Map.of("share", (double) SURVEY_SIZE / count), SURVEY_TIMEOUT);
- if (count > SURVEY_SIZE) { searchFractions(schemaKey, match); }
-} }
+          Map.of("share", (double) SURVEY_SIZE / count),
+          SURVEY_TIMEOUT);
+      if (count > SURVEY_SIZE) {
+        searchFractions(schemaKey, match);
+      }
+    }
+  }
 
-/** Widens the integer properties that hold a fraction in an element that the survey skipped. */
-private void searchFractions(String schemaKey, String match) {
- List<String> names = getTypes(schemaKey).entrySet().stream().filter(entry -> entry.getValue().equals(Type.BIGINT)).map(Map.Entry::getKey).toList();
- if (!names.isEmpty()) {
-  tryAddRows(schemaKey, match + " WITH entity LIMIT " + SURVEY_RANGE
-   + " UNWIND [name IN $names WHERE entity[name] IS :: FLOAT NOT NULL] AS name WITH name, entity[name] AS value"
-   + " RETURN name, max(value), toIntegerOrNull(value) = value", Map.of("names", names), SURVEY_TIMEOUT);
- }
-}
+  /** Widens the integer properties that hold a fraction in an element that the survey skipped. */
+  private void searchFractions(String schemaKey, String match) {
+    List<String> names =
+        getTypes(schemaKey).entrySet().stream()
+            .filter(entry -> entry.getValue().equals(Type.BIGINT))
+            .map(Map.Entry::getKey)
+            .toList();
+    if (!names.isEmpty()) {
+      tryAddRows(
+          schemaKey,
+          match
+              + " WITH entity LIMIT "
+              + SURVEY_RANGE
+              + " UNWIND [name IN $names WHERE entity[name] IS :: FLOAT NOT NULL] AS name WITH name, entity[name] AS value"
+              + " RETURN name, max(value), toIntegerOrNull(value) = value",
+          Map.of("names", names),
+          SURVEY_TIMEOUT);
+    }
+  }
 
   private void searchColumn(Table table, String columnName, long deadlineNanos) {
     GraphTable handle = (GraphTable) requireNonNull(table.handle());

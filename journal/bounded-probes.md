@@ -43,3 +43,4 @@ Scale 0.3, three planners, writers on all backends, on a machine with four times
 - An interval of 100 times the last duration turned one probe of 6.4 s, during a cold start, into a pause of
   ten minutes. The interval is now capped.
 - At 5 queries/s, experiments took every token of the query share, and five tripled tables were noticed after 15 to 64 s.
+  Probes now need no such token; the busy share and the concurrency limit still bound them.

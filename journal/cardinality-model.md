@@ -1,5 +1,7 @@
 # Cardinalities as products of learned factors
 
+Its probes are superseded by [bounded-probes](bounded-probes.md).
+
 **Problem.** Backends give no statistics. A new template must be planned well on its first run, from
 what other templates have shown, and a hot key must get another plan than a cold one.
 

@@ -1,5 +1,7 @@
 # The cost model
 
+Its priors and calibration are superseded by [first-runs](first-runs.md).
+
 **Problem.** Predict a statement's time in a backend that reports nothing, for statements that have
 never run, while load and data change.
 

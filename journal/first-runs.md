@@ -32,6 +32,9 @@ well above 10% mean anything, and the changes were measured in groups, not singl
 | Count all cheap inputs at once | 5% of a 658 s plan is 33 s, while the good plan may take 0.1 s. Counts run from the cheapest up, and each new plan lowers the budget |
 | Only counts | An input at 6% of the plan leaves a regret of 16. Such inputs are checked as they end, while the plan runs |
 
+The first version of the counts kept a scan's unused columns. A backend that takes only bare scans then had no
+plan for the count, and that error failed every join of catalog tables. A count that cannot be planned is now omitted.
+
 The sample is only ever evaluated with a table's whole filter. Evaluating some conjuncts alone would let
 `EXPLAIN` reveal whether rows hidden by a row policy match. For clustered columns, 16 runs give only a lower bound.
 

@@ -37,7 +37,7 @@ import java.util.Set;
 public final class WorkCounter {
   private static final double NESTED_LOOP_WEIGHT = 0.2;
   private static final double CENTRAL_OPERATOR_WEIGHT = 0.5;
-  private static final double PROBE_WEIGHT = 4;
+  private static final double CENTRAL_LOOKUP_WEIGHT = 4;
   private static final double HASH_LOOKUP_WEIGHT = 0.5;
   private static final double TOP_ROWS_WEIGHT = 0.3;
 
@@ -98,8 +98,8 @@ public final class WorkCounter {
       Quantity left = getRows(join.left());
       Quantity right = getRows(join.right());
       add(WorkFeature.JOINED_ROW, Quantity.getMinimum(left, right), 1);
-      add(WorkFeature.JOIN_SCANNED_ROW, Quantity.getMaximum(left, right), PROBE_WEIGHT);
-      add(WorkFeature.JOIN_SCANNED_ROW, getRows(join), PROBE_WEIGHT);
+      add(WorkFeature.JOIN_SCANNED_ROW, Quantity.getMaximum(left, right), CENTRAL_LOOKUP_WEIGHT);
+      add(WorkFeature.JOIN_SCANNED_ROW, getRows(join), CENTRAL_LOOKUP_WEIGHT);
     } else {
       countOperator(node);
     }
@@ -155,24 +155,24 @@ public final class WorkCounter {
   /**
    * Counts a subtree of a fragment.
    *
-   * @param probeCounts how many values a join above could look up in each column
+   * @param lookupCounts how many values a join above could look up in each column
    * @param readShare the share of the rows that is read before a limit above is reached
    */
-  private void countSubtree(PlanNode node, Map<Column, Quantity> probeCounts, Quantity readShare) {
+  private void countSubtree(PlanNode node, Map<Column, Quantity> lookupCounts, Quantity readShare) {
     if (!(node instanceof Project || node instanceof Limit)) {
       operatorCount++;
     }
     switch (node) {
-      case Scan scan -> countScan(scan, List.of(), probeCounts, readShare);
+      case Scan scan -> countScan(scan, List.of(), lookupCounts, readShare);
       case Filter(Scan scan, Expression predicate) -> {
         Quantity rows =
-            countScan(scan, estimator.listRestrictions(predicate), probeCounts, readShare);
+            countScan(scan, estimator.listRestrictions(predicate), lookupCounts, readShare);
         if (Expressions.containsMatch(predicate, WorkCounter::isTextFunction)) {
           add(WorkFeature.SCANNED_ROW, rows, TEXT_FUNCTION_WEIGHT);
         }
       }
-      case Filter filter -> countSubtree(filter.input(), probeCounts, readShare);
-      case Project project -> countSubtree(project.input(), probeCounts, readShare);
+      case Filter filter -> countSubtree(filter.input(), lookupCounts, readShare);
+      case Project project -> countSubtree(project.input(), lookupCounts, readShare);
       case Limit(Sort sort, _, _, _)
           when isIndexOrder(sort.input(), sort.keys().getFirst().column()) ->
           countOrderedRead(node, sort.input());
@@ -192,7 +192,7 @@ public final class WorkCounter {
       }
       case Limit limit ->
           countSubtree(limit.input(), Map.of(), getRows(limit).divide(getRows(limit.input())));
-      case Join join -> countJoin(join, probeCounts);
+      case Join join -> countJoin(join, lookupCounts);
       default -> {
         countOperator(node);
         Plans.getChildren(node).forEach(child -> countSubtree(child, Map.of(), Quantity.ONE));
@@ -227,17 +227,17 @@ public final class WorkCounter {
     addIndexedRows(getRows(node), 1);
   }
 
-  private void countJoin(Join join, Map<Column, Quantity> probeCounts) {
+  private void countJoin(Join join, Map<Column, Quantity> lookupCounts) {
     boolean canSwap = join.kind() == JoinKind.INNER || join.kind() == JoinKind.SEMI;
     boolean isRightOuter =
         canSwap && getRows(join.right()).getLogValue() < getRows(join.left()).getLogValue();
     PlanNode outer = isRightOuter ? join.right() : join.left();
     PlanNode inner = isRightOuter ? join.left() : join.right();
-    Map<Column, Quantity> innerProbeCounts = new HashMap<>(probeCounts);
+    Map<Column, Quantity> innerLookupCounts = new HashMap<>(lookupCounts);
     List<Comparison> equalities = listEqualities(join);
     for (Comparison equality : equalities) {
       for (Column column : Expressions.collectColumns(equality)) {
-        innerProbeCounts.put(column, getRows(outer));
+        innerLookupCounts.put(column, getRows(outer));
       }
     }
     if (equalities.isEmpty()) {
@@ -256,9 +256,9 @@ public final class WorkCounter {
         add(WorkFeature.JOINED_ROW, getRows(pairs), NESTED_LOOP_WEIGHT);
       }
     }
-    countSubtree(outer, probeCounts, Quantity.ONE);
+    countSubtree(outer, lookupCounts, Quantity.ONE);
     int earlierIndexJoinCount = indexJoinCount;
-    countSubtree(inner, innerProbeCounts, Quantity.ONE);
+    countSubtree(inner, innerLookupCounts, Quantity.ONE);
     if (indexJoinCount == earlierIndexJoinCount && !equalities.isEmpty()) {
       add(WorkFeature.JOINED_ROW, getRows(inner), HASH_LOOKUP_WEIGHT);
     }
@@ -268,7 +268,7 @@ public final class WorkCounter {
   private Quantity countScan(
       Scan scan,
       List<Restriction> restrictions,
-      Map<Column, Quantity> probeCounts,
+      Map<Column, Quantity> lookupCounts,
       Quantity readShare) {
     ColumnEstimator columns = estimator.getColumns();
     Quantity size = getRows(scan);
@@ -291,23 +291,23 @@ public final class WorkCounter {
         isScattered = columns.isScattered(ColumnOrigin.create(scan.table(), path.getFirst()));
       }
     }
-    Quantity probedShare = Quantity.ONE;
+    Quantity lookupShare = Quantity.ONE;
     for (Column column : scan.columns()) {
-      Quantity probeCount = probeCounts.get(column);
+      Quantity lookupCount = lookupCounts.get(column);
       ColumnReference reference = new ColumnReference(column);
-      ColumnOrigin origin = probeCount == null ? null : columns.findOrigin(reference);
-      if (probeCount != null && origin != null && origin.isIndexed()) {
-        probedShare =
+      ColumnOrigin origin = lookupCount == null ? null : columns.findOrigin(reference);
+      if (lookupCount != null && origin != null && origin.isIndexed()) {
+        lookupShare =
             getSmaller(
-                probedShare, probeCount.divide(columns.getUnfilteredDistinctCount(reference)));
+                lookupShare, lookupCount.divide(columns.getUnfilteredDistinctCount(reference)));
       }
     }
     Quantity rows = size.multiply(share).multiply(readShare);
-    if (probedShare.getLogValue() < share.getLogValue() - 2) {
+    if (lookupShare.getLogValue() < share.getLogValue() - 2) {
       indexJoinCount++;
-      addIndexedRows(size.multiply(probedShare), 1);
+      addIndexedRows(size.multiply(lookupShare), 1);
       add(WorkFeature.JOIN_SCANNED_ROW, rows, 1);
-      return size.multiply(probedShare);
+      return size.multiply(lookupShare);
     }
     scans.add(new ScanAccess(scan, selectivities, share, rows));
     if (share.getValue() < LARGEST_INDEXED_SHARE) {

@@ -45,6 +45,23 @@ the code and the slow queries' placements, and were fixed together.
 | A statement that overran took a long slot, which frees no worker | It is requeued if later statements have stopped completing |
 | Stalled incumbents held every long slot, and their hedges needed one | One hedge per node runs beyond the lease, and no hedge is refused |
 
+That was not enough. The following runs used six VMs of 8 cores at scale 0.1, and a stall of 20 s that began 65 s after
+a cold start. Each is one run of about 25,000 queries, timed by the planners. Before the stall, p99 was 63 to 274 ms.
+
+| Version | Refused | Over 1 s | p99, ms | Slowest, ms |
+|---|---|---|---|---|
+| 0.1.0 | 0 | 175 | 867 | 3,288 |
+| The four changes above | 2,297 | 1,159 | 2,259 | 5,179 |
+| After a win the hedge starts at once, and is paired with the incumbent, whose queue time counts | 872 | 482 | 1,504 | 12,809 |
+| No hedge or experiment uses the stalling operator | 1 | 42 | 610 | 1,516 |
+
+With the four changes, hedges still won 400 races in the last 12 s, so promotion was not happening. By reading, a winning
+hedge was compared with the incumbent's mean from before the stall, and lost, since the backend was slow for every plan.
+
+The design's premise, that the queue alone keeps stalled statements from filling a backend, was wrong: 12 workers fill in about
+0.1 s, within one quantum. Knowledge of the operator has to be shared between classes, as the breakers did. Unlike a breaker, it now
+never keeps an incumbent from starting.
+
 Two further ideas failed `SiteQueueTest`. Requeueing whenever four statements run without a completion also requeues during a
 pause. A quantum of 10 times the median statement raised look-ups' p99 beside a saturating plan to 111 ms, against a limit of 100.
 

@@ -66,7 +66,8 @@ final class FaultInjector {
     CHANGE_MEMBERS
   }
 
-  FaultInjector(Simulation simulation) {
+  /** A negative {@code seed} draws only lost votes, whose race is otherwise very rare. */
+  FaultInjector(Simulation simulation, long seed) {
     this.simulation = simulation;
     scheduler = simulation.scheduler;
     scenario =
@@ -76,7 +77,7 @@ final class FaultInjector {
     enabledFaults =
         Stream.generate(() -> simulation.drawElement(List.of(Fault.values())))
             .limit(2L << scheduler.random.nextInt(5))
-            .map(fault -> simulation.bug == PlantedBug.NO_ELECTION_TOKEN ? Fault.LOSE_VOTE : fault)
+            .map(fault -> seed < 0 ? Fault.LOSE_VOTE : fault)
             .toList();
   }
 

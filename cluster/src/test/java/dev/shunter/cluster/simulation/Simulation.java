@@ -48,7 +48,7 @@ final class Simulation {
     scheduler = new Scheduler(seed);
     network = new SimulatedNetwork(scheduler, nodes, bug);
     consensus = new ConsensusChecker(this);
-    faults = new FaultInjector(this);
+    faults = new FaultInjector(this, seed);
     history = new HistoryChecker(this);
     budget = new BudgetChecker(this);
     for (int count = drawElement(List.of(1, 1, 2, 3, 3, 3, 4, 5, 5, 5, 7)); count > 0; count--) {

@@ -17,8 +17,6 @@ import org.jspecify.annotations.Nullable;
 /** A backend as this node uses it: a connector, connection slots and availability. Thread-safe. */
 public final class Backend {
   private static final int DEFAULT_CONNECTION_LIMIT = 16;
-  private static final long SLOW_VERIFICATION_NANOS = 300_000;
-  private static final int VERIFICATION_SAMPLE_COUNT = 64;
   private static final Duration CONFLICT_PAUSE = Duration.ofSeconds(30);
 
   private final String name;
@@ -28,7 +26,6 @@ public final class Backend {
   private final StatementMerger merger;
   private final TableCopies copies;
   private volatile boolean isMergingEnabled;
-  private volatile long meanVerificationNanos;
   private volatile @Nullable String unavailabilityReason;
   private volatile long lastResponseNanos = System.nanoTime();
   private volatile long conflictPauseEndNanos = System.nanoTime();
@@ -114,17 +111,6 @@ public final class Backend {
   /** Returns the {@link System#nanoTime} of the latest batch or completion of any statement. */
   public long getLastResponseNanos() {
     return lastResponseNanos;
-  }
-
-  /** Tests whether verifying a snapshot usually takes long enough to repay a thread. */
-  boolean hasSlowVerification() {
-    return meanVerificationNanos > SLOW_VERIFICATION_NANOS;
-  }
-
-  /** A lost update merely drops one sample. */
-  void recordVerification(long nanos) {
-    long mean = meanVerificationNanos;
-    meanVerificationNanos = mean + (nanos - mean) / VERIFICATION_SAMPLE_COUNT;
   }
 
   void recordResponse(long nanos) {

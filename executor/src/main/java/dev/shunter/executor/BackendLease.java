@@ -1,7 +1,5 @@
 package dev.shunter.executor;
 
-import dev.shunter.executor.runtime.RunContext;
-import dev.shunter.executor.queue.SlotLender;
 import dev.shunter.core.concurrent.CancellationToken;
 import dev.shunter.core.connector.BackendSession;
 import dev.shunter.core.connector.RetainedSnapshot;
@@ -60,9 +58,6 @@ final class BackendLease {
   private @Nullable BackendSession session;
   private @Nullable String sharedSnapshotId;
   private volatile @Nullable CompletableFuture<Boolean> pendingGrant;
-
-  /** Yields the verification's failure, or null. */
-  private volatile CompletableFuture<@Nullable RuntimeException> pendingVerification = CompletableFuture.completedFuture(null);
 
   BackendLease(
       Backend backend,
@@ -277,68 +272,31 @@ final class BackendLease {
     return null;
   }
 
-  /**
-   * Ends the session after its last fragment, unless another run may want to continue it. A slow
-   * verification overlaps the rest of {@code run}, which {@link #finishSession} then ends.
-   */
-  void finishFragment(RunContext run) {
+  /** Ends the session after its last fragment, unless another run may want to continue it. */
+  void finishFragment() {
     synchronized (this) {
       if (--unfinishedFragmentCount > 0
           || (retainsResults && isMultiStatement && slot != null && slot.getRequest().isHeld())) {
         return;
       }
     }
-    if (!backend.hasSlowVerification()) {
-      verifyAndRelease();
-      return;
-    }
-    CompletableFuture<@Nullable RuntimeException> verification = new CompletableFuture<>();
-    pendingVerification = verification;
-    Thread.startVirtualThread(
-        () -> {
-          try {
-            run.getAccount().runTask(this::verifyAndRelease);
-            verification.complete(null);
-          } catch (RuntimeException | Error error) {
-            verification.complete(run.reportFailure(error));
-          }
-        });
-  }
-
-  /** Waits for a verification that {@link #finishFragment} started, and throws its failure. */
-  void awaitVerification() {
-    if (pendingVerification.join() instanceof RuntimeException exception) {
-      throw exception;
-    }
+    finishSession();
   }
 
   /** Verifies the snapshot, and releases the session and the slots. The results stay. */
   void finishSession() {
-    awaitVerification();
-    verifyAndRelease();
-  }
-
-  private void verifyAndRelease() {
     BackendSession currentSession;
     synchronized (this) {
       currentSession = session;
     }
     if (currentSession != null && !isCancelled) {
-      long startNanos = System.nanoTime();
       verifySession(currentSession);
-      backend.recordVerification(System.nanoTime() - startNanos);
-    } else {
-      // After a failure, verifyAfterError still needs the session.
-      failure.throwIfCancelled();
     }
     releaseSession();
   }
 
   /** Reports only a lost snapshot: after any other failure, the query's own error stands. */
   void verifyAfterError() {
-    if (pendingVerification.join() instanceof SnapshotChangedException change) {
-      throw change;
-    }
     BackendSession currentSession;
     synchronized (this) {
       currentSession = session;
@@ -366,13 +324,10 @@ final class BackendLease {
     }
   }
 
-  void close() {
-    pendingVerification.join();
-    synchronized (this) {
-      releaseSession();
-      results.clear();
-      resultReservation.close();
-    }
+  synchronized void close() {
+    releaseSession();
+    results.clear();
+    resultReservation.close();
   }
 
   private void verifySession(BackendSession currentSession) {

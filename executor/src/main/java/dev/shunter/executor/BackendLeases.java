@@ -91,7 +91,6 @@ final class BackendLeases {
 
   /** Keeps, for another run, only the sessions and results that are sound. */
   void discardInterrupted() {
-    leases.forEach(BackendLease::awaitVerification);
     closeMatching(BackendLease::isInterrupted);
     for (BackendLease lease : leases) {
       if (!lease.canContinueSession()) {

@@ -174,7 +174,7 @@ final class FragmentRun {
   private void finishFragment(BackendLease currentLease, Scope scope) {
     if (!fragment.isRepeated()) {
       long startNanos = System.nanoTime();
-      currentLease.finishFragment(scope.run());
+      currentLease.finishFragment();
       scope.run().addIdleNanos(System.nanoTime() - startNanos);
     }
   }

@@ -26,6 +26,7 @@ final class LakeConformanceTest extends ConnectorConformance {
         "cast",
         "conditional",
         "text",
+        "letter-case",
         "calendar",
         "error");
   }

@@ -1,0 +1,44 @@
+# The lake on many planners
+
+## Problem
+
+The lake has no compute. A report over a billion rows used the cores of one planner, while the others idled.
+
+## Options
+
+| Question | Options | Choice |
+|---|---|---|
+| Where it plugs in | A new site in the search; an exchange operator in the executor; a capability of the connector | A capability. The lake accepts an aggregation over a scan and sent tables, so the existing placements (push, send, partial aggregate) and learned costs apply. Neither the search nor the executor changed |
+| Which tables | All; those of two splits or more | Two splits, 64 MB. A smaller table would run the same operators on the same node, behind a second execution |
+| What a peer receives | The query's text; the plan | The plan, with parameters as literals, and object versions. A peer lists nothing, so the snapshot is the coordinator's |
+| Results | Streamed; whole per split | Whole. A repeated split then counts once by construction. Over 32 MB, the coordinator does the work |
+| A peer's error | Forward it; run the split locally | Locally. The client's error is then the one that a single planner gives, and a peer with another configuration is harmless |
+| Transport | New connections; the members' connection | The members', in chunks of 256 kB with one in flight, so that replication never queues behind a result |
+
+A split is late after twice the last finished split's time, and an idle member then repeats it.
+
+## Results
+
+A billion rows in 100 files of 17.5 MB, on one SeaweedFS VM of 8 cores. Eight planner VMs of 4 cores, without
+copies. Traffic between the VMs goes through tunnels that use their cores, and their processors differ by
+up to a factor of 2. One planner is the policy `pull` in the same cluster. Runs did not alternate.
+The first result row was compared, and was the same under every plan.
+
+| Query | One planner, s | Eight, s |
+|---|---|---|
+| Sum of a text expression, by 3 groups | 186.5 | 14.6 to 20.4 in six runs |
+| Sum and count by 200 groups | 22.6, 24.7 | 6.4 to 10.1 in six runs |
+| Join with 200 rows, sum by region | 47.6 | 10.7 to 15.2 in four runs |
+
+The last two are bound by the store. Eight nodes with `curl` got 253 MB/s from it together, which is 6.9 s
+for this table. The join ran under `learned`, with experiments beside it. It settled on the partial aggregate below the join,
+having measured sending the small table at 1.26 times the cost. Trino was not measured.
+
+## Look-ups on a peer
+
+| Look-up | p99 idle, ms | During the first query, ms |
+|---|---|---|
+| In the same store | 29, 30 | 487, 489 |
+| In a local directory | 13, 9 | 48, 38 |
+
+The first row is the saturated store. The second misses the goal of 1.5 times.

@@ -42,3 +42,6 @@ having measured sending the small table at 1.26 times the cost. Trino was not me
 | In a local directory | 13, 9 | 48, 38 |
 
 The first row is the saturated store. The second misses the goal of 1.5 times.
+A scan decodes on up to 16 threads that take no slot in the CPU's queue, which is the likely cause.
+Wrong guess: that yielding after each millisecond of decoding would do instead. p99 was then 19 and 13 ms
+idle, and 59, 67 and 35 ms during the query. Giving the decoding slots is untried.

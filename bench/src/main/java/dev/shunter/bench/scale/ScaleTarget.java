@@ -78,7 +78,7 @@ final class ScaleTarget {
   LatencySummary readDurability(Instant start) {
     // An age rather than a time, because the machines' clocks differ.
     String text =
-        "SELECT durability_ms FROM shunter.queries WHERE observation_id IS NOT NULL"
+        "SELECT durability_ms FROM shunter.local_queries WHERE observation_id IS NOT NULL"
             + " AND finished_at > now() - interval '%d milliseconds'";
     Queue<String> millis = new ConcurrentLinkedQueue<>();
     Tasks.runConcurrently(

@@ -30,6 +30,9 @@ final class RaftRecovery {
   /** How long the first candidate runs alone, because simultaneous ones split the vote. */
   private static final int FIRST_CANDIDATE_TICKS = Ticks.convertMillis(3000);
 
+  /** A stalled node then campaigns again, since it may have the only log that can win. */
+  private static final int SUCCESSION_TIMEOUT_TICKS = Ticks.convertMillis(8000);
+
   private static final int JOIN_RETRY_TICKS = Ticks.convertMillis(1000);
   private static final int HASH_KEY_SIZE = 32;
 
@@ -42,6 +45,7 @@ final class RaftRecovery {
   private long minimumVoteTerm;
   private LogPosition minimumLastEntry = LogPosition.NONE;
   private int votingTicks;
+  private int leaderlessTicks;
   private long nextJoinTick;
 
   RaftRecovery(Peers peers, Environment environment, List<Member> configuredMembers) {
@@ -68,7 +72,11 @@ final class RaftRecovery {
   void handleTick(boolean isStalled) {
     if (hasJoined) {
       minimumLastEntry = LogPosition.NONE;
-      mode = isStalled && canPeersElect() ? Mode.VOTING : Mode.CAMPAIGNING;
+      leaderlessTicks = isStalled && peers.findLeader() == null ? leaderlessTicks + 1 : 0;
+      mode =
+          isStalled && leaderlessTicks < SUCCESSION_TIMEOUT_TICKS && canPeersElect()
+              ? Mode.VOTING
+              : Mode.CAMPAIGNING;
     } else {
       if (mode == Mode.CLOSED) {
         recoverTerm();

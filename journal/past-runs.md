@@ -1,4 +1,6 @@
-# Performance by interface, feature and data size
+# Past runs: interfaces, data size, operators, connectors and Trino
+
+These figures were measured on commits up to 1b18e1a, on static data. [docs/performance.md](../docs/performance.md) has the current ones.
 
 The figures are from AMD EPYC VMs on busy hosts, so compare columns rather than absolute times.
 
@@ -101,6 +103,108 @@ and stops they are among the latest 6% of the shipments. The ranges cover three 
 - With 30 times the data, no median rose by more than 23%.
 - Two runs at scale 1 had a high p99 in every backend; the cause was not found.
 - The live heap does grow, by Parquet footers, up to the limit of
-  [their cache](connectors/lake.md#snapshots-and-faults).
+  their cache.
 - Memory was read after a full collection at the end of each run. What had taken 2 GB before the first
   reading at scale 30 was not identified.
+
+## Operators
+
+`ExecutorBenchmark` runs plans over fragments that only generate numbers. It ran with a 2 GiB heap
+and the server's JVM options, on 32 cores at a load average of 25 to 100, so read the
+ranges as upper bounds. Each covers three runs.
+
+```sh
+./mvnw -q -pl executor -am package -DskipTests dependency:build-classpath -Dmdep.outputFile=target/test-classpath.txt
+java -Xmx2g -XX:MaxGCPauseMillis=25 -XX:+UseCompactObjectHeaders \
+  -cp executor/target/classes:executor/target/test-classes:$(cat executor/target/test-classpath.txt) \
+  dev.shunter.executor.ExecutorBenchmark join 100000000
+```
+
+| Arguments | Plan | Time |
+|---|---|---|
+| `lookup` | One fragment of 5 rows | 2.4-2.7 µs |
+| `lookup` | A chain of three fragments | 8.9-9.2 µs |
+| `lookup` | One fragment, then two concurrent ones | 39-51 µs |
+| `join 10000000` | 10 million by 10 million rows | 0.9-2.0 s |
+| `join 100000000` | 100 million by 100 million rows; 377 MiB reserved, 964 MiB spilled | 7.0-8.7 s |
+| `few-groups 10000000` | 100 groups | 0.09-0.27 s |
+| `many-groups 10000000` | 10 million groups | 1.5-1.7 s |
+| `sort 10000000` | A full sort | 1.8-2.2 s |
+| `top 10000000` | The first 100 rows | 0.08-0.54 s |
+| `window 10000000` | A sum from each row to its partition's end | 3.5-3.7 s |
+
+During the 100-million-row join, the p99 of look-ups in the same process rose from 3-4 ms to
+36-135 ms, which misses the target of 2x. The cause is G1's pauses in the small heap; with
+`-XX:+UseZGC` the p99 was 9-17 ms.
+
+## Connectors
+
+`bin/shunter bench connectors --engines real` alternates each connector with the engine's bare
+driver, on one connection: look-ups by a random key, and three scans of four columns.
+
+Single runs with `--scale 0.1 --seconds 3` (ClickHouse: `--seconds 25`) on a shared 32-core AMD EPYC
+at a load average of 40 to 95. Compare within a row; on an idle machine all times are lower.
+
+| Connector | Bare driver | Look-up p50, µs | Bare | Scan, million rows/s | Bare |
+|---|---|---|---|---|---|
+| PostgreSQL | pgJDBC, binary results | 87 | 95 | 1.84 | 1.56 |
+| ClickHouse | HTTP, with the bytes discarded | 4,993 | 4,755 | 11.9 | 13.4 |
+| MongoDB | The Java driver | 1,703 | 1,530 | 0.56 | 0.46 |
+| Neo4j | The Java driver | 7,009 | 10,308 | 0.32 | 0.31 |
+| Lake, over S3 | DuckDB on one local file | 24,236 | 5,553 | 0.67 | 1.08 |
+
+The lake's row is not like for like: its connector lists and reads a partitioned table over HTTP.
+
+`MongoBenchmark` in `system-tests` alternates between the connector and hand-written commands on the
+bare driver, against a sandbox with real engines. These are the medians of one run over 2 million
+documents, on an idle 8-core VM.
+
+| Statement | Connector, ms | Driver, ms |
+|---|---|---|
+| Look-up of 1 key | 0.84 | 0.76 |
+| Look-up of 100 keys | 1.28 | 1.12 |
+| One week, filtered | 107 | 101 |
+| One week, grouped | 191 | 159 |
+| Scan of four columns | 3,130 | 3,968 |
+| The same in four ranges | 1,888 | |
+
+## Large queries against Trino
+
+```sh
+bin/shunter bench analytics --planners 1 --scale 10 --suite tpch \
+  --warm-up 30 --repetitions 2 --repeat-below 5 --timeout 40
+bin/shunter bench analytics --planners 1 --scale 10 --suite adhoc \
+  --warm-up 45 --repetitions 2 --repeat-below 2 --timeout 30
+```
+
+Each suite ran once, on an 8-core AMD EPYC VM with 32 GB, from an empty model. The speedup is the
+time of Trino's faster configuration over Shunter's. Every completed answer equalled PostgreSQL's.
+The reference database needs about 25 GB of disk, so its answers were computed on another machine.
+
+| Suite | Rows | Geometric mean | Lowest | Highest | More than 1.5 times slower |
+|---|---|---|---|---|---|
+| TPC-H, 22 queries | 87 million | 3.4 | 1.09 | 36 | 0 |
+| Ad hoc, 64 queries | 160 million | 3.4 | **0.17** | 75 | **4** |
+| Target | | 2 | 0.67 | | 0 |
+
+The mean meets its target. Four ad hoc queries miss the other one during their first three runs.
+After 100 s of further runs of these four, and with the median of five, none does:
+
+| Query | First runs: Shunter / Trino, s | Later | The first plans |
+|---|---|---|---|
+| `order_status_against_events` | 20.3 / 3.5 | 0.65 / 3.7 | Read all 20 million events from MongoDB |
+| `open_orders_reachable_in_two_legs` | 1.4 / 0.64 | 0.15 / 0.72 | One of three different plans was slow |
+| `customer_shock_exposure` | 2.3 / 1.3 | 1.9 / 1.3 | Sent the keys of one large customer to the lake |
+| `receivables_over_credit_limit` | 6.0 / 3.6 | 2.2 / 2.9 | Sent the unpaid invoices to PostgreSQL |
+
+Limits of this comparison:
+
+- With two timed runs, the slower one counts. For Shunter these are usually a template's second and
+  third run, while it still tries other plans.
+- A long run of Trino counts without a repetition. TPC-H 8 and 9 timed out in both of its
+  configurations, and enter the mean at 40 s.
+- Shunter's experiments run in the background, also while Trino is timed. They lasted 118 s of the
+  TPC-H run's 20 minutes, and 63 s of the ad hoc run's 20.
+- Trino reads a table of PostgreSQL, ClickHouse or MongoDB through one connection, and Shunter
+  through several.
+- Scale 10 was not measured on a 32-core machine.

@@ -19,6 +19,8 @@ execution against its user's current grants: one or two set lookups per relation
 
 ## The audit log is off by default
 
+Superseded by [query-history](query-history.md) as to literal values on disk.
+
 It is the only place where literal values reach a planner's disk, and at 1,200 statements/s with lines
 of about 500 bytes it would grow by some 50 GB a day (an estimate). Deleting old audit records silently
 seemed worse than not writing them, so it is opt-in and never pruned.

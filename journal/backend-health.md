@@ -31,6 +31,8 @@ off, their answer would keep its queries waiting until their timeout.
 
 ## Cost of the third version
 
+Superseded by [the next section](#five-seconds-for-a-busy-backend-too).
+
 A backend that freezes while it is known to be overloaded is detected after 15 s instead of 3.5 s. A
 backend that goes from healthy to more than 3.5 s of total silence cannot be told from a frozen one.
 

@@ -47,6 +47,8 @@ options and 23% the transaction, which the bookmark check needs.
 
 ## ClickHouse: no change token for a complete look-up
 
+Superseded by [clickhouse-statements](clickhouse-statements.md#zone-maps-beside-writers).
+
 A look-up through a zone map read `system.parts` afterwards, at 3.1 ms. An outdated map can only hide
 rows, so a result that has every requested primary key value is complete.
 

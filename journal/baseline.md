@@ -1,6 +1,6 @@
 # The baseline, and the first measurements against it
 
-The tag `baseline` is commit 656da06: the first version that ran the whole peak mix with right
+The baseline is commit 656da06: the first version that ran the whole peak mix with right
 answers. The workload, the command line and the last output line of `bench peak` are fixed from it on.
 
 ## Stand-ins
@@ -83,7 +83,7 @@ No run had an error among its 29,850 measured queries, or a wrong answer among 7
 - `monthly_delays_by_mode` still sets p99.9. Its median was 892 to 904 ms before, and 723 to 871 after.
 - The highest rate, the single PostgreSQL and Trino were not measured again.
 
-## Stand-ins again: `baseline` against 4fb76e5
+## Stand-ins again: 656da06 against 4fb76e5
 
 One 8-core VM on a busy host, scale 1, 3 planners, the two commits alternated, each run with a new sandbox.
 

@@ -38,6 +38,8 @@ up to 15 times for short queries.
 
 ## Trino's settings
 
+Superseded by [trino](trino.md).
+
 Peak mix at scale 0.2, closed loop with 6 clients, Trino on 8 cores of a busy machine, variants in
 turn for 18 s each. Trino's CPU per query in ms, in the three rounds after a warm-up round; each row
 adds to the one above.

@@ -55,6 +55,8 @@ A semi join on one key stays `IN (subquery)`, which was as fast or faster (15 ag
 
 ## Look-ups outside the sort key
 
+Superseded by [the next section](#zone-maps-beside-writers) as to the change token and written tables.
+
 About 6% of the peak's queries find shipments by id or order, and the sort key starts with the date.
 Each reads the whole column, 14 to 19 ms, which by my estimate is more than half of ClickHouse's work
 in the mix. We may not add an index. But ids grow with dates, so a map from id ranges to date ranges

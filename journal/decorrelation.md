@@ -1,5 +1,7 @@
 # Decorrelation
 
+Superseded by [plan-space](plan-space.md) as to subqueries for the nearest rows.
+
 ## Problem
 
 A correlated subquery that runs once per outer row is one backend statement per row. The planner can

@@ -1,5 +1,7 @@
 # Drift: cases that prove something, and what they found
 
+Superseded by [one-race](one-race.md) and [promotion](promotion.md) as to trials and retries, and by [bounded-probes](bounded-probes.md) as to table counts.
+
 **Problem.** `bench drift` passed, but the old model did not suffer in any of its cases, so it would
 have passed without any adaptation.
 

@@ -64,6 +64,8 @@ shows, so they cannot share one scaled-long vector.
 
 ## Bounds
 
+Superseded by [isolation](isolation.md) as to cancellation and memory accounting.
+
 The first version bounded each value (64 MiB) and each call's results (256 MiB). That missed
 `concat(repeat(...), repeat(...), ...)`, whose arguments all exist before the call checks anything, and a
 batch of 4,096 regular expression matches just under the per-value limit, which ignored cancellation for
@@ -72,6 +74,8 @@ the cancellation token for each row. A cumulative budget without release was rej
 comparisons in one `OR` would have exceeded it.
 
 ## Numeric NaN and Infinity
+
+Superseded by [numeric-nan](numeric-nan.md).
 
 They are refused with 0A000. Representing them would turn every `(BigDecimal)` in the executor and the
 connectors into a two-case switch, and only PostgreSQL backends can hold such values.

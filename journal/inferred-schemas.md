@@ -27,6 +27,8 @@ stored, and a subdocument contributes at most 64 names, since the keys of a map 
 
 ## A filter that hid its own fraction
 
+Superseded by [answers-check](answers-check.md) as to decimal NaN and values of another type in an index.
+
 A larger sample alone would not have fixed `price = 7.5`. The optimizer adds `price = 8` for the
 index, which is right for integers and hides the stored 7.5. Both connectors now send
 `price > 7 AND price < 9` for such a comparison. Changing the optimizer instead would have cost all

@@ -1,5 +1,8 @@
 # Reading the lake with low latency and no stale result
 
+Superseded by [lake-requests](lake-requests.md) as to caching and look-ups by unsorted columns, by [lake-snapshots](lake-snapshots.md) as to declared keys,
+and by [lake-table-formats](lake-table-formats.md) as to credentials.
+
 ## Problem
 
 About 12% of the peak mix reads Parquet on S3, mostly for one row. A query must see every file that

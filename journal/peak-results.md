@@ -1,5 +1,7 @@
 # The peak mix on 32 cores: aafe066 against 4fb76e5
 
+Superseded by [benchmark-writers](benchmark-writers.md) as to the method, and by [throughput-with-writers](throughput-with-writers.md) as to the figures.
+
 The changes between these commits were mostly timed on 8-core VMs: [planner-cpu.md](planner-cpu.md),
 [statement-merging.md](statement-merging.md), [backend-statements.md](backend-statements.md) and
 [parallel-ranges.md](parallel-ranges.md). This entry measures their sum in the setting of the targets. It

@@ -1,5 +1,7 @@
 # What each part of the planner gains
 
+Superseded by [first-runs](first-runs.md) as to first runs, and by [bounded-probes](bounded-probes.md) as to probes.
+
 **Method.** `bench placement --suite TRAPS` (18 queries) on stand-ins at scale 1, one planner, after 30 s
 of the peak mix, with one part switched off (commit 86b7025, `-Dshunter.ablation`). One run each on an
 8-core virtual machine. Runs that should be equal differ by about 10% after learning and 20% on first

@@ -1,5 +1,7 @@
 # One IR for logical plans, fragments and physical plans
 
+Superseded by [rejected-fragments](rejected-fragments.md) as to the steps after a rejection.
+
 **Problem.** Six techniques (pushdown, hash join, bind join, semi-join reduction, data movement,
 partial aggregation) must combine freely, over six connectors, without each connector knowing each
 technique.

@@ -110,6 +110,8 @@ superseded by [cold-start.md](cold-start.md).
 
 ## Garbage collector
 
+Superseded by [resident-memory](resident-memory.md) as to `GCTimeRatio`.
+
 | Collector | Query + collector CPU, ms | p99 in the open loop, ms | Resident memory, GB |
 |---|---|---|---|
 | G1, 25 ms pause goal | 4.21, 3.31, 3.24 | 886, 303, 373 | 1.2, 1.7, 1.4 |

@@ -1,5 +1,7 @@
 # Running PostgreSQL's regression suite
 
+Superseded by [collations](collations.md) as to explicit collations, and by [answers-check](answers-check.md) as to the back reference.
+
 The project's own generators share their author's idea of SQL, so they missed rules that only
 PostgreSQL's suite exercises. A script outside the repository replayed the files of version 18.6 on a
 PostgreSQL backend, and sent each SELECT to that server and to a planner over it, under `learned`,

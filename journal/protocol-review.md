@@ -1,5 +1,7 @@
 # The wire clients against their servers' documentation
 
+Superseded by [postgresql-definitions](postgresql-definitions.md) as to rewritten tables, and by [clickhouse-semantics](clickhouse-semantics.md) as to ClickHouse's settings.
+
 ## Problem
 
 The PostgreSQL, ClickHouse and Neo4j connectors have their own clients, and the tests meet one version of

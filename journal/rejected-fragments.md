@@ -1,5 +1,7 @@
 # Rejected fragments
 
+Superseded by [clickhouse-semantics](clickhouse-semantics.md#local-times) as to the example, which ClickHouse now evaluates.
+
 ## Problem
 
 `prepareFragment` sees a template, not its values or the session's time zone. A connector that finds

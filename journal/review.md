@@ -1,5 +1,7 @@
 # Review of the first release
 
+Superseded by [view-barriers](view-barriers.md) as to views.
+
 The limits in the docs, the connectors and the code's structure were read afresh, and each suspicion
 was tried on a sandbox with real engines where that was possible.
 
@@ -43,6 +45,9 @@ also compares row counts, so such an insert costs a retry, not an answer.
   SQLSTATEs. The other textual duplicates are option declarations, field lists and imports.
 
 ## Left as they are
+
+Superseded by [mongodb-snapshots](mongodb-snapshots.md) and [lazy-templates](lazy-templates.md), and as to declared keys by [clickhouse-statements](clickhouse-statements.md),
+[inferred-schemas](inferred-schemas.md) and [lake-snapshots](lake-snapshots.md).
 
 - One command on a standalone MongoDB can see a concurrent write in part; that server has no snapshot.
 - A scalar subquery still runs for rows that only a condition that can fail rejects, and an

@@ -1,5 +1,7 @@
 # The placement search
 
+Superseded by [one-race](one-race.md) and [promotion](promotion.md) as to experiments.
+
 **Problem.** Choose a join order and a site for every operator, from a space that includes bind joins
 with several key sources, sent tables, partial aggregation and top-N, in 5 ms for six tables.
 

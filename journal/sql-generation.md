@@ -1,5 +1,7 @@
 # Generating exact SQL for three engines
 
+Superseded by [clickhouse-semantics](clickhouse-semantics.md#local-times) as to time zones in ClickHouse.
+
 ## Problem
 
 PostgreSQL, DuckDB and ClickHouse must return PostgreSQL's answer for any fragment, down to the scale

@@ -125,6 +125,8 @@ plans it changed nothing in two sandboxes. In the one that I examined, the plan 
 
 ## What remains
 
+Superseded by [one-race](one-race.md) in that measured costs now reflect sharing.
+
 - The search does not know what can be shared. In one run it settled on sending a one-row table to
   Neo4j, which is fastest on an idle machine and cannot be shared, instead of two look-ups by key,
   which are nearly free under load: that template alone ran at 2,700 to 2,800 queries/s, against about 10,000. Experiments always run alone, so they cannot discover this.

@@ -1,5 +1,7 @@
 # The wire protocol server
 
+Superseded by [client-memory](client-memory.md) as to memory limits and the time to notice a disconnect.
+
 ## Problem
 
 Every query passes through the protocol layer, and a look-up may use 0.5 ms of CPU in all. A planner

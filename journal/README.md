@@ -1,0 +1,127 @@
+# Journal
+
+Each entry records one decision: the problem, the options, the measurements and the wrong guesses. It describes the
+code of its time; [docs/](../docs) describes the present. A partly superseded entry says which claims no longer hold.
+
+## SQL and answers
+
+- [parser-and-binder](parser-and-binder.md): Why Shunter has its own parser and binder.
+- [template-cache](template-cache.md): Sharing one plan between queries that differ in literals.
+- [normal-form](normal-form.md): The rewrites before the search, and expressions that can fail.
+- [decorrelation](decorrelation.md): Turning correlated subqueries into joins. *Partly superseded.*
+- [lazy-templates](lazy-templates.md): Avoiding errors on values that no row needs.
+- [planning-limits](planning-limits.md): Bounding the time and memory of planning.
+- [expression-evaluation](expression-evaluation.md): One evaluator for single rows and large batches. *Partly superseded.*
+- [regular-expressions](regular-expressions.md): An engine with PostgreSQL's match preference.
+- [numeric-nan](numeric-nan.md): Representing NaN and the infinities of `numeric`.
+- [backend-types](backend-types.md): Enums, `citext`, opaque types and Unicode case. *Partly superseded.*
+- [collations](collations.md): Columns with their own collation.
+
+## Placement and learning
+
+- [plan-ir](plan-ir.md): One tree for logical plans, fragments and physical plans. *Partly superseded.*
+- [search](search.md): The state space, and best-first search against UCT. *Partly superseded.*
+- [plan-space](plan-space.md): Plans for disjunctions, ranges and nearest rows.
+- [rejected-fragments](rejected-fragments.md): Pushing less after a backend rejects a statement. *Partly superseded.*
+- [cardinality-model](cardinality-model.md): Row counts as products of learned factors. *Partly superseded.*
+- [cost-model](cost-model.md): Learning each backend's unit costs. *Partly superseded.*
+- [bounded-probes](bounded-probes.md): Measuring a table at a cost that does not grow with it.
+- [first-runs](first-runs.md): Bounding the time of a query that has never run.
+- [drift](drift.md): Test cases for data growth and slower backends. *Partly superseded.*
+- [model-robustness](model-robustness.md): Extreme values, clock jumps and the model's format 3.
+
+## Changing plans
+
+- [one-race](one-race.md): Racing one challenger against the best-known plan.
+- [promotion](promotion.md): The sequential test that replaces a plan.
+- [plan-changes](plan-changes.md): Shadow runs and the first guard. **Superseded** by [one-race](one-race.md).
+- [guard](guard.md): The second guard, with trials and fallbacks. **Superseded** by [one-race](one-race.md).
+- [exploration-spend](exploration-spend.md): Why experiments did not end. **Superseded** by [promotion](promotion.md).
+
+## Execution and load
+
+- [executor](executor.md): Push pipelines in which no sink waits.
+- [parallel-operators](parallel-operators.md): Sorts, windows, hash tables and recursion beside PostgreSQL.
+- [parallel-ranges](parallel-ranges.md): Reading one table over several connections.
+- [spilling](spilling.md): Memory accounting and spilling to disk. *Partly superseded.*
+- [isolation](isolation.md): Metering CPU, cancellation and memory per thread.
+- [statement-merging](statement-merging.md): Sharing a statement between concurrent queries. *Partly superseded.*
+- [table-copies](table-copies.md): Validated copies of small tables.
+- [site-queue](site-queue.md): One queue per backend for fairness and overload.
+- [backend-health](backend-health.md): Telling a frozen backend from a busy one. *Partly superseded.*
+- [connection-slots](connection-slots.md): Connection slots; its argument against deadlock still holds. **Superseded** by [site-queue](site-queue.md).
+- [admission](admission.md): Load shedding and the bulk throttle; its pause measurements still hold. **Superseded** by [site-queue](site-queue.md).
+
+## The planner process
+
+- [wire-protocol](wire-protocol.md): The server side of PostgreSQL's protocol. *Partly superseded.*
+- [system-catalogs](system-catalogs.md): Serving `pg_catalog` to real clients.
+- [client-memory](client-memory.md): Sharing memory and connections between users.
+- [access-control](access-control.md): Users, grants and the configuration files. *Partly superseded.*
+- [view-barriers](view-barriers.md): Keeping a view's hidden rows out of errors.
+- [configuration-reload](configuration-reload.md): Rejecting a reload that would break a backend.
+- [query-history](query-history.md): One view of all planners' queries.
+- [planner-cpu](planner-cpu.md): CPU per query, and the JVM's options. *Partly superseded.*
+- [resident-memory](resident-memory.md): A heap that follows its live data.
+- [cold-start](cold-start.md): The first seconds of a new planner.
+
+## Cluster
+
+- [cluster-replication](cluster-replication.md): Observations in leaderless streams instead of the Raft log.
+- [cluster-group-commit](cluster-group-commit.md): The CPU cost of a commit. *Partly superseded.*
+- [cluster-bare-majority](cluster-bare-majority.md): Sending a commit to a bare majority first.
+- [cluster-slow-minority](cluster-slow-minority.md): Keeping slow members from delaying the others.
+- [cluster-permits](cluster-permits.md): A budget that holds through changes of leader.
+- [cluster-restart-rule](cluster-restart-rule.md): When a restarted node may take part again, and why that is safe.
+- [cluster-simulation](cluster-simulation.md): The deterministic simulation, and what it missed.
+- [cluster-scaling](cluster-scaling.md): Runs with up to 48 planners.
+- [cluster-recovery](cluster-recovery.md): The first restart rule, which could lose observations. **Superseded** by [cluster-restart-rule](cluster-restart-rule.md).
+
+## Connectors
+
+- [sql-generation](sql-generation.md): Generating exact SQL for three engines. *Partly superseded.*
+- [postgresql-transport](postgresql-transport.md): Why the PostgreSQL connector has its own client.
+- [postgresql-definitions](postgresql-definitions.md): Verifying table definitions in each statement, and poolers.
+- [clickhouse-statements](clickhouse-statements.md): The cheapest statements, and zone maps. *Partly superseded.*
+- [clickhouse-semantics](clickhouse-semantics.md): Settings, table engines, types and time zones.
+- [clickhouse-snapshot-cuts](clickhouse-snapshot-cuts.md): Snapshots from lists of parts.
+- [clickhouse-snapshots](clickhouse-snapshots.md): Snapshots from change tokens. **Superseded** by [clickhouse-snapshot-cuts](clickhouse-snapshot-cuts.md).
+- [mongodb-connector](mongodb-connector.md): Exact SQL semantics in MongoDB's two languages. *Partly superseded.*
+- [mongodb-snapshots](mongodb-snapshots.md): Detecting writes on a standalone server.
+- [neo4j-connector](neo4j-connector.md): The Bolt client and exact Cypher. *Partly superseded.*
+- [neo4j-snapshots](neo4j-snapshots.md): Reading one state of a graph that is written.
+- [neo4j-compilation](neo4j-compilation.md): Why Neo4j compiles more under a backlog.
+- [inferred-schemas](inferred-schemas.md): Columns and keys of MongoDB and Neo4j. *Partly superseded.*
+- [lake-connector](lake-connector.md): Decoding and pruning Parquet. *Partly superseded.*
+- [lake-table-layout](lake-table-layout.md): Which files form a table.
+- [lake-table-formats](lake-table-formats.md): Delta Lake, Iceberg and credentials.
+- [lake-snapshots](lake-snapshots.md): One state of all tables from repeated listings.
+- [lake-requests](lake-requests.md): Fewer S3 requests per query.
+- [lake-many-files](lake-many-files.md): Scans of many small files.
+- [lake-distribution](lake-distribution.md): Aggregating a large table on all planners.
+- [lake-key-lookups](lake-key-lookups.md): Look-ups without a listing. **Superseded** by [lake-snapshots](lake-snapshots.md).
+
+## Checks
+
+- [differential-testing](differential-testing.md): Comparing values and random queries with PostgreSQL.
+- [postgresql-regression-suite](postgresql-regression-suite.md): What PostgreSQL's own tests found. *Partly superseded.*
+- [promise-check](promise-check.md): Checking the promises under faults. *Partly superseded.*
+- [slowdown-check](slowdown-check.md): The check of the 3x bound.
+- [answers-check](answers-check.md): Answers on new inputs.
+- [protocol-review](protocol-review.md): The wire clients against their servers' documentation. *Partly superseded.*
+- [review](review.md): The review of the first release. *Partly superseded.*
+
+## Benchmarks and past runs
+
+- [sandbox-data](sandbox-data.md): The data generator and process control.
+- [standin-costs](standin-costs.md): Stand-in backends and their modelled times.
+- [benchmark-method](benchmark-method.md): The peak mix, the driver and the oracle. *Partly superseded.*
+- [benchmark-writers](benchmark-writers.md): Checking answers while the tables are written.
+- [held-out-suite](held-out-suite.md): A placement suite that nothing was tuned to.
+- [throughput-with-writers](throughput-with-writers.md): The peak mix beside writers.
+- [baseline](baseline.md): The baseline 656da06, and the first runs against it.
+- [peak-results](peak-results.md): The peak mix on static data, on 32 cores. *Partly superseded.*
+- [trino](trino.md): Tuning Trino, and the comparison at scale 10.
+- [placement-parts](placement-parts.md): What each part of the planner gains. *Partly superseded.*
+- [past-runs](past-runs.md): Interfaces, data size, operators, connectors and large queries, up to commit 1b18e1a.
+- [placement-results](placement-results.md): Placement quality of release 0.1.0. **Superseded** by [first-runs](first-runs.md).

@@ -10,7 +10,7 @@ import dev.shunter.model.Hashes;
 import dev.shunter.model.Model;
 import dev.shunter.model.PlanHistory;
 import dev.shunter.planner.Decision.Reason;
-import dev.shunter.planner.estimation.Valuation;
+import dev.shunter.planner.estimation.EstimationContext;
 import dev.shunter.planner.estimation.ValueHasher;
 import dev.shunter.planner.search.PhysicalPlan;
 import dev.shunter.planner.search.Restrictions;
@@ -94,12 +94,13 @@ public final class Planner {
             profiles,
             template,
             () -> new TemplateProfile(template, hasher.hashValue(template.getFingerprint())));
-    Valuation valuation =
-        new Valuation(policy.kind() == Policy.Kind.PRIOR ? Model.EMPTY : model, parameters, hasher);
-    long classKey = profile.computeClassKey(valuation);
+    EstimationContext estimation =
+        new EstimationContext(
+            policy.kind() == Policy.Kind.PRIOR ? Model.EMPTY : model, parameters, hasher);
+    long classKey = profile.computeClassKey(estimation);
     PlanningSubject subject =
         new PlanningSubject(
-            profile.getQuery(), profile.getTemplateId(), classKey, valuation, connectors);
+            profile.getQuery(), profile.getTemplateId(), classKey, estimation, connectors);
     if (policy.kind() != Policy.Kind.LEARNED) {
       return new Decision(
           subject, forcePlan(template, subject, policy), Reason.FORCED, Double.NaN, null, null);

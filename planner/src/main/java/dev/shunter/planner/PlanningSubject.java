@@ -6,7 +6,7 @@ import dev.shunter.model.Hashes;
 import dev.shunter.model.PlanHistory;
 import dev.shunter.model.PlanRecord;
 import dev.shunter.model.SiteCosts;
-import dev.shunter.planner.estimation.Valuation;
+import dev.shunter.planner.estimation.EstimationContext;
 import dev.shunter.planner.search.LogicalQuery;
 import dev.shunter.planner.search.PhysicalPlan;
 import dev.shunter.planner.search.Placement;
@@ -24,11 +24,11 @@ public record PlanningSubject(
     LogicalQuery query,
     long templateId,
     long classKey,
-    Valuation valuation,
+    EstimationContext estimation,
     Function<String, Connector> connectors) {
 
   public PlanSearch createSearch(Restrictions restrictions) {
-    return new PlanSearch(query, classKey, valuation, connectors, restrictions);
+    return new PlanSearch(query, classKey, estimation, connectors, restrictions);
   }
 
   /** Searches afresh, as for a running query whose plan has failed or has met far more rows. */
@@ -49,14 +49,14 @@ public record PlanningSubject(
   }
 
   public @Nullable PlanHistory findHistory() {
-    return valuation.model().histories().find(classKey);
+    return estimation.model().histories().find(classKey);
   }
 
   /** Returns the model time at which a backend of the query last changed its speed, or 0. */
   public long getBackendDriftTime() {
     long driftTime = 0;
     for (Table table : query.tables()) {
-      SiteCosts site = valuation.model().sites().find(Hashes.hashText(table.backend()));
+      SiteCosts site = estimation.model().sites().find(Hashes.hashText(table.backend()));
       driftTime = site == null ? driftTime : Math.max(driftTime, site.driftTime());
     }
     return driftTime;
@@ -71,14 +71,14 @@ public record PlanningSubject(
   /** Returns the subject in the class that replaces one whose incumbent cannot be rebuilt. */
   PlanningSubject withSuccessorClass() {
     return new PlanningSubject(
-        query, templateId, Hashes.combine(classKey, templateId), valuation, connectors);
+        query, templateId, Hashes.combine(classKey, templateId), estimation, connectors);
   }
 
-  public PlanningSubject withValuation(Valuation newValuation) {
-    return new PlanningSubject(query, templateId, classKey, newValuation, connectors);
+  public PlanningSubject withEstimationContext(EstimationContext newEstimationContext) {
+    return new PlanningSubject(query, templateId, classKey, newEstimationContext, connectors);
   }
 
   public PlanningSubject withQuery(LogicalQuery newQuery) {
-    return new PlanningSubject(newQuery, templateId, classKey, valuation, connectors);
+    return new PlanningSubject(newQuery, templateId, classKey, estimation, connectors);
   }
 }

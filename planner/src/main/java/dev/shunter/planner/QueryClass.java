@@ -205,7 +205,7 @@ public final class QueryClass {
 
   /** Hashes the last drift of the plan's backends, and the magnitude of their relative loads. */
   private static long hashSites(PlanningSubject subject, PhysicalPlan plan) {
-    Model model = subject.valuation().model();
+    Model model = subject.estimation().model();
     long hash = subject.getBackendDriftTime();
     for (String backend : plan.getBackends()) {
       double logLoad = model.getLogLoad(backend) - model.getLogLoad(SiteCosts.CENTRAL);

@@ -10,9 +10,9 @@ import dev.shunter.core.plan.Plans;
 import dev.shunter.model.Hashes;
 import dev.shunter.model.Model;
 import dev.shunter.model.TableStatistics;
+import dev.shunter.planner.estimation.EstimationContext;
 import dev.shunter.planner.estimation.Quantity;
 import dev.shunter.planner.estimation.RowEstimator;
-import dev.shunter.planner.estimation.Valuation;
 import dev.shunter.planner.search.LogicalQuery;
 import dev.shunter.sql.QueryTemplate;
 import java.util.ArrayList;
@@ -58,9 +58,9 @@ final class TemplateProfile {
     return templateId;
   }
 
-  long computeClassKey(Valuation valuation) {
-    Valuation stable = valuation.withoutSharedFactors();
-    long epochHash = hashEpochs(valuation.model());
+  long computeClassKey(EstimationContext estimation) {
+    EstimationContext stable = estimation.withoutSharedFactors();
+    long epochHash = hashEpochs(estimation.model());
     Sizes current = sizes;
     if (current.epochHash() != epochHash) {
       current = new Sizes(epochHash, listRowCounts(stable));
@@ -93,8 +93,8 @@ final class TemplateProfile {
     return hash;
   }
 
-  private List<Quantity> listRowCounts(Valuation valuation) {
-    RowEstimator estimator = new RowEstimator(valuation, query.plan());
+  private List<Quantity> listRowCounts(EstimationContext estimation) {
+    RowEstimator estimator = new RowEstimator(estimation, query.plan());
     List<Quantity> rowCounts = new ArrayList<>();
     Plans.visitAll(
         query.plan(),

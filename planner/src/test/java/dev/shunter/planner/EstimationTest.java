@@ -50,7 +50,7 @@ class EstimationTest {
   void estimatesRowsFromTheStatistics(String query, double expectedRowCount) {
     PlanningSubject subject = fixture.choosePlan("SELECT " + query, "learned").subject();
     PlanNode plan = subject.query().plan();
-    assertThat(new RowEstimator(subject.valuation(), plan).estimateRows(plan).getRows().getValue())
+    assertThat(new RowEstimator(subject.estimation(), plan).estimateRows(plan).getRows().getValue())
         .isCloseTo(expectedRowCount, withinPercentage(0.1));
   }
 

@@ -49,7 +49,7 @@ public final class ColumnEstimator {
    */
   private record Facts(@Nullable ColumnOrigin origin, long shape, Quantity distinctCount) {}
 
-  private final Valuation valuation;
+  private final EstimationContext estimation;
   private final Map<Column, Facts> facts = new HashMap<>();
   private final Map<Column, Quantity> filteredDistinctCounts = new HashMap<>();
   private final Set<Column> restrictedColumns = new HashSet<>();
@@ -57,8 +57,8 @@ public final class ColumnEstimator {
   private final Map<Column, Quantity> partitionSizes = new HashMap<>();
   private final Map<Table, Quantity> tableSizes = new HashMap<>();
 
-  ColumnEstimator(Valuation valuation) {
-    this.valuation = valuation;
+  ColumnEstimator(EstimationContext estimation) {
+    this.estimation = estimation;
   }
 
   public @Nullable ColumnOrigin findOrigin(Expression expression) {
@@ -69,7 +69,7 @@ public final class ColumnEstimator {
     return tableSizes.computeIfAbsent(
         table,
         _ -> {
-          TableStatistics statistics = valuation.findStatistics(table);
+          TableStatistics statistics = estimation.findStatistics(table);
           long key = Hashes.hashText(table.getQualifiedName());
           return statistics == null || statistics.isLowerBound()
               ? createCorrected(ASSUMED_ROW_COUNT, key, UNKNOWN_DEVIATION)
@@ -84,7 +84,7 @@ public final class ColumnEstimator {
 
   /** Returns the table's shape, which changes once, when its first statistics arrive. */
   long getTableShape(Table table) {
-    TableStatistics statistics = valuation.findStatistics(table);
+    TableStatistics statistics = estimation.findStatistics(table);
     boolean isProbed = statistics != null && !statistics.columns().isEmpty();
     return Hashes.combine(Hashes.hashText(table.getQualifiedName()), isProbed ? 1 : 0);
   }
@@ -161,15 +161,15 @@ public final class ColumnEstimator {
 
   /** Tests whether a probe found that other columns follow the storage order, but not this one. */
   boolean isScattered(ColumnOrigin origin) {
-    TableStatistics statistics = valuation.findStatistics(origin.table());
+    TableStatistics statistics = estimation.findStatistics(origin.table());
     return statistics != null
         && statistics.columns().stream().anyMatch(ColumnStatistics::isClustered)
-        && !origin.isClustered(valuation);
+        && !origin.isClustered(estimation);
   }
 
   boolean isClustered(Column column) {
     ColumnOrigin origin = getFacts(column).origin();
-    return origin != null && origin.isClustered(valuation);
+    return origin != null && origin.isClustered(estimation);
   }
 
   void setFilterShape(Column column, long shape) {
@@ -245,7 +245,7 @@ public final class ColumnEstimator {
       return size;
     }
     long key = Hashes.combine(shape, DISTINCT_SALT);
-    ColumnStatistics statistics = origin.findStatistics(valuation);
+    ColumnStatistics statistics = origin.findStatistics(estimation);
     if (statistics != null) {
       return createCorrected(
           Math.max(1, statistics.distinctCount()), key, PROBED_DISTINCT_DEVIATION);
@@ -261,6 +261,6 @@ public final class ColumnEstimator {
 
   private Quantity createCorrected(double prior, long key, double deviation) {
     return Quantity.createConstant(prior)
-        .multiply(Quantity.createFactor(valuation, key, deviation));
+        .multiply(Quantity.createFactor(estimation, key, deviation));
   }
 }

@@ -41,13 +41,13 @@ public record ColumnOrigin(Table table, int columnIndex, long tableKey, long nam
         || table.accessPaths().stream().anyMatch(path -> path.getFirst() == columnIndex);
   }
 
-  boolean isClustered(Valuation valuation) {
-    ColumnStatistics statistics = findStatistics(valuation);
+  boolean isClustered(EstimationContext estimation) {
+    ColumnStatistics statistics = findStatistics(estimation);
     return statistics != null && statistics.isClustered();
   }
 
-  @Nullable ColumnStatistics findStatistics(Valuation valuation) {
-    TableStatistics statistics = valuation.model().tables().find(tableKey);
+  @Nullable ColumnStatistics findStatistics(EstimationContext estimation) {
+    TableStatistics statistics = estimation.model().tables().find(tableKey);
     return statistics == null ? null : statistics.findColumn(nameHash);
   }
 }

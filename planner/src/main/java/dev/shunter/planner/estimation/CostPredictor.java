@@ -60,18 +60,18 @@ public final class CostPredictor {
 
   private static final double MAXIMUM_CENTRAL_SPEEDUP = 6;
 
-  private final Valuation valuation;
+  private final EstimationContext estimation;
   private final Map<String, SiteCosts> sites = new HashMap<>();
 
-  public CostPredictor(Valuation valuation) {
-    this.valuation = valuation;
+  public CostPredictor(EstimationContext estimation) {
+    this.estimation = estimation;
   }
 
   /** Returns the time by which the search ranks a statement of which it has {@code belief}. */
   public double getRankingNanos(Work work, Belief belief) {
-    return valuation.samplingSeed() == 0
+    return estimation.samplingSeed() == 0
         ? belief.getQuantile(RANKING_DEVIATION_COUNT)
-        : belief.median() * Math.exp(valuation.sampleNoise(work.shape(), belief.logDeviation()));
+        : belief.median() * Math.exp(estimation.sampleNoise(work.shape(), belief.logDeviation()));
   }
 
   public Belief predictStatementNanos(Work work) {
@@ -188,7 +188,7 @@ public final class CostPredictor {
   }
 
   private @Nullable WorkSummary findSummary(long key) {
-    return valuation.model().summaries().find(key);
+    return estimation.model().summaries().find(key);
   }
 
   private SiteCosts getSite(String name) {
@@ -197,11 +197,11 @@ public final class CostPredictor {
 
   private SiteCosts sampleSite(String name) {
     long key = Hashes.hashText(name);
-    SiteCosts known = valuation.model().sites().find(key);
+    SiteCosts known = estimation.model().sites().find(key);
     SiteCosts site = known == null ? SiteCosts.createPrior(name) : known;
     float[] unitNanos = site.unitNanos().clone();
     for (int index = 0; index < unitNanos.length; index++) {
-      double noise = valuation.sampleNoise(key + index, site.logDeviations()[index]);
+      double noise = estimation.sampleNoise(key + index, site.logDeviations()[index]);
       unitNanos[index] *= (float) Math.exp(noise);
     }
     return new SiteCosts(

@@ -11,15 +11,15 @@ final class LinearForm {
   private static final double NEGLIGIBLE_COEFFICIENT = 0.01;
 
   private final List<Term> terms = new ArrayList<>();
-  private final Valuation valuation;
+  private final EstimationContext estimation;
   private double constant;
 
-  LinearForm(Valuation valuation) {
-    this.valuation = valuation;
+  LinearForm(EstimationContext estimation) {
+    this.estimation = estimation;
   }
 
-  Valuation getValuation() {
-    return valuation;
+  EstimationContext getEstimationContext() {
+    return estimation;
   }
 
   void addConstant(double value) {
@@ -35,7 +35,7 @@ final class LinearForm {
       }
     }
     if (terms.size() == MAXIMUM_TERM_COUNT) {
-      constant += total * valuation.getLogFactor(term);
+      constant += total * estimation.getLogFactor(term);
     } else if (Math.abs(total) > NEGLIGIBLE_COEFFICIENT) {
       terms.add(new Term(term.key(), (float) total, term.priorVariance(), term.isValueSpecific()));
     }

@@ -44,13 +44,14 @@ public abstract sealed class Quantity {
   }
 
   /** Creates a learned correction whose prior is 1. */
-  public static Quantity createFactor(Valuation valuation, long key, double priorDeviation) {
+  public static Quantity createFactor(
+      EstimationContext estimation, long key, double priorDeviation) {
     return new Learned(
-        valuation, new Term(key, 1, (float) (priorDeviation * priorDeviation), false));
+        estimation, new Term(key, 1, (float) (priorDeviation * priorDeviation), false));
   }
 
-  static Quantity createValueDependent(Valuation valuation, ValueProfile profile) {
-    return new ValueDependent(valuation, profile);
+  static Quantity createValueDependent(EstimationContext estimation, ValueProfile profile) {
+    return new ValueDependent(estimation, profile);
   }
 
   public static Quantity getMinimum(Quantity first, Quantity second) {
@@ -82,9 +83,9 @@ public abstract sealed class Quantity {
     return new Frozen(this);
   }
 
-  /** Returns a quantity that takes the gauge's count once an execution has measured it. */
-  public Quantity attachGauge(Gauge gauge) {
-    return new Measured(this, gauge);
+  /** Returns a quantity that takes the count source's count once an execution has measured it. */
+  public Quantity attachCountSource(CountSource source) {
+    return new Measured(this, source);
   }
 
   /** Returns the logarithm of the value at the time of the search. */
@@ -96,29 +97,29 @@ public abstract sealed class Quantity {
     return Math.exp(Math.min(logValue, MAXIMUM_LOG_VALUE));
   }
 
-  public double evaluate(Valuation valuation) {
-    return Math.exp(Math.min(evaluateLog(valuation), MAXIMUM_LOG_VALUE));
+  public double evaluate(EstimationContext estimation) {
+    return Math.exp(Math.min(evaluateLog(estimation), MAXIMUM_LOG_VALUE));
   }
 
   /** Creates the sample that trains this formula's factors toward {@code rowCount}. */
-  public RowSample createSample(Valuation valuation, long rowCount, boolean isLowerBound) {
-    LinearForm form = new LinearForm(valuation);
+  public RowSample createSample(EstimationContext estimation, long rowCount, boolean isLowerBound) {
+    LinearForm form = new LinearForm(estimation);
     addTo(form, 1);
     return form.createSample(rowCount, isLowerBound);
   }
 
   /** Returns the standard deviation of the logarithm of the count that an execution will have. */
-  public double computeLogDeviation(Valuation valuation) {
-    RowSample sample = createSample(valuation, Math.round(getValue()), false);
+  public double computeLogDeviation(EstimationContext estimation) {
+    RowSample sample = createSample(estimation, Math.round(getValue()), false);
     return Math.sqrt(
-        new CardinalityTrainer(valuation.model(), valuation.overrides(), 0)
+        new CardinalityTrainer(estimation.model(), estimation.overrides(), 0)
             .predictVariance(sample));
   }
 
-  abstract double evaluateLog(Valuation valuation);
+  abstract double evaluateLog(EstimationContext estimation);
 
   void addTo(LinearForm form, double coefficient) {
-    form.addConstant(coefficient * evaluateLog(form.getValuation()));
+    form.addConstant(coefficient * evaluateLog(form.getEstimationContext()));
   }
 
   private static final class Constant extends Quantity {
@@ -127,7 +128,7 @@ public abstract sealed class Quantity {
     }
 
     @Override
-    double evaluateLog(Valuation valuation) {
+    double evaluateLog(EstimationContext estimation) {
       return getLogValue();
     }
   }
@@ -135,14 +136,14 @@ public abstract sealed class Quantity {
   private static final class Learned extends Quantity {
     private final Term term;
 
-    Learned(Valuation valuation, Term term) {
-      super(valuation.getLogFactor(term));
+    Learned(EstimationContext estimation, Term term) {
+      super(estimation.getLogFactor(term));
       this.term = term;
     }
 
     @Override
-    double evaluateLog(Valuation valuation) {
-      return valuation.getLogFactor(term);
+    double evaluateLog(EstimationContext estimation) {
+      return estimation.getLogFactor(term);
     }
 
     @Override
@@ -154,19 +155,19 @@ public abstract sealed class Quantity {
   private static final class ValueDependent extends Quantity {
     private final ValueProfile profile;
 
-    ValueDependent(Valuation valuation, ValueProfile profile) {
-      super(profile.examineValues(valuation).evaluateLog(valuation));
+    ValueDependent(EstimationContext estimation, ValueProfile profile) {
+      super(profile.examineValues(estimation).evaluateLog(estimation));
       this.profile = profile;
     }
 
     @Override
-    double evaluateLog(Valuation valuation) {
-      return profile.examineValues(valuation).evaluateLog(valuation);
+    double evaluateLog(EstimationContext estimation) {
+      return profile.examineValues(estimation).evaluateLog(estimation);
     }
 
     @Override
     void addTo(LinearForm form, double coefficient) {
-      ValueProfile.Effect effect = profile.examineValues(form.getValuation());
+      ValueProfile.Effect effect = profile.examineValues(form.getEstimationContext());
       form.addConstant(coefficient * effect.logPrior());
       if (effect.term() != null) {
         form.addTerm(effect.term(), coefficient);
@@ -187,8 +188,8 @@ public abstract sealed class Quantity {
     }
 
     @Override
-    double evaluateLog(Valuation valuation) {
-      return first.evaluateLog(valuation) + exponent * second.evaluateLog(valuation);
+    double evaluateLog(EstimationContext estimation) {
+      return first.evaluateLog(estimation) + exponent * second.evaluateLog(estimation);
     }
 
     @Override
@@ -211,14 +212,14 @@ public abstract sealed class Quantity {
     }
 
     @Override
-    double evaluateLog(Valuation valuation) {
-      return select(first.evaluateLog(valuation), second.evaluateLog(valuation), isMaximum);
+    double evaluateLog(EstimationContext estimation) {
+      return select(first.evaluateLog(estimation), second.evaluateLog(estimation), isMaximum);
     }
 
     @Override
     void addTo(LinearForm form, double coefficient) {
-      double firstValue = first.evaluateLog(form.getValuation());
-      double value = select(firstValue, second.evaluateLog(form.getValuation()), isMaximum);
+      double firstValue = first.evaluateLog(form.getEstimationContext());
+      double value = select(firstValue, second.evaluateLog(form.getEstimationContext()), isMaximum);
       (value == firstValue ? first : second).addTo(form, coefficient);
     }
 
@@ -236,24 +237,24 @@ public abstract sealed class Quantity {
     }
 
     @Override
-    double evaluateLog(Valuation valuation) {
-      return quantity.evaluateLog(valuation);
+    double evaluateLog(EstimationContext estimation) {
+      return quantity.evaluateLog(estimation);
     }
   }
 
   private static final class Measured extends Quantity {
     private final Quantity estimate;
-    private final Gauge gauge;
+    private final CountSource source;
 
-    Measured(Quantity estimate, Gauge gauge) {
+    Measured(Quantity estimate, CountSource source) {
       super(estimate.logValue);
       this.estimate = estimate;
-      this.gauge = gauge;
+      this.source = source;
     }
 
     @Override
-    double evaluateLog(Valuation valuation) {
-      double count = valuation.measurements().applyAsDouble(gauge);
+    double evaluateLog(EstimationContext estimation) {
+      double count = estimation.measurements().applyAsDouble(source);
       return Double.isNaN(count) ? estimate.logValue : Math.log(Math.max(0.5, count));
     }
   }

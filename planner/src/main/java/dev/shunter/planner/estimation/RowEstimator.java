@@ -50,7 +50,7 @@ public final class RowEstimator {
    */
   private record Keys(@Nullable Quantity count, Expression source) {}
 
-  private final Valuation valuation;
+  private final EstimationContext estimation;
   private final ColumnEstimator columns;
   private final SelectivityEstimator selectivities;
   private final Map<PlanNode, RowEstimate> estimates = new IdentityHashMap<>(256);
@@ -60,10 +60,10 @@ public final class RowEstimator {
   private final Map<Integer, Keys> keysByParameter = new HashMap<>();
 
   /** Creates an estimator that knows the columns and table filters of {@code logicalPlan}. */
-  public RowEstimator(Valuation valuation, PlanNode logicalPlan) {
-    this.valuation = valuation;
-    columns = new ColumnEstimator(valuation);
-    selectivities = new SelectivityEstimator(valuation, columns);
+  public RowEstimator(EstimationContext estimation, PlanNode logicalPlan) {
+    this.estimation = estimation;
+    columns = new ColumnEstimator(estimation);
+    selectivities = new SelectivityEstimator(estimation, columns);
     estimateRows(logicalPlan);
   }
 
@@ -122,7 +122,7 @@ public final class RowEstimator {
   }
 
   public Quantity getRowLimit(Expression count) {
-    return Quantity.createValueDependent(valuation, new ValueProfile.RowLimit(count));
+    return Quantity.createValueDependent(estimation, new ValueProfile.RowLimit(count));
   }
 
   /** Returns the restrictions of a predicate; bind keys count as a restriction of their column. */
@@ -262,7 +262,7 @@ public final class RowEstimator {
     }
     rows = clusteredShare == null ? rows : rows.multiply(clusteredShare);
     if (plain.size() > 1) {
-      rows = rows.multiply(Quantity.createFactor(valuation, shape, CORRELATION_DEVIATION));
+      rows = rows.multiply(Quantity.createFactor(estimation, shape, CORRELATION_DEVIATION));
     }
     if (filter.input() instanceof Scan scan) {
       for (Restriction restriction : plain) {
@@ -309,7 +309,7 @@ public final class RowEstimator {
           case SINGLE, MARK -> leftRows;
         };
     return new RowEstimate(
-        rows.freezeFactors().multiply(Quantity.createFactor(valuation, shape, 1)),
+        rows.freezeFactors().multiply(Quantity.createFactor(estimation, shape, 1)),
         left.keyFilters(),
         shape);
   }
@@ -334,7 +334,7 @@ public final class RowEstimator {
     Quantity rows =
         Quantity.getMinimum(input.unkeyedRows(), groups)
             .freezeFactors()
-            .multiply(Quantity.createFactor(valuation, shape, UNKNOWN_DEVIATION));
+            .multiply(Quantity.createFactor(estimation, shape, UNKNOWN_DEVIATION));
     RowEstimate grouped = new RowEstimate(rows, input.keyFilters(), shape);
     // Keys on a column that is no longer in the output thin the groups instead of removing them.
     Quantity keyedGroups = Quantity.getMinimum(input.getRows(), rows).freezeFactors();
@@ -388,7 +388,7 @@ public final class RowEstimator {
             .unkeyedRows()
             .freezeFactors()
             .multiply(Quantity.createConstant(prior))
-            .multiply(Quantity.createFactor(valuation, shape, UNKNOWN_DEVIATION));
+            .multiply(Quantity.createFactor(estimation, shape, UNKNOWN_DEVIATION));
     return new RowEstimate(rows, input.keyFilters(), shape);
   }
 

@@ -44,12 +44,12 @@ final class SelectivityEstimator {
     @Nullable Expression upper;
   }
 
-  private final Valuation valuation;
+  private final EstimationContext estimation;
   private final ColumnEstimator columns;
   private final Map<List<Expression>, Restriction> equalities = new HashMap<>();
 
-  SelectivityEstimator(Valuation valuation, ColumnEstimator columns) {
-    this.valuation = valuation;
+  SelectivityEstimator(EstimationContext estimation, ColumnEstimator columns) {
+    this.estimation = estimation;
     this.columns = columns;
   }
 
@@ -80,7 +80,7 @@ final class SelectivityEstimator {
                 null,
                 Quantity.createConstant(1 / DEFAULT_SELECTIVITY)
                     .divide(rowCount)
-                    .multiply(Quantity.createFactor(valuation, shape, KNOWN_DEVIATION)),
+                    .multiply(Quantity.createFactor(estimation, shape, KNOWN_DEVIATION)),
                 shape));
       } else if (!addBound(ranges, conjunct)) {
         restrictions.add(estimateConjunct(conjunct));
@@ -103,8 +103,8 @@ final class SelectivityEstimator {
           Quantity distinctCount =
               Quantity.getMaximum(columns.getDistinctCount(left), columns.getDistinctCount(right));
           Quantity selectivity =
-              Quantity.createFactor(valuation, shape, KNOWN_DEVIATION)
-                  .multiply(Quantity.createFactor(valuation, Hashes.combine(shape, filters), 1))
+              Quantity.createFactor(estimation, shape, KNOWN_DEVIATION)
+                  .multiply(Quantity.createFactor(estimation, Hashes.combine(shape, filters), 1))
                   .divide(distinctCount);
           return new Restriction(null, selectivity, shape);
         });
@@ -140,7 +140,7 @@ final class SelectivityEstimator {
     ColumnOrigin origin = columns.findOrigin(operand);
     Quantity selectivity =
         Quantity.createValueDependent(
-                valuation, new ValueProfile.Membership(columns.getShape(operand), origin, values))
+                estimation, new ValueProfile.Membership(columns.getShape(operand), origin, values))
             .divide(columns.getUnfilteredDistinctCount(operand));
     return new Restriction(operand, limitToOne(selectivity), shape);
   }
@@ -150,13 +150,13 @@ final class SelectivityEstimator {
         null,
         limitToOne(
             Quantity.createValueDependent(
-                valuation, new ValueProfile.Exclusion(shape, origin, values))),
+                estimation, new ValueProfile.Exclusion(shape, origin, values))),
         shape);
   }
 
   private @Nullable ColumnOrigin findSampledOrigin(Expression operand) {
     ColumnOrigin origin = columns.findOrigin(operand);
-    return origin == null || origin.findStatistics(valuation) == null ? null : origin;
+    return origin == null || origin.findStatistics(estimation) == null ? null : origin;
   }
 
   private Restriction estimateRange(Expression operand, Bounds bounds) {
@@ -175,11 +175,11 @@ final class SelectivityEstimator {
       boolean isKnown = findSampledOrigin(operand) != null;
       selectivity =
           Quantity.createValueDependent(
-                  valuation,
+                  estimation,
                   new ValueProfile.Range(shape, kind, origin, bounds.lower, bounds.upper))
               .multiply(
                   Quantity.createFactor(
-                      valuation, shape, isKnown ? KNOWN_DEVIATION : UNKNOWN_DEVIATION));
+                      estimation, shape, isKnown ? KNOWN_DEVIATION : UNKNOWN_DEVIATION));
     }
     return new Restriction(operand, limitToOne(selectivity), shape);
   }
@@ -200,11 +200,11 @@ final class SelectivityEstimator {
   private Quantity createOpaque(double prior, long shape, List<Expression> constants) {
     Quantity selectivity =
         Quantity.createConstant(prior)
-            .multiply(Quantity.createFactor(valuation, shape, UNKNOWN_DEVIATION));
+            .multiply(Quantity.createFactor(estimation, shape, UNKNOWN_DEVIATION));
     return constants.isEmpty()
         ? selectivity
         : selectivity.multiply(
-            Quantity.createValueDependent(valuation, new ValueProfile.Opaque(shape, constants)));
+            Quantity.createValueDependent(estimation, new ValueProfile.Opaque(shape, constants)));
   }
 
   private double guessSelectivity(Expression predicate) {
@@ -219,7 +219,7 @@ final class SelectivityEstimator {
           case Or or -> or.operands().stream().mapToDouble(this::guessSelectivity).sum();
           case IsNull isNull -> {
             ColumnOrigin origin = columns.findOrigin(isNull.operand());
-            ColumnStatistics statistics = origin == null ? null : origin.findStatistics(valuation);
+            ColumnStatistics statistics = origin == null ? null : origin.findStatistics(estimation);
             yield statistics == null ? 0.1 : Math.max(0.02, statistics.nullFraction());
           }
           case Comparison(var operator, var left, _) when operator == ComparisonOperator.EQUAL ->

@@ -13,7 +13,7 @@ sealed interface ValueProfile {
   float EQUALITY_VARIANCE = 2;
 
   /** Examines the parameters of one execution. */
-  Effect examineValues(Valuation valuation);
+  Effect examineValues(EstimationContext estimation);
 
   /** What the statistics say about some values, and the factor that corrects it for just those. */
   record Effect(double logPrior, @Nullable Term term) {
@@ -21,8 +21,8 @@ sealed interface ValueProfile {
       return new Effect(logPrior, new Term(Hashes.combine(key, valueHash), 1, variance, true));
     }
 
-    double evaluateLog(Valuation valuation) {
-      return logPrior + (term == null ? 0 : valuation.getLogFactor(term));
+    double evaluateLog(EstimationContext estimation) {
+      return logPrior + (term == null ? 0 : estimation.getLogFactor(term));
     }
   }
 
@@ -35,8 +35,8 @@ sealed interface ValueProfile {
     private static final float FREQUENT_VALUE_VARIANCE = 0.3f;
 
     @Override
-    public Effect examineValues(Valuation valuation) {
-      Object constant = valuation.findConstant(values);
+    public Effect examineValues(EstimationContext estimation) {
+      Object constant = estimation.findConstant(values);
       if (constant == null) {
         return new Effect(0, null);
       }
@@ -44,12 +44,12 @@ sealed interface ValueProfile {
       if (elements.size() > MAXIMUM_EXAMINED_LENGTH || (origin != null && origin.isUnique())) {
         return new Effect(Math.log(Math.max(1, elements.size())), null);
       }
-      ColumnStatistics statistics = origin == null ? null : origin.findStatistics(valuation);
+      ColumnStatistics statistics = origin == null ? null : origin.findStatistics(estimation);
       double weight = 0;
       long setHash = 0;
       boolean isMeasured = true;
       for (Object element : elements) {
-        long hash = valuation.hasher().hashValue(element);
+        long hash = estimation.hasher().hashValue(element);
         setHash += hash;
         isMeasured &= statistics != null && !Double.isNaN(statistics.findFraction(hash));
         weight += statistics == null ? 1 : getWeight(statistics, hash);
@@ -81,20 +81,20 @@ sealed interface ValueProfile {
     private static final double UNSEEN_FRACTION = 1e-3;
 
     @Override
-    public Effect examineValues(Valuation valuation) {
-      Object constant = valuation.findConstant(values);
-      ColumnStatistics statistics = origin.findStatistics(valuation);
+    public Effect examineValues(EstimationContext estimation) {
+      Object constant = estimation.findConstant(values);
+      ColumnStatistics statistics = origin.findStatistics(estimation);
       if (constant == null || statistics == null) {
         return new Effect(0, null);
       }
       double excludedCount =
-          Math.exp(new Membership(key, origin, values).examineValues(valuation).logPrior());
+          Math.exp(new Membership(key, origin, values).examineValues(estimation).logPrior());
       double fraction =
           1 - statistics.nullFraction() - excludedCount / Math.max(1, statistics.distinctCount());
       return Effect.create(
           Math.log(Math.max(fraction, UNSEEN_FRACTION)),
           key,
-          valuation.hasher().hashValue(constant),
+          estimation.hasher().hashValue(constant),
           EQUALITY_VARIANCE);
     }
   }
@@ -126,12 +126,12 @@ sealed interface ValueProfile {
     private static final float VARIANCE = 0.7f;
 
     @Override
-    public Effect examineValues(Valuation valuation) {
-      double lower = toNumber(valuation.findConstant(lowerBound), Double.NEGATIVE_INFINITY);
-      double upper = toNumber(valuation.findConstant(upperBound), Double.POSITIVE_INFINITY);
+    public Effect examineValues(EstimationContext estimation) {
+      double lower = toNumber(estimation.findConstant(lowerBound), Double.NEGATIVE_INFINITY);
+      double upper = toNumber(estimation.findConstant(upperBound), Double.POSITIVE_INFINITY);
       // An inclusive range of days or integers holds one value even if its bounds are equal.
       double width = Math.max(upper - lower, kind.getStorage() == TypeKind.Storage.LONG ? 1 : 0);
-      ColumnStatistics statistics = origin == null ? null : origin.findStatistics(valuation);
+      ColumnStatistics statistics = origin == null ? null : origin.findStatistics(estimation);
       if (statistics != null && statistics.maximum() > statistics.minimum()) {
         double span = statistics.maximum() - statistics.minimum();
         double start = Math.clamp((lower - statistics.minimum()) / span, 0, 1);
@@ -158,7 +158,7 @@ sealed interface ValueProfile {
       return Effect.create(
           Math.log(origin == null ? COMPUTED_FRACTION : DEFAULT_FRACTION),
           key,
-          valuation.hasher().hashValue(bucket),
+          estimation.hasher().hashValue(bucket),
           EQUALITY_VARIANCE);
     }
 
@@ -180,12 +180,12 @@ sealed interface ValueProfile {
   /** Any other predicate, about whose values only experience says something. */
   record Opaque(long key, List<Expression> constants) implements ValueProfile {
     @Override
-    public Effect examineValues(Valuation valuation) {
+    public Effect examineValues(EstimationContext estimation) {
       long valueHash = 0;
       for (Expression constant : constants) {
-        Object value = valuation.findConstant(constant);
+        Object value = estimation.findConstant(constant);
         Object summary = value instanceof List<?> list ? (Object) (long) list.size() : value;
-        valueHash = Hashes.combine(valueHash, valuation.hasher().hashValue(summary));
+        valueHash = Hashes.combine(valueHash, estimation.hasher().hashValue(summary));
       }
       return Effect.create(0, key, valueHash, EQUALITY_VARIANCE);
     }
@@ -196,8 +196,8 @@ sealed interface ValueProfile {
     private static final double UNLIMITED = 1e15;
 
     @Override
-    public Effect examineValues(Valuation valuation) {
-      double limit = valuation.findConstant(count) instanceof Long value ? value : UNLIMITED;
+    public Effect examineValues(EstimationContext estimation) {
+      double limit = estimation.findConstant(count) instanceof Long value ? value : UNLIMITED;
       return new Effect(Math.log(Math.max(1, limit)), null);
     }
   }

@@ -53,9 +53,9 @@ public record Work(
     return divided;
   }
 
-  /** Creates the sample of an execution whose measurements {@code valuation} holds. */
-  public WorkSample createSample(Valuation valuation, long nanos, boolean isLowerBound) {
-    float[] features = sumFeatures(rows -> rows.evaluate(valuation));
+  /** Creates the sample of an execution whose measurements {@code estimation} holds. */
+  public WorkSample createSample(EstimationContext estimation, long nanos, boolean isLowerBound) {
+    float[] features = sumFeatures(rows -> rows.evaluate(estimation));
     return new WorkSample(
         site,
         getShapeKey(getSizeBucket(features)),

@@ -61,7 +61,7 @@ final class ImpliedFilterBinder {
     Quantity selectivity =
         Quantity.createConstant(
                 guessSelectivity(filter.condition(), context.getRows(source.node()).getValue()))
-            .multiply(Quantity.createFactor(context.valuation, shape, SELECTIVITY_DEVIATION));
+            .multiply(Quantity.createFactor(context.estimation, shape, SELECTIVITY_DEVIATION));
     context.estimator.assignKeySelectivity(bound, selectivity);
     draft.keyFilters.computeIfAbsent(filter.relationIndex(), _ -> new ArrayList<>()).add(bound);
   }

@@ -20,7 +20,7 @@ import dev.shunter.core.type.Type;
 import dev.shunter.model.Hashes;
 import dev.shunter.planner.estimation.ColumnEstimator;
 import dev.shunter.planner.estimation.ColumnOrigin;
-import dev.shunter.planner.estimation.Gauge;
+import dev.shunter.planner.estimation.CountSource;
 import dev.shunter.planner.estimation.Quantity;
 import dev.shunter.planner.graph.ImpliedFilter;
 import dev.shunter.planner.graph.JoinGraph;
@@ -115,7 +115,7 @@ final class KeyBinder {
    */
   boolean isUnselective(Part part, KeyLink link) {
     if (!context.preference.isCostBased()
-        || context.valuation.samplingSeed() != 0
+        || context.estimation.samplingSeed() != 0
         || Long.bitCount(part.relationSet()) > 1) {
       return false;
     }
@@ -200,7 +200,7 @@ final class KeyBinder {
             context.estimator.estimateRows(source.node()).shape(), columns.getShape(link.source()));
     Quantity count =
         context.trackCount(
-            new Gauge.KeyCount(parameterIndex),
+            new CountSource.KeyCount(parameterIndex),
             Quantity.getMinimum(
                     context.getRows(source.node()), columns.getDistinctCount(link.source()))
                 .freezeFactors(),
@@ -241,7 +241,7 @@ final class KeyBinder {
             .freezeFactors()
             .multiply(
                 Quantity.createConstant(isUnique(link.source()) ? 1 : FOREIGN_KEY_RANGE_WIDENING))
-            .multiply(Quantity.createFactor(context.valuation, shape, RANGE_DEVIATION));
+            .multiply(Quantity.createFactor(context.estimation, shape, RANGE_DEVIATION));
     for (boolean isLower : new boolean[] {true, false}) {
       Parameter bound =
           new Parameter(

@@ -3,7 +3,7 @@ package dev.shunter.planner.search;
 import dev.shunter.core.expression.Expression;
 import dev.shunter.core.plan.PlanNode;
 import dev.shunter.planner.estimation.Belief;
-import dev.shunter.planner.estimation.Gauge;
+import dev.shunter.planner.estimation.CountSource;
 import dev.shunter.planner.estimation.Quantity;
 import dev.shunter.planner.estimation.Work;
 import dev.shunter.planner.estimation.Work.Amount;
@@ -33,7 +33,8 @@ public sealed interface PlanAnnotation {
    *
    * @param logDeviation the uncertainty of the estimate; 0 during a search, which does not use it
    */
-  record Count(Gauge gauge, Quantity estimate, double logDeviation) implements PlanAnnotation {}
+  record Count(CountSource source, Quantity estimate, double logDeviation)
+      implements PlanAnnotation {}
 
   /** Operators that run in Shunter. */
   record CentralWork(List<Amount> amounts) implements PlanAnnotation {}

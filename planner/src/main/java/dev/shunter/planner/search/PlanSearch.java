@@ -5,7 +5,7 @@ import dev.shunter.core.connector.Connector;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
 import dev.shunter.planner.Policy;
-import dev.shunter.planner.estimation.Valuation;
+import dev.shunter.planner.estimation.EstimationContext;
 import dev.shunter.planner.graph.Block;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -17,18 +17,18 @@ import org.jspecify.annotations.Nullable;
 public final class PlanSearch {
   private final LogicalQuery query;
   private final long classKey;
-  private final Valuation valuation;
+  private final EstimationContext estimation;
   private final Pushdowns pushdowns;
 
   public PlanSearch(
       LogicalQuery query,
       long classKey,
-      Valuation valuation,
+      EstimationContext estimation,
       Function<String, Connector> connectors,
       Restrictions restrictions) {
     this.query = query;
     this.classKey = classKey;
-    this.valuation = valuation;
+    this.estimation = estimation;
     pushdowns = new Pushdowns(connectors, restrictions);
   }
 
@@ -40,7 +40,7 @@ public final class PlanSearch {
   public List<Placement> findPlacements(Preference preference, long samplingSeed, int count) {
     return PlanningBudget.runPlanning(
         () -> {
-          Valuation sampled = valuation.withSamplingSeed(samplingSeed);
+          EstimationContext sampled = estimation.withSamplingSeed(samplingSeed);
           Map<Placement, Double> ranks = new LinkedHashMap<>();
           boolean hasPerRowForm =
               query.perRowPlan() != null && (preference.isCostBased() || preference.isRandom());
@@ -77,7 +77,7 @@ public final class PlanSearch {
     LogicalQuery form = query.selectForm(placement.isPerRow());
     SearchContext context =
         new SearchContext(
-            form, classKey, valuation, pushdowns, Preference.create(Policy.Kind.LEARNED), true);
+            form, classKey, estimation, pushdowns, Preference.create(Policy.Kind.LEARNED), true);
     BlockPlan plan = createBuilder(context, form).rebuildPlan(placement);
     return plan == null
         ? null

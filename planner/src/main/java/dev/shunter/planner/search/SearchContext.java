@@ -8,11 +8,11 @@ import dev.shunter.core.plan.PlanNode.With;
 import dev.shunter.core.plan.Plans;
 import dev.shunter.model.Hashes;
 import dev.shunter.planner.estimation.CostPredictor;
-import dev.shunter.planner.estimation.Gauge;
+import dev.shunter.planner.estimation.CountSource;
+import dev.shunter.planner.estimation.EstimationContext;
 import dev.shunter.planner.estimation.Quantity;
 import dev.shunter.planner.estimation.RowEstimate;
 import dev.shunter.planner.estimation.RowEstimator;
-import dev.shunter.planner.estimation.Valuation;
 import dev.shunter.planner.graph.JoinGraph;
 import java.util.HashMap;
 import java.util.List;
@@ -45,7 +45,7 @@ final class SearchContext {
     }
   }
 
-  final Valuation valuation;
+  final EstimationContext estimation;
   final Pushdowns pushdowns;
   final RowEstimator estimator;
   final CostPredictor predictor;
@@ -69,17 +69,17 @@ final class SearchContext {
   SearchContext(
       LogicalQuery query,
       long classKey,
-      Valuation valuation,
+      EstimationContext estimation,
       Pushdowns pushdowns,
       Preference preference,
       boolean isFinal) {
     this.classKey = classKey;
-    this.valuation = valuation;
+    this.estimation = estimation;
     this.pushdowns = pushdowns;
     this.preference = preference;
     this.isFinal = isFinal;
-    estimator = new RowEstimator(valuation, query.plan());
-    predictor = new CostPredictor(valuation);
+    estimator = new RowEstimator(estimation, query.plan());
+    predictor = new CostPredictor(estimation);
     nextParameterIndex = query.parameterCount();
     nextColumnId = query.columnCount();
     Plans.visitAll(
@@ -130,22 +130,24 @@ final class SearchContext {
    * Marks a count as one that executions measure. It gets a correction that belongs to the query
    * class alone, so a repeated query's estimates become exact whatever the shared factors say.
    */
-  Quantity trackCount(Gauge gauge, Quantity count, long shape, List<PlanAnnotation> annotations) {
+  Quantity trackCount(
+      CountSource source, Quantity count, long shape, List<PlanAnnotation> annotations) {
     Quantity corrected =
         count.multiply(
             Quantity.createFactor(
-                valuation, Hashes.combine(classKey, shape), CLASS_FACTOR_DEVIATION));
+                estimation, Hashes.combine(classKey, shape), CLASS_FACTOR_DEVIATION));
     annotations.add(
         new PlanAnnotation.Count(
-            gauge, corrected, isFinal ? corrected.computeLogDeviation(valuation) : 0));
-    return corrected.attachGauge(gauge);
+            source, corrected, isFinal ? corrected.computeLogDeviation(estimation) : 0));
+    return corrected.attachCountSource(source);
   }
 
   /** Applies {@link #trackCount} to the output of a central node. */
   void trackRows(PlanNode node, List<PlanAnnotation> annotations) {
     RowEstimate estimate = estimator.estimateRows(node);
     Quantity rows =
-        trackCount(new Gauge.NodeRows(node), estimate.getRows(), estimate.shape(), annotations);
+        trackCount(
+            new CountSource.NodeRows(node), estimate.getRows(), estimate.shape(), annotations);
     estimator.assignEstimate(node, estimate.withRows(rows));
   }
 }

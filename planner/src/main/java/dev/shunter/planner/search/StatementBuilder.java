@@ -18,7 +18,7 @@ import dev.shunter.core.plan.PlanNode.SentTable;
 import dev.shunter.core.plan.Plans;
 import dev.shunter.core.type.Type;
 import dev.shunter.planner.estimation.Belief;
-import dev.shunter.planner.estimation.Gauge;
+import dev.shunter.planner.estimation.CountSource;
 import dev.shunter.planner.estimation.Quantity;
 import dev.shunter.planner.estimation.RowEstimate;
 import dev.shunter.planner.estimation.Work;
@@ -293,7 +293,7 @@ final class StatementBuilder {
     RowEstimate estimate = context.estimator.estimateRows(fragment);
     Quantity rows =
         context.trackCount(
-            new Gauge.FragmentRows(fragmentId),
+            new CountSource.FragmentRows(fragmentId),
             estimate.getRows(),
             estimate.shape(),
             draft.annotations);

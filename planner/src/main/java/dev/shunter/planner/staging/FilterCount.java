@@ -34,7 +34,7 @@ public record FilterCount(PlanningSubject subject, PhysicalPlan plan, Quantity e
   /** Lists the counts of a query's filters that each read one table, the fastest first. */
   public static List<FilterCount> listCounts(PlanningSubject subject) {
     LogicalQuery query = subject.query();
-    RowEstimator estimator = new RowEstimator(subject.valuation(), query.plan());
+    RowEstimator estimator = new RowEstimator(subject.estimation(), query.plan());
     try {
       return listFilters(query).stream()
           .map(filter -> createCount(subject, filter, estimator.estimateRows(filter).getRows()))
@@ -53,7 +53,7 @@ public record FilterCount(PlanningSubject subject, PhysicalPlan plan, Quantity e
   }
 
   public RowSample createSample(long rowCount) {
-    return estimate.createSample(subject.valuation(), rowCount, false);
+    return estimate.createSample(subject.estimation(), rowCount, false);
   }
 
   private static FilterCount createCount(

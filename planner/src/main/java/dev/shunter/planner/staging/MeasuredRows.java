@@ -5,7 +5,7 @@ import dev.shunter.model.RowSample;
 import dev.shunter.model.training.CardinalityTrainer;
 import dev.shunter.planner.PlanningSubject;
 import dev.shunter.planner.Policy;
-import dev.shunter.planner.estimation.Valuation;
+import dev.shunter.planner.estimation.EstimationContext;
 import dev.shunter.planner.search.PhysicalPlan;
 import dev.shunter.planner.search.Placement;
 import dev.shunter.planner.search.PlanSearch;
@@ -20,7 +20,7 @@ import java.util.Objects;
  * The row counts that one running query has measured, which override the model's estimates.
  * Immutable.
  *
- * @param subject the query, whose valuation includes the measurements
+ * @param subject the query, whose estimation includes the measurements
  * @param logError the largest error of an estimate among the latest measurements
  */
 public record MeasuredRows(PlanningSubject subject, double logError) {
@@ -33,14 +33,15 @@ public record MeasuredRows(PlanningSubject subject, double logError) {
   private static final double SEARCHED_REMAINDER_NANOS = 25e6;
 
   public MeasuredRows addSamples(List<RowSample> samples) {
-    Valuation valuation = subject.valuation();
-    Map<Long, Factor> factors = new HashMap<>(valuation.overrides());
-    CardinalityTrainer trainer = new CardinalityTrainer(valuation.model(), factors, 1);
+    EstimationContext estimation = subject.estimation();
+    Map<Long, Factor> factors = new HashMap<>(estimation.overrides());
+    CardinalityTrainer trainer = new CardinalityTrainer(estimation.model(), factors, 1);
     double largestError = 0;
     for (RowSample sample : samples) {
       largestError = Math.max(largestError, Math.abs(trainer.addOverridingSample(sample)));
     }
-    return new MeasuredRows(subject.withValuation(valuation.withOverrides(factors)), largestError);
+    return new MeasuredRows(
+        subject.withEstimationContext(estimation.withOverrides(factors)), largestError);
   }
 
   /**

@@ -19,9 +19,9 @@ import dev.shunter.model.RowSample;
 import dev.shunter.model.TableStatistics;
 import dev.shunter.planner.PlanningSubject;
 import dev.shunter.planner.estimation.ColumnOrigin;
+import dev.shunter.planner.estimation.EstimationContext;
 import dev.shunter.planner.estimation.Quantity;
 import dev.shunter.planner.estimation.RowEstimator;
-import dev.shunter.planner.estimation.Valuation;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -89,12 +89,12 @@ public final class TableSamples {
 
   /** Returns the row counts that the samples imply for the table filters of a query. */
   public List<RowSample> estimateFilters(PlanningSubject subject, EvaluationContext context) {
-    Valuation valuation = subject.valuation();
-    RowEstimator estimator = new RowEstimator(valuation, subject.query().plan());
+    EstimationContext estimation = subject.estimation();
+    RowEstimator estimator = new RowEstimator(estimation, subject.query().plan());
     List<RowSample> rowCounts = new ArrayList<>();
     for (Filter filter : FilterCount.listFilters(subject.query())) {
       if (filter.input() instanceof Scan scan
-          && valuation.findStatistics(scan.table()) instanceof TableStatistics table) {
+          && estimation.findStatistics(scan.table()) instanceof TableStatistics table) {
         Sample sample = samples.getIfPresent(scan.table());
         if (sample == null) {
           requestedTables.add(scan.table());
@@ -114,7 +114,7 @@ public final class TableSamples {
                       scale * (matchCount - error),
                       scale * (matchCount + error));
           if (rowCount != estimate.getValue()) {
-            rowCounts.add(estimate.createSample(valuation, Math.round(rowCount), false));
+            rowCounts.add(estimate.createSample(estimation, Math.round(rowCount), false));
           }
         }
       }

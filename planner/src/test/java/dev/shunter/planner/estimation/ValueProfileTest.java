@@ -58,10 +58,11 @@ class ValueProfileTest {
         Model model = createModel(minimum, maximum);
         for (double lower : VALUES) {
           for (double upper : VALUES) {
-            Valuation valuation = new Valuation(model, List.of(lower, upper), HASHER);
+            EstimationContext estimation =
+                new EstimationContext(model, List.of(lower, upper), HASHER);
             assertThat(profiles)
                 .as("bounds %s and %s in %s to %s", lower, upper, minimum, maximum)
-                .allMatch(profile -> Double.isFinite(profile.examineValues(valuation).logPrior()));
+                .allMatch(profile -> Double.isFinite(profile.examineValues(estimation).logPrior()));
           }
         }
       }

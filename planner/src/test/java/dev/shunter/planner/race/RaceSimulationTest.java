@@ -149,7 +149,7 @@ class RaceSimulationTest {
     }
     SimulatedBackend backend = simulation.getBackend(work.site());
     backend.multiplyAccessCost(
-        work.accessShape(), 600e9 / backend.computeNanos(work, predicted.subject().valuation()));
+        work.accessShape(), 600e9 / backend.computeNanos(work, predicted.subject().estimation()));
     assertThat(runDaily(text, 3).latencyNanos).isLessThan((long) (3 * computeFastestNanos(text)));
   }
 

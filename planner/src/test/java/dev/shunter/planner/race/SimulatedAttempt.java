@@ -1,7 +1,7 @@
 package dev.shunter.planner.race;
 
 import dev.shunter.model.WorkSample;
-import dev.shunter.planner.estimation.Valuation;
+import dev.shunter.planner.estimation.EstimationContext;
 import dev.shunter.planner.estimation.Work;
 import dev.shunter.planner.race.Run.Result;
 import dev.shunter.planner.race.Run.Status;
@@ -16,7 +16,7 @@ final class SimulatedAttempt {
   final List<WorkSample> workSamples = new ArrayList<>();
   private final Simulation simulation;
   private final PhysicalPlan plan;
-  private final Valuation valuation;
+  private final EstimationContext estimation;
   private final Consumer<Result> endListener;
   private final List<Work> works;
   private final Runnable waiter = this::startWork;
@@ -24,10 +24,13 @@ final class SimulatedAttempt {
   private boolean hasEnded;
 
   SimulatedAttempt(
-      Simulation simulation, PhysicalPlan plan, Valuation valuation, Consumer<Result> endListener) {
+      Simulation simulation,
+      PhysicalPlan plan,
+      EstimationContext estimation,
+      Consumer<Result> endListener) {
     this.simulation = simulation;
     this.plan = plan;
-    this.valuation = valuation;
+    this.estimation = estimation;
     this.endListener = endListener;
     works = listWorks(plan);
     getBackend().acquireWorker(waiter);
@@ -52,7 +55,7 @@ final class SimulatedAttempt {
 
   private void startWork() {
     workStartNanos = simulation.loop.getNanoTime();
-    double nanos = getBackend().computeNanos(works.get(workSamples.size()), valuation);
+    double nanos = getBackend().computeNanos(works.get(workSamples.size()), estimation);
     simulation.loop.scheduleTask(simulation.addNoise(nanos), this::completeWork);
   }
 
@@ -72,7 +75,7 @@ final class SimulatedAttempt {
     getBackend().releaseWorker(waiter);
     if (workStartNanos >= 0) {
       long nanos = simulation.loop.getNanoTime() - workStartNanos;
-      workSamples.add(works.get(workSamples.size()).createSample(valuation, nanos, isCancelled));
+      workSamples.add(works.get(workSamples.size()).createSample(estimation, nanos, isCancelled));
       workStartNanos = -1;
     }
   }
@@ -83,7 +86,7 @@ final class SimulatedAttempt {
     double weightedLogLoad = 0;
     for (WorkSample sample : workSamples) {
       nanos += sample.nanos();
-      weightedLogLoad += sample.nanos() * valuation.model().getLogLoad(sample.site());
+      weightedLogLoad += sample.nanos() * estimation.model().getLogLoad(sample.site());
     }
     endListener.accept(new Result(status, plan, nanos, nanos, (float) (weightedLogLoad / nanos)));
   }

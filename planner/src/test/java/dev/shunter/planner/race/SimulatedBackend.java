@@ -2,7 +2,7 @@ package dev.shunter.planner.race;
 
 import dev.shunter.model.Hashes;
 import dev.shunter.model.WorkFeature;
-import dev.shunter.planner.estimation.Valuation;
+import dev.shunter.planner.estimation.EstimationContext;
 import dev.shunter.planner.estimation.Work;
 import java.util.ArrayDeque;
 import java.util.HashMap;
@@ -31,8 +31,8 @@ final class SimulatedBackend {
   }
 
   /** Returns the time without noise. Each table access deviates from the additive model. */
-  double computeNanos(Work work, Valuation valuation) {
-    float[] features = work.withSplitCount(1).createSample(valuation, 0, false).features();
+  double computeNanos(Work work, EstimationContext estimation) {
+    float[] features = work.withSplitCount(1).createSample(estimation, 0, false).features();
     double nanos = 0;
     for (int index = 0; index < features.length; index++) {
       nanos += unitNanos[index] * features[index];

@@ -122,7 +122,7 @@ final class SimulatedQuery implements RaceDriver {
         new SimulatedAttempt(
             simulation,
             run.getPlan(),
-            decision.subject().valuation(),
+            decision.subject().estimation(),
             result ->
                 scheduleEvent(
                     0,

@@ -96,7 +96,7 @@ final class Simulation {
   double computeNanos(Decision decision, PhysicalPlan plan) {
     return SimulatedAttempt.listWorks(plan).stream()
         .mapToDouble(
-            work -> getBackend(work.site()).computeNanos(work, decision.subject().valuation()))
+            work -> getBackend(work.site()).computeNanos(work, decision.subject().estimation()))
         .sum();
   }
 

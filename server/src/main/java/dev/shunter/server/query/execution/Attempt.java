@@ -219,7 +219,7 @@ public final class Attempt {
       ExecutionStatistics statistics = execution.getStatistics();
       samples =
           trace.addRun(
-              plan, statistics, subject.valuation(), System.nanoTime() - startNanos, rows != null);
+              plan, statistics, subject.estimation(), System.nanoTime() - startNanos, rows != null);
     }
     if (rows == null) {
       adaptationCount++;
@@ -232,7 +232,7 @@ public final class Attempt {
   /** Fixed policies measure the backends, so they read no copies. */
   private boolean allowsCopy(Table table) {
     return (policy.kind() == Policy.Kind.LEARNED || policy.kind() == Policy.Kind.RANDOM)
-        && subject.valuation().findStatistics(table) instanceof TableStatistics statistics
+        && subject.estimation().findStatistics(table) instanceof TableStatistics statistics
         && statistics.rowCount() <= BackendSession.MAXIMUM_VERSIONED_ROW_COUNT;
   }
 
@@ -244,7 +244,7 @@ public final class Attempt {
     if (!isAdaptive()) {
       return FragmentControls.replaceCaps(control, FragmentControl.NO_CAP);
     }
-    boolean isFirstRun = subject.valuation().model().histories().find(subject.classKey()) == null;
+    boolean isFirstRun = subject.estimation().model().histories().find(subject.classKey()) == null;
     return isFirstRun
         ? FragmentControls.tightenInputCap(control, plan.getStatement(fragmentId))
         : control;

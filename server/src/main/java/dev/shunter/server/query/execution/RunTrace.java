@@ -7,7 +7,7 @@ import dev.shunter.model.Observation;
 import dev.shunter.model.PlanSample;
 import dev.shunter.model.RowSample;
 import dev.shunter.model.WorkSample;
-import dev.shunter.planner.estimation.Valuation;
+import dev.shunter.planner.estimation.EstimationContext;
 import dev.shunter.planner.race.Run.Result;
 import dev.shunter.planner.race.Run.Status;
 import dev.shunter.planner.search.BlockPlan;
@@ -59,10 +59,10 @@ public final class RunTrace {
   List<RowSample> addRun(
       PhysicalPlan plan,
       ExecutionStatistics statistics,
-      Valuation valuation,
+      EstimationContext estimation,
       long runNanos,
       boolean isComplete) {
-    SampleCollector collector = new SampleCollector(plan, statistics, valuation);
+    SampleCollector collector = new SampleCollector(plan, statistics, estimation);
     List<RowSample> newRowSamples = collector.collectRowSamples();
     addRowSamples(newRowSamples);
     SampleCollector.addBounded(workSamples, collector.collectWorkSamples(isComplete));

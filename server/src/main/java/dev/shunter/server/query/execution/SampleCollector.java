@@ -10,8 +10,8 @@ import dev.shunter.model.RowSample;
 import dev.shunter.model.TableStatistics;
 import dev.shunter.model.WorkFeature;
 import dev.shunter.model.WorkSample;
-import dev.shunter.planner.estimation.Gauge;
-import dev.shunter.planner.estimation.Valuation;
+import dev.shunter.planner.estimation.CountSource;
+import dev.shunter.planner.estimation.EstimationContext;
 import dev.shunter.planner.search.PhysicalPlan;
 import dev.shunter.planner.search.PlanAnnotation.Count;
 import dev.shunter.planner.search.PlanAnnotation.Statement;
@@ -29,15 +29,15 @@ final class SampleCollector {
 
   private final PhysicalPlan plan;
   private final ExecutionStatistics statistics;
-  private final Valuation valuation;
+  private final EstimationContext estimation;
 
-  SampleCollector(PhysicalPlan plan, ExecutionStatistics statistics, Valuation valuation) {
+  SampleCollector(PhysicalPlan plan, ExecutionStatistics statistics, EstimationContext estimation) {
     this.plan = plan;
     this.statistics = statistics;
-    this.valuation =
-        valuation.withMeasurements(
-            gauge -> {
-              Reading reading = readGauge(gauge);
+    this.estimation =
+        estimation.withMeasurements(
+            source -> {
+              Reading reading = readCountSource(source);
               return reading == null || !reading.isComplete() ? Double.NaN : reading.count();
             });
   }
@@ -49,10 +49,10 @@ final class SampleCollector {
   List<RowSample> collectRowSamples() {
     List<RowSample> samples = new ArrayList<>(plan.getCounts().size());
     for (Count count : plan.getCounts()) {
-      Reading reading = readGauge(count.gauge());
+      Reading reading = readCountSource(count.source());
       if (reading != null) {
         samples.add(
-            count.estimate().createSample(valuation, reading.count(), !reading.isComplete()));
+            count.estimate().createSample(estimation, reading.count(), !reading.isComplete()));
       }
     }
     return samples;
@@ -64,7 +64,8 @@ final class SampleCollector {
       FragmentStatistics fragment = statistics.findFragment(statement.remote().fragmentId());
       if (fragment != null && fragment.statementCount() > 0) {
         long nanos = fragment.backendNanos() / getRepetitions(statement, fragment);
-        WorkSample sample = statement.work().createSample(valuation, nanos, !fragment.isComplete());
+        WorkSample sample =
+            statement.work().createSample(estimation, nanos, !fragment.isComplete());
         boolean isGuessed =
             sample.features()[WorkFeature.SCANNED_ROW.ordinal()] > 0
                 && hasUnknownTableSize(statement.remote().fragment());
@@ -72,7 +73,7 @@ final class SampleCollector {
       }
     }
     if (isComplete) {
-      samples.add(plan.getCentralWork().createSample(valuation, statistics.busyNanos(), false));
+      samples.add(plan.getCentralWork().createSample(estimation, statistics.busyNanos(), false));
     }
     return samples;
   }
@@ -81,7 +82,7 @@ final class SampleCollector {
   long[] collectCounts() {
     long[] counts = new long[plan.getCounts().size()];
     for (int index = 0; index < counts.length; index++) {
-      Reading reading = readGauge(plan.getCounts().get(index).gauge());
+      Reading reading = readCountSource(plan.getCounts().get(index).source());
       counts[index] = reading == null ? -1 : reading.count();
     }
     return counts;
@@ -89,14 +90,14 @@ final class SampleCollector {
 
   private boolean hasUnknownTableSize(PlanNode node) {
     return node instanceof PlanNode.Scan scan
-        ? !(valuation.findStatistics(scan.table()) instanceof TableStatistics table)
+        ? !(estimation.findStatistics(scan.table()) instanceof TableStatistics table)
             || table.isLowerBound()
         : Plans.getChildren(node).stream().anyMatch(this::hasUnknownTableSize);
   }
 
-  private @Nullable Reading readGauge(Gauge gauge) {
-    return switch (gauge) {
-      case Gauge.FragmentRows(int fragmentId) -> {
+  private @Nullable Reading readCountSource(CountSource source) {
+    return switch (source) {
+      case CountSource.FragmentRows(int fragmentId) -> {
         FragmentStatistics fragment = statistics.findFragment(fragmentId);
         yield fragment == null || (fragment.statementCount() == 0 && !fragment.isReused())
             ? null
@@ -104,8 +105,8 @@ final class SampleCollector {
                 fragment.rowCount() / getRepetitions(plan.getStatement(fragmentId), fragment),
                 fragment.isComplete());
       }
-      case Gauge.KeyCount(int parameterIndex) -> readKeyCount(parameterIndex);
-      case Gauge.NodeRows(var node) -> {
+      case CountSource.KeyCount(int parameterIndex) -> readKeyCount(parameterIndex);
+      case CountSource.NodeRows(var node) -> {
         NodeStatistics rows = statistics.findNode(node);
         yield rows == null || rows.executionCount() == 0
             ? null

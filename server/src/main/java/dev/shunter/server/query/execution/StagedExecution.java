@@ -72,7 +72,7 @@ final class StagedExecution {
     if (start.plan.getLatencyNanos() < nanos) {
       return false;
     }
-    Model model = start.measured.subject().valuation().model();
+    Model model = start.measured.subject().estimation().model();
     return start.plan.getLatencyNanos()
         > nanos
             * Math.exp(
@@ -150,7 +150,7 @@ final class StagedExecution {
         TimeUnit.NANOSECONDS)) {
       ExecutionStatistics statistics = execution.getStatistics();
       List<RowSample> samples =
-          new SampleCollector(start.plan, statistics, start.measured.subject().valuation())
+          new SampleCollector(start.plan, statistics, start.measured.subject().estimation())
               .collectRowSamples();
       samples.removeIf(RowSample::isLowerBound);
       if (samples.size() > checkedCount) {

@@ -29,9 +29,9 @@ import dev.shunter.model.TableStatistics;
 import dev.shunter.model.TableStatistics.ColumnStatistics;
 import dev.shunter.model.WorkSample;
 import dev.shunter.planner.estimation.ColumnOrigin;
+import dev.shunter.planner.estimation.EstimationContext;
 import dev.shunter.planner.estimation.Quantity;
 import dev.shunter.planner.estimation.RowEstimator;
-import dev.shunter.planner.estimation.Valuation;
 import dev.shunter.planner.estimation.ValueHasher;
 import dev.shunter.planner.estimation.WorkCounter;
 import dev.shunter.planner.probe.ProbeQueries;
@@ -289,19 +289,19 @@ final class CostProbe {
     samples.add(
         new WorkCounter(estimator)
             .countStatement(table.backend(), fragment, keyCounts, returnedRows)
-            .createSample(createValuation(), nanos, false));
+            .createSample(createEstimationContext(), nanos, false));
     return nanos;
   }
 
   private RowEstimator createEstimator(Scan scan) {
-    return new RowEstimator(createValuation(), scan);
+    return new RowEstimator(createEstimationContext(), scan);
   }
 
   /** Omits the learned factors, since the probe's row counts are known. */
-  private Valuation createValuation() {
+  private EstimationContext createEstimationContext() {
     ModelDelta delta = ModelDelta.createEmpty();
     delta.tables().put(Hashes.hashText(statistics.name()), statistics);
-    return new Valuation(Model.EMPTY.applyDelta(delta), List.of(), hasher);
+    return new EstimationContext(Model.EMPTY.applyDelta(delta), List.of(), hasher);
   }
 
   private @Nullable ColumnStatistics findColumn(int columnIndex) {

@@ -25,10 +25,10 @@ public final class ResultSizeCheck {
     }
     TableStatistics table =
         node instanceof PlanNode.Scan scan
-            ? subject.valuation().findStatistics(scan.table())
+            ? subject.estimation().findStatistics(scan.table())
             : null;
     if (table != null
-        && subject.valuation().model().time() - table.updateTime() < COUNT_LIFETIME.toMillis()
+        && subject.estimation().model().time() - table.updateTime() < COUNT_LIFETIME.toMillis()
         && table.rowCount()
                 * Math.exp(-3 * table.logDeviation())
                 * root.columns().size()

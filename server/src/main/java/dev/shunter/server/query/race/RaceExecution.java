@@ -225,7 +225,8 @@ final class RaceExecution implements RaceDriver {
       requireNonNull(permit).release(RunTrace.sumBusyTime(List.of(trace)));
     }
     Run.Result result =
-        trace.createResult(classifyEnd(run, state.failure), decision.subject().valuation().model());
+        trace.createResult(
+            classifyEnd(run, state.failure), decision.subject().estimation().model());
     // A challenger must not start between the test and the removal.
     synchronized (race) {
       race.handleEnd(run, result);

@@ -19,7 +19,7 @@ import dev.shunter.executor.FragmentStatistics;
 import dev.shunter.model.PlanHistory;
 import dev.shunter.model.PlanRecord;
 import dev.shunter.planner.estimation.Belief;
-import dev.shunter.planner.estimation.Gauge;
+import dev.shunter.planner.estimation.CountSource;
 import dev.shunter.planner.search.PhysicalPlan;
 import dev.shunter.planner.search.PlanAnnotation.Count;
 import dev.shunter.planner.search.PlanAnnotation.Statement;
@@ -50,9 +50,9 @@ public final class PlanDescriber {
     this.run = run;
     List<Count> counts = run.plan().getCounts();
     for (int index = 0; index < counts.size(); index++) {
-      if (counts.get(index).gauge() instanceof Gauge.NodeRows(PlanNode node)) {
+      if (counts.get(index).source() instanceof CountSource.NodeRows(PlanNode node)) {
         countIndexes.put(node, index);
-      } else if (counts.get(index).gauge() instanceof Gauge.FragmentRows(int fragmentId)) {
+      } else if (counts.get(index).source() instanceof CountSource.FragmentRows(int fragmentId)) {
         fragmentCounts.put(fragmentId, counts.get(index));
       }
     }

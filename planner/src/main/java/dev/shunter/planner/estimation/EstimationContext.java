@@ -22,38 +22,39 @@ import org.jspecify.annotations.Nullable;
  * @param samplingSeed if not 0, every uncertain number is drawn from its posterior with this seed
  * @param ignoresSharedFactors whether only statistics and value-specific factors count, which keeps
  *     the class of a query stable while the other factors are being learned
- * @param measurements the actual count of a gauge, or NaN if it is unknown
+ * @param measurements the actual count of a count source, or NaN if it is unknown
  */
-public record Valuation(
+public record EstimationContext(
     Model model,
     List<@Nullable Object> parameters,
     ValueHasher hasher,
     Map<Long, Factor> overrides,
     long samplingSeed,
     boolean ignoresSharedFactors,
-    ToDoubleFunction<Gauge> measurements) {
+    ToDoubleFunction<CountSource> measurements) {
 
   /** Sampling whole prior variances would mostly propose absurd plans. */
   private static final double SAMPLING_TEMPERATURE = 0.7;
 
-  public Valuation(Model model, List<@Nullable Object> parameters, ValueHasher hasher) {
+  public EstimationContext(Model model, List<@Nullable Object> parameters, ValueHasher hasher) {
     this(model, parameters, hasher, Map.of(), 0, false, _ -> Double.NaN);
   }
 
-  public Valuation withOverrides(Map<Long, Factor> factors) {
-    return new Valuation(model, parameters, hasher, factors, samplingSeed, false, measurements);
+  public EstimationContext withOverrides(Map<Long, Factor> factors) {
+    return new EstimationContext(
+        model, parameters, hasher, factors, samplingSeed, false, measurements);
   }
 
-  public Valuation withSamplingSeed(long seed) {
-    return new Valuation(model, parameters, hasher, overrides, seed, false, measurements);
+  public EstimationContext withSamplingSeed(long seed) {
+    return new EstimationContext(model, parameters, hasher, overrides, seed, false, measurements);
   }
 
-  public Valuation withoutSharedFactors() {
-    return new Valuation(model, parameters, hasher, overrides, 0, true, measurements);
+  public EstimationContext withoutSharedFactors() {
+    return new EstimationContext(model, parameters, hasher, overrides, 0, true, measurements);
   }
 
-  public Valuation withMeasurements(ToDoubleFunction<Gauge> counts) {
-    return new Valuation(model, parameters, hasher, overrides, 0, false, counts);
+  public EstimationContext withMeasurements(ToDoubleFunction<CountSource> counts) {
+    return new EstimationContext(model, parameters, hasher, overrides, 0, false, counts);
   }
 
   public @Nullable TableStatistics findStatistics(Table table) {
@@ -85,7 +86,7 @@ public record Valuation(
     return mean + sampleNoise(term.key(), Math.sqrt(variance));
   }
 
-  /** Returns the same Gaussian draw for the same key, or 0 if this valuation does not sample. */
+  /** Returns the same Gaussian draw for the same key, or 0 if this context does not sample. */
   double sampleNoise(long key, double deviation) {
     if (samplingSeed == 0) {
       return 0;

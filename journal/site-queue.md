@@ -28,3 +28,11 @@ or more planners one connection.
 | A plan's own slots count twice against the limit | Passes: it takes half at most, and the others start at once |
 | Refuse a user's 33rd waiting long statement | Refused a harmless burst of 300 queries. The lane must now also be delayed by 3 s |
 | Demand for connections without the long lane's waiters | With 48 planners, one of 20 long statements ran instead of 7, since the planner never asked for a second connection |
+
+## When everything is slow
+
+After a planner's restart on a machine short of CPU, look-ups waited up to 60 s while most slots were unused, and almost none
+was refused. The probable cause is that they were predicted long or overran the quantum, and filled the long lane. Two rules
+followed, so far checked only in `SiteQueueTest`: the quantum stretches while the lower quartile of short statements exceeds 100 ms,
+and each long statement that ends within the quantum lets two more start beyond the lease. [one-race.md](one-race.md) has the
+changes for stalled operators.

@@ -18,7 +18,17 @@ final class ConcurrencyLimit {
 
   private final int[] kinds = new int[KIND_CAPACITY];
   private final double[] medianNanos = new double[KIND_CAPACITY];
+  private double lowerQuartileNanos = 1e7;
   private double limit = Double.MAX_VALUE;
+
+  /** Returns the duration within which a quarter of the recent short-lane requests ended. */
+  double getLowerQuartileNanos() {
+    return lowerQuartileNanos;
+  }
+
+  void recordDuration(long nanos) {
+    lowerQuartileNanos *= Math.pow(1 + STEP, nanos + 1 > lowerQuartileNanos ? 2 : -6);
+  }
 
   boolean allowsAnother(int runningCount) {
     return runningCount < limit;

@@ -24,6 +24,9 @@ public final class SiteQueue {
   /** The time after which a statement must leave the short lane. */
   public static final Duration QUANTUM = Duration.ofMillis(200);
 
+  private static final long SLOW_QUARTILE_NANOS = QUANTUM.toNanos() / 2;
+  private static final int QUANTUM_PER_QUARTILE = 20;
+
   /** Bounds the client connections that one user's long statements keep waiting. */
   private static final int MAXIMUM_LONG_WAITER_COUNT = 32;
 
@@ -41,6 +44,11 @@ public final class SiteQueue {
   private int activeCount;
   private int heldCount;
   private int longCount;
+  private int beyondLeaseCount;
+
+  /** The long requests that may start beyond the lease, because earlier ones proved short. */
+  private int creditCount;
+
   private int longWidth;
   private int peakDesiredCount;
   private long newestCompletedStartNanos;
@@ -91,7 +99,7 @@ public final class SiteQueue {
   }
 
   public synchronized SlotDemand getLongDemand() {
-    return new SlotDemand(longCount, longCount + longLane.getWaitingCount());
+    return new SlotDemand(longCount - beyondLeaseCount, longCount + longLane.getWaitingCount());
   }
 
   /** Returns how long the oldest request of the long lane has waited. */
@@ -207,7 +215,13 @@ public final class SiteQueue {
    * @param kind from {@link #classifyStatement}; null if it was cut short
    */
   public synchronized void finishStatement(Slot slot, @Nullable Integer kind) {
-    if (--slot.statementCount > 0 || !runningSlots.remove(slot)) {
+    if (--slot.statementCount > 0) {
+      return;
+    }
+    if (kind != null) {
+      recordDuration(slot);
+    }
+    if (!runningSlots.remove(slot)) {
       return;
     }
     if (kind != null) {
@@ -234,6 +248,7 @@ public final class SiteQueue {
     runningSlots.remove(slot);
     addWidth(slot, -slot.width);
     longCount -= slot.isLong ? 1 : 0;
+    beyondLeaseCount -= slot.isBeyondLease ? 1 : 0;
     grantWaiters();
   }
 
@@ -252,7 +267,7 @@ public final class SiteQueue {
         boolean isOvertaken = newestCompletedStartNanos - slot.startNanos > 0;
         boolean mayBlockOthers =
             shortLane.getWaitingCount() > 0 && nowNanos - lastRequeueNanos > QUANTUM.toNanos();
-        if (nowNanos - slot.startNanos < QUANTUM.toNanos()
+        if (nowNanos - slot.startNanos < getQuantumNanos()
             || slot.statementCount == 0
             || !(isOvertaken || mayBlockOthers)) {
           continue;
@@ -286,7 +301,33 @@ public final class SiteQueue {
     return activeCount
         + shortLane.getWaitingCount()
         - longCount
+        + beyondLeaseCount
+        + creditCount
         + 2 * Math.clamp(limits.longCount(), 0, longCount + longLane.getWaitingCount());
+  }
+
+  /**
+   * On a cold or starved node every statement is slow, and the long lane could not take them all.
+   */
+  private double getQuantumNanos() {
+    double quartileNanos = concurrencyLimit.getLowerQuartileNanos();
+    return quartileNanos > SLOW_QUARTILE_NANOS
+        ? Math.min(QUANTUM_PER_QUARTILE * quartileNanos, OverloadDetector.PERSISTENCE_NANOS)
+        : QUANTUM.toNanos();
+  }
+
+  /**
+   * A delayed long lane widens for as long as over half of its statements prove as fast as short
+   * ones.
+   */
+  private void recordDuration(Slot slot) {
+    long nanos = clock.getAsLong() - slot.startNanos;
+    if (!slot.request.isLong()) {
+      concurrencyLimit.recordDuration(nanos);
+    } else if (nanos < Math.min(getQuantumNanos(), 3 * concurrencyLimit.getLowerQuartileNanos())
+        && getLongWaitNanos() > QUANTUM.toNanos()) {
+      creditCount += 2;
+    }
   }
 
   private Lane getLane(SlotRequest request) {
@@ -295,6 +336,7 @@ public final class SiteQueue {
 
   private void grantWaiters() {
     grantWaiters(longLane);
+    creditCount = Math.min(creditCount, longLane.getWaitingCount());
     grantWaiters(shortLane);
   }
 
@@ -304,6 +346,10 @@ public final class SiteQueue {
         lane.recordGrant(slot, clock.getAsLong());
         addWidth(slot, 1);
         if (slot.isLong) {
+          slot.startNanos = clock.getAsLong();
+          slot.isBeyondLease = longCount - beyondLeaseCount >= limits.longCount();
+          beyondLeaseCount += slot.isBeyondLease ? 1 : 0;
+          creditCount = Math.max(0, creditCount - 1);
           longCount++;
         } else if (!slot.request.isHeld()) {
           startRunning(slot);
@@ -336,6 +382,9 @@ public final class SiteQueue {
     if (slot.request.isHedge() && !slot.flow.hasUserSlots()) {
       // Stalled incumbents may hold every long slot, and release them only when their hedges
       // finish.
+      return hasSlot;
+    }
+    if (creditCount > 0 && longWidth < getLongCapacity()) {
       return hasSlot;
     }
     // The last long slot is left for a user who has none.

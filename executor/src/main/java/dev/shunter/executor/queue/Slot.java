@@ -10,6 +10,7 @@ public final class Slot {
   final CompletableFuture<Boolean> grant;
   final Lane.Group flow;
   boolean isLong;
+  boolean isBeyondLease;
   int width;
   int statementCount;
   long startNanos;

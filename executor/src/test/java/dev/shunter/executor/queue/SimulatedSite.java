@@ -43,8 +43,12 @@ final class SimulatedSite {
   }
 
   Query addQuery(String user, int flow, double workMillis) {
+    return addQuery(new SlotRequest(user, flow, false, false), workMillis);
+  }
+
+  Query addQuery(SlotRequest request, double workMillis) {
     Query query = new Query();
-    query.request = new SlotRequest(user, flow, false, false);
+    query.request = request;
     query.arrivalMillis = nowMillis;
     query.workMillis = workMillis;
     queries.add(query);

@@ -87,6 +87,25 @@ class SiteQueueTest {
   }
 
   @Test
+  void nothingIsRequeuedWhileEveryStatementIsSlow() {
+    site.runSeconds(40, () -> site.addArrivals("dashboard", site.queries.size() % 20, 20, 300));
+    assertThat(site.queries)
+        .noneMatch(query -> query.arrivalMillis > 10_000 && query.requeueCount > 0);
+    assertThat(site.getP99Millis(query -> query.arrivalMillis < 30_000)).isLessThan(5000);
+  }
+
+  @Test
+  void longLaneWidensForStatementsThatProveShort() {
+    for (int index = 0; index < 400; index++) {
+      site.addQuery(new SlotRequest("dashboard", OTHER_FLOW, true, false), 20);
+    }
+    assertThat(site.queries).noneMatch(query -> query.isRefused);
+    site.runSeconds(5, () -> {});
+    // The three leased slots alone would need 2,700 ms.
+    assertThat(site.getP99Millis(_ -> true)).isLessThan(1500);
+  }
+
+  @Test
   void saturatingPlanDoesNotStarveTheOthers() {
     runBesideLookups(400, 50);
     assertThat(site.getP99Millis(SiteQueueTest::isLookup)).isLessThan(10 * LOOKUP_MILLIS);

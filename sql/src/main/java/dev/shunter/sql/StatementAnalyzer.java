@@ -44,12 +44,14 @@ public final class StatementAnalyzer {
     this.functions = functions;
   }
 
-  /** Splits a text at its semicolons. Returns at least one statement, which may be empty. */
+  /** Tests, without the lexer, whether {@code source} has no semicolon before its end. */
+public static boolean isSingleStatement(String source) {
+ int semicolonIndex = source.indexOf(';');
+ return semicolonIndex < 0 || semicolonIndex == source.stripTrailing().length() - 1;
+}
+
+/** Splits a text at its semicolons. Returns at least one statement, which may be empty. */
   public static List<StatementText> splitStatements(String source) {
-    int firstSemicolon = source.indexOf(';');
-    if (firstSemicolon < 0 || firstSemicolon == source.stripTrailing().length() - 1) {
-      return List.of(new StatementText(source));
-    }
     List<StatementText> statements = new ArrayList<>();
     int start = -1;
     for (Token token : reportErrors(source, () -> Lexer.tokenize(source, 0, source.length()))) {

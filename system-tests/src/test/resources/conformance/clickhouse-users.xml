@@ -34,6 +34,11 @@
     <nonstandard><password/><profile>nonstandard</profile></nonstandard>
     <read_only_nonstandard><password/><profile>read_only_nonstandard</profile></read_only_nonstandard>
     <read_only_cached><password/><profile>read_only_cached</profile></read_only_cached>
+    <unlisted_policy>
+      <password/><profile>default</profile>
+      <grants><query>GRANT SELECT ON unlisted.*</query><query>GRANT SELECT ON system.parts</query></grants>
+      <databases><unlisted><t><filter>k IN (SELECT k FROM unlisted.allowed)</filter></t></unlisted></databases>
+    </unlisted_policy>
     <filtered>
       <password/><profile>default</profile>
       <databases>

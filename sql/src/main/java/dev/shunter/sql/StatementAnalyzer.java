@@ -45,12 +45,12 @@ public final class StatementAnalyzer {
   }
 
   /** Tests, without the lexer, whether {@code source} has no semicolon before its end. */
-public static boolean isSingleStatement(String source) {
- int semicolonIndex = source.indexOf(';');
- return semicolonIndex < 0 || semicolonIndex == source.stripTrailing().length() - 1;
-}
+  public static boolean isSingleStatement(String source) {
+    int semicolonIndex = source.indexOf(';');
+    return semicolonIndex < 0 || semicolonIndex == source.stripTrailing().length() - 1;
+  }
 
-/** Splits a text at its semicolons. Returns at least one statement, which may be empty. */
+  /** Splits a text at its semicolons. Returns at least one statement, which may be empty. */
   public static List<StatementText> splitStatements(String source) {
     List<StatementText> statements = new ArrayList<>();
     int start = -1;

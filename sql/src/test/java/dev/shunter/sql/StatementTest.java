@@ -1,13 +1,16 @@
 package dev.shunter.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.shunter.core.concurrent.WorkMeter;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.type.Type;
 import dev.shunter.sql.Statement.FetchDirection;
 import dev.shunter.sql.Statement.TransactionModes;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CancellationException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -23,6 +26,22 @@ class StatementTest {
         .extracting(StatementText::getText)
         .containsExactly("select ';' /* ; */;", "select $a$;$a$ -- ;\r\n;", "show \";\"");
     assertThat(database.analyze(" -- ping\n;")).isEqualTo(new Statement.Empty());
+  }
+
+  @Test
+  void stopsLexingAtACancellation() {
+    var meter =
+        new WorkMeter() {
+          @Override
+          public void checkLimits() {
+            throw new CancellationException();
+          }
+
+          void splitScript() {
+            runAsCurrent(() -> StatementAnalyzer.splitStatements("select 1;".repeat(10_000)));
+          }
+        };
+    assertThatThrownBy(meter::splitScript).isInstanceOf(CancellationException.class);
   }
 
   @Test

@@ -103,9 +103,12 @@ final class ClientSession implements Session, SessionContext {
   @Override
   public List<Supplier<PreparedStatement>> prepareScript(String text) {
     List<Supplier<PreparedStatement>> script = new ArrayList<>(1);
-    List<StatementText> statementTexts = StatementAnalyzer.isSingleStatement(text) ? List.of(new StatementText(text))
- : connection.runCancellable(token -> runMetered(token, () -> StatementAnalyzer.splitStatements(text)));
-for (StatementText statementText : statementTexts) {
+    List<StatementText> statementTexts =
+        StatementAnalyzer.isSingleStatement(text)
+            ? List.of(new StatementText(text))
+            : connection.runCancellable(
+                token -> runMetered(token, () -> StatementAnalyzer.splitStatements(text)));
+    for (StatementText statementText : statementTexts) {
       script.add(() -> createStatement(statementText, List.of()));
     }
     return script;

@@ -151,6 +151,20 @@ final class ClickHouseSnapshotTest extends ClickHouseFixture {
   }
 
   @Test
+  void detectsAChangeBehindARowPolicyThatTheUserMayNotList() throws Exception {
+    executeStatements(
+        "CREATE DATABASE unlisted ENGINE = Atomic",
+        "CREATE TABLE unlisted.t ORDER BY k AS SELECT number AS k FROM numbers(3)",
+        "CREATE TABLE unlisted.allowed ORDER BY k AS SELECT 1 AS k");
+    try (ConnectorHarness own =
+        createHarness(Map.of("user", "unlisted_policy", "database", "unlisted"))) {
+      assertThat(scanAround(own)).containsExactly("1");
+      assertThatThrownBy(() -> scanAround(own, "INSERT INTO unlisted.allowed VALUES (2)"))
+          .isInstanceOf(SnapshotChangedException.class);
+    }
+  }
+
+  @Test
   void namesTheRemedyForTablesWhoseChangesAreInvisible() throws Exception {
     createDatabase(
         "CREATE TABLE @.t ENGINE = Memory AS SELECT 1 AS v",

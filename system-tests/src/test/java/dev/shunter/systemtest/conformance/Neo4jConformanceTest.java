@@ -207,10 +207,10 @@ final class Neo4jConformanceTest extends ConnectorConformance {
   @Test
   void findsPropertiesAndFractionsBeyondTheFirstElements() {
     runCypher(
-        "UNWIND range(1, 5000) AS id CREATE (:parcel {weight: CASE id WHEN 3000 THEN 7.5 ELSE 7 END,"
+        "UNWIND range(1, 120000) AS id CREATE (:parcel {weight: CASE id WHEN 3000 THEN 7.5 ELSE 7 END,"
             + " late: CASE WHEN id > 3000 THEN true END})");
     harness.discoverTables();
-    assertPushed("SELECT min(weight / 2), count(late) FROM parcel", "3.5|2000");
+    assertPushed("SELECT min(weight / 2), count(late) FROM parcel", "3.5|117000");
     runCypher("CREATE (:parcel {rare: 'x'})");
     harness
         .getConnector()

@@ -34,5 +34,6 @@ or more planners one connection.
 After a planner's restart on a machine short of CPU, look-ups waited up to 60 s while most slots were unused, and almost none
 was refused. The probable cause is that they were predicted long or overran the quantum, and filled the long lane. Two rules
 followed, so far checked only in `SiteQueueTest`: the quantum stretches while the lower quartile of short statements exceeds 100 ms,
-and each long statement that ends within the quantum lets two more start beyond the lease. [one-race.md](one-race.md) has the
+and each long statement that ends within 3 times that quartile lets two more start beyond the lease. With a threshold of 50 ms, or with
+any statement under 200 ms counting, look-ups beside a saturating plan had a p99 of 129 ms or more. [one-race.md](one-race.md) has the
 changes for stalled operators.

@@ -251,7 +251,7 @@ public final class Attempt {
   }
 
   private void prepareSnapshotRetry(SnapshotChangedException change) {
-    if (!change.isRetryable() || ++snapshotRetryCount > MAXIMUM_SNAPSHOT_RETRY_COUNT) {
+    if (!change.isRetryable() || ++snapshotRetryCount > getSnapshotRetryLimit()) {
       throw change;
     }
     if (change.getRetainedSnapshot() instanceof RetainedSnapshot snapshot) {
@@ -268,6 +268,15 @@ public final class Attempt {
       restrictions = restrictions.withUnstableBackend(change.getBackend());
       replan();
     }
+  }
+
+  /**
+   * Each second of work halves the limit, down to two retries, of which one can change the plan.
+   */
+  private int getSnapshotRetryLimit() {
+    return Math.max(
+        2,
+        (int) Math.ceil(MAXIMUM_SNAPSHOT_RETRY_COUNT / Math.pow(2, trace.getElapsedNanos() / 1e9)));
   }
 
   private void replan() {

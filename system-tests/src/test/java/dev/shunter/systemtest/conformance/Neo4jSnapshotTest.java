@@ -147,8 +147,8 @@ final class Neo4jSnapshotTest extends Neo4jFixture {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"id", "id + 0"})
-  void keepsAnInvariantBetweenThePartsOfASearchOrScan(String keyExpression) {
+  @ValueSource(booleans = {false, true})
+  void keepsAnInvariantBetweenThePartsOfASearchOrScan(boolean isScan) {
     // The first and the last account are in different parts, and the first is listed twice.
     String keys =
         IntStream.concat(IntStream.rangeClosed(1, 3000), IntStream.of(1))
@@ -156,7 +156,7 @@ final class Neo4jSnapshotTest extends Neo4jFixture {
             .collect(Collectors.joining(","));
     BoundFragment balances =
         harness.prepareQuery(
-            "SELECT balance FROM account WHERE " + keyExpression + " = ANY ('{" + keys + "}')");
+            "SELECT balance FROM account" + (isScan ? "" : " WHERE id = ANY ('{" + keys + "}')"));
     runBesideWriter(
         _ -> formatTransfer(1),
         () -> {
@@ -178,7 +178,8 @@ final class Neo4jSnapshotTest extends Neo4jFixture {
   @ParameterizedTest
   @CsvSource({"false, false", "true, false", "false, true", "true, true"})
   void verifiesTheRowsOfAnAbortedStatement(boolean changesRow, boolean isCancelled) {
-    BoundFragment scan = harness.prepareQuery("SELECT id FROM item");
+    // The rows are wide, so that even one part of the scan overflows its buffer and is streamed.
+    BoundFragment scan = harness.prepareQuery("SELECT id, '" + "x".repeat(200) + "' FROM item");
     String write = changesRow ? "MATCH (i:item {id: %s}) SET i.id = -i.id" : "CREATE (:other)";
     try (BackendSession session = harness.openSession(false, 1)) {
       assertThatThrownBy(

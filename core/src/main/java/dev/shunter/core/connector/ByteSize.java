@@ -6,7 +6,7 @@ import java.util.regex.Pattern;
 
 /** An amount of memory or disk space. As in PostgreSQL, the units are powers of 1,024. */
 public record ByteSize(long byteCount) {
-  private static final Pattern FORMAT = Pattern.compile("([1-9][0-9]{0,5}) *([KMGT])I?B");
+  private static final Pattern FORMAT = Pattern.compile("(0|[1-9][0-9]{0,5}) *([KMGT])I?B");
 
   /** Parses a text such as {@code 512MB} or {@code 4GiB}. */
   public static ByteSize parse(String text) {

@@ -7,6 +7,7 @@ import dev.shunter.core.connector.ByteSize;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -97,7 +98,14 @@ public record ServerConfiguration(
       @Default("10min") Duration statementTimeout,
       @Default("10GB") ByteSize resultSize,
       @Default("100GB") ByteSize spillSize,
-      @Nullable ByteSize queryMemory) {}
+      @Nullable ByteSize queryMemory) {
+    public Limits {
+      if (Arrays.asList(resultSize, spillSize, queryMemory).contains(new ByteSize(0))) {
+        throw new IllegalArgumentException(
+            "result_size, spill_size and query_memory must be positive");
+      }
+    }
+  }
 
   /** The {@code exploration} section. */
   public record Exploration(

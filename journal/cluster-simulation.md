@@ -92,3 +92,7 @@ and the simulated operator forces a recovery. In the third, the operator had for
 it. That cannot be fixed with finite disks, and in this one case the checker expects only the records of which a copy is left.
 
 The next run passed all 100,000: 2.0 billion events and 35 million committed records. `RandomScheduleTest` passed 100 of 100 seeds on real Ratis.
+
+That run still missed a fork, since no cluster began with fewer than three members. With clusters that grow from one or two, further runs found it, and
+[two more faults](cluster-restart-rule.md#attempts-to-break-it). The last failure, at 1 of 100,000 seeds, was a node that had stepped aside while it had the only log that could win; it now
+campaigns again after 8 s without a leader. All 100,000 seeds then passed, with 36 million committed records.

@@ -67,19 +67,20 @@ code of its time; [docs/](../docs) describes the present. A partly superseded en
 
 ## Cluster
 
-- [cluster-replication](cluster-replication.md): Observations in leaderless streams instead of the Raft log.
+- [cluster-replication](cluster-replication.md): Observations in leaderless streams instead of the Raft log. *Partly superseded.*
 - [cluster-group-commit](cluster-group-commit.md): The CPU cost of a commit. *Partly superseded.*
 - [cluster-bare-majority](cluster-bare-majority.md): Sending a commit to a bare majority first.
 - [cluster-slow-minority](cluster-slow-minority.md): Keeping slow members from delaying the others.
-- [cluster-permits](cluster-permits.md): A budget that holds through changes of leader.
+- [cluster-permits](cluster-permits.md): A budget that holds through changes of leader. *Partly superseded.*
 - [cluster-restart-rule](cluster-restart-rule.md): When a restarted node may take part again, and why that is safe.
-- [cluster-simulation](cluster-simulation.md): The deterministic simulation, and what it missed.
+- [cluster-simulation](cluster-simulation.md): The deterministic simulation, and what it missed. *Partly superseded.*
 - [cluster-scaling](cluster-scaling.md): Runs with up to 48 planners.
 - [cluster-recovery](cluster-recovery.md): The first restart rule, which could lose observations. **Superseded** by [cluster-restart-rule](cluster-restart-rule.md).
 
 ## Connectors
 
 - [sql-generation](sql-generation.md): Generating exact SQL for three engines. *Partly superseded.*
+- [backend-statements](backend-statements.md): Generated statements against hand-written ones. *Partly superseded.*
 - [postgresql-transport](postgresql-transport.md): Why the PostgreSQL connector has its own client.
 - [postgresql-definitions](postgresql-definitions.md): Verifying table definitions in each statement, and poolers.
 - [clickhouse-statements](clickhouse-statements.md): The cheapest statements, and zone maps. *Partly superseded.*

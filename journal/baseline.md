@@ -12,7 +12,7 @@ Idle machine, 32 AMD EPYC cores, scale 1, 3 planners, 640 connections; the two c
 No run had an error at 1,200 queries/s, or a wrong answer among 79,000 to 85,000. The host withheld
 CPU in the first run of each commit (152 and 40 s, against 1 to 6 s in the others).
 
-| Three runs | `baseline` | 2767f1b |
+| Three runs | 656da06 | 2767f1b |
 |---|---|---|
 | Mean, ms | 26.2, 21.3, 22.1 | 20.3, 18.8, 18.6 |
 | p50 | 23.1, 19.1, 19.9 | 16.5, 14.7, 15.2 |
@@ -92,7 +92,7 @@ One 8-core VM on a busy host, scale 1, 3 planners, the two commits alternated, e
 
 No run had an error at 200 queries/s, or a wrong answer among 13,000 to 16,000.
 
-| Three runs, in order | `baseline` | 4fb76e5 |
+| Three runs, in order | 656da06 | 4fb76e5 |
 |---|---|---|
 | p50, ms | 24.7, 28.1, 42.7 | 10.2, 14.8, 20.8 |
 | p99, ms | 268, 133, 188 | 65, 106, 479 |

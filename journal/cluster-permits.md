@@ -7,6 +7,8 @@ about 60 short experiments a second at once, and a two-second query must still g
 
 ## Buckets
 
+Superseded by [bounded-probes](bounded-probes.md) as to probes, which need no query token.
+
 | Option | Problem |
 |---|---|
 | A share of the budget per node | With 48 nodes, no bucket fits a long experiment, unless the total burst is 48 times larger |

@@ -1,5 +1,7 @@
 # Observations: through the Raft log, or in leaderless streams
 
+Superseded by [cluster-bare-majority](cluster-bare-majority.md) as to the recipients of a batch, and by [cluster-restart-rule](cluster-restart-rule.md) as to resuming from a bare majority.
+
 ## Problem
 
 Every result waits until its observation is fsynced on a majority of all planners, and its model version may be no lower than any that an earlier
@@ -12,7 +14,7 @@ and an election stops them all for the 2 to 5 s that an overloaded machine needs
   batches, and Ratis's commit-index entries were on; a tuned version would be faster than the figures below.
 - **Streams** (from `cba0029`). The origin sends its batch to every member and counts acknowledgements. Raft keeps membership and model deltas.
 
-Both ran in the same build of the product, with only the `cluster` jar exchanged, at 1,200 queries/s on the machines that docs/cluster.md describes. A round trip
+Both ran in the same build of the product, with only the `cluster` jar exchanged, at 1,200 queries/s on the machines that [cluster-scaling](cluster-scaling.md) describes. A round trip
 and an fsync there take 3.0 ms together. The runs were not alternated three times: each figure is one run of 20 s after about a minute of warm-up, unless it is a range.
 
 | Planners | Raft log: wait p50 / p99, ms | Streams: wait p50 / p99, ms | Raft log: query p99, ms | Streams: query p99, ms |

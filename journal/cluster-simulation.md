@@ -7,6 +7,8 @@ interleavings per minute.
 
 ## The first design
 
+Superseded by [the second design](#the-second-design).
+
 `Replica` and everything under it see only an `Environment`: a clock, a lossy network, a batch log and a Raft log. `Simulation` runs 3 to 7 of
 them for 30 simulated seconds under crashes, pauses, one-way and two-way partitions, message loss, duplication and reordering, clock rates
 within ±2%, lost unsynced writes, old and empty disks, stalled Raft followers and membership changes. It then repairs everything, and requires

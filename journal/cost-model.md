@@ -94,6 +94,8 @@ Together with the new objective, TPC-H went from 1.28 to 1.09 times the oracle, 
 
 ## The objective
 
+Superseded by [one-race](one-race.md).
+
 Latency alone would pull 400 carriers in parallel rather than look up one, on every query. Total work
 alone ignores that independent fetches overlap. The first objective was the mean of the two. It was biased
 for large plans: Shunter's work is counted per thread, while eight ClickHouse threads count once.

@@ -4,8 +4,8 @@
 
 Shunter evaluates more than PostgreSQL does, because it turns subqueries into joins, folds constants and
 moves conditions to their scans. Each of these could fail a query that PostgreSQL answers. The random
-queries had found one case in 80,000, since their expressions cannot fail. Hand-made queries that
-aimed at it found five kinds:
+queries had found one case in 80,000, since their expressions cannot fail. Queries that were
+written to provoke it found five kinds:
 
 | Kind | Example |
 |---|---|

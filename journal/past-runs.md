@@ -208,3 +208,11 @@ Limits of this comparison:
 - Trino reads a table of PostgreSQL, ClickHouse or MongoDB through one connection, and Shunter
   through several.
 - Scale 10 was not measured on a 32-core machine.
+
+## SQL tests
+
+| Test | Result |
+|---|---|
+| `SqlLogicTest`, `-Dsqllogictest.stride=1` | 105,411 of 105,411 pass; PostgreSQL rejects another 317 |
+| `NestedQueryTest`, `-Dnested.count=4000 -Dnested.seed=19000000` | 3,998 of 3,998 pass; PostgreSQL rejects two |
+| `RandomQueryTest` at commit c0aefd8 | No difference in 18,000 queries on stand-ins and 32,000 on real engines |

@@ -18,7 +18,7 @@ Capabilities are checked on the syntax tree (`json_serialize_sql`), not on the p
 DuckDB turns `= ANY($1)` into a semi-join, which a store without joins must still accept, and a
 rejection must not depend on what the optimizer happened to remove.
 
-The unit costs in docs/sandbox.md were derived by hand from these measurements of the real engines:
+The unit costs in docs/sandbox.md were estimated from these measurements of the real engines:
 
 | Engine | 1 key, ms | 100 keys, ms | Scan, M rows/s of 4-5 columns | Join with 10,000 sent rows, ms |
 |---|---|---|---|---|

@@ -12,7 +12,7 @@ final class SqlSections {
           scan comparison float-comparison mixed-comparison list list-value like integer-arithmetic
           decimal-arithmetic float-arithmetic cast conditional text calendar aggregate
           empty-aggregate advanced-aggregate grouping computed-grouping sort-order float-order
-          nested-order inner-join outer-join semi-join window union sent-table\
+          nested-order inner-join outer-join semi-join window union sent-table letter-case\
           """
               .split("\\s+", -1));
 

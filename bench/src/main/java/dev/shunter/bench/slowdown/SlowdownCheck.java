@@ -2,6 +2,7 @@ package dev.shunter.bench.slowdown;
 
 import static java.util.Objects.requireNonNull;
 
+import java.time.Duration;
 import dev.shunter.bench.history.Execution;
 import dev.shunter.bench.slowdown.SlowdownReport.Cause;
 import dev.shunter.bench.slowdown.SlowdownReport.SlowRun;
@@ -25,6 +26,11 @@ public final class SlowdownCheck {
 
   /** A garbage collection or the operating system can delay a single run by this much. */
   private static final double NOISE_MILLIS = 100;
+
+  /** Noise does not excuse a slower plan that answers this often in one window. */
+  private static final int RECURRING_RUN_COUNT = 5;
+
+  private static final Duration RECURRENCE_WINDOW = Duration.ofSeconds(10);
 
   /** After this many violations by single runs, the remaining ones count without a replay. */
   private static final int REPLAYED_VIOLATION_COUNT = 50;
@@ -73,6 +79,7 @@ public final class SlowdownCheck {
     var check = new SlowdownCheck(runs, executions, timer);
     check.classes.values().forEach(check::checkServedPlans);
     check.checkSingleRuns();
+    check.classes.values().forEach(check::checkRecurringPlans);
     return new SlowdownReport(
         check.bestKnownMillis.size(),
         check.slowRuns.values().stream()
@@ -90,15 +97,33 @@ public final class SlowdownCheck {
       String planId = run.getPlanId();
       if (classRuns.subList(index - 2, index).stream()
           .allMatch(previous -> previous.getPlanId().equals(planId))) {
-        Run median = history.getMedianRun(planId);
-        for (String knownPlanId : history.listKnownPlans(run.getStartNanos())) {
-          double knownMillis =
-              knownPlanId.equals(planId) ? Double.NaN : replayPlan(median, knownPlanId);
-          if (exceedsBound(run.getMillis(), knownMillis)
-              && exceedsBound(replayPlan(median, planId), knownMillis)) {
-            slowRuns.put(run, new SlowRun(run, Cause.PLAN, knownMillis));
-          }
-        }
+        checkPlan(history, run);
+      }
+    }
+  }
+
+  private void checkRecurringPlans(ClassHistory history) {
+    history.getRuns().stream()
+        .filter(run -> slowRuns.get(run) instanceof SlowRun slow && slow.cause() == Cause.NOISE)
+        .collect(
+            Collectors.groupingBy(
+                run -> List.of(run.getPlanId(), run.getStartNanos() / RECURRENCE_WINDOW.toNanos())))
+        .values()
+        .stream()
+        .filter(windowRuns -> windowRuns.size() >= RECURRING_RUN_COUNT)
+        .flatMap(List::stream)
+        .forEach(run -> checkPlan(history, run));
+  }
+
+  private void checkPlan(ClassHistory history, Run run) {
+    String planId = run.getPlanId();
+    Run median = history.getMedianRun(planId);
+    for (String knownPlanId : history.listKnownPlans(run.getStartNanos())) {
+      double knownMillis =
+          knownPlanId.equals(planId) ? Double.NaN : replayPlan(median, knownPlanId);
+      if (exceedsBound(run.getMillis(), knownMillis)
+          && exceedsBound(replayPlan(median, planId), knownMillis)) {
+        slowRuns.put(run, new SlowRun(run, Cause.PLAN, knownMillis));
       }
     }
   }

@@ -73,6 +73,17 @@ class SlowdownCheckTest {
   }
 
   @Test
+  void findsASlowerPlanBelowTheNoiseThatAlternatesWithTheBestKnownPlan() {
+    planMillis.put("slow", 200.0);
+    addRun("planted", 1, "fast", 10);
+    for (int second = 10; second < 40; second++) {
+      addRun("planted", second, "fast", 10);
+      addRun("planted", second + 0.5, "slow", 200);
+    }
+    assertViolations(30, SlowdownReport.Cause.PLAN);
+  }
+
+  @Test
   void findsLongRunsThatAlternateWithTheBestKnownPlan() {
     planMillis.putAll(Map.of("short", 2000.0, "long", 600_000.0));
     for (int second = 0; second < DURATION_SECONDS; second += 4) {

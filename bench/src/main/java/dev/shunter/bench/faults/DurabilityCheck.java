@@ -57,7 +57,7 @@ final class DurabilityCheck {
     long returnNanos = operation.record().endNanos();
     long lagNanos = trainedNanos - returnNanos;
     for (History.Outage outage : history.outages()) {
-      if (outage.fault().removesMajority()) {
+      if (outage.fault().mayRemoveMajority()) {
         lagNanos -=
             Math.max(
                 0,

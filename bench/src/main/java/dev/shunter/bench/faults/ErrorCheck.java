@@ -33,7 +33,7 @@ final class ErrorCheck {
     for (History.Operation operation : history.operations()) {
       QueryRecord record = operation.record();
       QueryRecord.QueryError error = record.error();
-      history.outages().forEach(outage -> checkRefusal(outage, operation, violations));
+      history.outages().forEach(outage -> checkRefusal(history, outage, operation, violations));
       if (error == null) {
         continue;
       }
@@ -66,7 +66,7 @@ final class ErrorCheck {
   }
 
   private static void checkRefusal(
-      History.Outage outage, History.Operation operation, List<Violation> violations) {
+      History history, History.Outage outage, History.Operation operation, List<Violation> violations) {
     QueryRecord record = operation.record();
     if (!outage.overlaps(record)) {
       return;
@@ -80,15 +80,21 @@ final class ErrorCheck {
       violations.add(Violation.describeOperation(REFUSAL_RULE, operation, "answered"));
     }
     long waitNanos = outage.getNanosInForce(record);
-    if (waitNanos > REFUSAL_LIMIT.toNanos() && needsRefusal(outage.fault(), operation)) {
+    if (waitNanos > REFUSAL_LIMIT.toNanos() && needsRefusal(history, outage.fault(), operation)) {
       violations.add(
           Violation.describeOperation(WAIT_RULE, operation, "waited " + waitNanos / 1e9 + " s"));
     }
   }
 
   /** Tests whether the operation's planner runs, but lacks a majority or one of its backends. */
-  static boolean needsRefusal(Fault fault, History.Operation operation) {
-    return !fault.stopped().contains(operation.planner())
+  static boolean needsRefusal(History history, Fault fault, History.Operation operation) {
+    return history.outages().stream()
+            .noneMatch(
+                outage ->
+                    outage.fault().stopped().contains(operation.planner())
+                        && operation.record().startNanos() < outage.repairNanos()
+                        && operation.record().endNanos() > outage.startNanos())
+        && !fault.stopped().contains(operation.planner())
         && (fault.separatesFromMajority(operation.planner())
             || fault.listBackends().stream()
                 .anyMatch(

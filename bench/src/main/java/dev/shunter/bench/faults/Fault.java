@@ -36,6 +36,12 @@ record Fault(
     return leavesNoMajority(mergeNames(stopped, isolated));
   }
 
+  /** Tests whether the unreachable planners are a majority together with the degraded ones. */
+  boolean mayRemoveMajority() {
+    return leavesNoMajority(listProcesses())
+        && listProcesses().stream().anyMatch(name -> name.startsWith(PLANNER_PREFIX) && isUnreachable(name));
+  }
+
   /** Returns the effect of both faults. If they may remove the majority, any planner may fail. */
   Fault combineWith(Fault other) {
     List<String> degradedByBoth = mergeNames(degraded, other.degraded);

@@ -66,7 +66,7 @@ final class FaultReport {
                               - (record.startNanos() - record.scheduledNanos()) / 1e6));
       double refusalSeconds =
           operations.stream()
-              .filter(each -> ErrorCheck.needsRefusal(outage.fault(), each))
+              .filter(each -> ErrorCheck.needsRefusal(history, outage.fault(), each))
               .map(History.Operation::record)
               .filter(record -> record.error() != null)
               .mapToLong(

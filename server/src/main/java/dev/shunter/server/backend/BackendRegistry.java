@@ -46,6 +46,7 @@ public final class BackendRegistry implements BackendDirectory, AutoCloseable {
   private final Backend systemBackend;
   private final Discovery systemTables;
   private final PeriodicTask scheduler = new PeriodicTask("backend-availability");
+  private final PauseDetector pauses = new PauseDetector(System.nanoTime());
 
   /** Not in service. One outlives a rejected reload only to finish a slow first discovery. */
   private final List<ManagedBackend> candidates = new CopyOnWriteArrayList<>();
@@ -63,7 +64,15 @@ public final class BackendRegistry implements BackendDirectory, AutoCloseable {
     catalog = new CatalogSnapshot(0, List.of(), List.of(systemTables), views, Map.of());
     scheduler.start(
         AVAILABILITY_INTERVAL,
-        () -> backends.values().forEach(managed -> managed.health.updateAvailability()));
+        () -> {
+          pauses.findPauseEnd(System.nanoTime());
+          backends.values().forEach(managed -> managed.health.updateAvailability());
+        });
+  }
+
+  /** Tests whether a pause of this process ended after {@code timeNanos}. */
+  public boolean wasPausedSince(long timeNanos) {
+    return pauses.findPauseEnd(System.nanoTime()) - timeNanos > 0;
   }
 
   /**

@@ -1,6 +1,7 @@
 package dev.shunter.server.session;
 
 import dev.shunter.core.concurrent.CancellationToken;
+import dev.shunter.core.connector.BackendUnavailableException;
 import dev.shunter.core.connector.SnapshotChangedException;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
@@ -40,6 +41,7 @@ final class QueryRetries implements RequestSource {
   private final long deadlineNanos;
   private @Nullable PreparedQuery variant;
   private long catalogVersion;
+  private long requestNanos;
   private int rebindCount;
   private boolean isBound;
 
@@ -60,6 +62,7 @@ final class QueryRetries implements RequestSource {
 
   @Override
   public QueryRequest createRequest() {
+    requestNanos = System.nanoTime();
     SettingValues settings = session.settings.getValues();
     SessionSettings.requirePolicyPrivilege(settings.getPolicy(), session.getUser());
     PreparedQuery query = variant == null ? handle.getQuery() : variant;
@@ -86,6 +89,11 @@ final class QueryRetries implements RequestSource {
   public void prepareRetry(SqlException error) {
     if (error instanceof SnapshotChangedException change && !change.isRetryable()) {
       throw error;
+    }
+    // A driver's timeout can expire while this process is paused, although the backend responds.
+    if (error instanceof BackendUnavailableException
+        && session.getServices().backends().wasPausedSince(requestNanos)) {
+      return;
     }
     // A parameter may be an enum label that was added since the discovery.
     boolean mayBeNewLabel = !isBound && error.getState() == SqlState.INVALID_TEXT_REPRESENTATION;

@@ -16,14 +16,16 @@ public final class ExecutionHistory implements AutoCloseable {
   private static final Duration POLL_INTERVAL = Duration.ofSeconds(2);
   private static final Duration RESPONSE_TIMEOUT = Duration.ofSeconds(20);
 
-  /** Rows may appear slightly out of order, so consecutive reads overlap. */
+  /** Consecutive reads overlap, because rows appear out of order and clocks can jump back. */
   private static final String QUERY =
       """
       SELECT query_id || ' ' || finished_at, extract(epoch FROM finished_at), extract(epoch FROM now() - finished_at),
              current_setting('shunter.node'), observation_id, class_id, plan_id, placement, reason, is_exploration,
              elapsed_ms, error_code
       FROM shunter.local_queries
-      WHERE policy = 'learned' AND plan_id IS NOT NULL AND finished_at > to_timestamp(? - 0.5)
+      WHERE policy = 'learned' AND plan_id IS NOT NULL
+        AND finished_at > least(to_timestamp(? - 0.5), now() - interval '2.5 seconds')
+        AND finished_at < now() + interval '1 minute'
       """;
 
   private final Map<String, Execution> executionsByKey = new ConcurrentHashMap<>();

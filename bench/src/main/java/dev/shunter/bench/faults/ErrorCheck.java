@@ -66,7 +66,10 @@ final class ErrorCheck {
   }
 
   private static void checkRefusal(
-      History history, History.Outage outage, History.Operation operation, List<Violation> violations) {
+      History history,
+      History.Outage outage,
+      History.Operation operation,
+      List<Violation> violations) {
     QueryRecord record = operation.record();
     if (!outage.overlaps(record)) {
       return;

@@ -39,7 +39,8 @@ record Fault(
   /** Tests whether the unreachable planners are a majority together with the degraded ones. */
   boolean mayRemoveMajority() {
     return leavesNoMajority(listProcesses())
-        && listProcesses().stream().anyMatch(name -> name.startsWith(PLANNER_PREFIX) && isUnreachable(name));
+        && listProcesses().stream()
+            .anyMatch(name -> name.startsWith(PLANNER_PREFIX) && isUnreachable(name));
   }
 
   /** Returns the effect of both faults. If they may remove the majority, any planner may fail. */

@@ -2,11 +2,11 @@ package dev.shunter.bench.slowdown;
 
 import static java.util.Objects.requireNonNull;
 
-import java.time.Duration;
 import dev.shunter.bench.history.Execution;
 import dev.shunter.bench.slowdown.SlowdownReport.Cause;
 import dev.shunter.bench.slowdown.SlowdownReport.SlowRun;
 import dev.shunter.bench.workload.Query;
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;

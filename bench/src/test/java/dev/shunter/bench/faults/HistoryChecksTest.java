@@ -65,8 +65,14 @@ class HistoryChecksTest {
     addError(515, "planner1", LEDGER_QUERY, "57P03", "no majority");
     // A power loss ends no connection, so this client waits throughout a backend's fault.
     var timeout = new QueryRecord.QueryError("08006", "read timed out");
-    history.operations().add(new History.Operation("planner2",
-        new QueryRecord(LEDGER_QUERY, toNanos(99), toNanos(99), toNanos(330), 0, -1, null, timeout), null));
+    history
+        .operations()
+        .add(
+            new History.Operation(
+                "planner2",
+                new QueryRecord(
+                    LEDGER_QUERY, toNanos(99), toNanos(99), toNanos(330), 0, -1, null, timeout),
+                null));
     addTwoTableAnswer(9, "between the commits", 1001, 1000);
 
     assertThat(findBrokenRules()).isEmpty();

@@ -22,10 +22,7 @@ final class HealthPolicy {
   /** One refusal may come from a stale connection to a backend that has restarted. */
   private static final int REFUSAL_LIMIT = 2;
 
-  /** A longer gap between evaluations means that this process was paused, not the backend. */
-  private static final Duration PAUSE_THRESHOLD = Duration.ofSeconds(1);
-
-  private long lastEvaluationNanos;
+  private final PauseDetector pauses;
   private long lastAliveNanos;
   private long busyUntilNanos;
   private long pauseEndNanos;
@@ -35,7 +32,7 @@ final class HealthPolicy {
   private boolean isUnreachable;
 
   HealthPolicy(long nowNanos) {
-    lastEvaluationNanos = nowNanos;
+    pauses = new PauseDetector(nowNanos);
     lastAliveNanos = nowNanos;
     busyUntilNanos = nowNanos;
     pauseEndNanos = nowNanos;
@@ -87,10 +84,9 @@ final class HealthPolicy {
   }
 
   private void detectPause(long nowNanos) {
-    if (nowNanos - lastEvaluationNanos > PAUSE_THRESHOLD.toNanos()) {
+    if (pauses.findPauseEnd(nowNanos) != pauseEndNanos) {
       pauseEndNanos = nowNanos;
       lastAliveNanos = nowNanos;
     }
-    lastEvaluationNanos = nowNanos;
   }
 }

@@ -64,3 +64,6 @@ Scale 0.1, 16 candidates, one run each.
 The lake gained a chunk cache between the first two rows. It serves the oracle but not a first run, and probably is what halved
 the oracle's time on seed 3. Most remaining ratios above 3 are queries with an empty result, which the oracle
 ends in 10 ms, while parsing, searching and a cold statement take 30 ms or more.
+
+Seed 137 ran once before and once after all changes, at size factor 100. First runs went from 1.68 (at worst 41)
+to 1.28 (3.1), and third runs from 1.17 (3.0) to 1.06 (1.4). The machine was several times busier during the first.

@@ -13,12 +13,13 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.stream.Stream;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The result of comparing recorded answers with a reference server.
@@ -35,23 +36,35 @@ public record AnswerCheck(int checkedCount, List<String> failures) {
   /** Runs each distinct query once on the reference, and compares all its recorded answers. */
   public static AnswerCheck checkAnswers(
       List<QueryRecord> records, Callable<Connection> reference) {
-    Map<Query, List<Answer>> answersByQuery = new LinkedHashMap<>();
+    return checkAnswers(records, reference, (_, _) -> {});
+  }
+
+  /** Also passes each wrong answer and its difference to {@code listener}, on several threads. */
+  public static AnswerCheck checkAnswers(
+      List<QueryRecord> records,
+      Callable<Connection> reference,
+      BiConsumer<QueryRecord, String> listener) {
+    Map<Query, List<QueryRecord>> recordsByQuery = new LinkedHashMap<>();
     for (QueryRecord record : records) {
       if (record.answer() != null) {
-        answersByQuery
-            .computeIfAbsent(record.query(), _ -> new ArrayList<>(1))
-            .add(record.answer());
+        recordsByQuery.computeIfAbsent(record.query(), _ -> new ArrayList<>(1)).add(record);
       }
     }
     Queue<String> failures = new ConcurrentLinkedQueue<>();
     runOnAllCores(
-        answersByQuery.keySet(),
+        recordsByQuery.keySet(),
         reference,
-        (connection, query) ->
-            failures.addAll(
-                compareAnswers(connection, query, requireNonNull(answersByQuery.get(query)))));
+        (connection, query) -> {
+          Function<Answer, @Nullable String> comparison = createComparison(connection, query);
+          for (QueryRecord record : requireNonNull(recordsByQuery.get(query))) {
+            if (comparison.apply(requireNonNull(record.answer())) instanceof String difference) {
+              failures.add(query.templateName() + ": " + difference + "\n    " + query);
+              listener.accept(record, difference);
+            }
+          }
+        });
     return new AnswerCheck(
-        answersByQuery.values().stream().mapToInt(List::size).sum(), List.copyOf(failures));
+        recordsByQuery.values().stream().mapToInt(List::size).sum(), List.copyOf(failures));
   }
 
   /** Returns the reference's answer to each query. */
@@ -87,23 +100,16 @@ public record AnswerCheck(int checkedCount, List<String> failures) {
         });
   }
 
-  private static List<String> compareAnswers(
-      Connection connection, Query query, List<Answer> answers) throws SQLException {
-    Stream<String> differences;
+  private static Function<Answer, @Nullable String> createComparison(
+      Connection connection, Query query) throws SQLException {
     try {
       Answer expected = Answer.executeQuery(connection, query);
-      differences =
-          answers.stream()
-              .map(answer -> AnswerComparison.findDifference(query, expected, answer))
-              .filter(Objects::nonNull);
+      return answer -> AnswerComparison.findDifference(query, expected, answer);
     } catch (SQLException e) {
       if (connection.isClosed()) {
         throw e;
       }
-      differences = answers.stream().map(_ -> "expected the error " + e.getMessage());
+      return _ -> "expected the error " + e.getMessage();
     }
-    return differences
-        .map(difference -> query.templateName() + ": " + difference + "\n    " + query)
-        .toList();
   }
 }

@@ -47,7 +47,11 @@ final class ErrorCheck {
                     ? null
                     : BACKEND_RULE;
             case "53000" ->
-                !failedBackends.isEmpty() && neededBackends.isEmpty() ? ISOLATION_RULE : null;
+                !failedBackends.isEmpty()
+                        && neededBackends.isEmpty()
+                        && !isInBacklog(history, record)
+                    ? ISOLATION_RULE
+                    : null;
             case "40001" ->
                 backendsWithoutSnapshots.stream().anyMatch(name -> readsBackend(record, name))
                     ? null
@@ -63,6 +67,12 @@ final class ErrorCheck {
       }
     }
     return violations;
+  }
+
+  /** The pool queues its arrivals while the cluster is down, and then sends them at once. */
+  private static boolean isInBacklog(History history, QueryRecord record) {
+    return history.outages().stream()
+        .anyMatch(outage -> outage.overlaps(record) && outage.fault().removesMajority());
   }
 
   private static void checkRefusal(

@@ -13,6 +13,7 @@ import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -140,6 +141,18 @@ final class FaultReport {
                     "  at %.2f s: %s%n", getSecond(example.timeNanos()), example.detail());
               }
             });
+  }
+
+  void writeViolations(Path file, Collection<Violation> violations) throws IOException {
+    Files.write(
+        file,
+        violations.stream()
+            .sorted(Comparator.comparingLong(Violation::timeNanos))
+            .map(
+                each ->
+                    "%.4f\t%s\t%s"
+                        .formatted(getSecond(each.timeNanos()), each.rule(), each.detail()))
+            .toList());
   }
 
   /** Writes one tab-separated line per query. */

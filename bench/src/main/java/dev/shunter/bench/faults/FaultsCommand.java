@@ -29,6 +29,7 @@ import java.nio.file.StandardCopyOption;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -37,6 +38,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -173,15 +175,15 @@ public final class FaultsCommand implements Callable<Integer> {
     Duration faultDuration = Duration.ofSeconds(faultSeconds);
     try (var monitor = new ClusterMonitor(environment.listPlanners("learned"))) {
       var clients = new FaultClients(environment, load, monitor, faultDuration, seed);
-      var writer =
-          new LedgerWriter(
-              sandbox,
-              Duration.ofMillis(writeIntervalMillis),
-              Duration.ofMillis(getLakeWriteIntervalMillis()));
+      var writer = new LedgerWriter(sandbox);
       var recorder = new OutageRecorder(sandbox, writer);
       try (writer;
           FaultSource source = openFaultSource(sandbox, recorder)) {
         recorder.waitUntilRecovered();
+        Tasks.runStep("read the ledgers", recorder::requireUnusedLedgers);
+        writer.startWrites(
+            Duration.ofMillis(writeIntervalMillis),
+            Duration.ofMillis(getLakeWriteIntervalMillis()));
         System.out.println("Warming up");
         clients.runLoadDuring(
             load.createWarmUpRate(warmUpSeconds),
@@ -241,15 +243,27 @@ public final class FaultsCommand implements Callable<Integer> {
         ErrorCheck.findViolations(history, listBackendsWithoutSnapshots(environment.getSandbox())));
     violationsByCheck.values().forEach(report::printViolations);
 
-    List<QueryRecord> mixRecords =
-        history.operations().stream()
-            .filter(operation -> !operation.isVersionQuery())
-            .map(History.Operation::record)
-            .filter(record -> Ledger.findBackend(record.query()) == null)
-            .toList();
+    var mixOperations = new IdentityHashMap<QueryRecord, History.Operation>();
+    history.operations().stream()
+        .filter(operation -> !operation.isVersionQuery())
+        .filter(operation -> Ledger.findBackend(operation.record().query()) == null)
+        .forEach(operation -> mixOperations.put(operation.record(), operation));
+    Queue<Violation> violations = new ConcurrentLinkedQueue<>();
+    violationsByCheck.values().forEach(violations::addAll);
     AnswerCheck answers =
-        AnswerCheck.checkAnswers(mixRecords, environment.getReference()::openConnection);
+        AnswerCheck.checkAnswers(
+            List.copyOf(mixOperations.keySet()),
+            environment.getReference()::openConnection,
+            (record, difference) ->
+                violations.add(
+                    Violation.describeOperation(
+                        "answers equal the reference's",
+                        Objects.requireNonNull(mixOperations.get(record)),
+                        difference)));
     answers.printSummary();
+    if (outputDirectory != null) {
+      report.writeViolations(outputDirectory.resolve("violations.tsv"), violations);
+    }
     var checks = new CheckList();
     Queue<String> replayFailures = new ArrayDeque<>();
     try (var replay = new PlanReplay(environment, replayFailures)) {

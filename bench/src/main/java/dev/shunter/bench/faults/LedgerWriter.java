@@ -10,7 +10,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
-import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -23,14 +22,23 @@ final class LedgerWriter implements AutoCloseable {
   private final Queue<History.LedgerWrite> writes = new ConcurrentLinkedQueue<>();
   private final Map<String, StampedLock> locks = new HashMap<>();
   private final ExecutorService executor = Executors.newCachedThreadPool();
+  private final Sandbox sandbox;
   private final LedgerStore store;
   private volatile boolean isClosed;
 
-  LedgerWriter(Sandbox sandbox, Duration interval, Duration lakeInterval) {
+  LedgerWriter(Sandbox sandbox) {
+    this.sandbox = sandbox;
     store = new LedgerStore(sandbox);
-    Set<String> backends = sandbox.getSpecification().schema().backends().keySet();
-    backends.forEach(backend -> locks.put(backend, new StampedLock()));
-    for (String backend : backends) {
+    sandbox
+        .getSpecification()
+        .schema()
+        .backends()
+        .keySet()
+        .forEach(backend -> locks.put(backend, new StampedLock()));
+  }
+
+  void startWrites(Duration interval, Duration lakeInterval) {
+    for (String backend : locks.keySet()) {
       boolean isLake = sandbox.getSpecification().schema().getKind(backend) == BackendKind.LAKE;
       executor.execute(() -> runLoop(backend, isLake ? lakeInterval : interval));
     }

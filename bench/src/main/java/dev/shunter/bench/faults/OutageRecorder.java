@@ -95,6 +95,22 @@ final class OutageRecorder {
         });
   }
 
+  void requireUnusedLedgers() throws InterruptedException {
+    for (String backend : sandbox.getSpecification().schema().backends().keySet()) {
+      String rowCount =
+          waitForRows(
+                  sandbox.getCluster().planners().getFirst(),
+                  "SELECT count(*) FROM " + backend + ".ledger",
+                  () -> false)
+              .getFirst();
+      if (Long.parseLong(rowCount) != Ledger.INITIAL_ENTRY_COUNT) {
+        throw new SandboxException(
+            "%s.ledger has %s rows instead of %d; each run needs a new sandbox"
+                .formatted(backend, rowCount, Ledger.INITIAL_ENTRY_COUNT));
+      }
+    }
+  }
+
   String readLeader() throws InterruptedException {
     return waitForRows(
             sandbox.getCluster().planners().getFirst(),

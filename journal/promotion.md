@@ -43,3 +43,7 @@ first candidates. More draws from the posterior raised that only to 21. The wide
 placements, raised it to 24, and now runs for queries of 5 s or more.
 
 The means are of logarithms, so a plan that is disastrous for 2% of its class can win. Row caps and hedges bound those runs.
+
+The suite runs three seeds. With `-DseedCount=16`, 5 of 96 cases fail: three daily queries, and two stalls in which a query
+of about a second exceeds 3 times its best plan plus 1 s, by up to 13%. Experiments stay below 2% in all 16, since a plan's pairs
+now override its prediction until a backend drifts; before, one seed spent 4.4% on retests.

@@ -70,7 +70,12 @@ final class ExperimentSelector {
     double former = record.formerLogCost() - history.baseline().logCost();
     // A few slow runs of the incumbent lower the challenger's ratio, but justify no retest.
     double measured = comparison.pairCount() > 0 ? comparison.getLogRatio() : challenger.logRatio();
-    double optimistic = Math.min(measured, Math.min(predicted, former));
+    // Pairs override the prediction until a backend drifts.
+    boolean isPredictionNewer =
+        comparison.pairCount() == 0
+            || record.updateTime() < decision.subject().getBackendDriftTime();
+    double optimistic =
+        Math.min(Math.min(measured, former), isPredictionNewer ? predicted : measured);
     if (comparison.pairCount() == 0
         && (record.runCount() > 0 || record.updateTime() < history.driftTime())) {
       // The plan has had only its warm-up, or drift has discarded its comparison.

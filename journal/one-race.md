@@ -54,6 +54,7 @@ a cold start. Each is one run of about 25,000 queries, timed by the planners. Be
 | The four changes above | 2,297 | 1,159 | 2,259 | 5,179 |
 | After a win the hedge starts at once, and is paired with the incumbent, whose queue time counts | 872 | 482 | 1,504 | 12,809 |
 | No hedge or experiment uses the stalling operator | 1 | 42 | 610 | 1,516 |
+| Commit `0bf9d21b`, with the [widening long lane](site-queue.md) and other changes to estimation; two stalls on one cluster | 0, 0 | 0, 0 | 90, 81 | 389, 293 |
 
 With the four changes, hedges still won 400 races in the last 12 s, so promotion was not happening. By reading, a winning
 hedge was compared with the incumbent's mean from before the stall, and lost, since the backend was slow for every plan.
@@ -67,3 +68,14 @@ pause. A quantum of 10 times the median statement raised look-ups' p99 beside a 
 
 Races cancel far more runs than clients do, which exposed an older defect: a shared statement filtered its rows with each
 member's cancellation token, and reported one member's cancellation to all.
+
+## Where the race still loses
+
+- **Exploration does not end on noisy machines.** After 100 s of exploring on the VMs, experiments were still 4 to 6% of the queries and
+  8 to 10% of backend time. 81 classes had drifted without any real change, and one changed its plan 9 times. On the 32-core machine
+  the first race used 4 to 6% of backend time, and 0.1.0 used 5 to 7%. The load factor probably lags or misses the planners' own
+  slowdowns. Untried: discard a comparison only once a new pair contradicts it.
+- **Drift is not shown.** One run of `bench drift` on the VMs at scale 0.3, with the third version in the table, refused 4 to 7% of the queries after adapting,
+  at a backend other than the slowed one. The cause was not found. The affected templates did change their plans, and changed
+  them back. The growth cases cannot run with remote backends.
+- The 134 runs above the bound in the first table were not investigated.

@@ -30,6 +30,7 @@ They saw no error. The earlier figures come from another workload, so they are n
 | 20% loss on the leader and a follower | 28-51 | 10 and 15 s | 4.8 |
 | Two followers' disks at 20 operations/s | 22-40 | Never; their own clients were not slowed | 1.7 |
 | The leader paused for 13 s | 21-39, and one window of 89 | | 14 |
+| The leader's disk hung for 50 s | 22-42 | | 11.6 |
 
 With two of five lost, every round waits for the slowest of the other three, and p99 rose by a factor of about 1.7. The target of 1.5 is missed there. A
 node that is short of CPU was not tested: 150 busy loops did not slow it, probably because the scheduler grouped them.

@@ -46,7 +46,7 @@ searched again. Now any class without a second measured plan has a guard that se
 due, for a plan without the statements that are still running, and a class is searched again whether
 or not it has a history.
 
-**Still unsolved.** With the joins a million times slower, the failures fell only to a third of the
+**Unsolved at the time,** and superseded by [one-race](one-race.md#a-stalled-operator). With the joins a million times slower, the failures fell only to a third of the
 queries. A guard that also joins in that backend, and every first run, still occupy its workers until
 their timeout. The guard on first runs changed nothing here: 2,641 of 7,757 queries failed.
 

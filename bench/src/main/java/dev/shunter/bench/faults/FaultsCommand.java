@@ -133,6 +133,8 @@ public final class FaultsCommand implements Callable<Integer> {
           "bench faults needs 3 or more planners, but --planners is "
               + environmentOptions.plannerCount);
     }
+    // A writer would reuse a connection that a power loss has ended without notice.
+    System.setProperty("jdk.httpclient.keepalive.timeout", "2");
     Path dataDirectory = Files.createTempDirectory("shunter-faults-");
     Runtime.getRuntime()
         .addShutdownHook(new Thread(() -> LocalFiles.deleteRecursively(dataDirectory)));

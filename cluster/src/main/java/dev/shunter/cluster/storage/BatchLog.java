@@ -164,7 +164,10 @@ public final class BatchLog implements Closeable {
   }
 
   private void rollSegment() throws IOException {
-    nextSegment.join();
+    // The disk may have been full only while the segment was allocated.
+    if (nextSegment.isCompletedExceptionally()) {
+      createSegment(segmentNumber + 1, Duration.ZERO);
+    }
     channel.close();
     closedSegments.add(
         new Segment(getFile(segmentNumber), BatchSet.collectRecords(openSegmentBatches)));

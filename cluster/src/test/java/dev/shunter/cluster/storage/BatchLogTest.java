@@ -48,6 +48,21 @@ class BatchLogTest {
   }
 
   @Test
+  void repeatsAnAllocationThatFailedInTheBackground() throws IOException {
+    List<Runnable> allocations = new ArrayList<>();
+    try (var log = new BatchLog(directory, allocations::add)) {
+      Path nextFile = Files.createDirectory(directory.resolve("%016d.segment".formatted(1)));
+      allocations.removeFirst().run();
+      Files.delete(nextFile);
+      log.appendBatches(List.of(createBatch(0, BatchLog.SEGMENT_SIZE / 2)));
+      log.appendBatches(List.of(createBatch(1, BatchLog.SEGMENT_SIZE / 2)));
+      allocations.removeFirst().run();
+    }
+    openLog().close();
+    assertThat(readSequences).containsExactly(0L, 1L);
+  }
+
+  @Test
   void ignoresATornTailAndKeepsLaterWrites() throws IOException {
     try (BatchLog log = openLog()) {
       log.appendBatches(List.of(createBatch(0, 1000), createBatch(1, 1000)));

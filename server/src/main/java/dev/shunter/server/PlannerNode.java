@@ -166,10 +166,7 @@ public final class PlannerNode implements AutoCloseable {
           cluster.setBudget(createBudget(configuration));
         });
     EngineOptions engineOptions =
-        new EngineOptions(
-            root.limits().resultSize().byteCount(),
-            root.exploration().rowCap(),
-            EngineOptions.DEFAULT.maximumConcurrentQueries());
+        new EngineOptions(root.limits().resultSize().byteCount(), root.exploration().rowCap());
     String nodeName = root.node().name();
     int nodeIndex =
         (int)

@@ -5,7 +5,4 @@ package dev.shunter.server.query;
  *
  * @param experimentRowCap the most rows that one statement of an experiment may move
  */
-public record EngineOptions(
-    long resultByteLimit, long experimentRowCap, int maximumConcurrentQueries) {
-  public static final EngineOptions DEFAULT = new EngineOptions(4L << 30, 2_000_000, 2048);
-}
+public record EngineOptions(long resultByteLimit, long experimentRowCap) {}

@@ -1,5 +1,6 @@
 package dev.shunter.systemtest.conformance;
 
+import static dev.shunter.systemtest.support.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
@@ -309,6 +310,7 @@ final class ClickHouseSnapshotTest extends ClickHouseFixture {
     executeStatement(
         "CREATE VIEW IF NOT EXISTS store.noise AS SELECT k, toInt64(rand()) AS r FROM merge('store', '^digits$')");
     try (Connection connection = SharedFixtures.openConnection(sandbox, 0)) {
+waitUntil("the planner has noticed the backend's restart", Duration.ofSeconds(30), () -> Queries.readValue(connection, "SELECT bool_and(is_available)::text FROM shunter.backends").equals("true"));
       connection.createStatement().execute("SET shunter.policy = " + policy);
       assertThat(
               Queries.readRows(

@@ -216,3 +216,92 @@ Limits of this comparison:
 | `SqlLogicTest`, `-Dsqllogictest.stride=1` | 105,411 of 105,411 pass; PostgreSQL rejects another 317 |
 | `NestedQueryTest`, `-Dnested.count=4000 -Dnested.seed=19000000` | 3,998 of 3,998 pass; PostgreSQL rejects two |
 | `RandomQueryTest` at commit c0aefd8 | No difference in 18,000 queries on stand-ins and 32,000 on real engines |
+
+## The peak mix on static data
+
+The figures are for the [peak mix](../docs/benchmarks.md#the-peak-mix) at commit `4fb76e5`. One otherwise idle
+virtual machine with 32 AMD EPYC cores and 125 GB holds the five real engines, 3 planners and the
+driver. The data is at scale 1 (16 million rows). Durability and exploration are on, and each run
+starts from an empty model. Cells give the median and the range of three runs.
+[journal/peak-results.md](peak-results.md) has every run.
+
+```sh
+bin/shunter sandbox up --dir run --engines real --scale 1
+peak="bin/shunter bench peak --dir run --profile 0"
+$peak --warm-up 60 --duration 25 --find-max-rate --step-duration 8 --saturate 8
+$peak --target postgresql --warm-up 8 --duration 15
+$peak --rate 100 --connections 256 --warm-up 0 --duration 15
+trino="$peak --target trino_reordered --trino-warm-up 170 --warm-up 0"
+$trino --rate 100 --connections 256 --duration 15
+$trino --rate 150 --connections 64 --duration 12 --find-max-rate --step-duration 12
+bin/shunter sandbox down --dir run
+```
+
+### Latency at 1,200 queries/s
+
+None of a run's 29,991 measured queries, over 640 connections, failed. All checked answers, 194,000 to
+209,000 per run, equalled the reference.
+
+| ms | Shunter over five engines | One PostgreSQL with all the data |
+|---|---|---|
+| p50 | 8.2 (7.3 to 8.5) | 1.7 (1.7 to 1.9) |
+| p99 | 41 (40 to 55) | 36 (36 to 38) |
+| p99.9 | 189 (129 to 204) | 55 (52 to 57) |
+| Maximum | 935 (513 to 1,027) | 81 (80 to 93) |
+| CPU per query | 10.9 (9.9 to 11.3) | 3.2 (3.2 to 3.3) |
+
+| Shunter, by class | p50, ms | p99, ms |
+|---|---|---|
+| Look-ups | 7.2 (6.4 to 7.5) | 28 (26 to 43) |
+| Dashboard tiles | 10.3 (9.5 to 10.5) | 39 (36 to 53) |
+| Reports | 21 (20 to 21) | 677 (198 to 799) |
+| Generated queries | 16 (15 to 16) | 93 (89 to 94) |
+
+### Throughput and CPU
+
+| | Queries/s |
+|---|---|
+| Highest rate with p99 <= 1 s | 3,900 (3,450 to 4,500) |
+| Closed loop of 320 connections | 3,706 (3,415 to 3,781) |
+| The same with look-ups alone | 7,055 (6,588 to 7,325) |
+| Roofline of the mix | 4,622 (4,491 to 4,876) |
+
+A rate step lasts only 8 s, and can pass while a backlog grows. Plan capacity by the closed loop.
+
+| Per query, medians; CPU in ms | Statements | Planners | MongoDB | ClickHouse | Neo4j | PostgreSQL | SeaweedFS |
+|---|---|---|---|---|---|---|---|
+| The mix at 1,200 queries/s | 2.2 | 3.3 | 3.7 | 1.4 | 1.0 | 0.8 | 0.8 |
+| The mix at saturation | 1.6 | 2.1 | 2.7 | 1.4 | 0.6 | 0.9 | 0.5 |
+| Look-ups at saturation | 1.5 | 1.5 | 0.2 | 0.9 | 0.3 | 0.4 | 0.4 |
+
+### Against Trino 476
+
+Each of Trino's figures is from one run on the same engines, with [tuned settings and rewritten queries](../docs/performance-trino.md).
+Neither system had an error or a wrong answer at 100 queries/s.
+
+| | Shunter | Trino | Ratio |
+|---|---|---|---|
+| p50 at 100 queries/s, ms | 7.0 (6.9 to 7.9) | 85 | 12 |
+| p99 at 100 queries/s, ms | 66 (65 to 82) | 221 | 3.4 |
+| CPU per query at 100 queries/s, ms | 17.7 (17.4 to 18.0) | 134 | 7.6 |
+| Highest rate with p99 <= 1 s | As above | 215; 225 failed | 18 (16 to 21) |
+
+Trino's highest rate was measured on a second machine of the same type, over 64 connections. With 256
+it returns errors above 150 queries/s. Its CPU per query would fill 32 cores at about 240 queries/s.
+
+### Targets
+
+| Target | Result |
+|---|---|
+| No errors at 1,200 queries/s, and a p50 near 10 ms or below | Met |
+| p99 within 2x of the single PostgreSQL | Met: 1.1x, and 1.55x in the worst run |
+| p99.9 within 2x of the single PostgreSQL | **Missed**: 3.5x. One report, 0.25% of the traffic, aggregates a month of MongoDB events, and its median is 118 to 179 ms |
+| Survivors' p99 within 1.5x when a planner is killed at peak | Met in one run of `bench scale --fault kill` at `0c5a141` on 32 cores: 37.7 ms before the leader was killed, and 37.5 ms after. [cluster-scaling.md](cluster-scaling.md) has larger failures, some of which miss it |
+| 25x Trino's highest rate with p99 <= 1 s | **Missed**: 18x. It needs 5,375 queries/s, which is above the roofline |
+| p99 8x below Trino's at a rate that Trino sustains | **Missed**. Shunter's p99 is higher at 100 queries/s than at 1,200; the cause was not isolated |
+| 5,400 queries/s, twice the rate of hand-written backend statements on a similar mix | **Missed**. It is above the roofline: the backends and the driver alone use 6.1 to 6.6 ms of CPU per query |
+| 80% of the roofline rate | Met by the highest rate, with 87% (75 to 92). **Missed** by the closed loop, with 78% (74 to 83) |
+| 0.5 ms of planner CPU per look-up at saturation | **Missed**: 1.5 ms (1.3 to 1.5). The [profile](planner-cpu.md#what-one-look-up-costs) is flat, and a quarter of it is in the kernel |
+| Large queries 2x faster than Trino in geometric mean | [Met](#large-queries-against-trino), on 8 cores |
+| No large query 1.5x slower than Trino | [**Missed**](#large-queries-against-trino) by four ad hoc queries, whose first plans are slow |
+| Look-up latency and memory do not grow with the data | [Nearly met](#data-size) at scale 30: some medians rise a little, and the heap grows by a bounded cache of Parquet footers |

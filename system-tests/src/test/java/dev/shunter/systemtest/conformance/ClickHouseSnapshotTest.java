@@ -310,7 +310,13 @@ final class ClickHouseSnapshotTest extends ClickHouseFixture {
     executeStatement(
         "CREATE VIEW IF NOT EXISTS store.noise AS SELECT k, toInt64(rand()) AS r FROM merge('store', '^digits$')");
     try (Connection connection = SharedFixtures.openConnection(sandbox, 0)) {
-waitUntil("the planner has noticed the backend's restart", Duration.ofSeconds(30), () -> Queries.readValue(connection, "SELECT bool_and(is_available)::text FROM shunter.backends").equals("true"));
+      waitUntil(
+          "the planner has noticed the backend's restart",
+          Duration.ofSeconds(30),
+          () ->
+              Queries.readValue(
+                      connection, "SELECT bool_and(is_available)::text FROM shunter.backends")
+                  .equals("true"));
       connection.createStatement().execute("SET shunter.policy = " + policy);
       assertThat(
               Queries.readRows(

@@ -1,6 +1,7 @@
 # Checking the promises from outside
 
 The checks of P3 are superseded by [slowdown-check](slowdown-check.md).
+The runs and the ledger are superseded by [overlapping-faults](overlapping-faults.md).
 
 ## Problem
 

@@ -23,3 +23,20 @@ early was not tested.
 run were refusals for Neo4j. The [queue](site-queue.md) sheds after 3 s of delay, and cannot tell a backend that is about to become
 faster from one that stays overloaded; the old shedder never acted in a node's first 3,000 queries. The wrong guess was that the
 test for a draining queue would cover a cold start. Single queries took up to 29 s, probably in the long lane.
+
+## At 1,200 queries/s
+
+Commit c34ac5a7, with the mixes alternating. The last column is the time for which the host withheld the machine's CPUs.
+
+| Mix | p50, ms | p99 | p99.9 | Maximum | CPU per query | Planners | Rows moved per query | Peak memory, MB | Withheld, s |
+|---|---|---|---|---|---|---|---|---|---|
+| Peak | 9.95 | 58.6 | 174 | 861 | 12.1 | 3.81 | 1,713 | 1,111 | 27 |
+| Validation | 16.1 | 97.8 | 198 | 423 | 17.6 | 5.54 | 2,871 | 1,429 | 62 |
+| Peak | 10.2 | 56.9 | 193 | 856 | 12.3 | 3.78 | 1,804 | 1,057 | 4 |
+| Validation | 18.5 | 165 | 285 | 747 | 18.0 | 5.70 | 2,961 | 1,482 | 43 |
+| Peak | 10.8 | 62.8 | 174 | 788 | 12.5 | 3.77 | 1,602 | 1,032 | 4 |
+| Validation | 31.2 | 188 | 393 | 1,300 | 19.6 | 6.55 | 4,464 | 4,148 | 127 |
+
+The last run moved half as many rows again as the other two of its mix, so it had probably learned worse plans on the noisier machine.
+In the single comparison of policies (seed 43, 45 s of warm-up, 20 s measured), `bind` had a lower p99 than `learned`. It ran second, on
+warmer planners and backends.

@@ -37,3 +37,17 @@ followed, so far checked only in `SiteQueueTest`: the quantum stretches while th
 and each long statement that ends within 3 times that quartile lets two more start beyond the lease. With a threshold of 50 ms, or with
 any statement under 200 ms counting, look-ups beside a saturating plan had a p99 of 129 ms or more. [one-race.md](one-race.md) has the
 changes for stalled operators.
+
+## On real engines
+
+One run of `bench overload --engines real` at 1bad7f8c on 32 cores, cut off after 400 s, during the overload phase.
+
+| Phase at 1,200 queries/s | Errors | p99, ms | Over the dashboards alone |
+|---|---|---|---|
+| Step from an idle cluster | 0 | 390 | |
+| Dashboards alone | 0 | 34 | |
+| Beside analysts | 0 | 106 | 3.1 |
+| Beside analysts in a shared pool | 0 | 218 | 6.4 |
+
+The target is 1.5. The queue bounds slots, not the CPU that all engines share on this machine; that is the probable cause. The rate search
+that followed passed only 1,800 queries/s, well below that of `bench peak`, and three of its four failing steps had a p99 of infinity through errors.

@@ -35,7 +35,12 @@ public record Policy(Kind kind, int candidateNumber) {
     /** A random valid plan that is expected to stay within the row cap. */
     RANDOM,
     /** One plan of a wide enumeration, for finding the fastest plan by trying each. */
-    CANDIDATE
+    CANDIDATE;
+
+    /** Fixed policies measure the backends, so they read no table copies. */
+    public boolean readsCopies() {
+      return this == LEARNED || this == FROZEN || this == RANDOM || this == CANDIDATE;
+    }
   }
 
   public static Policy parse(String text) {

@@ -26,6 +26,7 @@ import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
@@ -65,23 +66,21 @@ public final class BenchEnvironment implements AutoCloseable {
     resources.push(() -> LocalFiles.deleteRecursively(directory));
     Runtime.getRuntime().addShutdownHook(new Thread(this::close));
     if (options.directory == null || !suite.usesFreightData()) {
-      Path dataDirectory = directory.resolve(suite.getLabel());
-      Dataset generated =
-          switch (suite) {
-            case TPCH -> Tpch.generateDataset(dataDirectory, options.scale);
-            case HELD_OUT ->
-                new GeneratedSchema(options.seed, options.scale).generateDataset(dataDirectory);
-            default -> null;
-          };
+      Path parent = Objects.requireNonNullElse(options.retainedDirectory, directory);
+      Dataset generated = suite.usesFreightData() ? null : prepareDataset(options, suite, parent);
       SandboxOptions.Builder builder =
           options.createBuilder(
-              directory.resolve("sandbox"),
+              parent.resolve("sandbox"),
               generated == null ? DatasetSchema.loadFreight() : generated.schema());
       if (generated != null) {
-        builder.dataDirectory(dataDirectory);
+        builder.dataDirectory(generated.directory());
       }
       customizer.accept(builder);
-      sandbox = registerResource(Sandbox.up(builder.build()));
+      sandbox = Sandbox.up(builder.build());
+      for (PlannerDescription planner : sandbox.getCluster().planners()) {
+        resources.push(() -> LocalFiles.deleteRecursively(Path.of(planner.dataDirectory())));
+      }
+      resources.push(sandbox);
     } else {
       sandbox = Sandbox.attach(options.directory);
     }
@@ -93,6 +92,26 @@ public final class BenchEnvironment implements AutoCloseable {
    */
   public static BenchEnvironment createForSuite(EnvironmentOptions options, Suite suite) {
     return new BenchEnvironment(options, suite, _ -> {});
+  }
+
+  /** Generates the data of {@code suite} below {@code parent}, unless an earlier run has. */
+  private static Dataset prepareDataset(EnvironmentOptions options, Suite suite, Path parent) {
+    Path directory =
+        parent
+            .toAbsolutePath()
+            .resolve(suite.getLabel() + "-" + options.scale + "-" + options.seed);
+    Path completionMarker = directory.resolve(".complete");
+    GeneratedSchema schema = new GeneratedSchema(options.seed, options.scale);
+    if (Files.exists(completionMarker)) {
+      return new Dataset(
+          suite == Suite.TPCH ? Tpch.loadSchema() : schema.createSchema(), directory);
+    }
+    Dataset dataset =
+        suite == Suite.TPCH
+            ? Tpch.generateDataset(directory, options.scale)
+            : schema.generateDataset(directory);
+    LocalFiles.writeText(completionMarker, "");
+    return dataset;
   }
 
   public Sandbox getSandbox() {

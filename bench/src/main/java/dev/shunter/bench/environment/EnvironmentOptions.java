@@ -20,6 +20,13 @@ public final class EnvironmentOptions extends CommonSandboxOptions {
   public @Nullable Path directory;
 
   @Option(
+      names = "--keep",
+      paramLabel = "DIR",
+      description =
+          "Keep the backends' files in DIR, so that a later run with the same options loads nothing. Each run starts from an empty model.")
+  public @Nullable Path retainedDirectory;
+
+  @Option(
       names = "--scale",
       description = "The scale factor of the generated data; 1 is 16 million rows.")
   public double scale = 1;

@@ -1,8 +1,14 @@
 package dev.shunter.bench.environment;
 
+import dev.shunter.bench.answer.Answer;
+import dev.shunter.bench.answer.AnswerCheck;
 import dev.shunter.bench.workload.Query;
 import dev.shunter.sandbox.SandboxException;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.regex.Pattern;
 import picocli.CommandLine.Option;
 
@@ -25,6 +31,27 @@ public final class SuiteOptions {
       paramLabel = "SECONDS",
       description = "The longest that one run may take.")
   public int timeoutSeconds = 30;
+
+  @Option(
+      names = "--no-reference",
+      description =
+          "Take the expected answers from the policy prior, for data that has no room for a reference database.")
+  public boolean omitsReference;
+
+  /** Returns the expected answer of each query. */
+  public Map<Query, Answer> computeAnswers(BenchEnvironment environment, List<Query> queries)
+      throws SQLException {
+    if (!omitsReference) {
+      return AnswerCheck.computeAnswers(queries, environment.getReference()::openConnection);
+    }
+    Map<Query, Answer> answers = new HashMap<>();
+    try (Connection connection = environment.listPlanners("prior").getFirst().openConnection()) {
+      for (Query query : queries) {
+        answers.put(query, Answer.executeQuery(connection, query));
+      }
+    }
+    return answers;
+  }
 
   /** Validates the options, and returns the selected ones of a suite's queries. */
   public List<Query> selectQueries(List<Query> queries) {

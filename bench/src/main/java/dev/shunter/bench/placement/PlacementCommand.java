@@ -1,7 +1,6 @@
 package dev.shunter.bench.placement;
 
 import dev.shunter.bench.answer.Answer;
-import dev.shunter.bench.answer.AnswerCheck;
 import dev.shunter.bench.environment.BenchEnvironment;
 import dev.shunter.bench.environment.EnvironmentOptions;
 import dev.shunter.bench.environment.SuiteOptions;
@@ -15,7 +14,6 @@ import dev.shunter.bench.workload.Suite;
 import dev.shunter.sandbox.Engines;
 import dev.shunter.sandbox.SandboxException;
 import dev.shunter.sandbox.support.Tasks;
-import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -97,12 +95,6 @@ public final class PlacementCommand implements Callable<Integer> {
       paramLabel = "POLICY",
       description = "The policies to compare with learned.")
   private List<String> policies = List.of("prior", "pull", "push", "bind", "ordered");
-
-  @Option(
-      names = "--no-reference",
-      description =
-          "Take the expected answers from the policy prior, for data that has no room for a reference database.")
-  private boolean omitsReference;
 
   @Option(
       names = "--explain-above",
@@ -192,17 +184,8 @@ public final class PlacementCommand implements Callable<Integer> {
   }
 
   private void computeAnswers(BenchEnvironment environment, Suite suite) throws SQLException {
-    if (omitsReference) {
-      try (Connection connection = environment.listPlanners("prior").getFirst().openConnection()) {
-        for (Query query : listQueries(environment, suite)) {
-          expectedAnswers.put(query, Answer.executeQuery(connection, query));
-        }
-      }
-    } else {
-      expectedAnswers.putAll(
-          AnswerCheck.computeAnswers(
-              listQueries(environment, suite), environment.getReference()::openConnection));
-    }
+    expectedAnswers.putAll(
+        suiteOptions.computeAnswers(environment, listQueries(environment, suite)));
   }
 
   private void measureSuite(
@@ -215,7 +198,7 @@ public final class PlacementCommand implements Callable<Integer> {
             expectedAnswers::get,
             failures)) {
       System.out.printf("%nSuite %s: first runs of %d queries%n", suite.getLabel(), queries.size());
-      for (Query query : omitsReference ? List.<Query>of() : queries) {
+      for (Query query : suiteOptions.omitsReference ? List.<Query>of() : queries) {
         // Warms the backends' caches and the JIT compiler; this policy trains nothing. Without a
         // reference it has already run.
         runner.timeQuery(query, "prior", getTimeoutMillis());

@@ -22,6 +22,7 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Times queries on one planner connection under chosen policies, and checks every answer. */
@@ -70,10 +71,8 @@ public final class PolicyRunner implements AutoCloseable {
     Map<String, String> policies = new LinkedHashMap<>();
     for (int index = 0; index < limit; index++) {
       String policy = "candidate:" + index;
-      configureSession(policy, 0);
       try {
-        List<String> lines =
-            Answer.executeQuery(connection, query.withText("EXPLAIN " + query.text())).rows();
+        List<String> lines = explainQuery(query, policy);
         Matcher planId = PLAN_ID.matcher(String.join("\n", lines));
         if (!planId.find()) {
           throw new SandboxException("EXPLAIN names no plan id: " + lines);
@@ -87,6 +86,19 @@ public final class PolicyRunner implements AutoCloseable {
       }
     }
     return policies;
+  }
+
+  /** Returns the placement of {@code query} under {@code policy}, and its predicted time. */
+  String describePlan(Query query, String policy) throws SQLException {
+    return explainQuery(query, policy).stream()
+        .filter(line -> line.startsWith("Placement: ") || line.startsWith("Time: "))
+        .map(line -> line.substring(line.indexOf(' ') + 1))
+        .collect(Collectors.joining(", "));
+  }
+
+  private List<String> explainQuery(Query query, String policy) throws SQLException {
+    configureSession(policy, 0);
+    return Answer.executeQuery(connection, query.withText("EXPLAIN " + query.text())).rows();
   }
 
   /** Returns null if the policy names a candidate beyond the last one. */

@@ -3,7 +3,6 @@ package dev.shunter.bench.trino;
 import static java.util.Objects.requireNonNull;
 
 import dev.shunter.bench.answer.Answer;
-import dev.shunter.bench.answer.AnswerCheck;
 import dev.shunter.bench.answer.AnswerComparison;
 import dev.shunter.bench.environment.BenchEnvironment;
 import dev.shunter.bench.environment.EnvironmentOptions;
@@ -76,8 +75,7 @@ public final class AnalyticsCommand implements Callable<Integer> {
       List<Query> reorderedQueries =
           suiteOptions.selectQueries(
               environment.createQueries(suite, ReorderedTemplates::reorderJoins));
-      Map<Query, Answer> expectedAnswers =
-          AnswerCheck.computeAnswers(queries, environment.getReference()::openConnection);
+      Map<Query, Answer> expectedAnswers = suiteOptions.computeAnswers(environment, queries);
       TrinoServer server = new TrinoServer(environment);
       String timeout = suiteOptions.timeoutSeconds + "s";
       Endpoint trino = server.createEndpoint(Map.of("query_max_execution_time", timeout));
@@ -116,12 +114,15 @@ public final class AnalyticsCommand implements Callable<Integer> {
       }
       long endNanos = System.nanoTime() + Duration.ofSeconds(warmUpSeconds).toNanos();
       System.out.printf("Warming up for %d s%n", warmUpSeconds);
+      // This policy trains nothing, so each query's first run is still to come.
+      Sql.executeStatement(shunterConnection, "SET shunter.policy = prior");
       for (int index = 0; System.nanoTime() < endNanos; index++) {
         Query query = queries.get(index % queries.size());
         for (Contender contender : requireNonNull(contenders.get(query))) {
           timeQuery(contender, requireNonNull(expectedAnswers.get(query)));
         }
       }
+      Sql.executeStatement(shunterConnection, "SET shunter.policy = learned");
       resultLine = printComparison(contenders, expectedAnswers);
     }
     failures.stream().distinct().forEach(System.out::println);
@@ -131,41 +132,56 @@ public final class AnalyticsCommand implements Callable<Integer> {
 
   private String printComparison(
       Map<Query, List<Contender>> contenders, Map<Query, Answer> expectedAnswers) {
-    TextTable table = new TextTable(42, "median ms", SYSTEM_NAMES, "best trino / shunter");
+    TextTable table =
+        new TextTable(42, "ms", "first run", SYSTEM_NAMES, "first speedup", "speedup");
     table.printHeadings();
     List<Double> writtenRatios = new ArrayList<>();
-    List<Double> bestRatios = new ArrayList<>();
+    List<Double> firstRatios = new ArrayList<>();
+    List<Double> laterRatios = new ArrayList<>();
     contenders.forEach(
         (query, systems) -> {
-          List<Timing> medians = measureQuery(systems, requireNonNull(expectedAnswers.get(query)));
+          List<List<Timing>> runs =
+              measureQuery(systems, requireNonNull(expectedAnswers.get(query)));
+          Timing firstRun = runs.getFirst().getFirst();
+          List<Timing> medians = runs.stream().map(AnalyticsCommand::getLaterMedian).toList();
+          double trinoMillis = Math.min(medians.get(1).millis(), medians.get(2).millis());
           writtenRatios.add(medians.get(1).millis() / medians.getFirst().millis());
-          bestRatios.add(
-              Math.min(medians.get(1).millis(), medians.get(2).millis())
-                  / medians.getFirst().millis());
-          table.printRow(query.templateName(), medians, bestRatios.getLast());
+          firstRatios.add(trinoMillis / firstRun.millis());
+          laterRatios.add(trinoMillis / medians.getFirst().millis());
+          table.printRow(
+              query.templateName(),
+              firstRun,
+              medians,
+              firstRatios.getLast(),
+              laterRatios.getLast());
         });
     return TextTable.formatResultLine(
-        "suite",
-        suite.getLabel(),
-        "queries",
-        contenders.size(),
-        "failures",
-        failures.stream().distinct().count(),
-        "speedup_as_written",
-        LatencySummary.computeGeometricMean(
-            writtenRatios.stream().mapToDouble(Double::doubleValue)),
-        "speedup",
-        LatencySummary.computeGeometricMean(bestRatios.stream().mapToDouble(Double::doubleValue)),
-        "speedup_min",
-        Collections.min(bestRatios),
-        "speedup_max",
-        Collections.max(bestRatios),
-        "slower_1_5x",
-        bestRatios.stream().filter(ratio -> ratio < 1 / 1.5).count());
+        List.of("suite", suite.getLabel(), "queries", contenders.size()),
+        List.of("failures", failures.stream().distinct().count()),
+        List.of("speedup_as_written", computeMean(writtenRatios)),
+        summarizeSpeedups("", laterRatios),
+        summarizeSpeedups("first_", firstRatios));
   }
 
-  /** Returns each contender's median. Its first run counts only if it is not repeated. */
-  private List<Timing> measureQuery(List<Contender> contenders, Answer expected) {
+  private static List<Object> summarizeSpeedups(String prefix, List<Double> ratios) {
+    return List.of(
+        prefix + "speedup", computeMean(ratios),
+        prefix + "speedup_min", Collections.min(ratios),
+        prefix + "speedup_max", Collections.max(ratios),
+        prefix + "slower_1_5x", ratios.stream().filter(ratio -> ratio < 1 / 1.5).count());
+  }
+
+  private static double computeMean(List<Double> ratios) {
+    return LatencySummary.computeGeometricMean(ratios.stream().mapToDouble(Double::doubleValue));
+  }
+
+  /** Returns the median of the runs after the first, or the only run. */
+  private static Timing getLaterMedian(List<Timing> runs) {
+    return Timing.getMedian(runs.subList(Math.min(1, runs.size() - 1), runs.size()));
+  }
+
+  /** Returns the runs of each contender. Shunter starts, so it meets the coldest caches. */
+  private List<List<Timing>> measureQuery(List<Contender> contenders, Answer expected) {
     Map<Contender, List<Timing>> runs = new LinkedHashMap<>();
     contenders.forEach(contender -> runs.put(contender, new ArrayList<>()));
     for (int repetition = 0; repetition <= suiteOptions.repetitionCount; repetition++) {
@@ -176,11 +192,7 @@ public final class AnalyticsCommand implements Callable<Integer> {
             }
           });
     }
-    return runs.values().stream()
-        .map(
-            timings ->
-                Timing.getMedian(timings.subList(Math.min(1, timings.size() - 1), timings.size())))
-        .toList();
+    return List.copyOf(runs.values());
   }
 
   private boolean isRepeated(Contender contender, Timing lastRun) {

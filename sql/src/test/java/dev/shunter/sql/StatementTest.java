@@ -121,6 +121,8 @@ class StatementTest {
           select * from orders tablesample system (1) repeatable (2) | 0A000 | 45 | REPEATABLE
           select note collate "de_DE" from orders            | 0A000 | 13 | collation "de_DE"
           select array[[1]]                                  | 0A000 | 14 | multidimensional array
+          select (array[1, 2])[2:2][1]                       | 0A000 | 26 | several dimensions
+          select float4send(1)                               | 0A000 | 8  | float4send
           listen channel                                     | 0A000 | 1  | LISTEN
           select 1; select 2                                 | 42601 | 9  | multiple commands
           selec 1                                            | 42601 | 1  | at or near "selec"

@@ -23,6 +23,11 @@ public interface Catalog {
 
   @Nullable View findView(String schema, String name);
 
+  /** Tests whether a backend defines a function, operator or type of this name. */
+  default boolean hasBackendObject(String name) {
+    return false;
+  }
+
   /** Returns the distinct {@link Table#streamBackendTypes} of all tables. */
   default List<Type> getBackendTypes() {
     return List.of();

@@ -4,9 +4,20 @@ import dev.shunter.core.catalog.Table;
 import dev.shunter.core.catalog.UnservedRelation;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 
-/** The relations that a connector found in its backend. */
-public record Discovery(List<Table> tables, List<UnservedRelation> unservedRelations) {
+/**
+ * The relations that a connector found in its backend.
+ *
+ * @param objectNames the names of the functions, operators and types that the backend's users and
+ *     extensions define
+ */
+public record Discovery(
+    List<Table> tables, List<UnservedRelation> unservedRelations, Set<String> objectNames) {
+  public Discovery(List<Table> tables, List<UnservedRelation> unservedRelations) {
+    this(tables, unservedRelations, Set.of());
+  }
+
   /** Creates a discovery in which every relation is served. */
   public Discovery(List<Table> tables) {
     this(tables, List.of());
@@ -24,6 +35,7 @@ public record Discovery(List<Table> tables, List<UnservedRelation> unservedRelat
             .sorted(
                 Comparator.comparing(UnservedRelation::schema)
                     .thenComparing(UnservedRelation::name))
-            .toList());
+            .toList(),
+        objectNames);
   }
 }

@@ -35,7 +35,7 @@ public final class DateTimeParser {
   private static final Pattern JULIAN_DAY = Pattern.compile("j(\\d+)(\\.\\d+)?");
   private static final Pattern OFFSET = Pattern.compile("([+-]) *(\\d+)(?::(\\d+))?(?::(\\d+))?");
   private static final Pattern WORD =
-      Pattern.compile("[+-]infinity|[a-z]+(?:[/_][a-z0-9_/+-]+|(?<=utc|gmt)[+-][\\d:]+)?");
+      Pattern.compile("[+-]infinity|[a-z]+(?:[/_][a-z0-9_/+-]+|(?<=utc|gmt|[ecmp]st)[+-][\\d:]+)?");
 
   private final Type type;
   private final String text;
@@ -248,7 +248,10 @@ public final class DateTimeParser {
       case "epoch" -> specialValue = 0L;
       case "infinity", "+infinity" -> specialValue = INFINITY;
       case "-infinity" -> specialValue = NEGATIVE_INFINITY;
-      case "allballs" -> setTime("0", "0", null, null);
+      case "allballs" -> {
+        setTime("0", "0", null, null);
+        setZone(ZoneOffset.UTC);
+      }
       case "now", "today", "tomorrow", "yesterday" -> {
         long now = TimeZones.convertToLocal(clock.getAsLong(), zone);
         setDate(

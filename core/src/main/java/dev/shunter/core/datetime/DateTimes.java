@@ -50,6 +50,8 @@ public final class DateTimes {
       List.of("Sunday", "Monday", "Tuesday", "Wednesday", "Thursday", "Friday", "Saturday");
   private static final long MAXIMUM_DATE = LocalDate.of(5_874_897, 12, 31).toEpochDay();
   private static final long MAXIMUM_TIMESTAMP_DATE = LocalDate.of(294_246, 12, 31).toEpochDay();
+  private static final long POSTGRESQL_MAXIMUM_TIMESTAMP_DATE =
+      LocalDate.of(294_276, 12, 31).toEpochDay();
 
   private DateTimes() {}
 
@@ -83,6 +85,9 @@ public final class DateTimes {
   public static long convertToTimestamp(long date) {
     if (!isFinite(date)) {
       return date;
+    }
+    if (date > MAXIMUM_TIMESTAMP_DATE && date <= POSTGRESQL_MAXIMUM_TIMESTAMP_DATE) {
+      throw SqlException.createUnsupported("a timestamp after the year 294246");
     }
     if (date < -EPOCH_JULIAN_DAY || date > MAXIMUM_TIMESTAMP_DATE) {
       throw createRangeError("timestamp");

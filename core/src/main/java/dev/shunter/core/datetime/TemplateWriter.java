@@ -131,7 +131,10 @@ public final class TemplateWriter {
                     Math.abs(offsetSeconds) / 3600,
                     item.isUnpadded() && item.keyword().equals("OF") ? 0 : 2);
         yield switch (item.keyword()) {
-          case "TZ" -> item.applyCase(zoneAbbreviation.get());
+          case "TZ" ->
+              item.applyCase("Z").equals("Z")
+                  ? zoneAbbreviation.get()
+                  : item.applyCase(zoneAbbreviation.get());
           case "TZH" -> hours;
           case "TZM" -> minutes;
           default -> offsetSeconds % 3600 == 0 ? hours : hours + ":" + minutes;

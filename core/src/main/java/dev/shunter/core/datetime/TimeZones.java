@@ -10,20 +10,23 @@ import java.time.Instant;
 import java.time.LocalDateTime;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
-import java.time.ZonedDateTime;
-import java.time.format.DateTimeFormatter;
 import java.time.zone.ZoneOffsetTransition;
-import java.util.Locale;
 import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import org.joda.time.DateTimeZone;
 import org.jspecify.annotations.Nullable;
 
 /** Time zone names, and conversions between instants and local timestamps. */
 public final class TimeZones {
   private static final Pattern POSIX_SYNTAX =
       Pattern.compile("(?:[a-z]{3,}|<[^>]*>)?([+-]?)(\\d{1,2})(?::(\\d{1,2}))?(?::(\\d{1,2}))?");
+
+  /** Local mean times, the DST modifier and POSIX daylight saving rules. */
+  private static final Pattern UNSUPPORTED_SYNTAX =
+      Pattern.compile("lmt|mmt|dst|[a-z]{3,}[+-]?[\\d:]+[a-z]{3,}.*");
+
   private static final Pattern HOURS_SYNTAX = Pattern.compile("[+-]?\\d{1,2}(?:\\.\\d+)?");
   private static final Map<String, String> IDS_BY_LOWER_CASE =
       ZoneId.getAvailableZoneIds().stream().collect(Collectors.toMap(Texts::toLowerCase, id -> id));
@@ -73,6 +76,10 @@ public final class TimeZones {
     }
     Matcher matcher = POSIX_SYNTAX.matcher(lowerCaseName);
     if (!matcher.matches()) {
+      if (UNSUPPORTED_SYNTAX.matcher(lowerCaseName).matches()) {
+        throw SqlException.createUnsupported("time zone \"" + lowerCaseName + "\"")
+            .withHint("Use a zone name such as Europe/Berlin, or an offset.");
+      }
       return null;
     }
     long seconds = 0;
@@ -132,18 +139,21 @@ public final class TimeZones {
         localTimestamp - offset.getTotalSeconds() * MICROSECONDS_PER_SECOND);
   }
 
-  /** Returns an abbreviation such as CET if the zone has a known one, and otherwise the offset. */
+  /** Returns the zone database's abbreviation, which Joda-Time retains and the JDK does not. */
   static String getAbbreviation(long instant, ZoneId zone) {
-    ZonedDateTime time =
-        Instant.ofEpochSecond(Math.floorDiv(instant, MICROSECONDS_PER_SECOND)).atZone(zone);
-    String name =
-        zone.equals(ZoneOffset.UTC)
-            ? "UTC"
-            : DateTimeFormatter.ofPattern("zzz", Locale.US).format(time);
-    boolean isKnown = ZoneAbbreviations.isInZoneDatabase(name, time.getOffset());
-    boolean hasColon = zone instanceof ZoneOffset offset && offset.getTotalSeconds() % 3600 != 0;
-    return isKnown
-        ? name
-        : DateTimeFormatter.ofPattern(hasColon ? "xxx" : "x", Locale.US).format(time);
+    ZoneOffset offset = ZoneOffset.ofTotalSeconds(getOffsetSeconds(instant, zone));
+
+    long instantMillis = Math.floorDiv(instant, 1000);
+    if (DateTimeZone.getAvailableIDs().contains(zone.getId())) {
+      DateTimeZone rules = DateTimeZone.forID(zone.getId());
+      if (rules.getOffset(instantMillis) == offset.getTotalSeconds() * 1000) {
+        String name = rules.getNameKey(instantMillis);
+        // Joda-Time inverts Namibia's negative daylight saving time, and its names with it.
+        return name.equals("WAT") && offset.equals(ZoneOffset.ofHours(2)) ? "CAT" : name;
+      }
+    }
+    throw SqlException.createUnsupported(
+            "the abbreviation of time zone \"%s\" at offset %s".formatted(zone, offset))
+        .withHint("Use OF in place of TZ.");
   }
 }

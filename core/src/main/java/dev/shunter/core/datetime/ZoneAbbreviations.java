@@ -5,7 +5,6 @@ import java.time.ZoneOffset;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The time zone abbreviations that PostgreSQL accepts by default. */
@@ -48,17 +47,6 @@ final class ZoneAbbreviations {
       -05=cst@America/Havana,cst@Cuba -04=cdt@America/Havana,cdt@Cuba
       """);
 
-  private static final Set<String> PRINTED_NAMES =
-      Set.of(
-          """
-      UTCZ GMTZ WETZ WEST+01 BST+01 IST+01 CET+01 WAT+01 CEST+02 EET+02 CAT+02 SAST+02 IST+02 EEST+03
-      EAT+03 IDT+03 MSK+03 MSK+04 MSD+04 PKT+05 IST+05:30 WIB+07 WITA+08 CST+08 HKT+08 PST+08 AWST+08
-      JST+09 KST+09 WIT+09 ACST+09:30 AEST+10 ChST+10 ACDT+10:30 AEDT+11 NZST+12 NZDT+13 NDT-02:30
-      ADT-03 NST-03:30 AST-04 EDT-04 CDT-04 EST-05 CDT-05 CST-05 CST-06 MDT-06 MST-07 PDT-07 PST-08
-      AKDT-08 AKST-09 HDT-09 HST-10 SST-11
-      """
-              .split("\\s+"));
-
   /** Before this time Moscow had a summer time, which MSK does not denote. */
   private static final long MOSCOW_SUMMER_TIME_END =
       DateTimes.convertToTimestamp(DateTimes.createDate(2011, 1, 1));
@@ -66,13 +54,6 @@ final class ZoneAbbreviations {
   private static final long MOSCOW_SKIPPED_HOUR = DateTimes.createDate(2011, 3, 27) * 24 + 2;
 
   private ZoneAbbreviations() {}
-
-  /**
-   * Tests whether the zone database prints {@code name} for {@code offset}; Java has more names.
-   */
-  static boolean isInZoneDatabase(String name, ZoneOffset offset) {
-    return PRINTED_NAMES.contains(name + offset.getId().replace(":00", ""));
-  }
 
   /**
    * Returns what {@code lowerCaseName} means around {@code timestamp}, or null if it is unknown.

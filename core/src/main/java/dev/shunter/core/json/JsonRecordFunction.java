@@ -76,6 +76,9 @@ public record JsonRecordFunction(String name, List<String> columnNames, List<Typ
       return null;
     }
     if (type.kind() == TypeKind.ARRAY && value instanceof JsonArray array) {
+      if (!array.elements().isEmpty() && array.elements().getFirst() instanceof JsonArray) {
+        throw SqlException.createUnsupported("an array with several dimensions");
+      }
       List<@Nullable Object> elements = new ArrayList<>();
       array
           .elements()

@@ -45,6 +45,7 @@ public final class CatalogSnapshot implements Catalog {
   private final Map<Long, Relation> relationsByOid = new LinkedHashMap<>();
   private final Map<List<String>, UnservedRelation> unservedRelations = new LinkedHashMap<>();
   private final Set<Long> usedOids = new HashSet<>();
+  private final Set<String> backendObjectNames = new HashSet<>();
 
   /**
    * Creates a snapshot. Of several relations with one name, the first table wins.
@@ -65,6 +66,7 @@ public final class CatalogSnapshot implements Catalog {
         Map.of("pg_catalog", PG_CATALOG_OID, "public", 2200L, "information_schema", 13_000L));
     backendNames.forEach(this::addSchema);
     for (Discovery discovery : discoveries) {
+      backendObjectNames.addAll(discovery.objectNames());
       discovery.tables().forEach(table -> addRelation(table.schema(), table.name(), table, null));
       for (UnservedRelation relation : discovery.unservedRelations()) {
         unservedRelations.put(List.of(relation.schema(), relation.name()), relation);
@@ -93,6 +95,11 @@ public final class CatalogSnapshot implements Catalog {
   @Override
   public List<Type> getBackendTypes() {
     return backendTypes;
+  }
+
+  @Override
+  public boolean hasBackendObject(String name) {
+    return backendObjectNames.contains(name);
   }
 
   @Override

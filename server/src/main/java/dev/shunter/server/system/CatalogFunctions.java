@@ -156,6 +156,9 @@ final class CatalogFunctions {
     }
     Type type =
         TypeTables.findType(session.getCatalog(), oid, modifier == null ? -1 : modifier.intValue());
+    if (type != null && modifier == null) {
+      return Types.formatName(type).replaceFirst("^bpchar\\b", "character");
+    }
     return type != null ? Types.formatName(type) : oid == 0 ? "-" : "???";
   }
 

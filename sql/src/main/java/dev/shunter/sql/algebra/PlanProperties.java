@@ -194,7 +194,11 @@ public final class PlanProperties {
 
   /** Tests whether the result of {@code call} shows the order of its input rows. */
   public static boolean isOrderSensitive(AggregateCall call) {
-    return ORDER_SENSITIVE_AGGREGATES.contains(call.function().getName());
+    return isOrderSensitive(call.function().getName());
+  }
+
+  public static boolean isOrderSensitive(String aggregateName) {
+    return ORDER_SENSITIVE_AGGREGATES.contains(aggregateName);
   }
 
   /**

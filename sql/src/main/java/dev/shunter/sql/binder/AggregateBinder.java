@@ -66,7 +66,7 @@ final class AggregateBinder {
         isOrderedSet ? Nodes.concatenate(written, getValues(ordering)) : written;
     Resolved<AggregateFunction> resolved =
         UnsupportedBuiltIns.resolveFunction(
-            name, Coercer.getTypes(given), functions::resolveAggregate);
+            terms.context, name, Coercer.getTypes(given), functions::resolveAggregate);
     List<Expression> arguments =
         new CallBinder(terms).coerceArguments(given, resolved.argumentTypes());
     boolean isDistinct = call.form() == CallForm.DISTINCT;

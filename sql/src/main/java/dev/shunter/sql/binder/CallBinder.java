@@ -195,7 +195,7 @@ final class CallBinder {
   Expression createCall(String name, List<Expression> arguments) {
     var resolved =
         UnsupportedBuiltIns.resolveFunction(
-            name, Coercer.getTypes(arguments), functions::resolveScalar);
+            terms.context, name, Coercer.getTypes(arguments), functions::resolveScalar);
     List<Expression> coerced =
         new ArrayList<>(coerceArguments(arguments, resolved.argumentTypes()));
     int pinned = PINNED_ARGUMENTS.getOrDefault(name, coerced.size());

@@ -4,6 +4,7 @@ import static dev.shunter.sql.lexer.SqlErrors.createError;
 import static dev.shunter.sql.lexer.SqlErrors.locateErrors;
 import static dev.shunter.sql.lexer.SqlErrors.quote;
 
+import dev.shunter.core.catalog.Catalog;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
 import dev.shunter.core.expression.Expression;
@@ -41,11 +42,14 @@ public final class Coercer {
   /** Resolves the name of a built-in type, or of an enum of a backend. */
   Type resolveCatalogType(TypeName name) {
     Type type = Types.findByName(name.name());
-    return applyModifiers(
-        type != null
-            ? type
-            : context.getAnalysis().catalog().findType(name.name(), context.getTables()),
-        name);
+    Catalog catalog = context.getAnalysis().catalog();
+    if (type == null) {
+      type = catalog.findType(name.name(), context.getTables());
+    }
+    if (type == null) {
+      UnsupportedBuiltIns.rejectBackendObject(catalog, "type", name.name());
+    }
+    return applyModifiers(type, name);
   }
 
   private static Type applyModifiers(@Nullable Type type, TypeName name) {

@@ -199,6 +199,9 @@ final class CompositeBinder {
   }
 
   private static Expression requireArray(Expression operand) {
+    if (operand.type().kind() == TypeKind.OPAQUE) {
+      throw SqlException.createUnsupported("a subscript of type " + operand.type());
+    }
     if (operand.type().kind() != TypeKind.ARRAY) {
       throw new SqlException(
           SqlState.DATATYPE_MISMATCH,

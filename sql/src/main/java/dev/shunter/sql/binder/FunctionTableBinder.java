@@ -14,6 +14,7 @@ import dev.shunter.core.type.Type;
 import dev.shunter.sql.algebra.Nodes;
 import dev.shunter.sql.algebra.PlanExpressions;
 import dev.shunter.sql.algebra.PlanFactory;
+import dev.shunter.sql.lexer.SqlErrors;
 import dev.shunter.sql.parameter.Constants;
 import dev.shunter.sql.syntax.FromItem.FunctionTable;
 import dev.shunter.sql.syntax.FromItem.RecordTable;
@@ -86,6 +87,9 @@ final class FunctionTableBinder {
         && call.arguments().size() == 1)) {
       // Raises 0A000 for the other functions that return records.
       bindTable(new FunctionTable(List.of(table.call()), false), null);
+      if (table.call() instanceof Term.FunctionCall other && other.name().equals("unnest")) {
+        throw SqlErrors.createUnsupported(other.offset(), "a column definition list for unnest");
+      }
       throw createSyntaxError(
           table.call().offset(),
           "a column definition list is only allowed for json[b]_to_record[set] of one argument");

@@ -182,9 +182,12 @@ final class GroupingPlanner {
     return index;
   }
 
+  /** A key without columns stands only for its own select-list entry, not for equal constants. */
+  @SuppressWarnings("ReferenceEquality")
   private Expression translate(Expression expression) {
     int index = findKey(expression);
-    if (index >= 0) {
+    if (index >= 0
+        && (!hasSeveralSets || Constants.hasColumns(expression) || keys.get(index) == expression)) {
       return new ColumnReference(keyOutputs.get(index));
     }
     Field field =

@@ -98,12 +98,16 @@ final class QueryBlock {
   }
 
   /** Tests whether the block has pending parts, all of which are subqueries. */
-  boolean hasSubqueriesOnly() {
+  boolean hasOnlyOrderPreservingParts() {
     return !pendingParts.isEmpty()
         && pendingParts.values().stream()
             .allMatch(
                 part ->
-                    part instanceof Pending.ScalarSubquery || part instanceof Pending.MarkSubquery);
+                    part instanceof Pending.ScalarSubquery
+                        || part instanceof Pending.MarkSubquery
+                        || (part instanceof Pending.WindowUse window
+                            && window.keys().partitioning().isEmpty()
+                            && window.keys().ordering().isEmpty()));
   }
 
   /** Records a use of a column of this block's FROM clause in the current clause. */

@@ -85,11 +85,12 @@ final class SelectBinder {
         distinctOn == null ? List.of() : resolveDistinctEntries(distinctOn, ordering, sortEntries);
 
     builder.addFilter(where);
-    if (grouping.isGrouped() || select.having() != null) {
+    boolean isAggregated = grouping.isGrouped() || select.having() != null;
+    if (isAggregated) {
       grouping.addAggregation(builder, input.keys());
       builder.addFilter(having);
     }
-    addWindows();
+    addWindows(isAggregated ? List.of() : input.keys());
     // As in PostgreSQL, set-returning calls that are no sort keys expand the rows that DISTINCT ON
     // keeps.
     if (ordering.isEmpty()
@@ -117,13 +118,13 @@ final class SelectBinder {
     builder.attachGenerators();
     List<Expression> outputs =
         IntStream.range(0, entries.getNames().size()).mapToObj(this::prepareEntry).toList();
-    // The joins of subqueries must not disturb the order of a sorted FROM item.
+    // Unordered windows and the joins of subqueries must not disturb the order of a sorted FROM
+    // item.
     boolean restoresOrder =
         sortKeys.isEmpty()
             && distinctOn == null
-            && !grouping.isGrouped()
-            && select.having() == null
-            && block.hasSubqueriesOnly();
+            && !isAggregated
+            && block.hasOnlyOrderPreservingParts();
     List<SortKey> finalOrder = restoresOrder ? input.keys() : sortKeys;
     if (!finalOrder.isEmpty()) {
       builder.setPlan(new Sort(builder.getPlan(), finalOrder));
@@ -192,23 +193,22 @@ final class SelectBinder {
   }
 
   /** Adds one node for each distinct partitioning and ordering. */
-  private void addWindows() {
+  private void addWindows(List<SortKey> inputOrder) {
     record Keys(List<Column> partitioning, List<SortKey> ordering) {}
     Map<Keys, List<WindowCall>> windows = new LinkedHashMap<>();
     for (Pending.Entry<WindowUse> entry : block.getPending(WindowUse.class)) {
       WindowUse use = entry.pending();
-      Keys keys =
-          new Keys(
-              builder.computeColumns(use.keys().partitioning()),
-              builder.computeSortKeys(use.keys().ordering()));
+      List<Column> partitioning = builder.computeColumns(use.keys().partitioning());
+      List<SortKey> ordering = builder.computeSortKeys(use.keys().ordering());
       Frame frame =
           new Frame(
               use.frame().unit(),
               createBound(use.frame().start()),
               createBound(use.frame().end()),
               use.frame().exclusion());
+      WindowOrder order = new WindowOrder(ordering, frame).breakTies(use.name(), inputOrder);
       windows
-          .computeIfAbsent(keys, _ -> new ArrayList<>())
+          .computeIfAbsent(new Keys(partitioning, order.keys()), _ -> new ArrayList<>())
           .add(
               new WindowCall(
                   entry.column(),
@@ -216,7 +216,7 @@ final class SelectBinder {
                   use.aggregate(),
                   builder.computeColumns(use.arguments()),
                   builder.computeOptionalColumn(use.filter()),
-                  frame));
+                  order.frame()));
     }
     windows.forEach(
         (keys, calls) ->

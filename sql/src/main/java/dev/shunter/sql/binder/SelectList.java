@@ -12,6 +12,7 @@ import dev.shunter.core.expression.Expressions;
 import dev.shunter.core.type.Type;
 import dev.shunter.sql.binder.NameResolver.NamedValue;
 import dev.shunter.sql.lexer.SqlLimit;
+import dev.shunter.sql.parameter.Constants;
 import dev.shunter.sql.syntax.Query.SelectItem;
 import dev.shunter.sql.syntax.Term;
 import java.util.ArrayList;
@@ -91,10 +92,16 @@ final class SelectList {
               () ->
                   terms.coercer.requireOrderable(
                       terms.bindInClause(Clause.GROUP_BY, term), "equality"));
-      if (values.contains(key)) {
-        groupedIndexes.add(values.indexOf(key));
+      if (hasSeveralSets && !Constants.hasColumns(key)) {
+        terms.scope.block().startMatchingLiterals();
+        index = findEquivalentEntry(key);
       }
-      return key;
+      if (index < 0) {
+        if (values.contains(key)) {
+          groupedIndexes.add(values.indexOf(key));
+        }
+        return key;
+      }
     }
     for (var column : Expressions.collectColumns(values.get(index))) {
       switch (terms.scope.block().findPending(column)) {

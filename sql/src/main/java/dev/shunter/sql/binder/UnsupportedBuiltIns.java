@@ -3,8 +3,10 @@ package dev.shunter.sql.binder;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import dev.shunter.core.catalog.Catalog;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
+import dev.shunter.core.function.FunctionRegistry;
 import dev.shunter.core.type.Type;
 import java.io.IOException;
 import java.io.InputStream;
@@ -12,6 +14,7 @@ import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BiFunction;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
 /**
@@ -34,6 +37,12 @@ final class UnsupportedBuiltIns {
    */
   private static final Set<String> FUNCTIONS = readFunctions();
 
+  /** The functions that implement a type's operators, aggregates and wire forms. */
+  private static final Pattern SUPPORT_FUNCTION =
+      Pattern.compile(
+          "(hash|bt)?(any\\w+|array|bool|bpchar|bytea|cash|date|float[48]+|int[248]+|interval|name|numeric|oid|text|time|timestamp|timestamptz|uuid|xid8)_?"
+              + "(eq|ne|lt|le|gt|ge|cmp|pl|mi|mul|div|inc|larger|smaller|in|out|send|recv|hash|(regr_)?(accum|combine)|(and|or)_statefunc)|hash(int[248]|float[48]|text)");
+
   private UnsupportedBuiltIns() {}
 
   static boolean hasType(String name) {
@@ -44,15 +53,37 @@ final class UnsupportedBuiltIns {
     return SYSTEM_COLUMNS.contains(name);
   }
 
-  /** Applies {@code resolver}, and turns its 42883 into 0A000 if PostgreSQL has the function. */
+  /**
+   * Throws 0A000 if a backend defines {@code name}, for which Shunter found no {@code kind} of
+   * object.
+   */
+  static void rejectBackendObject(Catalog catalog, String kind, String name) {
+    if (catalog.hasBackendObject(name.substring(name.lastIndexOf('.') + 1))) {
+      throw SqlException.createUnsupported("a backend's own " + kind + " " + name)
+          .withHint("Use it in a view in that backend, and query the view.");
+    }
+  }
+
+  /**
+   * Applies {@code resolver}, and turns its 42883 into 0A000 if PostgreSQL or a backend has the
+   * function.
+   */
   static <T> T resolveFunction(
-      String name, List<Type> types, BiFunction<String, List<Type>, T> resolver) {
+      BindingContext context,
+      String name,
+      List<Type> types,
+      BiFunction<String, List<Type>, T> resolver) {
     try {
       return resolver.apply(name, types);
     } catch (SqlException error) {
+      FunctionRegistry functions = context.getFactory().getFunctions();
+      if (!functions.isScalar(name) && !functions.isAggregate(name)) {
+        rejectBackendObject(context.getAnalysis().catalog(), "function", name);
+      }
       boolean isBuiltIn =
           hasType(name)
               || FUNCTIONS.contains(name)
+              || SUPPORT_FUNCTION.matcher(name).matches()
               || FUNCTIONS.contains(name + "/" + types.size())
               || (!types.isEmpty() && FUNCTIONS.contains(name + "/" + types.getFirst()));
       throw isBuiltIn && error.getState() == SqlState.UNDEFINED_FUNCTION

@@ -68,7 +68,10 @@ final class WindowBinder {
         block.bindInClause(Clause.WINDOW_ARGUMENT, () -> terms.bindTerms(call.arguments()));
     FunctionRegistry functions = terms.context.getFactory().getFunctions();
     Resolved<AggregateFunction> aggregate =
-        isWindowFunction(name) ? null : functions.resolveAggregate(name, Coercer.getTypes(given));
+        isWindowFunction(name)
+            ? null
+            : UnsupportedBuiltIns.resolveFunction(
+                terms.context, name, Coercer.getTypes(given), functions::resolveAggregate);
     Signature signature =
         aggregate == null
             ? resolveWindowFunction(name, Coercer.getTypes(given))

@@ -151,7 +151,13 @@ final class FromParser {
     }
     List<Term> calls;
     if (cursor.accept("rows", "from")) {
-      calls = cursor.parseParenthesizedList(queries::parseOperand);
+      calls =
+          cursor.parseParenthesizedList(
+              () -> {
+                Term call = queries.parseOperand();
+                cursor.rejectUnsupported("a column definition list in ROWS FROM", "as", "(");
+                return call;
+              });
     } else if (!cursor.isAt("only") && isAtFunction()) {
       calls = List.of(queries.parseOperand());
     } else {

@@ -2,6 +2,7 @@ package dev.shunter.sql.parser;
 
 import static dev.shunter.sql.lexer.SqlErrors.createUnsupported;
 
+import dev.shunter.sql.lexer.SqlErrors;
 import dev.shunter.sql.lexer.Token;
 import dev.shunter.sql.lexer.Token.Kind;
 import dev.shunter.sql.syntax.Term;
@@ -36,7 +37,13 @@ final class OperandParser {
       if (cursor.accept("::")) {
         operand = new Term.TypeCast(operand, types.parseTypeName(), offset);
       } else if (cursor.accept("[")) {
-        operand = parseSubscript(operand);
+        boolean isFurtherDimension = cursor.peek(-2).matches("]");
+        Term array = operand;
+        operand = parseSubscript(array);
+        if (isFurtherDimension && (array instanceof Term.Slice || operand instanceof Term.Slice)) {
+          throw SqlErrors.createUnsupported(offset, "a slice with several dimensions")
+              .withHint("To subscript a slice, put it in parentheses.");
+        }
       } else if (cursor.accept(".")) {
         String field = cursor.accept("*") ? null : cursor.parseLabel();
         operand = new Term.FieldAccess(operand, field, operand.offset());

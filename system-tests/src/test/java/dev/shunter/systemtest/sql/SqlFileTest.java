@@ -69,6 +69,20 @@ class SqlFileTest {
   }
 
   @Test
+  void printsZoneAbbreviations() throws SQLException {
+    Query query =
+        Query.createAdHoc(
+            "zone",
+            "select to_char(make_timestamptz(y, 7, 15, 0, 0, 0), 'TZ tz') from generate_series(1975, 2025) y");
+    for (String zone :
+        List.of(
+            "Europe/Minsk", "Asia/Colombo", "Pacific/Guam", "America/Adak", "Africa/Windhoek")) {
+      assertSameOutcomes(
+          SharedFixtures.getStandinSandbox(), List.of(query), List.of("learned"), zone);
+    }
+  }
+
+  @Test
   void answersQueriesThatBackendsRejectOrDecline() throws SQLException {
     String longFilter =
         IntStream.range(5, 305)

@@ -20,9 +20,8 @@ as a number unless `toTypeName` is as expected, for 0.4 of 6.5 ms. `throwIf` is 
 a stale literal prunes every row; an unused `WITH` expression is never evaluated.
 
 A table can also be exchanged for one with the same columns and a replacing engine. `final = 1` covers that, and does
-not reach the subqueries of row policies; views get the user's value back. A user who cannot set it pays for a reading
-of `system.tables` instead. An exchange for a `SummingMergeTree` can misjudge rows with zero sums until the next
-discovery.
+not reach the subqueries of row policies; views get the user's value back. It could misjudge the zero sums of a `SummingMergeTree`, so
+sessions also [verify the engine](clickhouse-snapshot-cuts.md#closing-the-undetected-changes).
 
 `DateTime('UTC')` was a `timestamp`, so a comparison with `now()` was off by the session's offset. Treating only
 columns without a zone as local times would keep that fault for the most common declaration. All are instants now,

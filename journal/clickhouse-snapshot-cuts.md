@@ -53,12 +53,43 @@ statement to cover that. A 10 s join on a condition that cannot be pushed has no
 `bind`, and took 81 s under `pull`. The retry now runs the late statement first and keeps its rows. With a 4 s join,
 `bind` took 8.5 s, `pull` 4.1 s and `learned` 5.2 s.
 
+## Closing the undetected changes
+
+Four cases were documented as undetected. Two mechanisms cover three of them.
+
+**Every session ends with a reading of `system.tables`,** shared like the other tokens. It compares only what the
+plan relies on: the engine, or the whole definition if a scan reads all columns and so may stand for `*`. Comparing the
+whole definition always would restart every running query at each `ALTER`. A final reading of parts under the discovered
+UUID implies the engine. I looked for a check inside the statement first, since this is one more round trip:
+
+| Check, loaded machine | ms, with `SELECT 1` at 2.95 and a look-up at 5.16 |
+|---|---|
+| A scalar subquery on `system.tables` in the look-up | 8.90 |
+| `toTypeName(tuple(t.*))` in the look-up; it does not see the engine | 6.10 |
+| A statement of its own on `system.tables` | 4.41 |
+| `SHOW CREATE TABLE`; it raises the counter that verifies `Memory` tables | 2.64 |
+
+**A source that no filter reaches gets an assertion.** A scalar subquery throws on any part outside the cut, and reads no
+rows. Beside a writer, with a 50 ms sleep between the two reads, the subquery saw the same parts as a row policy, `IN table`
+and a `Merge` table. It did not see the same as a `DEFINER` view (5 or 6 inserts apart), which was an unknown fault:
+one statement could read a table in two states. Tables below such views are now always pinned.
+
+**A row policy that the user may not list** shows in `EXPLAIN`, but its tables do not. A policy with a subquery makes its table
+untracked, so a query reads it once or is refused. `IN` shows as a set. A scalar subquery is already folded, and is found
+because it exceeds `query_plan_max_optimizations_to_apply = 1`; `max_subquery_depth` did not notice it. Treating every policy
+as untracked would refuse joins for the usual `tenant = 5`.
+
+Reading the code also found a stale read. A key outside every zone made the hint `FALSE`, so ClickHouse selected no parts,
+and the pin that stands in for a reading never saw the new part with that key. Such a statement now carries the assertion.
+
 ## What remains
 
 - That reordering does not help if the late statement's keys change with every insert, if it returns over 16 MiB,
   or if both statements are long and run one after the other. A version column does.
 - The cut compares active parts. It could be fooled if two tables were each filled and dropped again between two
-  readings, in step with the order in which ClickHouse lists them. A source without a pin can also gain and lose a
-  part unseen.
-- A row policy that the user may not list can read another table unseen, unless the parts are listed through the
-  table. Lightweight updates on a shard whose definition is not on this server are unseen too.
+  readings, in step with the order in which ClickHouse lists them.
+- An assertion on shards, or below a `DEFINER` view, precedes the read by the statement's planning time. A part that is inserted
+  in that time, and dropped before the final reading, is unseen.
+- An exchange for a `SummingMergeTree` that is reversed between a statement's start and the final reading is unseen.
+- The tables of a row policy join the snapshot at the discovery after its creation.
+- Lightweight updates on a shard whose definition is not on this server are unseen.

@@ -37,7 +37,13 @@
     <unlisted_policy>
       <password/><profile>default</profile>
       <grants><query>GRANT SELECT ON unlisted.*</query><query>GRANT SELECT ON system.parts</query></grants>
-      <databases><unlisted><t><filter>k IN (SELECT k FROM unlisted.allowed)</filter></t></unlisted></databases>
+      <databases>
+        <unlisted>
+          <t><filter>k IN (SELECT k FROM unlisted.allowed)</filter></t>
+          <scalar><filter>k = (SELECT max(k) FROM unlisted.allowed)</filter></scalar>
+          <constant><filter>k IN (1, 7)</filter></constant>
+        </unlisted>
+      </databases>
     </unlisted_policy>
     <filtered>
       <password/><profile>default</profile>

@@ -443,6 +443,7 @@ final class ClickHouseDatabaseTest extends ClickHouseFixture {
         "CREATE OR REPLACE TABLE policy.t PARTITION BY toYear(day) ORDER BY day AS SELECT toDate('2024-01-01') + intDiv(number, 9000) AS day, toInt64(number) AS id FROM numbers(4000000)",
         "CREATE OR REPLACE TABLE policy.published_days (day Date) ENGINE = ReplacingMergeTree ORDER BY toYear(day)",
         "SYSTEM STOP MERGES policy.published_days",
+        "SYSTEM STOP MERGES policy.t",
         publication + "(400)");
     try (ConnectorHarness own = createHarness(Map.of("user", user, "database", "policy"))) {
 
@@ -461,6 +462,8 @@ final class ClickHouseDatabaseTest extends ClickHouseFixture {
       executeStatement(publication + "(999)");
       assertThat(lookUpIds(own, 3_999_999L)).containsExactly("3999999");
       for (long id : List.of(7L, 5_000_000L, -4L)) {
+        // After two equal readings, a look-up assumes that the parts are current.
+        lookUpIds(own, id);
         List<String> earlierRows = lookUpIds(own, id);
         executeStatement("INSERT INTO policy.t VALUES ('2026-06-01', " + id + ")");
         long earlierCount = countSelectedRows();

@@ -151,17 +151,79 @@ final class ClickHouseSnapshotTest extends ClickHouseFixture {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"default, indirect", "default, merged", "read_only, plain", "default, sharded"})
+  void neverShowsAnInsertThatNoFilterHides(String user, String relation) throws Exception {
+    createDatabase(
+        "CREATE TABLE @.t ENGINE = ReplacingMergeTree PARTITION BY k ORDER BY k AS SELECT 1 AS k",
+        "CREATE VIEW @.indirect AS SELECT number AS k FROM numbers(3) WHERE k IN @.t",
+        "CREATE TABLE @.merged AS @.t ENGINE = Merge(@, '^t$')",
+        "CREATE VIEW @.plain AS SELECT k FROM @.t",
+        "CREATE TABLE @.distributed AS @.t ENGINE = Distributed(shards, @, t)",
+        "CREATE VIEW @.sharded AS SELECT DISTINCT k FROM @.distributed");
+    try (ConnectorHarness own = createHarness(Map.of("user", user));
+        BackendSession session = own.openSession(true, 1)) {
+      BoundFragment sum = own.prepareQuery("SELECT sum(k) FROM " + relation);
+      assertThat(sum.readRows(session)).containsExactly("1");
+      executeStatement("INSERT INTO @.t VALUES (2)");
+      // After a DROP PARTITION, the final reading could not notice the insert.
+      assertThatThrownBy(() -> sum.readRows(session)).isInstanceOf(SnapshotChangedException.class);
+    }
+  }
+
   @Test
-  void detectsAChangeBehindARowPolicyThatTheUserMayNotList() throws Exception {
+  void readsATableOnlyOnceIfItsUnlistedRowPolicyHasASubquery() throws Exception {
     executeStatements(
         "CREATE DATABASE unlisted ENGINE = Atomic",
-        "CREATE TABLE unlisted.t ORDER BY k AS SELECT number AS k FROM numbers(3)",
         "CREATE TABLE unlisted.allowed ORDER BY k AS SELECT 1 AS k");
+    for (String table : List.of("t", "scalar", "constant")) {
+      executeStatement(
+          "CREATE TABLE unlisted." + table + " ORDER BY k AS SELECT number AS k FROM numbers(3)");
+    }
     try (ConnectorHarness own =
         createHarness(Map.of("user", "unlisted_policy", "database", "unlisted"))) {
-      assertThat(scanAround(own)).containsExactly("1");
-      assertThatThrownBy(() -> scanAround(own, "INSERT INTO unlisted.allowed VALUES (2)"))
-          .isInstanceOf(SnapshotChangedException.class);
+      for (String table : List.of("t", "scalar", "constant")) {
+        BoundFragment scan = own.prepareQuery("SELECT k FROM " + table);
+        try (BackendSession session = own.openSession(true, 1)) {
+          assertThat(scan.readRows(session)).containsExactly("1");
+          if (table.equals("constant")) {
+            assertThat(scan.readRows(session)).containsExactly("1");
+            session.verifySnapshot();
+          } else {
+            assertThatThrownBy(() -> scan.readRows(session))
+                .isInstanceOf(SnapshotChangedException.class);
+          }
+        }
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"default, t", "read_only, t", "default, materialized", "default, merged"})
+  void noticesAnExchangeForASummingTable(String user, String relation) throws Exception {
+    createDatabase(
+        "CREATE TABLE @.t (k Int32, a Int32, b Int32) ORDER BY k",
+        "CREATE TABLE @.twin AS @.t ENGINE = SummingMergeTree ORDER BY k",
+        "INSERT INTO @.twin SETTINGS optimize_on_insert = 0 VALUES (1, 5, 1), (1, -5, 1)",
+        "CREATE TABLE @.input AS @.t ENGINE = Null",
+        "CREATE MATERIALIZED VIEW @.materialized TO @.t AS SELECT * FROM @.input",
+        "CREATE TABLE @.merged AS @.t ENGINE = Merge(@, '^t$')");
+    try (ConnectorHarness own = createHarness(Map.of("user", user))) {
+      executeStatement("EXCHANGE TABLES @.t AND @.twin");
+      String query = "SELECT k, a FROM " + relation;
+      assertThatThrownBy(() -> own.readRows(query)).hasMessageContaining("has changed");
+      assertThat(own.discoverTables().readRows(query)).containsExactly("1|0");
+    }
+  }
+
+  @Test
+  void includesANewColumnInTheNextWildcard() throws Exception {
+    executeStatement("CREATE TABLE store.widened ORDER BY k AS SELECT 1 AS k");
+    try (Connection connection = openPlannerConnection()) {
+      String query = "SELECT * FROM store.widened";
+      assertThat(Queries.readRows(connection, query)).containsExactly(List.of("1"));
+      executeStatement("ALTER TABLE store.widened ADD COLUMN v Int32 DEFAULT 7");
+      assertThat(Queries.readRows(connection, query)).containsExactly(List.of("1", "7"));
     }
   }
 
@@ -252,7 +314,7 @@ final class ClickHouseSnapshotTest extends ClickHouseFixture {
   @Test
   void answersEveryQueryOnOneSnapshotBesideAWriter() throws Exception {
     Set<String> counts = new HashSet<>();
-    try (Connection connection = SharedFixtures.openConnection(sandbox, 0)) {
+    try (Connection connection = openPlannerConnection()) {
       runBesideWriter(
           List.of("INSERT INTO store.entries SELECT 1000 + rand(), arrayJoin([5, -5])"),
           () -> {
@@ -282,7 +344,7 @@ final class ClickHouseSnapshotTest extends ClickHouseFixture {
     String query = "SELECT stddev(n), var_pop(n) FROM store.series";
     executeStatement(
         "CREATE TABLE store.series ORDER BY n AS SELECT toInt32(number) AS n FROM numbers(100000)");
-    try (Connection connection = SharedFixtures.openConnection(sandbox, 0)) {
+    try (Connection connection = openPlannerConnection()) {
       assertThat(String.join(Outcome.SEPARATOR, Queries.readRows(connection, query).getFirst()))
           .isEqualTo(
               ConformanceData.getExpectedOutcome(
@@ -309,14 +371,7 @@ final class ClickHouseSnapshotTest extends ClickHouseFixture {
         "CREATE TABLE IF NOT EXISTS store.digits ENGINE = Memory AS SELECT toInt32(number) AS k FROM numbers(10)");
     executeStatement(
         "CREATE VIEW IF NOT EXISTS store.noise AS SELECT k, toInt64(rand()) AS r FROM merge('store', '^digits$')");
-    try (Connection connection = SharedFixtures.openConnection(sandbox, 0)) {
-      waitUntil(
-          "the planner has noticed the backend's restart",
-          Duration.ofSeconds(30),
-          () ->
-              Queries.readValue(
-                      connection, "SELECT bool_and(is_available)::text FROM shunter.backends")
-                  .equals("true"));
+    try (Connection connection = openPlannerConnection()) {
       connection.createStatement().execute("SET shunter.policy = " + policy);
       assertThat(
               Queries.readRows(
@@ -330,6 +385,18 @@ final class ClickHouseSnapshotTest extends ClickHouseFixture {
           """))
           .containsExactly(List.of("4", "32", "3"), List.of("2", "32", "5"));
     }
+  }
+
+  private Connection openPlannerConnection() throws Exception {
+    Connection connection = SharedFixtures.openConnection(sandbox, 0);
+    waitUntil(
+        "the planner has noticed the backend's restart",
+        Duration.ofSeconds(30),
+        () ->
+            Queries.readValue(
+                    connection, "SELECT bool_and(is_available)::text FROM shunter.backends")
+                .equals("true"));
+    return connection;
   }
 
   /**

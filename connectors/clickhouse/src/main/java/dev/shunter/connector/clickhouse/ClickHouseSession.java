@@ -35,8 +35,10 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -173,26 +175,32 @@ final class ClickHouseSession implements BackendSession {
 
   private void expectSources(List<FilteredScan> scans) {
     streamSources(scans).forEach(access -> snapshot.expectSource(access.source()));
+    for (FilteredScan filteredScan : scans) {
+      Scan scan = filteredScan.scan();
+      if (Set.copyOf(scan.columnIndexes()).size() == scan.table().columns().size()) {
+        snapshot.expectSource(ClickHouseTable.getHandle(scan.table()).columnDefinition());
+      }
+    }
   }
 
   private List<Read> listReads(List<FilteredScan> scans) {
-    Stream<SourceAccess> accesses =
-        streamSources(scans).filter(access -> !(access.source() instanceof Source.Definition));
-    if (settings.isStorageSnapshotShared()) {
-      return accesses.map(this::createRead).distinct().toList();
+    List<Read> reads = new ArrayList<>();
+    Set<Read> sharedReads = new HashSet<>();
+    for (SourceAccess access : streamSources(scans).toList()) {
+      if (access.source() instanceof Source.Definition) {
+        continue;
+      }
+      Read read = new Read(access.source(), ScanTranslator.isPinnable(access, settings));
+      if (settings.isStorageSnapshotShared() && !(access.isBelowDefiner() && read.isPinned())) {
+        sharedReads.add(read);
+      } else {
+        // Each scan then sees its own state, and a view can scan a table several times.
+        reads.addAll(
+            Collections.nCopies(access.route() == SourceAccess.Route.DIRECT ? 1 : 2, read));
+      }
     }
-    // Each scan then sees its own state, and a view can scan a table several times.
-    return accesses
-        .flatMap(
-            access ->
-                Collections.nCopies(
-                    access.route() == SourceAccess.Route.DIRECT ? 1 : 2, createRead(access))
-                    .stream())
-        .toList();
-  }
-
-  private Read createRead(SourceAccess access) {
-    return new Read(access.source(), ScanTranslator.isPinnable(access, settings));
+    reads.addAll(sharedReads);
+    return reads;
   }
 
   private static Stream<SourceAccess> streamSources(List<FilteredScan> scans) {

@@ -6,6 +6,7 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import dev.shunter.connector.clickhouse.format.NativeType;
 import dev.shunter.connector.clickhouse.http.ClickHouseClient;
+import dev.shunter.connector.clickhouse.snapshot.Source.Definition.Aspect;
 import dev.shunter.connector.sql.RowCollector.Row;
 import dev.shunter.connector.sql.TableBuilder;
 import dev.shunter.core.catalog.Table;
@@ -142,7 +143,8 @@ public final class ClickHouseCatalog {
                     .filter(row -> !row.getString(3).isEmpty())
                     .map(row -> row.getString(1))
                     .collect(Collectors.toSet()),
-                resolver.findSources(definition)));
+                resolver.findSources(definition),
+                definition.createSource(Aspect.COLUMNS)));
   }
 
   /** A key part such as {@code toYYYYMM(day)} counts as its column, which it prunes by. */

@@ -2,6 +2,7 @@ package dev.shunter.connector.clickhouse.catalog;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.shunter.connector.clickhouse.snapshot.Source;
 import dev.shunter.connector.clickhouse.snapshot.SourceAccess;
 import dev.shunter.connector.sql.SqlTable;
 import dev.shunter.core.catalog.Table;
@@ -15,13 +16,16 @@ import java.util.Set;
  * @param computedColumns those with a default expression, which ClickHouse may evaluate on each
  *     read
  * @param sources everything that its rows depend on
+ * @param columnDefinition what a scan of all columns also depends on, since it may stand for {@code
+ *     *}
  */
 public record ClickHouseTable(
     SqlTable sqlTable,
     RowMerging merging,
     boolean hasExactIndex,
     Set<String> computedColumns,
-    List<SourceAccess> sources)
+    List<SourceAccess> sources,
+    Source.Definition columnDefinition)
     implements Table.UnenforcedKey, Table.DisjunctivePruning {
   /** How the relation's engine combines the rows with one sort key. */
   public enum RowMerging {

@@ -6,6 +6,7 @@ import dev.shunter.connector.clickhouse.catalog.ClickHouseTable.RowMerging;
 import dev.shunter.connector.clickhouse.format.NativeType;
 import dev.shunter.connector.clickhouse.http.ClickHouseClient;
 import dev.shunter.connector.clickhouse.snapshot.Source;
+import dev.shunter.connector.clickhouse.snapshot.Source.Definition.Aspect;
 import dev.shunter.connector.clickhouse.snapshot.SourceAccess;
 import dev.shunter.connector.clickhouse.snapshot.SourceAccess.Route;
 import dev.shunter.connector.clickhouse.snapshot.TableName;
@@ -42,6 +43,7 @@ final class SourceResolver {
   private final Map<String, Map<String, TableDefinition>> definitionsByDatabase = new HashMap<>();
   private final Map<String, Boolean> isAllowedByQuery = new HashMap<>();
   private final Map<TableName, List<String>> policiesByTable = new HashMap<>();
+  private final Map<TableName, Boolean> hasUnlistedDependencyByName = new HashMap<>();
   private final Set<String> databases;
 
   SourceResolver(
@@ -121,6 +123,12 @@ final class SourceResolver {
     return isAllowedByQuery.computeIfAbsent(
         "SELECT '' FROM system." + systemTable + " WHERE 0",
         query -> client.isAccepted(query, "ACCESS_DENIED"));
+  }
+
+  private boolean hasUnlistedDependency(TableDefinition relation) {
+    return !isGranted("row_policies")
+        && hasUnlistedDependencyByName.computeIfAbsent(
+            relation.name(), _ -> UnlistedPolicies.mayReadTables(client, relation));
   }
 
   /** Returns the source that is read by {@code name}, and whose rows {@code storage} holds. */
@@ -205,19 +213,23 @@ final class SourceResolver {
   private final class Traversal {
     private final TableName root;
     private final Set<SourceAccess> sources = new LinkedHashSet<>();
-    private final Set<Map.Entry<TableName, Route>> visited = new HashSet<>();
+    private final Set<List<?>> visited = new HashSet<>();
+    private boolean isBelowDefiner;
 
     Traversal(TableName root) {
       this.root = root;
     }
 
     void addRelation(TableName name, Route route) {
-      if (!visited.add(Map.entry(name, route))) {
+      if (!visited.add(List.of(name, route, isBelowDefiner))) {
         return;
       }
       TableDefinition relation = findDefinition(name);
+      boolean wasBelowDefiner = isBelowDefiner;
+      isBelowDefiner |= relation != null && relation.hasDefiner();
       boolean isConfigurable = name.database().equals(declarations.database());
-      if (isConfigurable && declarations.externalTables().contains(name.table())) {
+      boolean isExternal = isConfigurable && declarations.externalTables().contains(name.table());
+      if (isExternal) {
         addSource(new Source.External(name), route);
       } else if (relation == null) {
         addSource(new Source.Untracked(name), route);
@@ -229,10 +241,10 @@ final class SourceResolver {
                 .find();
         addSource(new Source.Versioned(name, column, isTimestamp), route);
       } else if (relation.engine().equals("View")) {
-        addSource(new Source.Definition(name, relation.fingerprint()), route);
+        addSource(relation.createSource(Aspect.IDENTITY), route);
         addQuery(relation.query(), route == Route.DIRECT ? Route.VIEW : route);
       } else if (relation.engine().equals("Merge") && !isPinnableMerge(relation)) {
-        addSource(new Source.Definition(name, relation.fingerprint()), route);
+        addSource(relation.createSource(Aspect.IDENTITY), route);
         listMergedTables(relation)
             .toList()
             .forEach(table -> addRelation(table.name(), Route.INDIRECT));
@@ -242,6 +254,10 @@ final class SourceResolver {
       for (String condition : policiesByTable.getOrDefault(name, List.of())) {
         addQuery("SELECT " + condition, Route.INDIRECT);
       }
+      if (relation != null && !isExternal && !wasBelowDefiner && hasUnlistedDependency(relation)) {
+        addSource(new Source.Untracked(name), route);
+      }
+      isBelowDefiner = wasBelowDefiner;
     }
 
     private void addStorage(TableDefinition relation, Route route) {
@@ -252,13 +268,15 @@ final class SourceResolver {
               ? new Source.Untracked(relation.name())
               : classifyStorage(relation.name(), storage);
       boolean hidesVirtualColumn = relation.createStatement().contains("`_part` ");
-      addSource(source, hidesVirtualColumn ? Route.INDIRECT : route);
-      if (source instanceof Source.ScannedParts
-          || !client.getSettings().isFinalImplied()
-          || !relation.equals(storage)) {
-        // A statement would not notice a replacement with the same columns and part names.
-        addSource(new Source.Definition(relation.name(), relation.fingerprint()), route);
-      }
+      addSource(hidesVirtualColumn ? new Source.Untracked(relation.name()) : source, route);
+      boolean needsIdentity = source instanceof Source.ScannedParts || !relation.equals(storage);
+      addSource(relation.createSource(needsIdentity ? Aspect.IDENTITY : Aspect.ENGINE), route);
+      // These engines decide the relation's RowMerging.
+      (relation.engine().equals("Merge")
+              ? listMergedTables(relation)
+              : Stream.ofNullable(findTarget(relation)))
+          .toList()
+          .forEach(target -> addSource(target.createSource(Aspect.ENGINE), route));
     }
 
     private void addQuery(String query, Route route) {
@@ -276,7 +294,7 @@ final class SourceResolver {
     }
 
     private void addSource(Source source, Route route) {
-      sources.add(new SourceAccess(source, route));
+      sources.add(new SourceAccess(source, route, isBelowDefiner));
     }
   }
 }

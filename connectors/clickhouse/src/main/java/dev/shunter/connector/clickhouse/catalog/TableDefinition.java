@@ -1,11 +1,13 @@
 package dev.shunter.connector.clickhouse.catalog;
 
 import static dev.shunter.connector.clickhouse.format.Quoting.quoteText;
+import static java.util.stream.Collectors.joining;
 
 import dev.shunter.connector.clickhouse.catalog.ClickHouseTable.RowMerging;
 import dev.shunter.connector.clickhouse.format.NativeType;
 import dev.shunter.connector.clickhouse.http.ClickHouseClient;
 import dev.shunter.connector.clickhouse.snapshot.Source;
+import dev.shunter.connector.clickhouse.snapshot.Source.Definition.Aspect;
 import dev.shunter.connector.clickhouse.snapshot.TableName;
 import dev.shunter.connector.sql.RowCollector.Row;
 import java.util.LinkedHashMap;
@@ -13,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -20,6 +23,7 @@ import java.util.stream.Stream;
  *
  * @param engineClause the engine with its arguments, keys and settings
  * @param query the SELECT of a view
+ * @param fingerprints one for each {@link Aspect}
  */
 record TableDefinition(
     TableName name,
@@ -28,16 +32,17 @@ record TableDefinition(
     String query,
     String createStatement,
     String uuid,
-    String fingerprint,
     String sortKey,
-    String partitionKey) {
+    String partitionKey,
+    List<String> fingerprints) {
   private static final String QUERY =
       """
-      SELECT database, name, engine, engine_full, as_select, create_table_query, toString(uuid), %s,
-        sorting_key, partition_key
+      SELECT database, name, engine, engine_full, as_select, create_table_query, toString(uuid),
+        sorting_key, partition_key, %s
       FROM system.tables WHERE database = %s ORDER BY name
       """;
-  private static final int COLUMN_COUNT = 10;
+  private static final int FIRST_FINGERPRINT_INDEX = 9;
+  private static final List<Aspect> ASPECTS = List.of(Aspect.values());
   private static final String IDENTIFIER = "(\\w+|`(?:[^`\\\\]|\\\\.)*`)";
   private static final Pattern TARGET =
       Pattern.compile(
@@ -46,9 +51,10 @@ record TableDefinition(
   /** Reads the relations of {@code database} that the user may see, by name. */
   static Map<String, TableDefinition> readDefinitions(ClickHouseClient client, String database) {
     Map<String, TableDefinition> definitions = new LinkedHashMap<>();
+    String expressions = ASPECTS.stream().map(Aspect::getExpression).collect(joining(", "));
+    int columnCount = FIRST_FINGERPRINT_INDEX + ASPECTS.size();
     for (Row row :
-        client.queryTexts(
-            QUERY.formatted(Source.Definition.FINGERPRINT, quoteText(database)), COLUMN_COUNT)) {
+        client.queryTexts(QUERY.formatted(expressions, quoteText(database)), columnCount)) {
       definitions.put(
           row.getString(1),
           new TableDefinition(
@@ -60,7 +66,9 @@ record TableDefinition(
               row.getString(6),
               row.getString(7),
               row.getString(8),
-              row.getString(9)));
+              IntStream.range(FIRST_FINGERPRINT_INDEX, columnCount)
+                  .mapToObj(row::getString)
+                  .toList()));
     }
     return definitions;
   }
@@ -72,6 +80,15 @@ record TableDefinition(
   /** Splits a sort key, partition key or index into its expressions. */
   static List<String> splitKey(String key) {
     return NativeType.splitArguments(key.replaceFirst("^(?:tuple)?\\((.*)\\)$", "$1"));
+  }
+
+  Source.Definition createSource(Aspect aspect) {
+    return new Source.Definition(name, uuid, aspect, fingerprints.get(ASPECTS.indexOf(aspect)));
+  }
+
+  boolean hasDefiner() {
+    return createStatement.contains(" SQL SECURITY DEFINER ")
+        || createStatement.contains(" SQL SECURITY NONE ");
   }
 
   boolean isMergeTree() {

@@ -46,17 +46,19 @@ public final class ScanTranslator {
     this.pins = pins;
   }
 
-  /** Tests whether a statement can restrict {@code access} to an earlier state of its source. */
+  /** Tests whether a statement hides, or fails on, the later inserts that {@code access} meets. */
   public static boolean isPinnable(SourceAccess access, ServerSettings settings) {
-    Source source = access.source();
-    return (source instanceof Source.ListedParts
-            || source instanceof Source.ScannedParts
-            || source instanceof Source.Versioned)
-        && switch (access.route()) {
-          case DIRECT -> true;
-          case VIEW -> source.isAtomic() && settings.allowsTableFilters();
-          case INDIRECT -> false;
-        };
+    return access.source() instanceof Source.ListedParts
+        || access.source() instanceof Source.ScannedParts
+        || (access.source() instanceof Source.Versioned && isFilterable(access, settings));
+  }
+
+  private static boolean isFilterable(SourceAccess access, ServerSettings settings) {
+    return switch (access.route()) {
+      case DIRECT -> true;
+      case VIEW -> access.source().isAtomic() && settings.allowsTableFilters();
+      case INDIRECT -> false;
+    };
   }
 
   /** Lets ClickHouse skip the granules outside {@code ranges}, where no row passes the filter. */
@@ -94,7 +96,7 @@ public final class ScanTranslator {
     String restored =
         settings.formatRestoredSettings(!STORING_ENGINE.matcher(table.sqlTable().kind()).matches());
     List<String> conditions = listConditions(scan, alias);
-    Pin pin = collectPins(table);
+    Pin pin = collectPins(table, conditions);
     boolean readsAllColumns = table.merging() == ClickHouseTable.RowMerging.FINAL_WITH_ALL_COLUMNS;
     if (pin == null && restored.isEmpty() && !readsAllColumns) {
       outerConditions.put(alias, conditions);
@@ -102,6 +104,12 @@ public final class ScanTranslator {
     }
     if (readsAllColumns) {
       conditions.add("NOT ignore(*)");
+    }
+    // ClickHouse selects no parts under a FALSE hint, so the pin would not notice a new one.
+    if (pin != null
+        && pin.isAssumedCurrent()
+        && hints.getOrDefault(scan, List.of()).stream().anyMatch(hint -> hint.ranges.isEmpty())) {
+      conditions.addFirst(pin.formatAssertion());
     }
     // A hint is evaluated once per part, and a filter also once per row.
     if (pin != null) {
@@ -154,13 +162,18 @@ public final class ScanTranslator {
     return conditions;
   }
 
-  /** Records the pins of the tables below a view, and returns the pin of {@code table} itself. */
-  private @Nullable Pin collectPins(ClickHouseTable table) {
+  /**
+   * Returns the pin of {@code table} itself. Its other pins become view filters or {@code
+   * conditions}.
+   */
+  private @Nullable Pin collectPins(ClickHouseTable table, List<String> conditions) {
     Pin ownPin = null;
     for (SourceAccess access : table.sources()) {
       if (pins.get(access.source()) instanceof Pin pin && isPinnable(access, settings)) {
         if (access.route() == SourceAccess.Route.DIRECT) {
           ownPin = pin;
+        } else if (!isFilterable(access, settings)) {
+          conditions.add(pin.formatAssertion());
         } else {
           viewFilters.add(
               quoteText(pin.source().name().toString()) + ": " + quoteText(pin.formatCondition()));

@@ -54,7 +54,7 @@ public final class ClickHouseClient implements AutoCloseable {
   public void loadSettings() {
     Map<String, ServerSettings.Setting> profile =
         ServerSettings.parseProfile(
-            queryTexts(ServerSettings.formatProfileQuery(), 5, ServerSettings.BASE_PARAMETERS));
+            queryTexts(ServerSettings.PROFILE_QUERY, 5, ServerSettings.BASE_PARAMETERS));
     try {
       queryTexts(
           "SELECT '' SETTINGS " + ServerSettings.JOIN_PRUNING + " = 1",

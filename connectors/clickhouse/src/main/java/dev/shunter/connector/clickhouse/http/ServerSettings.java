@@ -1,7 +1,6 @@
 package dev.shunter.connector.clickhouse.http;
 
 import static dev.shunter.connector.clickhouse.format.Quoting.quoteText;
-import static dev.shunter.connector.clickhouse.format.Quoting.quoteTexts;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 
@@ -29,6 +28,9 @@ public final class ServerSettings {
   /** Even the profile needs these to be read. Any user may assign a setting its current value. */
   static final String BASE_PARAMETERS =
       "&use_query_cache=0&limit=0&offset=0&result_overflow_mode=throw";
+
+  static final String PROFILE_QUERY =
+      "SELECT name, value, toString(readonly), ifNull(min, ''), ifNull(max, '') FROM system.settings";
 
   private static final String SHARED_SNAPSHOT = "enable_shared_storage_snapshot_in_query";
   private static final String TABLE_FILTERS = "additional_table_filters";
@@ -118,14 +120,6 @@ public final class ServerSettings {
     restoredNames = listDeviations(SEMANTICS);
   }
 
-  static String formatProfileQuery() {
-    Stream<String> names =
-        Stream.of(OPTIONAL, MANDATORY, EXACT_EVALUATION, SEMANTICS, EXACT_HINTS, SMALL_SCAN)
-            .flatMap(settings -> settings.keySet().stream());
-    return "SELECT name, value, toString(readonly), ifNull(min, ''), ifNull(max, '') FROM system.settings WHERE name IN (%s, '%s', 'max_execution_time', 'max_threads')"
-        .formatted(quoteTexts(names), TABLE_FILTERS);
-  }
-
   static Map<String, Setting> parseProfile(List<Row> rows) {
     Map<String, Setting> profile = new HashMap<>();
     for (Row row : rows) {
@@ -176,16 +170,12 @@ public final class ServerSettings {
     return listAssignments(SMALL_SCAN);
   }
 
-  private List<String> listAssignments(Map<String, String> settings) {
+  /** Formats those of {@code settings} that differ from the profile and may be changed. */
+  public List<String> listAssignments(Map<String, String> settings) {
     return listDeviations(settings).stream()
         .filter(this::isChangeable)
         .map(name -> name + " = " + settings.get(name))
         .toList();
-  }
-
-  /** Tests whether tables are read with FINAL whatever the statement says. */
-  public boolean isFinalImplied() {
-    return canApply(Map.of("final", "1"));
   }
 
   /**
@@ -232,7 +222,7 @@ public final class ServerSettings {
         .collect(joining());
   }
 
-  private boolean canApply(Map<String, String> settings) {
+  public boolean canApply(Map<String, String> settings) {
     return listDeviations(settings).stream().allMatch(this::isChangeable);
   }
 

@@ -53,7 +53,7 @@ public record KeyLookup(Scan scan, int columnIndex, List<KeyRange> valueRanges) 
     ClickHouseTable handle = ClickHouseTable.getHandle(table);
     return !table.accessPaths().isEmpty()
         && !handle.isFinal()
-        && handle.sources().getFirst() instanceof SourceAccess(Source.ListedParts _, var route)
+        && handle.sources().getFirst() instanceof SourceAccess(Source.ListedParts _, var route, _)
         && route == SourceAccess.Route.DIRECT
         && isStoredAsInteger(table, getKeyIndex(table))
         && !table.columns().get(getKeyIndex(table)).isNullable();

@@ -9,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * The state of a source that a statement must read.
@@ -27,10 +28,7 @@ public record Pin(Source.Tracked source, ChangeToken token, boolean isAssumedCur
     if (token.parts().isEmpty() && !isAssumedCurrent) {
       return "FALSE";
     }
-    String part =
-        source instanceof Source.ScannedParts scanned
-            ? scanned.partExpression()
-            : Source.ScannedParts.LOCAL;
+    String part = getPartExpression();
     String names = quoteTexts(token.parts().stream().map(Part::name));
     if (isAssumedCurrent) {
       return "throwIf(%s NOT IN (%s), '%s') = 0"
@@ -41,6 +39,28 @@ public record Pin(Source.Tracked source, ChangeToken token, boolean isAssumedCur
     }
     return "(%1$s IN (%2$s)) > throwIf(%1$s NOT IN (%2$s) AND toInt64(extract(_part, '_([0-9]+)')) <= %3$s, '%4$s')"
         .formatted(part, names, formatLastBlock(part), PartReplacedException.MESSAGE);
+  }
+
+  /**
+   * Formats a condition for a statement that cannot filter the source. It fails if the statement's
+   * storage snapshot has a part that is not pinned.
+   */
+  public String formatAssertion() {
+    String names = quoteTexts(Stream.concat(Stream.of(""), token.parts().stream().map(Part::name)));
+    // The condition is false for every part, so the subquery reads no rows.
+    String parts =
+        source.isAtomic()
+            ? source.name().formatSql()
+            : "(SELECT arrayJoin(groupArray(name)) AS _part FROM (SELECT %s AS name FROM %s GROUP BY name SETTINGS final = 0))"
+                .formatted(getPartExpression(), source.name().formatSql());
+    return "(SELECT count() FROM %s WHERE throwIf(_part NOT IN (%s), '%s')) = 0"
+        .formatted(parts, names, PartReplacedException.MESSAGE);
+  }
+
+  private String getPartExpression() {
+    return source instanceof Source.ScannedParts scanned
+        ? scanned.partExpression()
+        : Source.ScannedParts.LOCAL;
   }
 
   /**

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.shunter.connector.clickhouse.http.QueryRunner;
 import dev.shunter.connector.clickhouse.http.ServerErrorException;
+import dev.shunter.connector.clickhouse.snapshot.Source.Definition.Aspect;
 import dev.shunter.connector.clickhouse.snapshot.Source.Tracked;
 import dev.shunter.core.connector.SnapshotChangedException;
 import dev.shunter.core.error.SqlException;
@@ -112,17 +113,9 @@ public final class SessionSnapshot {
 
   /** Confirms, after the last statement, that all of them saw one state. */
   public synchronized void verifyReads(QueryRunner runner) {
-    tokenReader
-        .readTokens(List.copyOf(definitions), runner)
-        .forEach(
-            (source, token) -> {
-              if (!token.revision().equals(((Source.Definition) source).fingerprint())) {
-                throw ServerErrorException.createSchemaChange(
-                    backendName, source.name() + " was replaced");
-              }
-            });
     Map<Tracked, ChangeToken> current =
         tokenReader.readTokens(cutSources.stream().filter(this::isRead).toList(), runner);
+    verifyDefinitions(current, runner);
     List<Read> changedReads =
         reads.stream().filter(read -> !isUnchanged(read.source, current)).toList();
     // If only one read saw a change, the snapshot is the moment of that read.
@@ -140,6 +133,42 @@ public final class SessionSnapshot {
                             .isIntact(getToken(current, source)))) {
       throw createConflict();
     }
+  }
+
+  private void verifyDefinitions(Map<Tracked, ChangeToken> current, QueryRunner runner) {
+    List<Tracked> unverified =
+        definitions.stream()
+            .filter(definition -> !isImplied(definition, current))
+            .map(Tracked.class::cast)
+            .toList();
+    tokenReader
+        .readTokens(unverified, runner)
+        .forEach(
+            (source, token) -> {
+              if (!token.revision().equals(((Source.Definition) source).fingerprint())) {
+                throw ServerErrorException.createSchemaChange(
+                    backendName, source.name() + " was altered or replaced");
+              }
+            });
+  }
+
+  /** Tests whether another reading confirms {@code definition}. A UUID keeps its engine. */
+  private boolean isImplied(Source.Definition definition, Map<Tracked, ChangeToken> current) {
+    if (definition.aspect() == Aspect.COLUMNS) {
+      return false;
+    }
+    return current.entrySet().stream()
+            .anyMatch(
+                entry ->
+                    entry.getKey() instanceof Source.ListedParts parts
+                        && parts.storage().equals(definition.name())
+                        && entry.getValue().revision().equals(definition.uuid()))
+        || (definition.aspect() == Aspect.ENGINE
+            && definitions.stream()
+                .anyMatch(
+                    other ->
+                        other.aspect() == Aspect.COLUMNS
+                            && other.name().equals(definition.name())));
   }
 
   public SqlException createConflict() {
@@ -210,7 +239,7 @@ public final class SessionSnapshot {
           "changes between the reads of "
               + names
               + " would be invisible; grant SHOW TABLES on them and SELECT on"
-              + " system.parts, system.events and system.processes, or declare version_columns or external_tables";
+              + " system.parts, system.row_policies, system.events and system.processes, or declare version_columns or external_tables";
       // Another plan may read a single such source only once.
       throw Set.copyOf(names).size() == 1
           ? new SnapshotChangedException(backendName).withHint("The " + reason + ".")

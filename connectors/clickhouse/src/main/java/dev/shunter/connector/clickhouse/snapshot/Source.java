@@ -123,14 +123,35 @@ public sealed interface Source {
     }
   }
 
-  /** The definition from which the other sources of a relation were derived. */
-  record Definition(TableName name, String fingerprint) implements Tracked {
-    /** The fingerprint of a row of {@code system.tables}. */
-    public static final String FINGERPRINT = "toString(cityHash64(uuid, engine, as_select))";
+  /**
+   * A property of a relation that plans rely on.
+   *
+   * @param fingerprint the value of the aspect's expression at the discovery
+   */
+  record Definition(TableName name, String uuid, Aspect aspect, String fingerprint)
+      implements Tracked {
+    /** A part of a row of {@code system.tables}. A change of another part disturbs no query. */
+    public enum Aspect {
+      ENGINE("engine"),
+      /** Differs after a replacement with the same columns and part names. */
+      IDENTITY("toString(cityHash64(uuid, engine, as_select))"),
+      /** Covers the engine too. */
+      COLUMNS("toString(cityHash64(create_table_query))");
+
+      private final String expression;
+
+      Aspect(String expression) {
+        this.expression = expression;
+      }
+
+      public String getExpression() {
+        return expression;
+      }
+    }
 
     @Override
     public Object getBatchKey() {
-      return List.of(getClass(), name.database());
+      return List.of(aspect, name.database());
     }
 
     @Override
@@ -141,7 +162,7 @@ public sealed interface Source {
     @Override
     public String formatTokenQuery(Stream<String> rowKeys) {
       return "SELECT name, %s, '', toInt64(0) FROM system.tables WHERE database = %s AND name IN (%s)"
-          .formatted(FINGERPRINT, quoteText(name.database()), quoteTexts(rowKeys));
+          .formatted(aspect.expression, quoteText(name.database()), quoteTexts(rowKeys));
     }
   }
 }

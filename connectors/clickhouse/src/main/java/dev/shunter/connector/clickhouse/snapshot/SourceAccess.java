@@ -1,7 +1,12 @@
 package dev.shunter.connector.clickhouse.snapshot;
 
-/** A source of a relation, and how a statement on that relation can restrict the source's rows. */
-public record SourceAccess(Source source, Route route) {
+/**
+ * A source of a relation, and how a statement on that relation can restrict the source's rows.
+ *
+ * @param isBelowDefiner whether a view with {@code SQL SECURITY DEFINER} or {@code NONE} reads it,
+ *     which does not share the storage snapshot of its statement
+ */
+public record SourceAccess(Source source, Route route, boolean isBelowDefiner) {
   /** The way from the relation to the source. */
   public enum Route {
     /** The statement scans the source itself. */

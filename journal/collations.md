@@ -25,4 +25,8 @@ collation was refused, although that filter is the reason why such a column exis
 The first version refused `\u00fc` in a pattern under "C". `ValueSemanticsTest` showed that as soon as it
 stopped adding `COLLATE "default"` to `name` arguments; such escapes are now mapped too.
 
-The collation of a composite type's field is still ignored.
+A record's collation is a tree with one entry per field. Putting it into the record's type would have been
+closer to PostgreSQL, but the common type of two records is built anew and would lose it.
+
+`folded::text = 'alpha'` was bytewise, while PostgreSQL keeps a nondeterministic collation through the cast.
+Such text now passes only through operations that are listed as comparing nothing.

@@ -46,10 +46,29 @@ version does not cover that partition and is not remembered.
 
 A table that the optimizer removes because of its key stays in the plan as an empty scan.
 
-One race remains, by reading: `ATTACH PARTITION` becomes visible to snapshots a few microseconds before
-its invalidation is sent. A statement that takes its snapshot and its lock within that interval uses the
-old partitions, as it would for any client. With 991 attach and detach cycles in 12 s, all 302 queries
-that read the table twice agreed with themselves.
+With 991 attach and detach cycles in 12 s, all 302 queries that read the table twice agreed with themselves.
+
+## The interval between a commit and its invalidations
+
+A commit becomes visible to snapshots, then sends its invalidations, and then releases its locks. `ATTACH
+PARTITION` and `INHERIT` block no reader of the parent. A first statement within that interval used the old
+partitions, a second one the new, and no catalog row showed a change after the snapshot.
+
+| Option | Verdict |
+|---|---|
+| The partitions as part of the digest | Each new partition would force a discovery, and discovery has the same race |
+| Lock every partition that the snapshot sees | A `VACUUM FULL` of a pruned partition would block the query |
+| Fail if a visible transaction still holds its locks | A standby does not show whose locks it replays |
+| **Before Bind, wait for a visible child's exclusive lock, unless its holder is in progress** | Chosen. On a primary that takes microseconds |
+
+The version now includes the `xmin`s of the `pg_inherits` rows that the snapshot sees, so a look-up that skips
+the wait has only partitions for which an earlier statement waited. Both need the statement's own snapshot, so a
+view or a partitioned table is always read in a transaction. `DETACH CONCURRENTLY` takes no exclusive lock at
+first; a statement is retried if it locked a partition that its snapshot sees as detached.
+
+Reading this code found two more faults. The check of locked relations was skipped under an unchanged version even
+if that version did not cover a new partition, so a `TRUNCATE` of it after the snapshot went unseen. And two
+connections of a query had separate `postgres_fdw` snapshots.
 
 ## Session state
 

@@ -42,8 +42,8 @@ public record Table(
 
   /** A handle of an engine in which a column can have a collation other than the default. */
   public interface Collated {
-    /** Returns the name of each such collation, by column name. */
-    Map<String, String> collationsByColumn();
+    /** Returns each such collation, by column name. */
+ Map<String, ColumnCollation> collationsByColumn();
   }
 
   /**

@@ -1,5 +1,7 @@
 package dev.shunter.sql.binder;
 
+import dev.shunter.core.function.CollatedComparison;
+import dev.shunter.core.catalog.ColumnCollation;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
@@ -29,7 +31,8 @@ import java.util.regex.Pattern;
 /**
  * Derives the collation of each text value of a bound plan, as PostgreSQL does. Under "C", case
  * functions and pattern matches become ASCII-only. Under a backend's own collation, they and every
- * ordering are refused; equality is bytewise under any deterministic collation.
+ * ordering are refused; equality is bytewise under any deterministic collation. Text under a
+ * nondeterministic one can only be selected, converted and concatenated.
  */
 public final class CollationResolver {
   static final String DEFAULT = "default";
@@ -40,6 +43,7 @@ public final class CollationResolver {
 
   private static final Pattern CHARACTER_CLASS_FUNCTION =
       Pattern.compile("lower|upper|initcap|casefold|regexp_.*|~~\\*|!?~\\*?");
+  private static final Pattern EQUALITY_FREE_FUNCTION = Pattern.compile("\\|\\||concat.*|.*length|cardinality|record_field|array_(subscript|slice)|unnest|pg_typeof|num_(non)?nulls|.*to_jsonb?|jsonb?_build_.*");
   private static final Set<String> ORDERING_FUNCTIONS =
       Set.of(
           "min",
@@ -51,12 +55,33 @@ public final class CollationResolver {
           "mode",
           "percentile_disc");
 
-  private record Collation(String name, boolean isExplicit) {
+  /** A record has the collation of its most restrictive field, which decides if it can be compared. */
+  private record Collation(String name, boolean isExplicit, boolean isNondeterministic, List<Collation> fields) {
     static final Collation NONE = new Collation(DEFAULT, false);
     static final Comparator<Collation> PRECEDENCE =
         Comparator.comparing(Collation::isExplicit)
+            .thenComparing(Collation::isNondeterministic)
             .thenComparing(Collation::isForeign)
             .thenComparing(Collation::isAscii);
+
+    Collation(String name, boolean isExplicit) {
+      this(name, isExplicit, false, List.of());
+    }
+
+    static Collation createFromColumn(ColumnCollation column) {
+      return column.fields().isEmpty()
+          ? new Collation(column.name(), false, !column.isDeterministic(), List.of())
+          : createForRecord(column.fields().stream().map(Collation::createFromColumn).toList());
+    }
+
+    static Collation createForRecord(List<Collation> fields) {
+      Collation strictest = fields.stream().max(PRECEDENCE).orElse(NONE);
+      return new Collation(strictest.name, false, strictest.isNondeterministic, fields);
+    }
+
+    Collation toImplicit() {
+      return new Collation(name, false, isNondeterministic, fields);
+    }
 
     boolean isAscii() {
       return ASCII_COLLATIONS.contains(name);
@@ -103,8 +128,7 @@ public final class CollationResolver {
         for (int index = 0; index < columns.size(); index++) {
           if (table.handle() instanceof Table.Collated collated
               && collated.collationsByColumn().get(table.columns().get(indexes.get(index)).name())
-                  instanceof String name) {
-            collationsByColumn.put(columns.get(index), new Collation(name, false));
+                  instanceof ColumnCollation collation) { collationsByColumn.put(columns.get(index), Collation.createFromColumn(collation));
           }
         }
       }
@@ -113,12 +137,16 @@ public final class CollationResolver {
               .assignments()
               .forEach(each -> defineColumn(each.column(), List.of(each.expression())));
       case PlanNode.Values(var columns, var rows) -> defineColumns(columns, rows);
-      case PlanNode.Union _, PlanNode.Recursion _ ->
+      case PlanNode.Union _, PlanNode.Recursion _ -> {
           defineColumns(
               node.columns(),
               Plans.getChildren(node).stream()
                   .map(input -> Nodes.createReferences(input.columns()))
                   .toList());
+          if (node instanceof PlanNode.Recursion recursion && recursion.isDistinct()) {
+            checkEquality(node.columns());
+          }
+      }
       case PlanNode.Reference(var relationId, var columns, var indexes)
           when definitionsByRelation.get(relationId) instanceof PlanNode definition ->
           defineColumns(
@@ -128,13 +156,16 @@ public final class CollationResolver {
                       indexes.stream().map(definition.columns()::get).toList())));
       case PlanNode.Sort sort -> checkSortKeys(sort.keys());
       case PlanNode.Aggregate aggregate -> {
-        for (AggregateCall call : aggregate.calls()) {
+        checkEquality(aggregate.keys());
+ for (AggregateCall call : aggregate.calls()) {
+   if (call.isDistinct()) { checkEquality(call.arguments()); }
           checkSortKeys(call.ordering());
           defineResult(call.output(), call.function().getName(), call.arguments());
         }
       }
       case PlanNode.Window window -> {
-        checkSortKeys(window.ordering());
+        checkEquality(window.partitionKeys());
+ checkSortKeys(window.ordering());
         window.calls().forEach(call -> defineResult(call.output(), call.name(), call.arguments()));
       }
       case PlanNode.Expand expand -> expand.generators().forEach(this::resolveGenerator);
@@ -145,8 +176,7 @@ public final class CollationResolver {
   private void resolveGenerator(PlanNode.Generator generator) {
     String name = generator.function().getName();
     Collation collation = combineCollations(generator.arguments());
-    if (!UNICODE_COLLATIONS.contains(collation.name)
-        && CHARACTER_CLASS_FUNCTION.matcher(name).matches()) {
+    if ((collation.isNondeterministic && !isEqualityFree(name)) || (!UNICODE_COLLATIONS.contains(collation.name) && CHARACTER_CLASS_FUNCTION.matcher(name).matches())) {
       throw createRefusal(name, collation);
     }
     generator.outputs().forEach(output -> defineColumn(output, generator.arguments()));
@@ -162,8 +192,16 @@ public final class CollationResolver {
     if (collation.equals(Collation.NONE)) {
       return value;
     }
-    if (isCollatable(value.type())) {
-      collationsByValue.put(bound, collation);
+    collationsByValue.put(bound, switch (bound) {
+      case Expression.Constructor(var fields, var type) when type.kind() == TypeKind.RECORD ->
+          Collation.createForRecord(fields.stream().map(field -> getCollation(field).toImplicit()).toList());
+      case Call(var function, var arguments, _) when function.getName().equals("record_field") && !collation.fields.isEmpty()
+              && arguments.getLast() instanceof Expression.Literal(Long fieldNumber, _) ->
+          collation.fields.get(fieldNumber.intValue() - 1);
+      default -> deriveCollation(value.type(), Expressions.getChildren(bound));
+    });
+    if (collation.isNondeterministic && comparesText(value)) {
+      throw createRefusal(value instanceof Call call ? call.function().getName() : "comparison", collation);
     }
     if (isOrdering(value)) {
       checkOrdering(collation);
@@ -176,6 +214,18 @@ public final class CollationResolver {
       }
     }
     return value;
+  }
+
+  private static boolean comparesText(Expression value) {
+    return switch (value) {
+      case Expression.Comparison _, Expression.ArrayComparison _ -> true;
+      case Call call -> !(call.function() instanceof CollatedComparison) && !isEqualityFree(call.function().getName());
+      default -> false;
+    };
+  }
+
+  private static boolean isEqualityFree(String functionName) {
+    return EQUALITY_FREE_FUNCTION.matcher(functionName).matches();
   }
 
   private static boolean isOrdering(Expression value) {
@@ -216,9 +266,16 @@ public final class CollationResolver {
   }
 
   private void defineColumn(Column column, List<Expression> sources) {
-    if (isCollatable(column.type())) {
-      collationsByColumn.put(column, new Collation(combineCollations(sources).name, false));
+    collationsByColumn.put(column, deriveCollation(column.type(), sources).toImplicit());
+  }
+
+  /** Text takes its collation from text, and a record's fields take theirs from records. */
+  private Collation deriveCollation(Type resultType, List<Expression> sources) {
+    if (!isCollatable(resultType) && !resultType.containsKind(TypeKind.OPAQUE)) {
+      return Collation.NONE;
     }
+    boolean isRecord = resultType.containsKind(TypeKind.RECORD);
+    return combineCollations(sources.stream().filter(source -> source.type().containsKind(TypeKind.RECORD) == isRecord).toList());
   }
 
   private Collation combineCollations(List<Expression> values) {
@@ -236,6 +293,13 @@ public final class CollationResolver {
   private void checkSortKeys(List<SortKey> keys) {
     keys.forEach(
         key -> checkOrdering(collationsByColumn.getOrDefault(key.column(), Collation.NONE)));
+  }
+
+  private void checkEquality(List<Column> keys) {
+    Collation collation = combineCollations(Nodes.createReferences(keys));
+    if (collation.isNondeterministic) {
+      throw createRefusal("grouping", collation);
+    }
   }
 
   private static void checkOrdering(Collation collation) {

@@ -88,7 +88,7 @@ final class PostgresDatabaseTest {
             "SELECT min(@), max(@), count(DISTINCT @), string_agg(@, '' ORDER BY @) FROM words",
             "SELECT @, count(*) FROM words GROUP BY @ ORDER BY 1 LIMIT 6",
             "SELECT a.id, b.id FROM words a JOIN words b ON a.@ = b.german ORDER BY 1, 2",
-            "SELECT id FROM words WHERE @ IN (SELECT folded::text FROM words WHERE id < 3) ORDER BY id",
+            "SELECT id FROM words WHERE @ IN (SELECT folded::text COLLATE pg_c_utf8 FROM words WHERE id < 3) ORDER BY id",
             "SELECT w FROM (SELECT (@)::text AS w FROM words UNION SELECT german COLLATE pg_c_utf8 FROM words) u ORDER BY w",
             "SELECT id, rank() OVER (ORDER BY @) FROM words WHERE tags < '{a}' ORDER BY id");
     try (ConnectorHarness harness =

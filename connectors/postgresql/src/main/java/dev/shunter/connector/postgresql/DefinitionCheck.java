@@ -1,5 +1,7 @@
 package dev.shunter.connector.postgresql;
 
+import dev.shunter.core.connector.PushdownRejectedException;
+import java.util.Set;
 import dev.shunter.connector.postgresql.wire.CheckQueue;
 import dev.shunter.connector.postgresql.wire.StatementCheck;
 import dev.shunter.connector.postgresql.wire.WireStatement;
@@ -29,26 +31,54 @@ final class DefinitionCheck implements StatementCheck {
   /** The version cannot tell two analyses in one transaction apart, so it is NULL after either. */
   private static final String VERSION = "nullif('now'::timestamptz, pg_catalog.now())";
 
+  /** A FROM item for {@link #WRITER_STATUS}. */
+  private static final String HORIZON =
+      "(SELECT pg_catalog.pg_snapshot_xmin(pg_catalog.pg_current_snapshot()) OFFSET 0) s(horizon)";
+
+  /** The status of the 32-bit transaction ID {@code writer}; NULL if it precedes the snapshot. */
+  private static final String WRITER_STATUS =
+      """
+      CASE WHEN pg_catalog.age(writer) <= pg_catalog.age(horizon::xid) THEN pg_catalog.pg_xact_status(
+        (horizon::text::int8 + pg_catalog.age(horizon::xid) - pg_catalog.age(writer))::text::xid8) END""";
+
   /**
    * Returns a row for each locked relation that the snapshot does not see, or sees with a catalog
-   * row that a committed transaction has replaced. Statements always use the latest catalog.
+   * row that a committed transaction has replaced, or sees detached from a locked parent. Statements always use the latest catalog.
    */
   private static final String CHANGED_RELATIONS =
       """
-      SELECT FROM pg_catalog.pg_locks l,
-        LATERAL (SELECT pg_catalog.pg_snapshot_xmin(pg_catalog.pg_current_snapshot()) OFFSET 0) s(horizon)
+      SELECT FROM pg_catalog.pg_locks l, %s
       WHERE l.pid = pg_catalog.pg_backend_pid() AND l.locktype = 'relation' AND l.relation >= 16384
         AND pg_catalog.pg_index_has_property(l.relation, 'clusterable') IS NULL
         AND (NOT EXISTS (SELECT FROM pg_catalog.pg_class WHERE oid = l.relation OFFSET 0) OR EXISTS (
+          SELECT FROM pg_catalog.pg_inherits WHERE inhrelid = l.relation AND CASE WHEN inhdetachpending
+            THEN inhparent IN (SELECT relation FROM pg_catalog.pg_locks WHERE pid = l.pid) END OFFSET 0) OR EXISTS (
           SELECT FROM (
             SELECT xmax FROM pg_catalog.pg_class WHERE oid = l.relation
             UNION ALL SELECT xmax FROM pg_catalog.pg_attribute WHERE attrelid = l.relation AND attnum > 0
             UNION ALL SELECT xmax FROM pg_catalog.pg_inherits WHERE inhparent = l.relation
             UNION ALL SELECT xmax FROM pg_catalog.pg_rewrite WHERE ev_class = l.relation
             UNION ALL SELECT xmax FROM pg_catalog.pg_policy WHERE polrelid = l.relation OFFSET 0) v(writer)
-          WHERE CASE WHEN pg_catalog.age(writer) <= pg_catalog.age(horizon::xid) THEN
-            pg_catalog.pg_xact_status((horizon::text::int8 + pg_catalog.age(horizon::xid)
-              - pg_catalog.age(writer))::text::xid8) = 'committed' END))
+          WHERE %s = 'committed'))
+      """.formatted(HORIZON, WRITER_STATUS);
+
+  /**
+   * Waits for the transactions that attached a source of relation {@code %3$s}, and that have committed
+   * but still hold their locks. They send their invalidations between those two moments, and their lock
+   * on the parent blocks no reader, so a statement could miss a partition that its snapshot sees.
+   */
+  private static final String AWAIT_ATTACHMENTS =
+      """
+      SELECT pg_catalog.pg_relation_size(l.relation) FROM pg_catalog.pg_locks l, %1$s
+      WHERE CASE WHEN l.mode = 'AccessExclusiveLock' AND l.granted
+          AND EXISTS (SELECT FROM pg_catalog.pg_inherits WHERE inhrelid = l.relation OFFSET 0)
+        THEN NOT EXISTS (
+          SELECT FROM (SELECT transactionid FROM pg_catalog.pg_locks
+                       WHERE virtualtransaction = l.virtualtransaction) v(writer)
+          WHERE %2$s = 'in progress')
+        AND l.relation IN (
+          WITH RECURSIVE r(oid) AS (SELECT %3$s::oid UNION SELECT source FROM r JOIN %4$s ON reader = r.oid)
+          TABLE r) END
       """;
 
   private static final WireStatement CHANGED_RELATIONS_QUERY =
@@ -60,15 +90,19 @@ final class DefinitionCheck implements StatementCheck {
    * @param definition returns whether the definition is unchanged, and whether {@code version}
    *     names all of the table's sources
    * @param changedRelations {@link #CHANGED_RELATIONS}, skipped if the version precedes the
-   *     transaction
+   *     transaction and names all sources
+   * @param awaitAttachments null for a table without sources
    */
   private record TableQueries(
-      WireStatement version, WireStatement definition, WireStatement changedRelations) {}
+      WireStatement version, WireStatement definition, WireStatement changedRelations, @Nullable WireStatement awaitAttachments) {}
 
   private final String backendName;
   private final List<TableQueries> tables;
+ private final @Nullable WireStatement differingSettings;
 
-  DefinitionCheck(String backendName, List<PostgresTable> handles) {
+  /** Also verifies that {@code settingNames} have the reference's values on the connection. */
+  DefinitionCheck(String backendName, List<PostgresTable> handles, Set<String> settingNames) {
+    differingSettings = settingNames.isEmpty() ? null : WireStatement.createPrepared(DatabaseProfile.formatDifferingSettingsQuery(settingNames), Type.TEXT);
     this.backendName = backendName;
     tables =
         handles.stream()
@@ -79,8 +113,17 @@ final class DefinitionCheck implements StatementCheck {
   }
 
   @Override
+  public void queueEarlyChecks(CheckQueue queue) {
+    for (TableQueries table : tables) {
+      if (table.awaitAttachments() instanceof WireStatement statement && findVerifiedVersion(table, queue) == null) {
+        queue.queueCheck(statement, _ -> {});
+      }
+    }
+  }
+
+  @Override
   public void queueChecks(CheckQueue queue) {
-    boolean usesVersions = queue.keepsPreparedStatements() && !queue.isSnapshotImported();
+    boolean usesVersions = usesVersions(queue);
     if (!usesVersions && queue.isSnapshotOlderThanLocks()) {
       queue.queueCheck(CHANGED_RELATIONS_QUERY, _ -> throwChanged());
     }
@@ -88,16 +131,28 @@ final class DefinitionCheck implements StatementCheck {
       if (usesVersions) {
         queueVersionedChecks(table, queue);
       } else {
-        queue.queueCheck(table.definition(), this::requireUnchanged);
-      }
+        queue.queueCheck(table.definition(), this::requireUnchanged); } }
+    if (differingSettings != null) {
+      queue.queueCheck(
+          differingSettings,
+          batch -> {
+            throw new PushdownRejectedException(
+                backendName, "the setting " + batch.getColumn(0).getValue(0) + " has changed");
+          });
     }
   }
 
+  private static boolean usesVersions(CheckQueue queue) {
+    return queue.keepsPreparedStatements() && !queue.isSnapshotImported();
+  }
+
+  /** Returns null unless comparing the version can replace all other checks. */
+  private static @Nullable Object findVerifiedVersion(TableQueries table, CheckQueue queue) {
+    return usesVersions(queue) && queue.isRepetitionAllowed() ? queue.getVerifiedVersions().get(table.definition().text()) : null;
+  }
+
   private void queueVersionedChecks(TableQueries table, CheckQueue queue) {
-    Map<String, Object> verifiedVersions = queue.getVerifiedVersions();
-    String key = table.definition().text();
-    Object verifiedVersion = verifiedVersions.get(key);
-    if (verifiedVersion != null && queue.isRepetitionAllowed()) {
+    if (findVerifiedVersion(table, queue) instanceof Object verifiedVersion) {
       queue.queueCheck(
           table.version(),
           batch -> {
@@ -107,6 +162,8 @@ final class DefinitionCheck implements StatementCheck {
           });
       return;
     }
+    Map<String, Object> verifiedVersions = queue.getVerifiedVersions();
+    String key = table.definition().text();
     verifiedVersions.remove(key);
     AtomicReference<@Nullable Object> version = new AtomicReference<>();
     queue.queueCheck(table.version(), batch -> version.set(readVersion(batch)));
@@ -128,7 +185,7 @@ final class DefinitionCheck implements StatementCheck {
     Object analysisTime = batch.getColumn(0).getValue(0);
     return analysisTime == null
         ? null
-        : Arrays.asList(analysisTime, batch.getColumn(1).getValue(0));
+        : Arrays.asList(analysisTime, batch.getColumn(1).getValue(0), batch.getColumn(2).getValue(0));
   }
 
   private static boolean isTrue(Batch batch, int columnIndex) {
@@ -157,8 +214,14 @@ final class DefinitionCheck implements StatementCheck {
     String isCovered =
         table.isSelfContained()
             ? "true"
-            : "NOT EXISTS (SELECT FROM %s WHERE reader = ANY (%s::oid[]) AND source <> ALL (%s::oid[]))"
-                .formatted(TableDefinition.SOURCE_EDGES, sources, sources);
+            : """
+              NOT EXISTS (SELECT FROM %1$s WHERE reader = ANY (%2$s::oid[]) AND source <> ALL (%2$s::oid[]))
+              AND NOT EXISTS (SELECT FROM pg_catalog.pg_inherits WHERE inhparent = ANY (%2$s::oid[]) AND inhdetachpending)
+              """
+                .formatted(TableDefinition.SOURCE_EDGES, sources);
+    // A snapshot can see an attached partition before the invalidation arrives.
+    String inheritanceVersion = table.isSelfContained() ? "NULL::int8" :
+        "pg_catalog.hashtextextended(ARRAY(SELECT xmin FROM pg_catalog.pg_inherits WHERE inhparent = ANY (%s::oid[]))::text, 0)".formatted(sources);
     StringJoiner isUnchanged = new StringJoiner(" AND ");
     isUnchanged.add(formatRelationTest(relation, table.digest()));
     table
@@ -173,13 +236,12 @@ final class DefinitionCheck implements StatementCheck {
                         .formatted(TableDefinition.ENUM_DIGEST, digest, formatOid(oid))));
     return new TableQueries(
         WireStatement.createPrepared(
-            "SELECT %s, %s WHERE %s".formatted(VERSION, formatEnumVersion(table), dependencies),
-            Type.TIMESTAMPTZ,
-            Type.TEXT),
+            "SELECT %s, %s, %s WHERE %s".formatted(VERSION, formatEnumVersion(table), inheritanceVersion, dependencies), Type.TIMESTAMPTZ, Type.TEXT, Type.BIGINT),
         WireStatement.createPrepared(
             "SELECT " + isUnchanged + ", " + isCovered, Type.BOOLEAN, Type.BOOLEAN),
         WireStatement.createPrepared(
-            "%s AND %s IS NULL AND %s".formatted(CHANGED_RELATIONS, VERSION, dependencies)));
+            "%s AND (%s IS NULL OR NOT (%s)) AND %s".formatted(CHANGED_RELATIONS, VERSION, isCovered, dependencies)),
+        table.isSelfContained() ? null : WireStatement.createPrepared(AWAIT_ATTACHMENTS.formatted(HORIZON, WRITER_STATUS, relation, TableDefinition.SOURCE_EDGES), Type.BIGINT));
   }
 
   /**

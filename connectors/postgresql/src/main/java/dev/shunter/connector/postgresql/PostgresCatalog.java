@@ -1,5 +1,7 @@
 package dev.shunter.connector.postgresql;
 
+import java.util.HashMap;
+import dev.shunter.core.catalog.ColumnCollation;
 import dev.shunter.connector.postgresql.wire.WireBackend;
 import dev.shunter.connector.postgresql.wire.WireStatement;
 import dev.shunter.connector.sql.RowCollector.Row;
@@ -78,6 +80,8 @@ final class PostgresCatalog {
   private static final String SOURCE_QUERY =
       "SELECT DISTINCT reader::int8, source::int8 FROM " + TableDefinition.SOURCE_EDGES;
 
+  private static final String FOREIGN_TABLE_QUERY = "SELECT ftrelid::int8 FROM pg_catalog.pg_foreign_table";
+
   private final String backendName;
   private final @Nullable String schema;
   private final DatabaseProfile profile;
@@ -86,6 +90,7 @@ final class PostgresCatalog {
   private final Map<Long, List<Row>> columnsByRelation;
   private final Map<Long, List<Row>> indexesByRelation;
   private final Map<Long, List<Row>> sourcesByRelation;
+  private final Set<Long> foreignTableOids;
 
   /**
    * Reads the catalog.
@@ -128,12 +133,13 @@ final class PostgresCatalog {
                         Type.TEXT)),
                 createQuery(
                     INDEX_QUERY, List.of(Type.BIGINT, Type.BOOLEAN, Type.createArray(Type.TEXT))),
-                createQuery(SOURCE_QUERY, List.of(Type.BIGINT, Type.BIGINT))));
+                createQuery(SOURCE_QUERY, List.of(Type.BIGINT, Type.BIGINT)), createQuery(FOREIGN_TABLE_QUERY, List.of(Type.BIGINT))));
     types = new TypeCatalog(results.get(0), profile);
     relations = results.get(1);
     columnsByRelation = groupByRelation(results.get(2));
     indexesByRelation = groupByRelation(results.get(3));
     sourcesByRelation = groupByRelation(results.get(4));
+ foreignTableOids = groupByRelation(results.get(5)).keySet();
   }
 
   DatabaseProfile getProfile() {
@@ -188,13 +194,14 @@ final class PostgresCatalog {
             relation.getLong(4),
             usage.compositeDigests,
             usage.enumDigests,
-            isSelfContained,
-            sourceOids);
-    Map<String, String> collationsByColumn =
-        columns.stream()
-            .filter(column -> !column.getString(7).equals("default"))
-            .collect(
-                Collectors.toMap(column -> column.getString(1), column -> column.getString(7)));
+            isSelfContained, sourceOids, foreignTableOids.contains(oid) || !Collections.disjoint(foreignTableOids, sourceOids));
+    Map<String, ColumnCollation> collationsByColumn = new HashMap<>();
+    for (Row column : columns) {
+      ColumnCollation collation = new ColumnCollation(column.getString(7), column.getString(5).isEmpty(), types.listFieldCollations(column.getLong(2)));
+      if (!collation.equals(ColumnCollation.DEFAULT)) {
+        collationsByColumn.put(column.getString(1), collation);
+      }
+    }
     return table.buildTable(
         sqlTable ->
             new PostgresTable(

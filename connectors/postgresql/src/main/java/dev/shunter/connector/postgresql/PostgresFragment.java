@@ -37,7 +37,8 @@ final class PostgresFragment implements WireFragment {
           + " / pg_catalog.current_setting('block_size')::int8";
 
   private final PlanNode plan;
-  private final SqlStatement statement;
+  private final List<PostgresTable> tables;
+ private final SqlStatement statement;
   private final String backendName;
   private final DatabaseProfile profile;
   private final StatementRequirements requirements;
@@ -52,13 +53,13 @@ final class PostgresFragment implements WireFragment {
 
   private PostgresFragment(
       String backendName,
-      PlanNode plan,
-      SqlStatement statement,
+      PlanNode plan, List<PostgresTable> tables, SqlStatement statement,
       DatabaseProfile profile,
       PostgresDialect dialect,
       SlowStatementDetector detector) {
     this.backendName = backendName;
     this.plan = plan;
+ this.tables = tables;
     this.statement = statement;
     this.profile = profile;
     this.detector = detector;
@@ -69,12 +70,12 @@ final class PostgresFragment implements WireFragment {
   /** Returns null unless the backend can evaluate {@code plan} exactly. */
   static @Nullable PostgresFragment tryCreate(
       String backendName, PlanNode plan, DatabaseProfile profile, SlowStatementDetector detector) {
-    PostgresDialect dialect =
-        new PostgresDialect(profile, PostgresTable.collectHandles(plan), true, null);
+    List<PostgresTable> tables = PostgresTable.collectHandles(plan);
+ PostgresDialect dialect = new PostgresDialect(profile, tables, true, null);
     SqlStatement statement = StatementGenerator.tryGenerate(plan, dialect);
     return statement == null
         ? null
-        : new PostgresFragment(backendName, plan, statement, profile, dialect, detector);
+        : new PostgresFragment(backendName, plan, tables, statement, profile, dialect, detector);
   }
 
   @Override
@@ -90,6 +91,14 @@ final class PostgresFragment implements WireFragment {
   @Override
   public void executeIn(WireSession session, FragmentArguments arguments, BatchSink sink) {
     requirements.checkParameters(arguments, backendName);
+    boolean readsForeignTable = false;
+    for (PostgresTable handle : tables) {
+      readsForeignTable |= handle.definition().readsForeignTable();
+      if (!handle.definition().isSelfContained()) {
+        // The check of the partitions needs the statement's snapshot.
+        session.requireTransaction();
+      }
+    }
     WireStatement bound = bindStatement(statement, arguments, null);
     boolean hasManyKeys = countKeys(bound) > MAXIMUM_PREPARED_KEY_COUNT;
     RunOptions options =
@@ -97,8 +106,7 @@ final class PostgresFragment implements WireFragment {
             wasSlow || hasManyKeys,
             requirements.isTimeZoneDependent()
                 ? formatTimeZone(arguments.context().timeZone())
-                : null,
-            getCheck());
+                : null, getCheck(), readsForeignTable);
     int splitCount = Math.min(arguments.splitCount(), session.getConnectionCount());
     PostgresTable table = splitCount > 1 && !hasManyKeys ? findHeapTable(plan) : null;
     if (table != null) {
@@ -127,33 +135,13 @@ final class PostgresFragment implements WireFragment {
   private StatementCheck getCheck() {
     StatementCheck existing = check;
     if (existing == null) {
-      existing = createCheck();
+      existing = new DefinitionCheck(backendName, tables, requirements.getSettingNames());
       check = existing;
     }
     return existing;
   }
 
-  /** A connection's settings can differ from those that discovery read. */
-  private StatementCheck createCheck() {
-    StatementCheck definitions =
-        new DefinitionCheck(backendName, PostgresTable.collectHandles(plan));
-    if (requirements.getSettingNames().isEmpty()) {
-      return definitions;
-    }
-    WireStatement differingSettings =
-        WireStatement.createPrepared(
-            DatabaseProfile.formatDifferingSettingsQuery(requirements.getSettingNames()),
-            Type.TEXT);
-    return queue -> {
-      definitions.queueChecks(queue);
-      queue.queueCheck(
-          differingSettings,
-          batch -> {
-            throw new PushdownRejectedException(
-                backendName, "the setting " + batch.getColumn(0).getValue(0) + " has changed");
-          });
-    };
-  }
+  
 
   /** Reads disjoint ranges of the table's pages concurrently, on one exported snapshot. */
   private void scanRanges(
@@ -203,7 +191,7 @@ final class PostgresFragment implements WireFragment {
         StatementGenerator.tryGenerate(
             plan,
             new PostgresDialect(
-                profile, PostgresTable.collectHandles(plan), isKeyNarrowed, range)));
+                profile, tables, isKeyNarrowed, range)));
   }
 
   private static long countKeys(WireStatement bound) {

@@ -1,5 +1,6 @@
 package dev.shunter.connector.postgresql;
 
+import dev.shunter.core.catalog.ColumnCollation;
 import dev.shunter.connector.sql.SqlTable;
 import dev.shunter.connector.sql.SqlText;
 import dev.shunter.core.catalog.Table;
@@ -26,7 +27,7 @@ record PostgresTable(
     Map<Type, Integer> typeOids,
     @Nullable String citextSchema,
     boolean isPartition,
-    Map<String, String> collationsByColumn)
+    Map<String, ColumnCollation> collationsByColumn)
     implements Table.Collated, Table.InheritanceMember, Table.Indexable {
 
   /** The values of {@code pg_class.relkind} whose rows lie in pages of their own. */

@@ -19,7 +19,7 @@ record TableDefinition(
     Map<Long, Long> compositeDigests,
     Map<Long, Long> enumDigests,
     boolean isSelfContained,
-    Set<Long> sourceOids) {
+    Set<Long> sourceOids, boolean readsForeignTable) {
 
   /** An expression over the {@code pg_class} row {@code c}. */
   static final String RELATION_DIGEST =

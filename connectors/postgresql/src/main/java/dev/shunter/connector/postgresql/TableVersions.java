@@ -1,5 +1,6 @@
 package dev.shunter.connector.postgresql;
 
+import java.util.Set;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import dev.shunter.connector.postgresql.wire.WireSession;
@@ -75,6 +76,6 @@ final class TableVersions {
         WireStatement.createPrepared(
             text.toString(), Collections.nCopies(tables.size(), Type.TEXT).toArray(Type[]::new)),
         new WireSession.RunOptions(
-            false, null, new DefinitionCheck(tables.getFirst().backend(), handles)));
+            false, null, new DefinitionCheck(tables.getFirst().backend(), handles, Set.of())));
   }
 }

@@ -1,5 +1,7 @@
 package dev.shunter.connector.postgresql;
 
+import java.util.stream.IntStream;
+import dev.shunter.core.catalog.ColumnCollation;
 import dev.shunter.connector.sql.RowCollector.Row;
 import dev.shunter.core.text.CaseMapping;
 import dev.shunter.core.type.Casts;
@@ -35,16 +37,19 @@ final class TypeCatalog {
                   THEN t.typnamespace::regnamespace::text ELSE '' END,
              coalesce(f.names, ARRAY(SELECT enumlabel::text FROM pg_catalog.pg_enum
                                      WHERE enumtypid = t.oid ORDER BY enumsortorder)),
-             f.oids, f.modifiers, f.collations
+             f.oids, f.modifiers, f.nondeterministic_collations, f.collations
       FROM types JOIN pg_catalog.pg_type t USING (oid)
       JOIN pg_catalog.pg_proc i ON i.oid = t.typinput
       LEFT JOIN pg_catalog.pg_type e ON e.oid = t.typelem AND e.typarray = t.oid,
       LATERAL (
         SELECT array_agg(attname::text ORDER BY attnum), array_agg(atttypid::text ORDER BY attnum),
-               array_agg(atttypmod::text ORDER BY attnum), array_agg(coalesce(collname::text, '') ORDER BY attnum)
+               array_agg(atttypmod::text ORDER BY attnum),
+               array_agg(CASE WHEN NOT collisdeterministic THEN collname::text ELSE '' END ORDER BY attnum),
+               array_agg(coalesce(collname::text, 'default') ORDER BY attnum)
         FROM pg_catalog.pg_attribute
-        LEFT JOIN pg_catalog.pg_collation k ON k.oid = attcollation AND NOT collisdeterministic
-        WHERE attrelid = t.typrelid AND attnum > 0 AND NOT attisdropped) f(names, oids, modifiers, collations)
+        LEFT JOIN pg_catalog.pg_collation k ON k.oid = attcollation
+        WHERE attrelid = t.typrelid AND attnum > 0 AND NOT attisdropped)
+        f(names, oids, modifiers, nondeterministic_collations, collations)
       """
           .formatted(TableDefinition.ENUM_DIGEST, TableDefinition.RELATION_DIGEST);
 
@@ -62,7 +67,7 @@ final class TypeCatalog {
           TEXT_ARRAY,
           TEXT_ARRAY,
           TEXT_ARRAY,
-          TEXT_ARRAY);
+          TEXT_ARRAY, TEXT_ARRAY);
 
   private static final long FIRST_USER_OID = 16_384;
 
@@ -168,6 +173,21 @@ final class TypeCatalog {
             ? opaque
             : type;
       }
+    };
+  }
+
+  /** Returns the collations of the fields of a composite type, or of an array or domain of one. */
+  List<ColumnCollation> listFieldCollations(long oid) {
+    TypeRow type = getRow(oid);
+    return switch (type.getCategory()) {
+      case "d", "array" -> listFieldCollations(type.getRelatedOid());
+      case "c" -> IntStream.range(0, type.getMemberNames().size())
+          .mapToObj(index -> new ColumnCollation(
+              type.row().getStrings(12).get(index),
+              type.row().getStrings(11).get(index).isEmpty(),
+              listFieldCollations(Long.parseLong(type.row().getStrings(9).get(index)))))
+          .toList();
+      default -> List.of();
     };
   }
 

@@ -6,4 +6,7 @@ package dev.shunter.connector.postgresql.wire;
 @FunctionalInterface
 public interface StatementCheck {
   void queueChecks(CheckQueue queue);
+
+  /** Queues the queries that precede the statement's locks. */
+  default void queueEarlyChecks(CheckQueue queue) {}
 }

@@ -199,8 +199,9 @@ final class WireConnection extends BackendConnection {
    */
   void queueCheckedStatement(
       WireStatement statement, ResultReader result, StatementCheck check, CheckQueue queue) {
-    boolean isNew = queueBinding(statement, "");
-    check.queueChecks(queue);
+    check.queueEarlyChecks(queue);
+ boolean isNew = queueBinding(statement, "");
+ check.queueChecks(queue);
     queueExecution(isNew, result);
   }
 

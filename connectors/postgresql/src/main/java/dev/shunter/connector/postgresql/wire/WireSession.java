@@ -61,9 +61,14 @@ public final class WireSession implements BackendSession {
    *
    * @param isSlow whether other statements should get their own connections meanwhile
    * @param timeZone the value of the TimeZone setting, if the statement depends on it
+   * @param needsFirstConnection whether the statement reads a foreign table, whose state an exported snapshot does not include
    */
   public record RunOptions(
-      boolean isSlow, @Nullable String timeZone, @Nullable StatementCheck check) {}
+      boolean isSlow, @Nullable String timeZone, @Nullable StatementCheck check, boolean needsFirstConnection) {
+    public RunOptions(boolean isSlow, @Nullable String timeZone, @Nullable StatementCheck check) {
+      this(isSlow, timeZone, check, false);
+    }
+  }
 
   /** A connection of this session. */
   private static final class Member {
@@ -127,7 +132,7 @@ public final class WireSession implements BackendSession {
 
   /** Runs one statement, as soon as one of the session's connections is free. */
   public void runStatement(WireStatement statement, RunOptions runOptions, BatchSink sink) {
-    Member member = acquireMember();
+    Member member = acquireMember(runOptions.needsFirstConnection());
     try {
       boolean isRepetitionAllowed = !runOptions.isSlow();
       while (true) {
@@ -319,7 +324,7 @@ public final class WireSession implements BackendSession {
     notifyAll();
   }
 
-  private synchronized Member acquireMember() {
+  private synchronized Member acquireMember(boolean needsFirst) {
     while (true) {
       if (isCancelled) {
         throw createCancelled();
@@ -328,10 +333,13 @@ public final class WireSession implements BackendSession {
         throw failure;
       }
       if (!idleMembers.isEmpty()) {
-        return idleMembers.removeLast();
+        Member member = needsFirst ? members.getFirst() : idleMembers.getLast();
+        if (idleMembers.remove(member)) {
+          return member;
+        }
       }
       if (members.isEmpty()
-          || (members.size() < options.connectionCount()
+          || (!needsFirst && members.size() < options.connectionCount()
               && (!isTransactional || snapshotId != null))) {
         members.add(new Member(backend.getPool().acquireConnection()));
         return members.getLast();

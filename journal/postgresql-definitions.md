@@ -66,6 +66,9 @@ the wait has only partitions for which an earlier statement waited. Both need th
 view or a partitioned table is always read in a transaction. `DETACH CONCURRENTLY` takes no exclusive lock at
 first; a statement is retried if it locked a partition that its snapshot sees as detached.
 
+With the attaching backend held by gdb in `AtEOXact_Inval`, a count without the wait missed the partition. With it,
+the count waited until the backend continued, and included the partition.
+
 Reading this code found two more faults. The check of locked relations was skipped under an unchanged version even
 if that version did not cover a new partition, so a `TRUNCATE` of it after the snapshot went unseen. And two
 connections of a query had separate `postgres_fdw` snapshots.

@@ -256,13 +256,14 @@ public final class PeakCommand implements Callable<Integer> {
     AnswerCheck check =
         AnswerCheck.checkAnswers(checkedRecords, environment.getReference()::openConnection);
     check.printSummary();
-    AnswerCheck ledgerCheck =
-        writes == null ? new AnswerCheck(0, List.of()) : writes.checkLedgers();
+    LedgerCheck ledgerCheck = writes == null ? LedgerCheck.NONE : writes.checkLedgers();
     List<QueryRecord> ledgerRecords = writes == null ? List.of() : writes.getLedgerRecords();
     if (writes != null) {
       ErrorReport.printErrors(ledgerRecords);
-      System.out.print("Ledgers. ");
-      ledgerCheck.printSummary();
+      System.out.printf(
+          "Ledgers: %d answers checked, %d wrong%n",
+          ledgerCheck.checkedCount(), ledgerCheck.violations().size());
+      ledgerCheck.describeFailures().forEach(resultLines);
     }
     LatencySummary summary = measurement.summarizeLatency();
     resultLines.accept(
@@ -289,7 +290,9 @@ public final class PeakCommand implements Callable<Integer> {
                 "ledger_answers",
                 ledgerCheck.checkedCount(),
                 "ledger_violations",
-                ledgerCheck.failures().size()),
+                ledgerCheck.violations().size(),
+                "failed_writers",
+                ledgerCheck.writerFailures().size()),
             List.of(
                 "ledger_unanswered", LatencySummary.summarizeRecords(ledgerRecords).errorCount()),
             List.of("planner_rss_mb", memory.residentMegabytes()),
@@ -300,7 +303,7 @@ public final class PeakCommand implements Callable<Integer> {
                 writes == null ? Double.NaN : writes.computeWriteLagMillis(fastest.records()))));
     return summary.errorCount() == 0
         && check.failures().isEmpty()
-        && ledgerCheck.failures().isEmpty();
+        && ledgerCheck.describeFailures().isEmpty();
   }
 
   /** Returns the period that confirmed the highest rate, and adds it to {@code checkedRecords}. */

@@ -2,7 +2,6 @@ package dev.shunter.bench.peak;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.shunter.bench.answer.AnswerCheck;
 import dev.shunter.bench.environment.BenchEnvironment;
 import dev.shunter.bench.load.LoadDriver;
 import dev.shunter.bench.load.QueryRecord;
@@ -69,12 +68,11 @@ final class WriteLoad implements AutoCloseable {
     return records.join();
   }
 
-  /**
-   * Checks the answered ledger queries. A failed commit, or a ledger without an answer, is a
-   * failure.
-   */
-  AnswerCheck checkLedgers() {
-    List<String> failures = new ArrayList<>();
+  /** Checks the answered ledger queries of each stream whose commits all succeeded. */
+  LedgerCheck checkLedgers() {
+    List<String> violations = new ArrayList<>();
+    List<String> writerFailures = new ArrayList<>();
+    List<String> unreadLedgers = new ArrayList<>();
     int checkedCount = 0;
     for (WriteStream stream : writers.getStreams()) {
       Optional<String> writeFailure =
@@ -83,19 +81,19 @@ final class WriteLoad implements AutoCloseable {
           getLedgerRecords().stream().filter(record -> getRead(record).stream() == stream).toList();
       List<QueryRecord> answered = sent.stream().filter(record -> record.error() == null).toList();
       if (writeFailure.isPresent()) {
-        failures.add("cannot write to " + stream.getTableName() + ": " + writeFailure.get());
+        writerFailures.add(stream.getTableName() + ": " + writeFailure.get());
       } else if (answered.isEmpty() && !sent.isEmpty()) {
-        failures.add("every ledger query of " + stream.getTableName() + " failed");
+        unreadLedgers.add(stream.getTableName());
       } else {
         checkedCount += answered.size();
         answered.stream()
             .map(
                 record -> FreshnessCheck.findViolation(getRead(record), record, getCommits(stream)))
             .filter(Objects::nonNull)
-            .forEach(failures::add);
+            .forEach(violations::add);
       }
     }
-    return new AnswerCheck(checkedCount, failures);
+    return new LedgerCheck(checkedCount, violations, writerFailures, unreadLedgers);
   }
 
   @Override

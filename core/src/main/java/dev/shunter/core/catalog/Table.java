@@ -43,7 +43,7 @@ public record Table(
   /** A handle of an engine in which a column can have a collation other than the default. */
   public interface Collated {
     /** Returns each such collation, by column name. */
- Map<String, ColumnCollation> collationsByColumn();
+    Map<String, ColumnCollation> collationsByColumn();
   }
 
   /**

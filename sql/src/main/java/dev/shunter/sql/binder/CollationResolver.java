@@ -1,6 +1,5 @@
 package dev.shunter.sql.binder;
 
-import dev.shunter.core.function.CollatedComparison;
 import dev.shunter.core.catalog.ColumnCollation;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.error.SqlException;
@@ -11,6 +10,7 @@ import dev.shunter.core.expression.Expression;
 import dev.shunter.core.expression.Expression.Call;
 import dev.shunter.core.expression.Expressions;
 import dev.shunter.core.function.AsciiOnlyFunction;
+import dev.shunter.core.function.CollatedComparison;
 import dev.shunter.core.plan.AggregateCall;
 import dev.shunter.core.plan.PlanNode;
 import dev.shunter.core.plan.Plans;
@@ -43,7 +43,9 @@ public final class CollationResolver {
 
   private static final Pattern CHARACTER_CLASS_FUNCTION =
       Pattern.compile("lower|upper|initcap|casefold|regexp_.*|~~\\*|!?~\\*?");
-  private static final Pattern EQUALITY_FREE_FUNCTION = Pattern.compile("\\|\\||concat.*|.*length|cardinality|record_field|array_(subscript|slice)|unnest|pg_typeof|num_(non)?nulls|.*to_jsonb?|jsonb?_build_.*");
+  private static final Pattern EQUALITY_FREE_FUNCTION =
+      Pattern.compile(
+          "\\|\\||concat.*|.*length|cardinality|record_field|array_(subscript|slice)|unnest|pg_typeof|num_(non)?nulls|.*to_jsonb?|jsonb?_build_.*");
   private static final Set<String> ORDERING_FUNCTIONS =
       Set.of(
           "min",
@@ -55,8 +57,11 @@ public final class CollationResolver {
           "mode",
           "percentile_disc");
 
-  /** A record has the collation of its most restrictive field, which decides if it can be compared. */
-  private record Collation(String name, boolean isExplicit, boolean isNondeterministic, List<Collation> fields) {
+  /**
+   * A record has the collation of its most restrictive field, which decides if it can be compared.
+   */
+  private record Collation(
+      String name, boolean isExplicit, boolean isNondeterministic, List<Collation> fields) {
     static final Collation NONE = new Collation(DEFAULT, false);
     static final Comparator<Collation> PRECEDENCE =
         Comparator.comparing(Collation::isExplicit)
@@ -128,7 +133,8 @@ public final class CollationResolver {
         for (int index = 0; index < columns.size(); index++) {
           if (table.handle() instanceof Table.Collated collated
               && collated.collationsByColumn().get(table.columns().get(indexes.get(index)).name())
-                  instanceof ColumnCollation collation) { collationsByColumn.put(columns.get(index), Collation.createFromColumn(collation));
+                  instanceof ColumnCollation collation) {
+            collationsByColumn.put(columns.get(index), Collation.createFromColumn(collation));
           }
         }
       }
@@ -138,14 +144,14 @@ public final class CollationResolver {
               .forEach(each -> defineColumn(each.column(), List.of(each.expression())));
       case PlanNode.Values(var columns, var rows) -> defineColumns(columns, rows);
       case PlanNode.Union _, PlanNode.Recursion _ -> {
-          defineColumns(
-              node.columns(),
-              Plans.getChildren(node).stream()
-                  .map(input -> Nodes.createReferences(input.columns()))
-                  .toList());
-          if (node instanceof PlanNode.Recursion recursion && recursion.isDistinct()) {
-            checkEquality(node.columns());
-          }
+        defineColumns(
+            node.columns(),
+            Plans.getChildren(node).stream()
+                .map(input -> Nodes.createReferences(input.columns()))
+                .toList());
+        if (node instanceof PlanNode.Recursion recursion && recursion.isDistinct()) {
+          checkEquality(node.columns());
+        }
       }
       case PlanNode.Reference(var relationId, var columns, var indexes)
           when definitionsByRelation.get(relationId) instanceof PlanNode definition ->
@@ -157,15 +163,17 @@ public final class CollationResolver {
       case PlanNode.Sort sort -> checkSortKeys(sort.keys());
       case PlanNode.Aggregate aggregate -> {
         checkEquality(aggregate.keys());
- for (AggregateCall call : aggregate.calls()) {
-   if (call.isDistinct()) { checkEquality(call.arguments()); }
+        for (AggregateCall call : aggregate.calls()) {
+          if (call.isDistinct()) {
+            checkEquality(call.arguments());
+          }
           checkSortKeys(call.ordering());
           defineResult(call.output(), call.function().getName(), call.arguments());
         }
       }
       case PlanNode.Window window -> {
         checkEquality(window.partitionKeys());
- checkSortKeys(window.ordering());
+        checkSortKeys(window.ordering());
         window.calls().forEach(call -> defineResult(call.output(), call.name(), call.arguments()));
       }
       case PlanNode.Expand expand -> expand.generators().forEach(this::resolveGenerator);
@@ -176,7 +184,9 @@ public final class CollationResolver {
   private void resolveGenerator(PlanNode.Generator generator) {
     String name = generator.function().getName();
     Collation collation = combineCollations(generator.arguments());
-    if ((collation.isNondeterministic && !isEqualityFree(name)) || (!UNICODE_COLLATIONS.contains(collation.name) && CHARACTER_CLASS_FUNCTION.matcher(name).matches())) {
+    if ((collation.isNondeterministic && !isEqualityFree(name))
+        || (!UNICODE_COLLATIONS.contains(collation.name)
+            && CHARACTER_CLASS_FUNCTION.matcher(name).matches())) {
       throw createRefusal(name, collation);
     }
     generator.outputs().forEach(output -> defineColumn(output, generator.arguments()));
@@ -192,16 +202,22 @@ public final class CollationResolver {
     if (collation.equals(Collation.NONE)) {
       return value;
     }
-    collationsByValue.put(bound, switch (bound) {
-      case Expression.Constructor(var fields, var type) when type.kind() == TypeKind.RECORD ->
-          Collation.createForRecord(fields.stream().map(field -> getCollation(field).toImplicit()).toList());
-      case Call(var function, var arguments, _) when function.getName().equals("record_field") && !collation.fields.isEmpty()
-              && arguments.getLast() instanceof Expression.Literal(Long fieldNumber, _) ->
-          collation.fields.get(fieldNumber.intValue() - 1);
-      default -> deriveCollation(value.type(), Expressions.getChildren(bound));
-    });
+    collationsByValue.put(
+        bound,
+        switch (bound) {
+          case Expression.Constructor(var fields, var type) when type.kind() == TypeKind.RECORD ->
+              Collation.createForRecord(
+                  fields.stream().map(field -> getCollation(field).toImplicit()).toList());
+          case Call(var function, var arguments, _)
+              when function.getName().equals("record_field")
+                  && !collation.fields.isEmpty()
+                  && arguments.getLast() instanceof Expression.Literal(Long fieldNumber, _) ->
+              collation.fields.get(fieldNumber.intValue() - 1);
+          default -> deriveCollation(value.type(), Expressions.getChildren(bound));
+        });
     if (collation.isNondeterministic && comparesText(value)) {
-      throw createRefusal(value instanceof Call call ? call.function().getName() : "comparison", collation);
+      throw createRefusal(
+          value instanceof Call call ? call.function().getName() : "comparison", collation);
     }
     if (isOrdering(value)) {
       checkOrdering(collation);
@@ -219,7 +235,9 @@ public final class CollationResolver {
   private static boolean comparesText(Expression value) {
     return switch (value) {
       case Expression.Comparison _, Expression.ArrayComparison _ -> true;
-      case Call call -> !(call.function() instanceof CollatedComparison) && !isEqualityFree(call.function().getName());
+      case Call call ->
+          !(call.function() instanceof CollatedComparison)
+              && !isEqualityFree(call.function().getName());
       default -> false;
     };
   }
@@ -275,7 +293,10 @@ public final class CollationResolver {
       return Collation.NONE;
     }
     boolean isRecord = resultType.containsKind(TypeKind.RECORD);
-    return combineCollations(sources.stream().filter(source -> source.type().containsKind(TypeKind.RECORD) == isRecord).toList());
+    return combineCollations(
+        sources.stream()
+            .filter(source -> source.type().containsKind(TypeKind.RECORD) == isRecord)
+            .toList());
   }
 
   private Collation combineCollations(List<Expression> values) {

@@ -1,10 +1,10 @@
 package dev.shunter.systemtest.conformance;
 
-import dev.shunter.core.concurrent.ParallelTasks;
 import static dev.shunter.systemtest.support.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.shunter.core.concurrent.ParallelTasks;
 import dev.shunter.core.connector.BackendSession;
 import dev.shunter.core.connector.BackendUnavailableException;
 import dev.shunter.core.connector.RelationFilter;
@@ -70,10 +70,10 @@ final class PostgresDefinitionTest {
   @ValueSource(
       strings = {
         "SELECT * FROM typed ORDER BY level, id",
-"SELECT lower((s).code), lower((s).label), lower((s).plain), lower(s::text) FROM entries ORDER BY (s).plain",
-"SELECT lower((list[1]).code), lower((entry).spelling.code), (entry).folded::text || 'x' FROM entries ORDER BY 1",
-"SELECT lower((u).code), lower((u).plain) FROM (SELECT DISTINCT unnest(list) AS u FROM entries) e ORDER BY 1",
-"SELECT lower((w).code), lower((w).plain) FROM (SELECT w FROM words w) e ORDER BY 1",
+        "SELECT lower((s).code), lower((s).label), lower((s).plain), lower(s::text) FROM entries ORDER BY (s).plain",
+        "SELECT lower((list[1]).code), lower((entry).spelling.code), (entry).folded::text || 'x' FROM entries ORDER BY 1",
+        "SELECT lower((u).code), lower((u).plain) FROM (SELECT DISTINCT unnest(list) AS u FROM entries) e ORDER BY 1",
+        "SELECT lower((w).code), lower((w).plain) FROM (SELECT w FROM words w) e ORDER BY 1",
         "SELECT lower(code), upper(label), initcap(label || 'é'), code ILIKE 'ä%', label ~* '^ä', code ~ '^[À-Ö]' FROM words ORDER BY code",
         "SELECT regexp_replace(w, '[[:alpha:]]', 'é', 'g'), lower(w COLLATE pg_c_utf8), lower('É'::name) FROM (SELECT plain COLLATE \"C\" AS w FROM words) s ORDER BY w",
         "SELECT german, count(*) FROM words WHERE german IN ('apfel', 'Äpfel') OR german LIKE 'Z%' GROUP BY 1 ORDER BY german COLLATE \"C\"",
@@ -119,10 +119,10 @@ final class PostgresDefinitionTest {
         "SELECT 1 FROM words ORDER BY german || 'x'",
         "SELECT 1 FROM words WHERE german BETWEEN 'a' AND 'b'",
         "SELECT upper(german::varchar) FROM words",
-"SELECT (SELECT upper(o.german)) FROM words o",
-"SELECT 1 FROM entries ORDER BY s",
-"SELECT 1 FROM entries ORDER BY (list[1]).german",
-"SELECT upper((entry).spelling.german) FROM entries",
+        "SELECT (SELECT upper(o.german)) FROM words o",
+        "SELECT 1 FROM entries ORDER BY s",
+        "SELECT 1 FROM entries ORDER BY (list[1]).german",
+        "SELECT upper((entry).spelling.german) FROM entries",
         "SELECT rank() OVER (ORDER BY german) FROM words",
         "SELECT string_agg(plain, '' ORDER BY german) FROM words",
         "SELECT max(w) FROM (SELECT plain AS w FROM words UNION SELECT german FROM words) u",
@@ -276,13 +276,15 @@ final class PostgresDefinitionTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {
+  @ValueSource(
+      strings = {
         "SELECT id FROM typed WHERE folded::text = 'alpha'",
         "SELECT DISTINCT folded::text || 'x' FROM typed",
         "SELECT count(DISTINCT folded::text) FROM typed",
         "SELECT strpos(folded::text, 'ALPHA') FROM typed",
         "SELECT count(*) OVER (PARTITION BY f::text) FROM (SELECT folded AS f FROM typed) t",
-        "SELECT 'alpha' IN (SELECT (entry).folded::text FROM entries)"})
+        "SELECT 'alpha' IN (SELECT (entry).folded::text FROM entries)"
+      })
   void refusesEqualityUnderANondeterministicCollation(String query) {
     try (ConnectorHarness harness = server.createHarness(Map.of()).discoverTables()) {
       assertThatThrownBy(() -> harness.readRows(query))
@@ -294,7 +296,9 @@ final class PostgresDefinitionTest {
   void detectsDdlOnAPartitionThatWasAddedAfterDiscovery() throws SQLException {
     String name = createHierarchy();
     try (ConnectorHarness harness = server.createHarness(Map.of()).discoverTables()) {
-      server.executeStatement("CREATE TABLE @_new PARTITION OF @ FOR VALUES IN (2) PARTITION BY LIST (id); CREATE TABLE @_leaf PARTITION OF @_new DEFAULT; INSERT INTO @ VALUES (2)".replace("@", name));
+      server.executeStatement(
+          "CREATE TABLE @_new PARTITION OF @ FOR VALUES IN (2) PARTITION BY LIST (id); CREATE TABLE @_leaf PARTITION OF @_new DEFAULT; INSERT INTO @ VALUES (2)"
+              .replace("@", name));
       BoundFragment count = harness.prepareQuery("SELECT count(*) FROM " + name);
       readRepeatedly(harness, count, true, "2");
       assertChangeIsDetected(harness, count, "TRUNCATE " + name + "_leaf");
@@ -306,21 +310,24 @@ final class PostgresDefinitionTest {
     server.executeStatement(
         """
         CREATE EXTENSION IF NOT EXISTS postgres_fdw;
-        CREATE SERVER itself FOREIGN DATA WRAPPER postgres_fdw OPTIONS (host '127.0.0.1', port '%d', dbname '%s');
-        CREATE USER MAPPING FOR public SERVER itself OPTIONS (password_required 'false');
+        CREATE SERVER itself FOREIGN DATA WRAPPER postgres_fdw OPTIONS (host '127.0.0.1', port '%d', dbname 'postgres');
+        CREATE USER MAPPING FOR public SERVER itself OPTIONS (user '%s', password_required 'false');
         CREATE TABLE counter AS SELECT 1 AS n;
         CREATE FOREIGN TABLE remote_counter (n int) SERVER itself OPTIONS (table_name 'counter')
-        """.formatted(server.getPort(), server.getConnection().getCatalog()));
+        """
+            .formatted(server.getPort(), server.getConnection().getMetaData().getUserName()));
     try (ConnectorHarness harness = server.createHarness(Map.of()).discoverTables();
         BackendSession session = harness.openSession(true, 4)) {
       BoundFragment read = harness.prepareQuery("SELECT n FROM remote_counter");
       assertThat(read.readRows(session)).containsExactly("1");
       server.executeStatement("UPDATE counter SET n = 2");
-      ParallelTasks.runTasks(40, 4, () -> {}, _ -> assertThat(read.readRows(session)).containsExactly("1"));
+      ParallelTasks.runTasks(
+          40, 4, () -> {}, _ -> assertThat(read.readRows(session)).containsExactly("1"));
     }
   }
 
-  @Test void readsAParentAloneAndAPartitionByName() throws SQLException {
+  @Test
+  void readsAParentAloneAndAPartitionByName() throws SQLException {
     String name = createHierarchy();
     try (ConnectorHarness harness = server.createHarness(Map.of()).discoverTables()) {
       assertThat(harness.readRows("SELECT count(*) FROM ONLY " + name)).containsExactly("0");
@@ -378,11 +385,13 @@ final class PostgresDefinitionTest {
     }
   }
 
-  private static void assertChangeIsDetected(ConnectorHarness harness, BoundFragment fragment, String change) throws SQLException {
+  private static void assertChangeIsDetected(
+      ConnectorHarness harness, BoundFragment fragment, String change) throws SQLException {
     try (BackendSession session = harness.openSession(true, 1)) {
       harness.prepareQuery("SELECT id FROM anchor").readRows(session);
       server.executeStatement(change);
-      assertThatThrownBy(() -> fragment.readRows(session)).isInstanceOf(SnapshotChangedException.class);
+      assertThatThrownBy(() -> fragment.readRows(session))
+          .isInstanceOf(SnapshotChangedException.class);
     }
   }
 

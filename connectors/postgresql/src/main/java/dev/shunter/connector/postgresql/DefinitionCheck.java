@@ -1,10 +1,9 @@
 package dev.shunter.connector.postgresql;
 
-import dev.shunter.core.connector.PushdownRejectedException;
-import java.util.Set;
 import dev.shunter.connector.postgresql.wire.CheckQueue;
 import dev.shunter.connector.postgresql.wire.StatementCheck;
 import dev.shunter.connector.postgresql.wire.WireStatement;
+import dev.shunter.core.connector.PushdownRejectedException;
 import dev.shunter.core.connector.SnapshotChangedException;
 import dev.shunter.core.type.Type;
 import dev.shunter.core.vector.Batch;
@@ -12,6 +11,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.StringJoiner;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Collectors;
@@ -43,7 +43,8 @@ final class DefinitionCheck implements StatementCheck {
 
   /**
    * Returns a row for each locked relation that the snapshot does not see, or sees with a catalog
-   * row that a committed transaction has replaced, or sees detached from a locked parent. Statements always use the latest catalog.
+   * row that a committed transaction has replaced, or sees detached from a locked parent.
+   * Statements always use the latest catalog.
    */
   private static final String CHANGED_RELATIONS =
       """
@@ -60,12 +61,14 @@ final class DefinitionCheck implements StatementCheck {
             UNION ALL SELECT xmax FROM pg_catalog.pg_rewrite WHERE ev_class = l.relation
             UNION ALL SELECT xmax FROM pg_catalog.pg_policy WHERE polrelid = l.relation OFFSET 0) v(writer)
           WHERE %s = 'committed'))
-      """.formatted(HORIZON, WRITER_STATUS);
+      """
+          .formatted(HORIZON, WRITER_STATUS);
 
   /**
-   * Waits for the transactions that attached a source of relation {@code %3$s}, and that have committed
-   * but still hold their locks. They send their invalidations between those two moments, and their lock
-   * on the parent blocks no reader, so a statement could miss a partition that its snapshot sees.
+   * Waits for the transactions that attached a source of relation {@code %3$s}, and that have
+   * committed but still hold their locks. They send their invalidations between those two moments,
+   * and their lock on the parent blocks no reader, so a statement could miss a partition that its
+   * snapshot sees.
    */
   private static final String AWAIT_ATTACHMENTS =
       """
@@ -94,15 +97,22 @@ final class DefinitionCheck implements StatementCheck {
    * @param awaitAttachments null for a table without sources
    */
   private record TableQueries(
-      WireStatement version, WireStatement definition, WireStatement changedRelations, @Nullable WireStatement awaitAttachments) {}
+      WireStatement version,
+      WireStatement definition,
+      WireStatement changedRelations,
+      @Nullable WireStatement awaitAttachments) {}
 
   private final String backendName;
   private final List<TableQueries> tables;
- private final @Nullable WireStatement differingSettings;
+  private final @Nullable WireStatement differingSettings;
 
   /** Also verifies that {@code settingNames} have the reference's values on the connection. */
   DefinitionCheck(String backendName, List<PostgresTable> handles, Set<String> settingNames) {
-    differingSettings = settingNames.isEmpty() ? null : WireStatement.createPrepared(DatabaseProfile.formatDifferingSettingsQuery(settingNames), Type.TEXT);
+    differingSettings =
+        settingNames.isEmpty()
+            ? null
+            : WireStatement.createPrepared(
+                DatabaseProfile.formatDifferingSettingsQuery(settingNames), Type.TEXT);
     this.backendName = backendName;
     tables =
         handles.stream()
@@ -115,7 +125,8 @@ final class DefinitionCheck implements StatementCheck {
   @Override
   public void queueEarlyChecks(CheckQueue queue) {
     for (TableQueries table : tables) {
-      if (table.awaitAttachments() instanceof WireStatement statement && findVerifiedVersion(table, queue) == null) {
+      if (table.awaitAttachments() instanceof WireStatement statement
+          && findVerifiedVersion(table, queue) == null) {
         queue.queueCheck(statement, _ -> {});
       }
     }
@@ -131,7 +142,9 @@ final class DefinitionCheck implements StatementCheck {
       if (usesVersions) {
         queueVersionedChecks(table, queue);
       } else {
-        queue.queueCheck(table.definition(), this::requireUnchanged); } }
+        queue.queueCheck(table.definition(), this::requireUnchanged);
+      }
+    }
     if (differingSettings != null) {
       queue.queueCheck(
           differingSettings,
@@ -148,7 +161,9 @@ final class DefinitionCheck implements StatementCheck {
 
   /** Returns null unless comparing the version can replace all other checks. */
   private static @Nullable Object findVerifiedVersion(TableQueries table, CheckQueue queue) {
-    return usesVersions(queue) && queue.isRepetitionAllowed() ? queue.getVerifiedVersions().get(table.definition().text()) : null;
+    return usesVersions(queue) && queue.isRepetitionAllowed()
+        ? queue.getVerifiedVersions().get(table.definition().text())
+        : null;
   }
 
   private void queueVersionedChecks(TableQueries table, CheckQueue queue) {
@@ -185,7 +200,8 @@ final class DefinitionCheck implements StatementCheck {
     Object analysisTime = batch.getColumn(0).getValue(0);
     return analysisTime == null
         ? null
-        : Arrays.asList(analysisTime, batch.getColumn(1).getValue(0), batch.getColumn(2).getValue(0));
+        : Arrays.asList(
+            analysisTime, batch.getColumn(1).getValue(0), batch.getColumn(2).getValue(0));
   }
 
   private static boolean isTrue(Batch batch, int columnIndex) {
@@ -220,8 +236,11 @@ final class DefinitionCheck implements StatementCheck {
               """
                 .formatted(TableDefinition.SOURCE_EDGES, sources);
     // A snapshot can see an attached partition before the invalidation arrives.
-    String inheritanceVersion = table.isSelfContained() ? "NULL::int8" :
-        "pg_catalog.hashtextextended(ARRAY(SELECT xmin FROM pg_catalog.pg_inherits WHERE inhparent = ANY (%s::oid[]))::text, 0)".formatted(sources);
+    String inheritanceVersion =
+        table.isSelfContained()
+            ? "NULL::int8"
+            : "pg_catalog.hashtextextended(ARRAY(SELECT xmin FROM pg_catalog.pg_inherits WHERE inhparent = ANY (%s::oid[]))::text, 0)"
+                .formatted(sources);
     StringJoiner isUnchanged = new StringJoiner(" AND ");
     isUnchanged.add(formatRelationTest(relation, table.digest()));
     table
@@ -236,12 +255,22 @@ final class DefinitionCheck implements StatementCheck {
                         .formatted(TableDefinition.ENUM_DIGEST, digest, formatOid(oid))));
     return new TableQueries(
         WireStatement.createPrepared(
-            "SELECT %s, %s, %s WHERE %s".formatted(VERSION, formatEnumVersion(table), inheritanceVersion, dependencies), Type.TIMESTAMPTZ, Type.TEXT, Type.BIGINT),
+            "SELECT %s, %s, %s WHERE %s"
+                .formatted(VERSION, formatEnumVersion(table), inheritanceVersion, dependencies),
+            Type.TIMESTAMPTZ,
+            Type.TEXT,
+            Type.BIGINT),
         WireStatement.createPrepared(
             "SELECT " + isUnchanged + ", " + isCovered, Type.BOOLEAN, Type.BOOLEAN),
         WireStatement.createPrepared(
-            "%s AND (%s IS NULL OR NOT (%s)) AND %s".formatted(CHANGED_RELATIONS, VERSION, isCovered, dependencies)),
-        table.isSelfContained() ? null : WireStatement.createPrepared(AWAIT_ATTACHMENTS.formatted(HORIZON, WRITER_STATUS, relation, TableDefinition.SOURCE_EDGES), Type.BIGINT));
+            "%s AND (%s IS NULL OR NOT (%s)) AND %s"
+                .formatted(CHANGED_RELATIONS, VERSION, isCovered, dependencies)),
+        table.isSelfContained()
+            ? null
+            : WireStatement.createPrepared(
+                AWAIT_ATTACHMENTS.formatted(
+                    HORIZON, WRITER_STATUS, relation, TableDefinition.SOURCE_EDGES),
+                Type.BIGINT));
   }
 
   /**

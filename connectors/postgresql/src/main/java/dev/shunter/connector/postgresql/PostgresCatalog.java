@@ -1,12 +1,11 @@
 package dev.shunter.connector.postgresql;
 
-import java.util.HashMap;
-import dev.shunter.core.catalog.ColumnCollation;
 import dev.shunter.connector.postgresql.wire.WireBackend;
 import dev.shunter.connector.postgresql.wire.WireStatement;
 import dev.shunter.connector.sql.RowCollector.Row;
 import dev.shunter.connector.sql.SqlText;
 import dev.shunter.connector.sql.TableBuilder;
+import dev.shunter.core.catalog.ColumnCollation;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.catalog.UnservedRelation;
 import dev.shunter.core.connector.BackendUnavailableException;
@@ -15,6 +14,7 @@ import dev.shunter.core.type.Type;
 import dev.shunter.core.type.TypeKind;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -80,7 +80,8 @@ final class PostgresCatalog {
   private static final String SOURCE_QUERY =
       "SELECT DISTINCT reader::int8, source::int8 FROM " + TableDefinition.SOURCE_EDGES;
 
-  private static final String FOREIGN_TABLE_QUERY = "SELECT ftrelid::int8 FROM pg_catalog.pg_foreign_table";
+  private static final String FOREIGN_TABLE_QUERY =
+      "SELECT ftrelid::int8 FROM pg_catalog.pg_foreign_table";
 
   private final String backendName;
   private final @Nullable String schema;
@@ -133,13 +134,14 @@ final class PostgresCatalog {
                         Type.TEXT)),
                 createQuery(
                     INDEX_QUERY, List.of(Type.BIGINT, Type.BOOLEAN, Type.createArray(Type.TEXT))),
-                createQuery(SOURCE_QUERY, List.of(Type.BIGINT, Type.BIGINT)), createQuery(FOREIGN_TABLE_QUERY, List.of(Type.BIGINT))));
+                createQuery(SOURCE_QUERY, List.of(Type.BIGINT, Type.BIGINT)),
+                createQuery(FOREIGN_TABLE_QUERY, List.of(Type.BIGINT))));
     types = new TypeCatalog(results.get(0), profile);
     relations = results.get(1);
     columnsByRelation = groupByRelation(results.get(2));
     indexesByRelation = groupByRelation(results.get(3));
     sourcesByRelation = groupByRelation(results.get(4));
- foreignTableOids = groupByRelation(results.get(5)).keySet();
+    foreignTableOids = groupByRelation(results.get(5)).keySet();
   }
 
   DatabaseProfile getProfile() {
@@ -194,10 +196,16 @@ final class PostgresCatalog {
             relation.getLong(4),
             usage.compositeDigests,
             usage.enumDigests,
-            isSelfContained, sourceOids, foreignTableOids.contains(oid) || !Collections.disjoint(foreignTableOids, sourceOids));
+            isSelfContained,
+            sourceOids,
+            foreignTableOids.contains(oid) || !Collections.disjoint(foreignTableOids, sourceOids));
     Map<String, ColumnCollation> collationsByColumn = new HashMap<>();
     for (Row column : columns) {
-      ColumnCollation collation = new ColumnCollation(column.getString(7), column.getString(5).isEmpty(), types.listFieldCollations(column.getLong(2)));
+      ColumnCollation collation =
+          new ColumnCollation(
+              column.getString(7),
+              column.getString(5).isEmpty(),
+              types.listFieldCollations(column.getLong(2)));
       if (!collation.equals(ColumnCollation.DEFAULT)) {
         collationsByColumn.put(column.getString(1), collation);
       }

@@ -12,7 +12,6 @@ import dev.shunter.connector.sql.SqlStatement;
 import dev.shunter.connector.sql.StatementGenerator;
 import dev.shunter.connector.sql.UnsupportedPushdownException;
 import dev.shunter.core.connector.FragmentArguments;
-import dev.shunter.core.connector.PushdownRejectedException;
 import dev.shunter.core.plan.PlanNode;
 import dev.shunter.core.type.Type;
 import dev.shunter.core.vector.BatchSink;
@@ -38,7 +37,7 @@ final class PostgresFragment implements WireFragment {
 
   private final PlanNode plan;
   private final List<PostgresTable> tables;
- private final SqlStatement statement;
+  private final SqlStatement statement;
   private final String backendName;
   private final DatabaseProfile profile;
   private final StatementRequirements requirements;
@@ -53,13 +52,15 @@ final class PostgresFragment implements WireFragment {
 
   private PostgresFragment(
       String backendName,
-      PlanNode plan, List<PostgresTable> tables, SqlStatement statement,
+      PlanNode plan,
+      List<PostgresTable> tables,
+      SqlStatement statement,
       DatabaseProfile profile,
       PostgresDialect dialect,
       SlowStatementDetector detector) {
     this.backendName = backendName;
     this.plan = plan;
- this.tables = tables;
+    this.tables = tables;
     this.statement = statement;
     this.profile = profile;
     this.detector = detector;
@@ -71,7 +72,7 @@ final class PostgresFragment implements WireFragment {
   static @Nullable PostgresFragment tryCreate(
       String backendName, PlanNode plan, DatabaseProfile profile, SlowStatementDetector detector) {
     List<PostgresTable> tables = PostgresTable.collectHandles(plan);
- PostgresDialect dialect = new PostgresDialect(profile, tables, true, null);
+    PostgresDialect dialect = new PostgresDialect(profile, tables, true, null);
     SqlStatement statement = StatementGenerator.tryGenerate(plan, dialect);
     return statement == null
         ? null
@@ -106,7 +107,9 @@ final class PostgresFragment implements WireFragment {
             wasSlow || hasManyKeys,
             requirements.isTimeZoneDependent()
                 ? formatTimeZone(arguments.context().timeZone())
-                : null, getCheck(), readsForeignTable);
+                : null,
+            getCheck(),
+            readsForeignTable);
     int splitCount = Math.min(arguments.splitCount(), session.getConnectionCount());
     PostgresTable table = splitCount > 1 && !hasManyKeys ? findHeapTable(plan) : null;
     if (table != null) {
@@ -140,8 +143,6 @@ final class PostgresFragment implements WireFragment {
     }
     return existing;
   }
-
-  
 
   /** Reads disjoint ranges of the table's pages concurrently, on one exported snapshot. */
   private void scanRanges(
@@ -189,9 +190,7 @@ final class PostgresFragment implements WireFragment {
   private SqlStatement generateStatement(boolean isKeyNarrowed, @Nullable PageRange range) {
     return requireNonNull(
         StatementGenerator.tryGenerate(
-            plan,
-            new PostgresDialect(
-                profile, tables, isKeyNarrowed, range)));
+            plan, new PostgresDialect(profile, tables, isKeyNarrowed, range)));
   }
 
   private static long countKeys(WireStatement bound) {

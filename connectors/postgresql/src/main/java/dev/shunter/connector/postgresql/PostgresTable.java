@@ -1,8 +1,8 @@
 package dev.shunter.connector.postgresql;
 
-import dev.shunter.core.catalog.ColumnCollation;
 import dev.shunter.connector.sql.SqlTable;
 import dev.shunter.connector.sql.SqlText;
+import dev.shunter.core.catalog.ColumnCollation;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.plan.PlanNode;
 import dev.shunter.core.plan.Plans;

@@ -19,7 +19,8 @@ record TableDefinition(
     Map<Long, Long> compositeDigests,
     Map<Long, Long> enumDigests,
     boolean isSelfContained,
-    Set<Long> sourceOids, boolean readsForeignTable) {
+    Set<Long> sourceOids,
+    boolean readsForeignTable) {
 
   /** An expression over the {@code pg_class} row {@code c}. */
   static final String RELATION_DIGEST =

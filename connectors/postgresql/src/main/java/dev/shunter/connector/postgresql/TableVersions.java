@@ -1,6 +1,5 @@
 package dev.shunter.connector.postgresql;
 
-import java.util.Set;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import dev.shunter.connector.postgresql.wire.WireSession;
@@ -12,6 +11,7 @@ import dev.shunter.core.type.TypeKind;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import java.util.StringJoiner;
 import org.jspecify.annotations.Nullable;
 

@@ -1,8 +1,7 @@
 package dev.shunter.connector.postgresql;
 
-import java.util.stream.IntStream;
-import dev.shunter.core.catalog.ColumnCollation;
 import dev.shunter.connector.sql.RowCollector.Row;
+import dev.shunter.core.catalog.ColumnCollation;
 import dev.shunter.core.text.CaseMapping;
 import dev.shunter.core.type.Casts;
 import dev.shunter.core.type.Type;
@@ -14,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Maps the types of a database's columns to Shunter's. */
@@ -67,7 +67,8 @@ final class TypeCatalog {
           TEXT_ARRAY,
           TEXT_ARRAY,
           TEXT_ARRAY,
-          TEXT_ARRAY, TEXT_ARRAY);
+          TEXT_ARRAY,
+          TEXT_ARRAY);
 
   private static final long FIRST_USER_OID = 16_384;
 
@@ -181,12 +182,15 @@ final class TypeCatalog {
     TypeRow type = getRow(oid);
     return switch (type.getCategory()) {
       case "d", "array" -> listFieldCollations(type.getRelatedOid());
-      case "c" -> IntStream.range(0, type.getMemberNames().size())
-          .mapToObj(index -> new ColumnCollation(
-              type.row().getStrings(12).get(index),
-              type.row().getStrings(11).get(index).isEmpty(),
-              listFieldCollations(Long.parseLong(type.row().getStrings(9).get(index)))))
-          .toList();
+      case "c" ->
+          IntStream.range(0, type.getMemberNames().size())
+              .mapToObj(
+                  index ->
+                      new ColumnCollation(
+                          type.row().getStrings(12).get(index),
+                          type.row().getStrings(11).get(index).isEmpty(),
+                          listFieldCollations(Long.parseLong(type.row().getStrings(9).get(index)))))
+              .toList();
       default -> List.of();
     };
   }

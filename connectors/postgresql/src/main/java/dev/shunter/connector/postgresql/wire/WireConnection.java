@@ -200,8 +200,8 @@ final class WireConnection extends BackendConnection {
   void queueCheckedStatement(
       WireStatement statement, ResultReader result, StatementCheck check, CheckQueue queue) {
     check.queueEarlyChecks(queue);
- boolean isNew = queueBinding(statement, "");
- check.queueChecks(queue);
+    boolean isNew = queueBinding(statement, "");
+    check.queueChecks(queue);
     queueExecution(isNew, result);
   }
 

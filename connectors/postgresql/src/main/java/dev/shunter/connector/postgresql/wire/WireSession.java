@@ -61,10 +61,14 @@ public final class WireSession implements BackendSession {
    *
    * @param isSlow whether other statements should get their own connections meanwhile
    * @param timeZone the value of the TimeZone setting, if the statement depends on it
-   * @param needsFirstConnection whether the statement reads a foreign table, whose state an exported snapshot does not include
+   * @param needsFirstConnection whether the statement reads a foreign table, whose state an
+   *     exported snapshot does not include
    */
   public record RunOptions(
-      boolean isSlow, @Nullable String timeZone, @Nullable StatementCheck check, boolean needsFirstConnection) {
+      boolean isSlow,
+      @Nullable String timeZone,
+      @Nullable StatementCheck check,
+      boolean needsFirstConnection) {
     public RunOptions(boolean isSlow, @Nullable String timeZone, @Nullable StatementCheck check) {
       this(isSlow, timeZone, check, false);
     }
@@ -339,7 +343,8 @@ public final class WireSession implements BackendSession {
         }
       }
       if (members.isEmpty()
-          || (!needsFirst && members.size() < options.connectionCount()
+          || (!needsFirst
+              && members.size() < options.connectionCount()
               && (!isTransactional || snapshotId != null))) {
         members.add(new Member(backend.getPool().acquireConnection()));
         return members.getLast();

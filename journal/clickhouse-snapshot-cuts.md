@@ -79,8 +79,8 @@ untracked, so a query reads it once or is refused. `IN` shows as a set. A scalar
 because it exceeds `query_plan_max_optimizations_to_apply = 1`; `max_subquery_depth` did not notice it. Treating every policy
 as untracked would refuse joins for the usual `tenant = 5`.
 
-Reading the code also found a stale read. A key outside every zone made the hint `FALSE`, so ClickHouse selected no parts,
-and the pin that stands in for a reading never saw the new part with that key. Such a statement now carries the assertion.
+A wrong guess: that a key outside every zone makes the hint `FALSE`, under which ClickHouse does not evaluate the pin. A test
+passed without my fix, because `ZoneMap` never returns an empty list of ranges.
 
 ## What remains
 

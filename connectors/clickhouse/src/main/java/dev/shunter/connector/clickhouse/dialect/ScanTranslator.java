@@ -105,12 +105,6 @@ public final class ScanTranslator {
     if (readsAllColumns) {
       conditions.add("NOT ignore(*)");
     }
-    // ClickHouse selects no parts under a FALSE hint, so the pin would not notice a new one.
-    if (pin != null
-        && pin.isAssumedCurrent()
-        && hints.getOrDefault(scan, List.of()).stream().anyMatch(hint -> hint.ranges.isEmpty())) {
-      conditions.addFirst(pin.formatAssertion());
-    }
     // A hint is evaluated once per part, and a filter also once per row.
     if (pin != null) {
       if (pin.source().isAtomic()

@@ -1,5 +1,11 @@
 package dev.shunter.bench.learning;
 
+import dev.shunter.sandbox.Sandbox;
+import dev.shunter.sandbox.write.Writers;
+import dev.shunter.sandbox.support.Tasks;
+import dev.shunter.sandbox.PlannerDescription;
+import dev.shunter.bench.overload.StartCheck;
+import dev.shunter.bench.overload.QuadraticQuery;
 import dev.shunter.bench.environment.BenchEnvironment;
 import dev.shunter.bench.environment.EnvironmentOptions;
 import dev.shunter.bench.load.ClosedLoop;
@@ -37,27 +43,31 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-/** Checks admission control: a step in load, heavy queries beside light ones, and overload. */
+/** Checks the queues: cold starts, a step in load, heavy queries beside light ones, and overload. */
 @Command(
     name = "overload",
     description =
-        "Checks a step in load, fairness against heavy queries, and goodput at twice the sustainable rate.")
+        "Checks cold starts, a step in load, fairness against heavy queries, and goodput at twice the sustainable rate.")
 public final class OverloadCommand implements Callable<Integer> {
   private static final double IDLE_SHARE = 0.01;
   private static final int ANALYST_COUNT = 4;
   private static final double FAIRNESS_LIMIT = 1.5;
   private static final int LONG_QUERY_COUNT = 30;
   private static final Duration LONG_QUERY_DURATION = Duration.ofSeconds(12);
-  private static final int TIMELINE_PART_COUNT = 10;
+  private static final Duration PAUSE_DURATION = Duration.ofSeconds(8);
   private static final String OVERLOAD_STATE = "53000";
   private static final double TIMELY_MILLIS = 1000;
   private static final Duration RECOVERY_TIME = Duration.ofSeconds(5);
 
   private enum Part {
+    COLD_START,
     STEP,
     FAIRNESS,
     LONG_QUERIES,
-    OVERLOAD
+    OVERLOAD,
+    BACKEND_PAUSE,
+    BACKEND_RESTART,
+    CLUSTER_RESTART
   }
 
   @Mixin private EnvironmentOptions environmentOptions = new EnvironmentOptions();
@@ -90,6 +100,20 @@ public final class OverloadCommand implements Callable<Integer> {
       description = "The parts to run: ${COMPLETION-CANDIDATES}.")
   private Set<Part> parts = EnumSet.allOf(Part.class);
 
+  @Option(
+      names = "--sustainable-rate",
+      description = "The highest rate with p99 <= 1 s. By default it is searched for.")
+  private double knownSustainableRate;
+
+  @Option(
+      names = "--failing-backend",
+      paramLabel = "NAME",
+      description = "The backend that is paused and restarted.")
+  private String failingBackend = "routes";
+
+  @Option(names = "--no-writers", description = "Static data, which stand-ins always have.")
+  private boolean isStatic;
+
   private final CheckList checks = new CheckList();
   private final TextTable table = new TextTable(28, "phase", LatencySummary.HEADINGS);
 
@@ -103,13 +127,17 @@ public final class OverloadCommand implements Callable<Integer> {
         warmUpSeconds, phaseSeconds, overloadSeconds, Collections.min(overloadConnectionCounts));
     try (BenchEnvironment environment = new BenchEnvironment(environmentOptions)) {
       PeakWorkload workload = environment.createWorkload();
-      List<Endpoint> planners = environment.listPlanners(PolicyRunner.LEARNED);
-      try (LoadDriver driver =
-          new LoadDriver(
-              planners,
-              loadOptions.connectionCount,
-              LoadDriver.DEFAULT_TIMEOUT,
-              environmentOptions.seed)) {
+      Sandbox sandbox = environment.getSandbox();
+      if (!isStatic && !environment.hasStandins()) {
+        environment.registerResource(
+            new Writers(sandbox, environment.getDataset(), sandbox::openWriteSession, _ -> {}));
+      }
+      var startCheck =
+          new StartCheck(checks, workload, loadOptions.rate, Duration.ofSeconds(phaseSeconds));
+      try (LoadDriver driver = createDriver(environment, loadOptions.connectionCount)) {
+        if (parts.contains(Part.COLD_START)) {
+          startCheck.checkStart("cold start", driver);
+        }
         driver.runLoad(
             workload,
             loadOptions.createWarmUpRate(warmUpSeconds),
@@ -128,17 +156,61 @@ public final class OverloadCommand implements Callable<Integer> {
       }
       for (int connectionCount :
           parts.contains(Part.OVERLOAD) ? overloadConnectionCounts : List.<Integer>of()) {
-        try (var driver =
-            new LoadDriver(
-                planners, connectionCount, LoadDriver.DEFAULT_TIMEOUT, environmentOptions.seed)) {
+        try (LoadDriver driver = createDriver(environment, connectionCount)) {
           checkOverload(driver, workload, connectionCount + " connections: ");
         }
       }
       if (parts.contains(Part.LONG_QUERIES)) {
         checkLongQueries(environment);
       }
+      checkRestarts(environment, startCheck);
     }
     return checks.printChecks("overload");
+  }
+
+  private LoadDriver createDriver(BenchEnvironment environment, int connectionCount) {
+    return new LoadDriver(
+        environment.listPlanners(PolicyRunner.LEARNED),
+        connectionCount,
+        LoadDriver.DEFAULT_TIMEOUT,
+        environmentOptions.seed);
+  }
+
+  private void checkRestarts(BenchEnvironment environment, StartCheck startCheck) {
+    Sandbox sandbox = environment.getSandbox();
+    try (LoadDriver driver = createDriver(environment, loadOptions.connectionCount)) {
+      if (parts.contains(Part.BACKEND_PAUSE)) {
+        startCheck.checkRecovery(
+            "backend pause",
+            driver,
+            () -> {
+              sandbox.pause(failingBackend);
+              Tasks.runStep("pause " + failingBackend, () -> Thread.sleep(PAUSE_DURATION));
+              sandbox.resume(failingBackend);
+            });
+      }
+      if (parts.contains(Part.BACKEND_RESTART)) {
+        startCheck.checkRecovery(
+            "backend restart",
+            driver,
+            () -> {
+              sandbox.stop(failingBackend);
+              sandbox.start(failingBackend);
+            });
+      }
+    }
+    if (parts.contains(Part.CLUSTER_RESTART)) {
+      List<String> names =
+          sandbox.getCluster().planners().stream().map(PlannerDescription::name).toList();
+      names.forEach(sandbox::kill);
+      long startNanos = System.nanoTime();
+      Tasks.runConcurrently("restart the planners", names, sandbox::start);
+      checks.requireAtMost(
+          "cluster restart: seconds until ready", (System.nanoTime() - startNanos) / 1e9, 10);
+      try (LoadDriver driver = createDriver(environment, loadOptions.connectionCount)) {
+        startCheck.checkStart("cluster restart", driver);
+      }
+    }
   }
 
   private void checkFairness(BenchEnvironment environment, LoadDriver driver, PeakWorkload workload)
@@ -167,12 +239,6 @@ public final class OverloadCommand implements Callable<Integer> {
       List<QueryRecord> records =
           driver.runLoad(dashboards, loadOptions.rate, Duration.ofSeconds(phaseSeconds));
       LatencySummary shared = printPhase("dashboards beside analysts", records);
-      int partSize = records.size() / TIMELINE_PART_COUNT;
-      for (int part = 0; part < TIMELINE_PART_COUNT; part++) {
-        printPhase(
-            "  part %d/%d".formatted(part + 1, TIMELINE_PART_COUNT),
-            records.subList(part * partSize, (part + 1) * partSize));
-      }
       table.printRow(
           "those analysts", LatencySummary.summarizeRecords(heavyRecords.join()).getCells());
       checks.requireAtMost(
@@ -204,22 +270,29 @@ public final class OverloadCommand implements Callable<Integer> {
   }
 
   private void checkLongQueries(BenchEnvironment environment) throws SQLException {
-    if (!environment.hasStandins()) {
-      System.out.println("Omitting the part long_queries, which needs stand-ins");
-      return;
+    if (environment.hasStandins()) {
+      try (var query = new LongQuery(environment)) {
+        query.setDuration(LONG_QUERY_DURATION);
+        runLongQueries(environment.listPlanners(PolicyRunner.LEARNED), LongQuery.QUERY);
+      }
+    } else {
+      List<Endpoint> planners = environment.listPlanners("push");
+      runLongQueries(
+          planners, QuadraticQuery.calibrateQuery(planners.getFirst(), LONG_QUERY_DURATION));
     }
-    try (var query = new LongQuery(environment);
-        var driver =
-            new LoadDriver(
-                environment.listPlanners(PolicyRunner.LEARNED),
-                LONG_QUERY_COUNT,
-                LONG_QUERY_DURATION.multipliedBy(LONG_QUERY_COUNT),
-                environmentOptions.seed)) {
-      query.setDuration(LONG_QUERY_DURATION);
+  }
+
+  private void runLongQueries(List<Endpoint> planners, Query query) {
+    try (var driver =
+        new LoadDriver(
+            planners,
+            LONG_QUERY_COUNT,
+            LONG_QUERY_DURATION.multipliedBy(LONG_QUERY_COUNT),
+            environmentOptions.seed)) {
       AtomicInteger sentCount = new AtomicInteger();
       List<QueryRecord> records =
           driver.runLoad(
-              () -> LongQuery.QUERY,
+              () -> query,
               _ -> sentCount.getAndIncrement() < LONG_QUERY_COUNT ? Double.MAX_VALUE : 0,
               LONG_QUERY_DURATION,
               LoadDriver.Listener.NONE);
@@ -233,7 +306,7 @@ public final class OverloadCommand implements Callable<Integer> {
   private void checkOverload(LoadDriver driver, PeakWorkload workload, String label) {
     Duration duration = Duration.ofSeconds(phaseSeconds);
     double sustainableRate =
-        RateSearch.findHighestRate(driver, workload, loadOptions.rate, duration, _ -> {});
+        knownSustainableRate > 0 ? knownSustainableRate : RateSearch.findHighestRate(driver, workload, loadOptions.rate, duration, _ -> {});
     double normalRate = Math.min(loadOptions.rate, sustainableRate / 2);
     table.printHeadings();
     LatencySummary before = runPhase("before overload", driver, workload, normalRate);

@@ -8,6 +8,7 @@ import dev.shunter.executor.copy.LocalFragment;
 import dev.shunter.executor.memory.NodeResources;
 import dev.shunter.executor.memory.QueryResources;
 import dev.shunter.executor.merge.ShapeCache;
+import dev.shunter.executor.queue.ClientLoad;
 import dev.shunter.executor.runtime.CpuSite;
 import dev.shunter.executor.runtime.WorkAccount;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
@@ -60,6 +61,11 @@ public final class QueryExecutor implements AutoCloseable {
       String user, CancellationToken cancellation, long deadlineNanos, Supplier<T> action) {
     return new WorkAccount(cpu, user, createResources(user), cancellation, deadlineNanos)
         .runMetered(action);
+  }
+
+  /** Returns the state of the clients that all queues of this node share. */
+  public ClientLoad getClientLoad() {
+    return cpu.getClientLoad();
   }
 
   /** Returns the memory that running queries and open results hold. */

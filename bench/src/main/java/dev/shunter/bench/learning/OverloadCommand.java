@@ -1,11 +1,5 @@
 package dev.shunter.bench.learning;
 
-import dev.shunter.sandbox.Sandbox;
-import dev.shunter.sandbox.write.Writers;
-import dev.shunter.sandbox.support.Tasks;
-import dev.shunter.sandbox.PlannerDescription;
-import dev.shunter.bench.overload.StartCheck;
-import dev.shunter.bench.overload.QuadraticQuery;
 import dev.shunter.bench.environment.BenchEnvironment;
 import dev.shunter.bench.environment.EnvironmentOptions;
 import dev.shunter.bench.load.ClosedLoop;
@@ -15,6 +9,8 @@ import dev.shunter.bench.load.LoadDriver;
 import dev.shunter.bench.load.LoadOptions;
 import dev.shunter.bench.load.QueryRecord;
 import dev.shunter.bench.load.RateSearch;
+import dev.shunter.bench.overload.QuadraticQuery;
+import dev.shunter.bench.overload.StartCheck;
 import dev.shunter.bench.placement.PolicyRunner;
 import dev.shunter.bench.report.CheckList;
 import dev.shunter.bench.report.ErrorReport;
@@ -23,6 +19,10 @@ import dev.shunter.bench.workload.PeakWorkload;
 import dev.shunter.bench.workload.Query;
 import dev.shunter.bench.workload.QueryClass;
 import dev.shunter.bench.workload.Suite;
+import dev.shunter.sandbox.PlannerDescription;
+import dev.shunter.sandbox.Sandbox;
+import dev.shunter.sandbox.support.Tasks;
+import dev.shunter.sandbox.write.Writers;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.Collections;
@@ -43,7 +43,9 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-/** Checks the queues: cold starts, a step in load, heavy queries beside light ones, and overload. */
+/**
+ * Checks the queues: cold starts, a step in load, heavy queries beside light ones, and overload.
+ */
 @Command(
     name = "overload",
     description =
@@ -306,7 +308,9 @@ public final class OverloadCommand implements Callable<Integer> {
   private void checkOverload(LoadDriver driver, PeakWorkload workload, String label) {
     Duration duration = Duration.ofSeconds(phaseSeconds);
     double sustainableRate =
-        knownSustainableRate > 0 ? knownSustainableRate : RateSearch.findHighestRate(driver, workload, loadOptions.rate, duration, _ -> {});
+        knownSustainableRate > 0
+            ? knownSustainableRate
+            : RateSearch.findHighestRate(driver, workload, loadOptions.rate, duration, _ -> {});
     double normalRate = Math.min(loadOptions.rate, sustainableRate / 2);
     table.printHeadings();
     LatencySummary before = runPhase("before overload", driver, workload, normalRate);

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The order of one lane's requests. The next slot goes to the user with the fewest slots, and there
  * to the flow with the fewest; equals take turns. Slow work thus gets as much of a site's time as
- * fast work, not as many statements. Not thread-safe.
+ * fast work, not as many statements. A share multiplies a user's slots and turns. Not thread-safe.
  */
 final class Lane {
   /** The requests of the lane, of one user, or of one of a user's flows. */
@@ -20,6 +20,7 @@ final class Lane {
     private final Object key;
     private final Map<Object, Group> children = new HashMap<>();
     private final ArrayDeque<Slot> waiters = new ArrayDeque<>(1);
+    private int share = 1;
     private int waitingCount;
     private int grantedCount;
     private long turnNanos;
@@ -41,10 +42,11 @@ final class Lane {
       return children.computeIfAbsent(childKey, _ -> new Group(this, childKey));
     }
 
-    private boolean precedes(Group other) {
-      return grantedCount != other.grantedCount
-          ? grantedCount < other.grantedCount
-          : turnNanos - other.turnNanos < 0;
+    private boolean precedes(Group other, long nowNanos) {
+      int difference = grantedCount / share - other.grantedCount / other.share;
+      return difference != 0
+          ? difference < 0
+          : (nowNanos - turnNanos) * share > (nowNanos - other.turnNanos) * other.share;
     }
   }
 
@@ -52,8 +54,10 @@ final class Lane {
   private final SequencedSet<Slot> waiters = new LinkedHashSet<>();
 
   /** Returns the group of a request, to which a waiter must then be added. */
-  Group getFlow(SlotRequest request) {
-    return root.getChild(request.user()).getChild(request);
+  Group getFlow(SlotRequest request, int userShare) {
+    Group user = root.getChild(request.user());
+    user.share = userShare;
+    return user.getChild(request);
   }
 
   int getWaitingCount() {
@@ -63,6 +67,10 @@ final class Lane {
   int getWaitingCount(String user) {
     Group group = root.children.get(user);
     return group == null ? 0 : group.waitingCount;
+  }
+
+  @Nullable Slot findOldestWaiter() {
+    return waiters.isEmpty() ? null : waiters.getFirst();
   }
 
   long getLongestWaitNanos(long nowNanos) {
@@ -118,11 +126,11 @@ final class Lane {
     subtractCounts(slot, 0, 1);
   }
 
-  @Nullable Slot findNext(Predicate<Slot> isEligible) {
-    return waiters.isEmpty() ? null : findNext(root, isEligible);
+  @Nullable Slot findNext(Predicate<Slot> isEligible, long nowNanos) {
+    return findNext(root, isEligible, nowNanos);
   }
 
-  private static @Nullable Slot findNext(Group group, Predicate<Slot> isEligible) {
+  private static @Nullable Slot findNext(Group group, Predicate<Slot> isEligible, long nowNanos) {
     Slot next = group.waiters.peek();
     if (next != null) {
       return isEligible.test(next) ? next : null;
@@ -130,8 +138,8 @@ final class Lane {
     Group chosen = null;
     for (Group child : group.children.values()) {
       if (child.waitingCount > 0
-          && (chosen == null || child.precedes(chosen))
-          && findNext(child, isEligible) instanceof Slot slot) {
+          && (chosen == null || child.precedes(chosen, nowNanos))
+          && findNext(child, isEligible, nowNanos) instanceof Slot slot) {
         chosen = child;
         next = slot;
       }

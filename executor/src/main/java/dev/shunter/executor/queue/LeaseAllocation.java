@@ -19,10 +19,18 @@ public final class LeaseAllocation {
   /**
    * One member's use of one backend.
    *
-   * @param longWaitMillis the age of its oldest request for a long slot
+   * @param longTicket orders the members that wait for a long slot, lowest first
    */
   public record Report(
-      String member, SlotDemand connections, SlotDemand longSlots, long longWaitMillis) {}
+      String member, SlotDemand connections, SlotDemand longSlots, long longTicket) {
+    static final long NO_TICKET = Long.MAX_VALUE;
+
+    /** Creates the report of a member without long statements. */
+    static Report createIdle(String member, int connectionCount) {
+      SlotDemand connections = new SlotDemand(connectionCount, connectionCount);
+      return new Report(member, connections, new SlotDemand(0, 0), NO_TICKET);
+    }
+  }
 
   private LeaseAllocation() {}
 
@@ -31,35 +39,54 @@ public final class LeaseAllocation {
    *
    * @param reports one for each live member, {@code own} included
    */
-  public static SlotLimits computeLimits(
+  static SlotLimits computeLimits(
       Report own, List<Report> reports, int memberCount, int connectionLimit) {
-    int guaranteedCount = Math.clamp(connectionLimit / memberCount, 1, 2);
-    int sharedCount = connectionLimit - guaranteedCount * Math.max(0, memberCount - reports.size());
+    int guaranteedCount = getGuaranteedCount(memberCount, connectionLimit);
+    // The majority divides all but the guarantees of the members that it cannot reach.
+    int sharedCount =
+        2 * reports.size() > memberCount
+            ? connectionLimit - guaranteedCount * Math.max(0, memberCount - reports.size())
+            : 0;
     List<Report> byName = reports.stream().sorted(Comparator.comparing(Report::member)).toList();
+    int[] shares =
+        computeShares(
+            byName,
+            report -> Math.max(guaranteedCount, report.connections().desiredCount()),
+            sharedCount,
+            false);
     int slotCount =
         Math.min(
-            computeShare(
-                own,
-                byName,
-                report -> Math.max(guaranteedCount, report.connections().desiredCount()),
-                sharedCount,
-                false),
+            shares[byName.indexOf(own)],
             sharedCount - sumOtherClaims(own, reports, Report::connections));
 
     int longLimit = Math.ceilDiv(connectionLimit, CONNECTIONS_PER_LONG_SLOT);
     int otherLongCount = sumOtherClaims(own, reports, Report::longSlots);
-    List<Report> byWait =
-        byName.stream().sorted(Comparator.comparing(Report::longWaitMillis).reversed()).toList();
-    int longCount =
-        Math.min(
-            computeShare(own, byWait, LeaseAllocation::getDesiredLongCount, longLimit, true),
-            longLimit - otherLongCount);
     int ownLongCount = Math.max(1, own.longSlots().claimedCount());
     return new SlotLimits(
         Math.max(guaranteedCount, slotCount),
-        longCount,
+        computeLongCount(own, byName, longLimit),
         RANGES_PER_LONG_SLOT * longLimit * ownLongCount / (ownLongCount + otherLongCount),
         guaranteedCount > 1);
+  }
+
+  /** Free long slots go to the members that wait, in the order of their tickets. */
+  private static int computeLongCount(Report own, List<Report> byName, int longLimit) {
+    List<Report> byTicket =
+        byName.stream().sorted(Comparator.comparingLong(Report::longTicket)).toList();
+    int[] shares = computeShares(byTicket, LeaseAllocation::getDesiredLongCount, longLimit, true);
+    int ownIndex = byTicket.indexOf(own);
+    int availableCount = longLimit - sumOtherClaims(own, byName, Report::longSlots);
+    for (int index = 0; index < ownIndex; index++) {
+      SlotDemand demand = byTicket.get(index).longSlots();
+      availableCount -=
+          Math.max(0, Math.min(shares[index], demand.desiredCount()) - demand.claimedCount());
+    }
+    return Math.min(shares[ownIndex], availableCount);
+  }
+
+  /** Returns the connections that a member may use without any message. */
+  static int getGuaranteedCount(int memberCount, int connectionLimit) {
+    return Math.clamp(connectionLimit / memberCount, 1, 2);
   }
 
   /** A member that uses long slots leaves one of them free for another user. */
@@ -81,39 +108,35 @@ public final class LeaseAllocation {
    * @param isOptimistic whether all get the remainder of a surplus, so that none waits for a
    *     message
    */
-  private static int computeShare(
-      Report own,
+  private static int[] computeShares(
       List<Report> reports,
       ToIntFunction<Report> getDesiredCount,
       int totalCount,
       boolean isOptimistic) {
-    boolean hasSurplus = reports.stream().mapToLong(getDesiredCount::applyAsInt).sum() < totalCount;
+    int[] demands = reports.stream().mapToInt(getDesiredCount).toArray();
+    boolean hasSurplus = sumShares(demands, Math::max, 0) < totalCount;
     IntBinaryOperator applyLevel = hasSurplus ? Math::max : Math::min;
     int level = 0;
-    long remainder = totalCount - sumShares(reports, getDesiredCount, applyLevel, 0);
     for (int step = Integer.highestOneBit(totalCount); step > 0; step /= 2) {
-      long sum = sumShares(reports, getDesiredCount, applyLevel, level + step);
-      if (sum <= totalCount) {
+      if (sumShares(demands, applyLevel, level + step) <= totalCount) {
         level += step;
-        remainder = totalCount - sum;
       }
     }
-    List<Report> earlier = reports.subList(0, reports.indexOf(own));
-    remainder -=
-        sumShares(earlier, getDesiredCount, applyLevel, level + 1)
-            - sumShares(earlier, getDesiredCount, applyLevel, level);
-    boolean getsRemainder = remainder > 0 || (hasSurplus && isOptimistic);
-    return applyLevel.applyAsInt(
-        getDesiredCount.applyAsInt(own), getsRemainder ? level + 1 : level);
+    long remainder = totalCount - sumShares(demands, applyLevel, level);
+    int[] shares = new int[demands.length];
+    for (int index = 0; index < demands.length; index++) {
+      boolean getsRemainder = remainder > 0 || (hasSurplus && isOptimistic);
+      shares[index] = applyLevel.applyAsInt(demands[index], getsRemainder ? level + 1 : level);
+      remainder -= shares[index] - applyLevel.applyAsInt(demands[index], level);
+    }
+    return shares;
   }
 
-  private static long sumShares(
-      List<Report> reports,
-      ToIntFunction<Report> getDesiredCount,
-      IntBinaryOperator applyLevel,
-      int level) {
-    return reports.stream()
-        .mapToLong(report -> applyLevel.applyAsInt(getDesiredCount.applyAsInt(report), level))
-        .sum();
+  private static long sumShares(int[] demands, IntBinaryOperator applyLevel, int level) {
+    long sum = 0;
+    for (int demand : demands) {
+      sum += applyLevel.applyAsInt(demand, level);
+    }
+    return sum;
   }
 }

@@ -26,6 +26,7 @@ public final class SiteQueue {
 
   private static final long SLOW_QUARTILE_NANOS = QUANTUM.toNanos() / 2;
   private static final int QUANTUM_PER_QUARTILE = 20;
+  private static final long LONGEST_QUANTUM_NANOS = Duration.ofSeconds(3).toNanos();
 
   /** Bounds the client connections that one user's long statements keep waiting. */
   private static final int MAXIMUM_LONG_WAITER_COUNT = 32;
@@ -35,7 +36,9 @@ public final class SiteQueue {
   private final Lane shortLane = new Lane();
   private final Lane longLane = new Lane();
   private final ConcurrencyLimit concurrencyLimit = new ConcurrencyLimit();
-  private final OverloadDetector overloadDetector;
+  private ClientLoad clients = new ClientLoad();
+  private final OverloadDetector overloadDetector =
+      new OverloadDetector(() -> clients.isRecovering());
 
   /** The short lane's slots that are running a statement, oldest first. */
   private final SequencedSet<Slot> runningSlots = new LinkedHashSet<>();
@@ -60,7 +63,16 @@ public final class SiteQueue {
     clock = nanoClock;
     lastRequeueNanos = clock.getAsLong() - QUANTUM.toNanos();
     newestCompletedStartNanos = lastRequeueNanos;
-    overloadDetector = new OverloadDetector(lastRequeueNanos);
+  }
+
+  /** Until this call, all users have equal shares and no pool counts as exhausted. */
+  public synchronized void setClientLoad(ClientLoad nodeClients) {
+    clients = nodeClients;
+  }
+
+  /** Records that the site has returned from an outage, possibly with cold caches. */
+  public synchronized void startRecovery() {
+    clients.startRecovery();
   }
 
   /** Returns a number that is equal for similar executions of one prepared statement. */
@@ -92,18 +104,26 @@ public final class SiteQueue {
   }
 
   /** Returns the most slots that were needed at once since the last call. */
-  public synchronized int takePeakDemand() {
+  synchronized int takePeakDemand() {
     int demand = Math.max(peakDesiredCount, getDesiredCount());
     peakDesiredCount = getDesiredCount();
     return demand;
   }
 
-  public synchronized SlotDemand getLongDemand() {
+  synchronized SlotDemand getLongDemand() {
     return new SlotDemand(longCount - beyondLeaseCount, longCount + longLane.getWaitingCount());
   }
 
-  /** Returns how long the oldest request of the long lane has waited. */
-  public synchronized long getLongWaitNanos() {
+  /** Returns the slots that may be in use even if the lease falls to its minimum. */
+  synchronized int getCommittedCount() {
+    return Math.max(activeCount, heldCount + (limits.hasReserve() ? 1 : 0));
+  }
+
+  synchronized @Nullable Slot findOldestLongWaiter() {
+    return longLane.findOldestWaiter();
+  }
+
+  private long getLongWaitNanos() {
     return longLane.getLongestWaitNanos(clock.getAsLong());
   }
 
@@ -118,11 +138,14 @@ public final class SiteQueue {
     }
     if (request.isLong()
         && longLane.getWaitingCount(request.user()) >= MAXIMUM_LONG_WAITER_COUNT
-        && getLongWaitNanos() > OverloadDetector.PERSISTENCE_NANOS) {
+        && getLongWaitNanos()
+            > (clients.isRecovering()
+                ? OverloadDetector.RECOVERY_PERSISTENCE_NANOS
+                : LONGEST_QUANTUM_NANOS)) {
       throw createOverloadError(
           MAXIMUM_LONG_WAITER_COUNT + " long statements of this user are already waiting");
     }
-    if (shortLane.getWaitingCount() > 0) {
+    if (overloadDetector.isShedding()) {
       long nowNanos = clock.getAsLong();
       if (overloadDetector.shouldRefuse(
           nowNanos, getLane(request).estimateWaitNanos(request, nowNanos))) {
@@ -142,7 +165,12 @@ public final class SiteQueue {
    */
   public synchronized Slot enqueue(SlotRequest request, CompletableFuture<Boolean> grant) {
     Lane lane = getLane(request);
-    Slot slot = new Slot(request, clock.getAsLong(), grant, lane.getFlow(request));
+    Slot slot =
+        new Slot(
+            request,
+            clock.getAsLong(),
+            grant,
+            lane.getFlow(request, clients.getShare(request.user())));
     lane.addWaiter(slot);
     grantWaiters();
     peakDesiredCount = Math.max(peakDesiredCount, getDesiredCount());
@@ -229,7 +257,10 @@ public final class SiteQueue {
       concurrencyLimit.recordStatement(
           kind, nowNanos - slot.startNanos, slot.hasStartedUncontended, 2 * limits.slotCount());
       overloadDetector.recordCompletion(
-          nowNanos, shortLane.getLongestWaitNanos(nowNanos), shortLane.getWaitingCount());
+          nowNanos,
+          shortLane.getLongestWaitNanos(nowNanos),
+          shortLane.getWaitingCount(),
+          isPoolExhausted());
       if (slot.startNanos - newestCompletedStartNanos > 0) {
         newestCompletedStartNanos = slot.startNanos;
       }
@@ -296,6 +327,15 @@ public final class SiteQueue {
     requeueActions.forEach(Runnable::run);
   }
 
+  /**
+   * Tests the pool of the user who has waited longest. One of a few times the slots is itself
+   * admission control, and may be a closed loop, to which refusals bring nothing.
+   */
+  private boolean isPoolExhausted() {
+    return shortLane.findOldestWaiter() instanceof Slot oldest
+        && clients.getExhaustedPoolSize(oldest.request.user()) > 4 * limits.slotCount();
+  }
+
   /** A long statement counts twice, since it must leave a slot for short ones. */
   private int getDesiredCount() {
     return activeCount
@@ -312,7 +352,7 @@ public final class SiteQueue {
   private double getQuantumNanos() {
     double quartileNanos = concurrencyLimit.getLowerQuartileNanos();
     return quartileNanos > SLOW_QUARTILE_NANOS
-        ? Math.min(QUANTUM_PER_QUARTILE * quartileNanos, OverloadDetector.PERSISTENCE_NANOS)
+        ? Math.min(QUANTUM_PER_QUARTILE * quartileNanos, LONGEST_QUANTUM_NANOS)
         : QUANTUM.toNanos();
   }
 
@@ -341,7 +381,8 @@ public final class SiteQueue {
   }
 
   private void grantWaiters(Lane lane) {
-    while (lane.findNext(this::hasCapacity) instanceof Slot slot) {
+    while (lane.getWaitingCount() > 0
+        && lane.findNext(this::hasCapacity, clock.getAsLong()) instanceof Slot slot) {
       if (slot.grant.complete(true)) {
         lane.recordGrant(slot, clock.getAsLong());
         addWidth(slot, 1);

@@ -17,6 +17,10 @@ public record SlotLimits(int slotCount, int longCount, int rangeCount, boolean h
     }
   }
 
+  SlotLimits withSlotCount(int newSlotCount) {
+    return new SlotLimits(newSlotCount, longCount, rangeCount, hasReserve);
+  }
+
   /** Creates the limits of a site that no other node uses. */
   public static SlotLimits createUnshared(int slotCount) {
     return new SlotLimits(slotCount, slotCount, slotCount, slotCount > 1);

@@ -3,7 +3,7 @@ package dev.shunter.executor.queue;
 /**
  * What a slot is needed for.
  *
- * @param user users get equal shares of a site
+ * @param user users divide a site by their shares
  * @param flow identifies the plan; a user's plans get equal shares of that user's share
  * @param isLong whether the work belongs in the long lane
  * @param isHeld whether the owner may wait for other sites while it has the slot

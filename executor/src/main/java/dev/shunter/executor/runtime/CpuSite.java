@@ -1,5 +1,6 @@
 package dev.shunter.executor.runtime;
 
+import dev.shunter.executor.queue.ClientLoad;
 import dev.shunter.executor.queue.SiteQueue;
 import dev.shunter.executor.queue.Slot;
 import dev.shunter.executor.queue.SlotLimits;
@@ -20,6 +21,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 public final class CpuSite {
   private final int slotCount;
   private final SiteQueue queue;
+  private final ClientLoad clients = new ClientLoad();
   private final ScheduledExecutorService timer;
   private final Map<Thread, Slot> slots = new ConcurrentHashMap<>();
   private final AtomicBoolean isRevocationScheduled = new AtomicBoolean();
@@ -31,6 +33,11 @@ public final class CpuSite {
     int longCount = slotCount + 1;
     queue =
         new SiteQueue("CPU", new SlotLimits(2 * longCount, longCount, 0, true), System::nanoTime);
+    queue.setClientLoad(clients);
+  }
+
+  public ClientLoad getClientLoad() {
+    return clients;
   }
 
   int getSlotCount() {

@@ -1,8 +1,10 @@
 package dev.shunter.executor.queue;
 
 import dev.shunter.core.error.SqlException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
@@ -25,13 +27,41 @@ final class SimulatedSite {
   }
 
   final List<Query> queries = new ArrayList<>();
-  boolean isPaused;
+  final ClientLoad clients = new ClientLoad();
+
+  /** 1 for a warm backend, 0 for a paused one. */
+  double speed = 1;
+
+  /** The queries that wait in the client for a connection. */
+  private final Queue<Query> unsent = new ArrayDeque<>();
+
+  private int idleConnectionCount = Integer.MAX_VALUE;
   private final List<Query> waiting = new ArrayList<>();
   private final List<Query> running = new ArrayList<>();
   private final SplittableRandom random = new SplittableRandom(1);
   private int nowMillis;
   private final SiteQueue queue =
       new SiteQueue("site", new SlotLimits(64, 4, 16, true), () -> nowMillis * 1_000_000L);
+
+  SimulatedSite() {
+    queue.setClientLoad(clients);
+  }
+
+  /** Sends all later queries through one pool of {@code user}. */
+  void openPool(String user, int connectionCount) {
+    idleConnectionCount = connectionCount;
+    for (int index = 0; index < connectionCount; index++) {
+      clients.addConnection(user);
+    }
+  }
+
+  /** Gives the node the history of one that has been serving for a long time. */
+  void finishRecovery() {
+    while (clients.isRecovering()) {
+      clients.getPool("").startQuery();
+      clients.getPool("").finishQuery();
+    }
+  }
 
   /** Adds one millisecond of Poisson arrivals. */
   void addArrivals(String user, int flow, double ratePerSecond, double workMillis) {
@@ -52,24 +82,47 @@ final class SimulatedSite {
     query.arrivalMillis = nowMillis;
     query.workMillis = workMillis;
     queries.add(query);
+    unsent.add(query);
+    sendQueries();
+    return query;
+  }
+
+  private void sendQueries() {
+    while (idleConnectionCount > 0 && unsent.poll() instanceof Query query) {
+      sendQuery(query);
+    }
+  }
+
+  private void sendQuery(Query query) {
+    idleConnectionCount--;
+    clients.getPool(query.request.user()).startQuery();
     try {
       queue.admitQuery(query.request);
       enqueue(query);
     } catch (SqlException _) {
       query.isRefused = true;
+      endQuery(query);
     }
-    return query;
+  }
+
+  private void endQuery(Query query) {
+    idleConnectionCount++;
+    clients.getPool(query.request.user()).finishQuery();
   }
 
   void runSeconds(int seconds, Runnable arrivals) {
     for (int step = 0; step < 1000 * seconds; step++) {
       arrivals.run();
+      sendQueries();
       waiting.removeIf(this::tryStart);
       nowMillis++;
-      double progress = isPaused ? 0 : Math.min(1, (double) CORE_COUNT / running.size());
+      double progress = speed * Math.min(1, (double) CORE_COUNT / running.size());
       running.removeIf(query -> tryFinish(query, progress));
       if (nowMillis % 25 == 0) {
         queue.enforceQuantum();
+      }
+      if (nowMillis % 1000 == 0) {
+        clients.detectStall();
       }
     }
   }
@@ -108,6 +161,7 @@ final class SimulatedSite {
     query.latencyMillis = nowMillis - query.arrivalMillis;
     queue.finishStatement(query.slot, query.request.flow());
     queue.release(query.slot);
+    endQuery(query);
     return true;
   }
 

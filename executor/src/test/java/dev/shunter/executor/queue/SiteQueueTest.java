@@ -1,9 +1,14 @@
 package dev.shunter.executor.queue;
 
+import static java.util.stream.Collectors.averagingInt;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
 import dev.shunter.executor.queue.SimulatedSite.Query;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** All times are simulated. */
 class SiteQueueTest {
@@ -38,8 +43,80 @@ class SiteQueueTest {
     return query.request.flow() != OTHER_FLOW;
   }
 
+  @BeforeEach
+  void finishRecovery() {
+    site.finishRecovery();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {300, 5000})
+  void coldBackendCausesNoRefusal(int connectionCount) {
+    site.openPool("pool", connectionCount);
+    site.clients.startRecovery();
+    for (int second = 1; second <= 10; second++) {
+      site.speed = 0.01 * second * second;
+      runLookups(1, 0.5);
+    }
+    runLookups(30, 0.5);
+    assertThat(site.queries).noneMatch(query -> query.isRefused);
+    assertThat(site.getP99Millis(query -> query.arrivalMillis > 20_000)).isLessThan(100);
+  }
+
   @Test
-  void overloadKeepsTheGoodputAndEndsAtOnce() {
+  void backlogOfAPauseDrainsWithoutARefusal() {
+    site.openPool("pool", 300);
+    runLookups(2, 0.5);
+    site.speed = 0;
+    runLookups(8, 0.5);
+    site.speed = 1;
+    runLookups(20, 0.5);
+    assertThat(site.queries).noneMatch(query -> query.isRefused);
+  }
+
+  @Test
+  void siteNearItsCapacityRefusesNothing() {
+    site.openPool("pool", 640);
+    runLookups(10, 2);
+    runLookups(60, 0.98);
+    assertThat(site.queries).noneMatch(query -> query.isRefused && query.arrivalMillis > 13_000);
+  }
+
+  @Test
+  void smallPoolIsNeverRefused() {
+    site.openPool("pool", 100);
+    runLookups(20, 2);
+    assertThat(site.queries).noneMatch(query -> query.isRefused);
+  }
+
+  @Test
+  void recoveryDoesNotPreventSheddingForever() {
+    site.clients.startRecovery();
+    site.runSeconds(40, () -> site.addArrivals("pool", site.queries.size() % 20, 200, 80));
+    assertThat(site.queries).anyMatch(query -> query.isRefused);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3, 100})
+  void usersDivideABusySiteByTheirShares(int share) {
+    site.clients.addConnection("pool");
+    site.clients.setShare("pool", share);
+    for (int index = 0; index < 10_000; index++) {
+      site.addQuery("pool", index % LOOKUP_FLOW_COUNT, LOOKUP_MILLIS);
+      site.addQuery("analyst" + index % 3, index % LOOKUP_FLOW_COUNT, LOOKUP_MILLIS);
+    }
+    site.runSeconds(10, () -> {});
+    assertThat(
+            site.queries.stream()
+                .filter(query -> Double.isFinite(query.latencyMillis))
+                .collect(averagingInt(query -> query.request.user().equals("pool") ? 0 : 1)))
+        .isCloseTo(3.0 / (3 + share), within(0.1))
+        .isPositive();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {300, 5000})
+  void overloadKeepsTheGoodputAndEndsAtOnce(int connectionCount) {
+    site.openPool("pool", connectionCount);
     runLookups(5, 0.3);
     runLookups(60, 2);
     runLookups(10, 0.5);
@@ -61,9 +138,9 @@ class SiteQueueTest {
     runLookups(2, 0.3);
     runLookups(1, 2.5);
     runLookups(5, 0.3);
-    site.isPaused = true;
+    site.speed = 0;
     runLookups(3, 0.02);
-    site.isPaused = false;
+    site.speed = 1;
     runLookups(5, 0.3);
     assertThat(site.queries).noneMatch(query -> query.isRefused || query.requeueCount > 0);
   }

@@ -1,5 +1,6 @@
 package dev.shunter.server.security;
 
+import dev.shunter.server.configuration.ConfigurationException;
 import dev.shunter.server.configuration.Durations;
 import dev.shunter.server.security.UsersFile.RoleEntry;
 import java.io.IOException;
@@ -27,21 +28,32 @@ public final class RoleCommand {
               names = "--concurrent-queries",
               paramLabel = "COUNT",
               description = "The queries of one member on one planner; 0 sets no limit.")
-          @Nullable Integer queryCount)
+          @Nullable Integer queryCount,
+      @Option(
+              names = "--queue-share",
+              paramLabel = "WEIGHT",
+              description = "The number of ordinary users that one member counts as in the queues.")
+          @Nullable Integer queueShare)
       throws IOException {
     if (queryCount != null && queryCount < 0) {
-      throw new IllegalArgumentException(
+      throw new ConfigurationException(
           "--concurrent-queries must not be negative, but is " + queryCount);
+    }
+    if (queueShare != null && (queueShare < 1 || queueShare > QueryLimits.MAXIMUM_QUEUE_SHARE)) {
+      throw new ConfigurationException(
+          "--queue-share must be between 1 and %d, but is %d"
+              .formatted(QueryLimits.MAXIMUM_QUEUE_SHARE, queueShare));
     }
     editor.updateFile(
         (_, roles) -> {
-          RoleEntry role = roles.getOrDefault(name, new RoleEntry(List.of(), null, null));
+          RoleEntry role = roles.getOrDefault(name, new RoleEntry(List.of(), null, null, null));
           roles.put(
               name,
               new RoleEntry(
                   grants.applyTo(role.grants()),
                   timeout == null ? role.statementTimeout() : Durations.parse(timeout),
-                  queryCount == null ? role.concurrentQueries() : queryCount));
+                  queryCount == null ? role.concurrentQueries() : queryCount,
+                  queueShare == null ? role.queueShare() : queueShare));
         });
   }
 

@@ -39,7 +39,9 @@ public record UsersFile(
   public record RoleEntry(
       List<String> grants,
       @Nullable Duration statementTimeout,
-      @Range(minimum = 0) @Nullable Integer concurrentQueries) {}
+      @Range(minimum = 0) @Nullable Integer concurrentQueries,
+      @Range(minimum = 1, maximum = QueryLimits.MAXIMUM_QUEUE_SHARE)
+          @Nullable Integer queueShare) {}
 
   /** Reads and validates a file, or throws {@code ConfigurationException}. */
   public static UsersFile read(Path file) {
@@ -120,6 +122,9 @@ public record UsersFile(
     }
     if (role.concurrentQueries != null) {
       map.put("concurrent_queries", role.concurrentQueries);
+    }
+    if (role.queueShare != null) {
+      map.put("queue_share", role.queueShare);
     }
     return map;
   }

@@ -115,7 +115,7 @@ final class ClientSession implements Session, SessionContext {
   }
 
   <T> T runCounted(Supplier<T> query) {
-    return manager.queryCounter.runQuery(getUser(), query);
+    return manager.runCounted(getUser(), query);
   }
 
   private <T> T runMetered(CancellationToken token, Supplier<T> action) {

@@ -2,6 +2,7 @@ package dev.shunter.server.session;
 
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
+import dev.shunter.executor.queue.ClientLoad;
 import dev.shunter.pgwire.ClientConnection;
 import dev.shunter.pgwire.ScramVerifier;
 import dev.shunter.pgwire.Session;
@@ -9,37 +10,36 @@ import dev.shunter.pgwire.SessionFactory;
 import dev.shunter.server.NodeServices;
 import dev.shunter.server.PeriodicTask;
 import dev.shunter.server.configuration.Durations;
-import dev.shunter.server.security.QueryCounter;
 import dev.shunter.server.security.User;
 import dev.shunter.server.security.UserDirectory;
 import dev.shunter.server.settings.SettingDefinitions;
 import dev.shunter.server.settings.SettingValues;
 import dev.shunter.server.system.ActivityDirectory;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Opens the sessions of this node, and enforces the limits that span sessions. */
 public final class SessionManager implements SessionFactory, AutoCloseable {
   private static final int RESERVED_CONNECTION_COUNT = 8;
 
-  final QueryCounter queryCounter = new QueryCounter();
   private final NodeServices services;
   private final int nodeConnectionLimit;
   private final Consumer<StatementOutcome> outcomeListener;
   private final Map<Integer, ClientSession> sessions = new ConcurrentHashMap<>();
-  private final Map<String, Integer> sessionCountsByUser = new HashMap<>();
+  private final ClientLoad clients;
   private final ClusterSessions clusterSessions;
   private final PeriodicTask scheduler = new PeriodicTask("session-timeouts");
 
   public SessionManager(NodeServices services, Consumer<StatementOutcome> outcomeListener) {
     this.services = services;
+    clients = services.executor().getClientLoad();
     nodeConnectionLimit = services.configuration().getConfiguration().listen().maxConnections();
     this.outcomeListener = outcomeListener;
     clusterSessions = new ClusterSessions(services, sessions);
@@ -89,14 +89,15 @@ public final class SessionManager implements SessionFactory, AutoCloseable {
     if (user == null) {
       throw createRemovedUserError(userName);
     }
-    int sessionCount = sessionCountsByUser.getOrDefault(userName, 0);
+    int sessionCount = clients.getConnectionCount(userName);
     if (sessionCount >= computeConnectionLimit(user, sessions.size() - sessionCount)) {
       throw new SqlException(
           SqlState.TOO_MANY_CONNECTIONS, "too many connections for role \"" + userName + "\"");
     }
     ClientSession session =
         new ClientSession(this, services, connection, user, createDefaultSettings(user));
-    sessionCountsByUser.merge(userName, 1, Integer::sum);
+    clients.addConnection(userName);
+    clients.setShare(userName, user.limits().queueShare());
     sessions.put(connection.getProcessId(), session);
     return session;
   }
@@ -116,8 +117,19 @@ public final class SessionManager implements SessionFactory, AutoCloseable {
 
   synchronized void removeSession(ClientSession session) {
     sessions.remove(session.getProcessId());
-    sessionCountsByUser.computeIfPresent(
-        session.getUser().name(), (_, count) -> count == 1 ? null : count - 1);
+    clients.removeConnection(session.getUser().name());
+  }
+
+  /** Runs a query of an open session, within its user's limit on concurrent queries. */
+  <T> T runCounted(User user, Supplier<T> query) {
+    ClientLoad.Pool pool = clients.getPool(user.name());
+    int runningCount = pool.startQuery();
+    try {
+      user.limits().checkQueryCount(user.name(), runningCount);
+      return query.get();
+    } finally {
+      pool.finishQuery();
+    }
   }
 
   void publishOutcome(StatementOutcome outcome) {
@@ -156,6 +168,7 @@ public final class SessionManager implements SessionFactory, AutoCloseable {
         session.connection.terminate(createRemovedUserError(userName));
       } else {
         session.setUser(user);
+        clients.setShare(userName, user.limits().queueShare());
       }
     }
   }

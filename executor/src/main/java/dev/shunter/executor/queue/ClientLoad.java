@@ -1,0 +1,106 @@
+package dev.shunter.executor.queue;
+
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/**
+ * What the queues of one node know about its clients: each user's share and connections, and
+ * whether the node is recovering, so that a backlog is likely to drain by itself. Thread-safe.
+ */
+public final class ClientLoad {
+  /** A JVM, be it a planner's or a backend's, optimizes a method after about this many calls. */
+  static final int RECOVERY_QUERY_COUNT = 10_000;
+
+  /** The connections of one user. */
+  public final class Pool {
+    private final AtomicInteger runningCount = new AtomicInteger();
+    private final AtomicInteger finishedCount = new AtomicInteger();
+    private final AtomicInteger connectionCount = new AtomicInteger();
+    private volatile int share = 1;
+
+    /** Returns the number of running queries, the new one included. */
+    public int startQuery() {
+      return runningCount.incrementAndGet();
+    }
+
+    public void finishQuery() {
+      runningCount.decrementAndGet();
+      finishedCount.incrementAndGet();
+      if (isRecovering()) {
+        remainingRecoveryCount.decrementAndGet();
+      }
+    }
+
+    /** A connection is idle while a result and the next query travel, so never all are busy. */
+    private boolean isExhausted() {
+      return 4 * runningCount.get() >= 3 * connectionCount.get();
+    }
+  }
+
+  private final Map<String, Pool> pools = new ConcurrentHashMap<>();
+  private final Pool emptyPool = new Pool();
+  private final AtomicInteger remainingRecoveryCount = new AtomicInteger(RECOVERY_QUERY_COUNT);
+
+  public void addConnection(String user) {
+    pools.compute(
+        user,
+        (_, existing) -> {
+          Pool pool = existing == null ? new Pool() : existing;
+          pool.connectionCount.incrementAndGet();
+          return pool;
+        });
+  }
+
+  public void removeConnection(String user) {
+    pools.computeIfPresent(
+        user, (_, pool) -> pool.connectionCount.decrementAndGet() == 0 ? null : pool);
+  }
+
+  /** Returns an empty pool for a user without a connection, such as that of the hedges. */
+  public Pool getPool(String user) {
+    return pools.getOrDefault(user, emptyPool);
+  }
+
+  public int getConnectionCount(String user) {
+    return getPool(user).connectionCount.get();
+  }
+
+  /** Makes a connected user count as {@code share} users in each queue. */
+  public void setShare(String user, int share) {
+    if (pools.get(user) instanceof Pool pool) {
+      pool.share = share;
+    }
+  }
+
+  /** Records that a backend may be cold, or that clients have a backlog from an outage. */
+  public void startRecovery() {
+    remainingRecoveryCount.set(RECOVERY_QUERY_COUNT);
+  }
+
+  /**
+   * Starts a recovery if under a tenth of an exhausted pool's queries have ended since the last
+   * call, as while a backend or a majority is paused. To be called once per second.
+   */
+  public void detectStall() {
+    for (Pool pool : pools.values()) {
+      if (pool.finishedCount.getAndSet(0) < pool.runningCount.get() / 10 && pool.isExhausted()) {
+        startRecovery();
+      }
+    }
+  }
+
+  boolean isRecovering() {
+    return remainingRecoveryCount.get() > 0;
+  }
+
+  int getShare(String user) {
+    return getPool(user).share;
+  }
+
+  /** Returns the running queries of {@code user} if more may wait in its client, or else 0. */
+  int getExhaustedPoolSize(String user) {
+    Pool pool = getPool(user);
+    return pool.isExhausted() ? pool.runningCount.get() : 0;
+  }
+}

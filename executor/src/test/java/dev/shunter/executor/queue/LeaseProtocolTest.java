@@ -1,0 +1,130 @@
+package dev.shunter.executor.queue;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Members that share a backend with the default limit of 64 connections. */
+class LeaseProtocolTest {
+  private static final int CONNECTION_LIMIT = 64;
+
+  private final List<SiteQueue> queues = new ArrayList<>();
+  private final List<LeaseProtocol> members = new ArrayList<>();
+  private final List<Runnable> deliveries = new ArrayList<>();
+  private long nowNanos;
+
+  private void startMembers(int memberCount) {
+    for (int index = 0; index < memberCount; index++) {
+      queues.add(new SiteQueue("site", SlotLimits.createUnshared(1), () -> nowNanos));
+      members.add(new LeaseProtocol("member" + index, index));
+    }
+    exchangeReports();
+  }
+
+  private void runTick(int index) {
+    nowNanos += 1_000_000;
+    List<Integer> peers =
+        IntStream.range(0, members.size()).filter(peer -> peer != index).boxed().toList();
+    LeaseProtocol.Message message =
+        members
+            .get(index)
+            .runTick(
+                List.of(new LeaseProtocol.Site("site", queues.get(index), CONNECTION_LIMIT)),
+                peers.stream().map(peer -> "member" + peer).toList(),
+                members.size(),
+                true);
+    peers.forEach(peer -> deliveries.add(() -> members.get(peer).receiveMessage(message)));
+    assertThat(
+            queues.stream()
+                .mapToInt(queue -> Math.max(queue.getActiveCount(), queue.getLimits().slotCount()))
+                .sum())
+        .isLessThanOrEqualTo(CONNECTION_LIMIT);
+  }
+
+  /** In each round all members decide before any of them hears of another's decision. */
+  private void exchangeReports() {
+    for (int round = 0; round < 10; round++) {
+      IntStream.range(0, members.size()).forEach(this::runTick);
+      deliveries.forEach(Runnable::run);
+      deliveries.clear();
+    }
+  }
+
+  private int countLongSlots() {
+    return queues.stream().mapToInt(queue -> queue.getLongDemand().claimedCount()).sum();
+  }
+
+  private static Slot enqueue(SiteQueue queue, boolean isLong) {
+    return queue.enqueue(new SlotRequest("user", 0, isLong, false), new CompletableFuture<>());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 9, 48})
+  void limitHoldsWhileMessagesAreLostAndReordered(int memberCount) {
+    startMembers(memberCount);
+    Random random = new Random(memberCount);
+    Map<SiteQueue, List<Slot>> slots = new HashMap<>();
+    for (int step = 0; step < 5000; step++) {
+      int index = random.nextInt(memberCount);
+      SiteQueue queue = queues.get(index);
+      if (random.nextInt(5) == 0) {
+        slots.getOrDefault(queue, List.of()).forEach(queue::release);
+        int demand = random.nextInt(memberCount) == 0 ? CONNECTION_LIMIT : 0;
+        slots.put(queue, Stream.generate(() -> enqueue(queue, false)).limit(demand).toList());
+      }
+      runTick(index);
+      Collections.shuffle(deliveries, random);
+      while (deliveries.size() > 3 * memberCount) {
+        Runnable delivery = deliveries.removeLast();
+        if (random.nextInt(10) > 0) {
+          delivery.run();
+        }
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 9, 48})
+  void connectionsFollowTheDemand(int memberCount) {
+    startMembers(memberCount);
+    for (SiteQueue queue : List.of(queues.getLast(), queues.getFirst())) {
+      List<Slot> slots = Stream.generate(() -> enqueue(queue, false)).limit(100).toList();
+      exchangeReports();
+      assertThat(queue.getActiveCount())
+          .isEqualTo(CONNECTION_LIMIT - (memberCount - 1) * (memberCount == 48 ? 1 : 2));
+      slots.forEach(queue::release);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 9, 48})
+  void everyMemberGetsALongSlot(int memberCount) {
+    startMembers(memberCount);
+    List<Slot> first = Stream.generate(() -> enqueue(queues.getFirst(), true)).limit(20).toList();
+    exchangeReports();
+    assertThat(queues.getFirst().getActiveCount()).isEqualTo(7);
+    List<Slot> slots = queues.stream().map(queue -> enqueue(queue, true)).toList();
+    exchangeReports();
+    first.forEach(queues.getFirst()::release);
+    for (int round = 0; round < memberCount / 4 + 1; round++) {
+      exchangeReports();
+      assertThat(countLongSlots()).isLessThanOrEqualTo(8);
+      for (int index = 0; index < memberCount; index++) {
+        if (slots.get(index).grant.isDone()) {
+          queues.get(index).release(slots.get(index));
+        }
+      }
+    }
+    assertThat(slots).allMatch(slot -> slot.grant.isDone());
+  }
+}

@@ -82,8 +82,8 @@ public final class RunTrace {
             Usage::add);
         runWorkNanos += fragment.workNanos();
         busyNanos += fragment.backendNanos();
-        waitNanos += fragment.slotWaitNanos();
       }
+      waitNanos += fragment == null ? 0 : fragment.slotWaitNanos();
     }
     // Waiting for a connection says nothing about the plan.
     long activeNanos = Math.max(runNanos - waitNanos, Math.min(runNanos, busyNanos));

@@ -93,11 +93,11 @@ public final class StatementMerger {
       BooleanSupplier tryRunAlone,
       CompletableFuture<@Nullable SharedResult> result) {
     boolean isHeavy = slotRequest.isLong();
-    long gatherNanos = isHeavy ? 0 : shape.getTimes().getGatherNanos();
+    long nowNanos = System.nanoTime();
+    long gatherNanos = isHeavy ? 0 : shape.getTimes().getGatherNanos(nowNanos);
     if (gatherNanos == 0 && gatheringCount.get() == 0 && tryRunAlone.getAsBoolean()) {
       return false;
     }
-    long nowNanos = System.nanoTime();
     StatementShape.Key key = shape.createKey(context, nowNanos);
     if (key == null) {
       return false;

@@ -14,6 +14,12 @@ final class StatementTimes {
   /** Executions gather for this multiple of the queueing delay. */
   private static final double GATHER_RATIO = 5;
 
+  /** Gathering for this multiple of a statement's duration keeps a query within the 3x bound. */
+  private static final double LONGEST_GATHER_RATIO = 1.5;
+
+  /** A queueing delay that was measured longer ago says nothing about the present load. */
+  private static final long DELAY_LIFETIME_NANOS = Duration.ofSeconds(1).toNanos();
+
   static final long LONGEST_GATHER_NANOS = Duration.ofMillis(50).toNanos();
 
   private static final double SMOOTHING = 0.1;
@@ -43,14 +49,15 @@ final class StatementTimes {
   private long suspensionNanos = FIRST_SUSPENSION_NANOS;
   private volatile long resumptionNanos = System.nanoTime();
   private volatile long gatherNanos;
+  private volatile long lastStatementNanos;
 
   StatementTimes() {
     Arrays.fill(floorNanos, Double.POSITIVE_INFINITY);
   }
 
   /** Returns how long executions should gather: 0 unless statements are delayed by load. */
-  long getGatherNanos() {
-    return gatherNanos;
+  long getGatherNanos(long nowNanos) {
+    return nowNanos - lastStatementNanos < DELAY_LIFETIME_NANOS ? gatherNanos : 0;
   }
 
   /** Tests whether executions with different values may be merged at present. */
@@ -71,7 +78,12 @@ final class StatementTimes {
             nanos - UNCONTENDED_RATIO * floor,
             OUTLIER_RATIO * (Math.max(0, meanExcessNanos) + floor));
     meanExcessNanos += SMOOTHING * (excessNanos - meanExcessNanos);
-    gatherNanos = Math.clamp((long) (GATHER_RATIO * meanExcessNanos), 0, LONGEST_GATHER_NANOS);
+    gatherNanos =
+        Math.clamp(
+            (long) Math.min(GATHER_RATIO * meanExcessNanos, LONGEST_GATHER_RATIO * nanos),
+            0,
+            LONGEST_GATHER_NANOS);
+    lastStatementNanos = System.nanoTime();
     if (lookupCount == 1) {
       meanSingleNanos += meanSingleNanos == 0 ? nanos : SMOOTHING * (nanos - meanSingleNanos);
     } else if (meanSingleNanos > 0) {

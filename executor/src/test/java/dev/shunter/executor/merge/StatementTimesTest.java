@@ -8,32 +8,41 @@ class StatementTimesTest {
   private static final long MILLISECOND = 1_000_000;
 
   private final StatementTimes times = new StatementTimes();
+  private final long startNanos = System.nanoTime();
 
   @Test
   void gathersOnlyWhileStatementsTakeFarLongerThanTheyCan() {
     recordStatements(20, 1, 1, 1);
     recordStatements(50, 2, 1, 1);
-    assertThat(times.getGatherNanos()).isZero();
+    assertThat(times.getGatherNanos(startNanos)).isZero();
     recordStatements(50, 6, 1, 1);
-    assertThat(times.getGatherNanos()).isBetween(10 * MILLISECOND, 20 * MILLISECOND);
+    assertThat(times.getGatherNanos(startNanos)).isEqualTo(9 * MILLISECOND);
     recordStatements(50, 500, 1, 1);
-    assertThat(times.getGatherNanos()).isEqualTo(StatementTimes.LONGEST_GATHER_NANOS);
+    assertThat(times.getGatherNanos(startNanos)).isEqualTo(StatementTimes.LONGEST_GATHER_NANOS);
     recordStatements(100, 1, 8, 8);
-    assertThat(times.getGatherNanos()).isZero();
+    assertThat(times.getGatherNanos(startNanos)).isZero();
+  }
+
+  @Test
+  void gatheringEndsWithTheLoad() {
+    recordStatements(20, 2, 1, 1);
+    recordStatements(50, 500, 1, 1);
+    assertThat(times.getGatherNanos(System.nanoTime() + 1000 * MILLISECOND)).isZero();
+    recordStatements(1, 2, 1, 1);
+    assertThat(times.getGatherNanos(startNanos)).isEqualTo(3 * MILLISECOND);
   }
 
   @Test
   void takesNeitherOnePauseNorLargerResultsForLoad() {
     recordStatements(20, 1, 1, 1);
     recordStatements(1, 1000, 1, 1);
-    assertThat(times.getGatherNanos()).isZero();
+    assertThat(times.getGatherNanos(startNanos)).isZero();
     recordStatements(50, 20, 2000, 1);
-    assertThat(times.getGatherNanos()).isZero();
+    assertThat(times.getGatherNanos(startNanos)).isZero();
   }
 
   @Test
   void suspendsMergingOnlyIfNoMergedStatementBeatsItsParts() {
-    long startNanos = System.nanoTime();
     recordStatements(20, 1, 1, 1);
     recordStatements(15, 10, 4, 4);
     recordStatements(1, 3, 4, 4);
@@ -44,7 +53,6 @@ class StatementTimesTest {
 
   @Test
   void suspendsMergingAfterOneVerySlowStatement() {
-    long startNanos = System.nanoTime();
     recordStatements(20, 1, 1, 1);
     recordStatements(1, 5000, 4, 4);
     assertThat(times.isMergingAllowed(startNanos)).isFalse();

@@ -73,6 +73,28 @@ class FaultyMachineTest {
   }
 
   @Test
+  void rejectsOnlyTheRecordOfAnUnknownFormat() throws Exception {
+    var machine =
+        new CountingMachine() {
+          @Override
+          public byte[] train(
+              SortedMap<Long, Integer> current, List<byte[]> records, int writeFormat) {
+            if (records.stream().anyMatch(record -> record.length == 1)) {
+              throw new UnreadableDataException("format 99");
+            }
+            return super.train(current, records, writeFormat);
+          }
+        };
+    try (var cluster = new LocalCluster(directory, 1)) {
+      cluster.startNode(0, machine);
+      cluster.startAndWait();
+      cluster.getNode(0).beginStatement().commit(new byte[] {99});
+      cluster.commitRecords(0, 20);
+      cluster.assertRecordsTrainedOnce();
+    }
+  }
+
+  @Test
   void stopsAtAnUnreadableDelta() throws Exception {
     var machine =
         new CountingMachine() {

@@ -61,9 +61,14 @@ final class TrainingRun<M> {
 
   private byte @Nullable [] computeDelta(List<NumberedRecord> records) {
     M model = state.model().model();
-    byte[] delta =
-        machine.train(
-            model, records.stream().map(NumberedRecord::content).toList(), state.getWriteFormat());
+    List<byte[]> contents = records.stream().map(NumberedRecord::content).toList();
+    byte[] delta;
+    try {
+      delta = machine.train(model, contents, state.getWriteFormat());
+    } catch (UnreadableDataException e) {
+      // The leader reads every format that the log allows, so no other leader would do better.
+      throw new IllegalArgumentException("a record has a format that the cluster never allowed", e);
+    }
     if (delta != null) {
       // A committed delta that cannot be applied would stop every member.
       var _ = machine.applyDelta(model, state.getVersion() + 1, delta);

@@ -43,6 +43,14 @@ deleted before the second reached it.
   argument assumes that a visible data object lives longer than 1 s plus two listings. To do harm, it
   must also be deleted during the second listing. This is an assumption, not a proof.
 
+No reader of an unversioned bucket can do without it: an object that is renamed behind the cursor of
+every listing looks like no object. Refusing all plain Parquet on S3 would be the only exact rule. But
+the assumption can be checked. A writer that renames continuously is missed by a listing with a
+probability p of at most about 1/e, so two listings agreed on a wrong state with p squared, and most
+listings show its objects. A path that vanishes within 1 s of its first listing now discards the next
+16 equal listings, which leaves p to the 18th. Appends, replacements and compactions of older files cost
+nothing more. A writer whose short-lived objects no listing has ever shown remains undetectable.
+
 The search fails with 40001 after 8 rounds and 2 s. That happens if a prefix changes during every
 listing, for example a whole-table listing of 3 s beside a new file every 2 s.
 
@@ -65,6 +73,14 @@ SeaweedFS 36 partitions, 300 requests each, on a loaded machine:
 So correctness costs a query by partition 5.5 ms, and a look-up by key without a partition 20.6 ms, before
 sharing. A directory costs 0.47 ms within a whole listing, so tables of up to 12 partitions are listed whole.
 
-One case depends on the schema refresh. A large table's files all repeat their directory's value in a
-stored column, and then a new file stores other values. Queries that list the file refresh the schema at
-once. Until then, others prune it by its directory. Closing that would mean listing every partition.
+One case depended on the schema refresh. A large table's files all repeat their directory's value in a
+stored column, and then a new file stores other values. Until a query listed it, others pruned it by its
+directory, and afterwards they did not.
+
+| Option | Verdict |
+|---|---|
+| The directory always wins, as in Hive | Turns a stored 13:30 under `created=2024-01-01` into midnight |
+| Always list the whole table | Exact, but a query's cost grows with partitions that it does not read |
+| Narrow only by columns that directories define: declared in `partitioned_by`, or absent from a file | Chosen. Spark, Hive, Arrow and DuckDB omit the column by default, so their tables stay narrowed. A contradicting file is then an error, and never changes the column's meaning. Other tables are listed whole, and pruned by their footers |
+
+The sandbox's files store their partition column, so its configuration declares it.

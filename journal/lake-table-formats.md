@@ -28,6 +28,14 @@ is memory per file, and a replay after each commit, from cached bytes. Neither w
 A struct is jsonb with the file's member names. After a rename or a drop inside it, that would be wrong,
 so the column is refused in such files.
 
+## Iceberg without its catalog
+
+At first the metadata file with the highest number was current. A catalog's writer creates
+`00007-UUID.metadata.json` and then asks the catalog to commit it, so a running or failed commit was
+read as data. Nothing in the files tells the two apart, and age does not either, since a crashed writer's
+file stays. Such tables are now refused without `iceberg_catalog` or `iceberg_assume_committed`.
+`vN.metadata.json` is committed by its own creation, and needs neither.
+
 ## Credentials
 
 The SDK's chain is an option, not the default. A configuration without keys was anonymous, and would

@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 
 /** The lake's objects: a directory per table, Hive-style partitions, and sorted Parquet files. */
 final class LakeLayout {
@@ -60,7 +61,13 @@ final class LakeLayout {
     for (TableDefinition table : schema.tables()) {
       tables.put(
           table.name(),
-          Map.of("primary_key", table.primaryKey(), "sorted_by", getSortColumns(table)));
+          Map.of(
+              "primary_key",
+              table.primaryKey(),
+              "sorted_by",
+              getSortColumns(table),
+              "partitioned_by",
+              Stream.ofNullable(table.partitionColumn()).toList()));
     }
     return Map.of(
         "type",

@@ -50,7 +50,7 @@ final class FileFinder {
           && scan.table().handle() instanceof TableHandle table) {
         if (table.log() != null) {
           keys.add(new ListingKey.Log(table.prefix(), table.log()));
-        } else if (!table.isListedByPartition() || table.partitionNames().isEmpty()) {
+        } else if (table.listingNames().isEmpty()) {
           keys.add(new Directory(table.prefix(), DataPaths.isDirectory(table.prefix())));
         }
       }
@@ -151,13 +151,13 @@ final class FileFinder {
     Directory recursiveKey = new Directory(prefix, DataPaths.isDirectory(prefix));
     TableHandle handle = fragment.getHandle();
     boolean canPrune =
-        handle.isListedByPartition()
+        !handle.listingNames().isEmpty()
             && !snapshot.isFree(recursiveKey)
             && fragment.getPredicate().getConjuncts().stream()
                 .flatMap(conjunct -> conjunct.inputs().stream())
                 .map(column -> fragment.getTableColumn(column).name())
                 .anyMatch(
-                    name -> handle.partitionNames().contains(name) && !decidedNames.contains(name));
+                    name -> handle.listingNames().contains(name) && !decidedNames.contains(name));
     return canPrune ? new Directory(prefix, false) : recursiveKey;
   }
 

@@ -26,6 +26,9 @@ import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
  * @param awsCredentialChain whether the AWS SDK finds the credentials; not the default, which would
  *     send the machine's credentials to an endpoint that is configured as anonymous
  * @param authorityFile PEM certificates to trust instead of the JVM's
+ * @param icebergAssumeCommitted whether the newest metadata file of a catalog's table is current
+ *     without asking the catalog; off, since a failed commit leaves such a file. For copied tables,
+ *     and catalogs without REST. See journal/lake-table-formats.md.
  * @param copies whether the planner keeps the most used parts of S3 objects; true if omitted
  * @param copyMemory the most memory for those
  * @param tables what Parquet files cannot declare, by table name
@@ -40,6 +43,7 @@ public record LakeConfiguration(
     boolean awsCredentialChain,
     @Nullable Path authorityFile,
     IcebergCatalog.@Nullable Options icebergCatalog,
+    boolean icebergAssumeCommitted,
     @Nullable Boolean copies,
     @Nullable ByteSize copyMemory,
     Map<String, TableDeclaration> tables) {
@@ -49,9 +53,13 @@ public record LakeConfiguration(
    * @param path its directory or file, relative to the location
    * @param primaryKey the columns by which single rows are looked up
    * @param sortedBy the columns by which rows are clustered
+   * @param partitionedBy the columns that directories define; if omitted, those that a file lacks
    */
   public record TableDeclaration(
-      @Nullable String path, List<String> primaryKey, List<String> sortedBy) {
+      @Nullable String path,
+      List<String> primaryKey,
+      List<String> sortedBy,
+      @Nullable List<String> partitionedBy) {
     public TableDeclaration {
       if (path != null) {
         if (path.matches("/.*|.*//.*|(.*/)?\\.\\.(/.*)?|.*\\*.*")) {
@@ -96,6 +104,12 @@ public record LakeConfiguration(
     Map<String, String> paths = new HashMap<>();
     tables.forEach((name, table) -> paths.compute(name, (_, _) -> table.path()));
     return paths;
+  }
+
+  Map<String, List<String>> getDeclaredPartitionNames() {
+    Map<String, List<String>> names = new HashMap<>();
+    tables.forEach((name, table) -> names.compute(name, (_, _) -> table.partitionedBy()));
+    return names;
   }
 
   /** The operating system already caches local files. */

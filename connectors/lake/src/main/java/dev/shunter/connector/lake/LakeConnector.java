@@ -37,6 +37,7 @@ final class LakeConnector implements SplittingConnector {
   private final TableSchemas schemas;
   private final @Nullable IcebergCatalog catalog;
   private final LakeResources resources;
+  private final SupportedFormats formats;
   private volatile @Nullable FragmentDistributor distributor;
 
   LakeConnector(String backendName, ObjectStore store, LakeConfiguration configuration) {
@@ -46,7 +47,8 @@ final class LakeConnector implements SplittingConnector {
         new TableSchemas(
             backendName,
             Maps.transformValues(
-                configuration.tables(), table -> List.of(table.primaryKey(), table.sortedBy())));
+                configuration.tables(), table -> List.of(table.primaryKey(), table.sortedBy())),
+            configuration.getDeclaredPartitionNames());
     FooterCache footers = new FooterCache(backendName, store);
     TableFiles tableFiles =
         new TableFiles(
@@ -58,6 +60,7 @@ final class LakeConnector implements SplittingConnector {
         configuration.icebergCatalog() == null
             ? null
             : new IcebergCatalog(backendName, configuration.icebergCatalog());
+    formats = new SupportedFormats(catalog, configuration.icebergAssumeCommitted());
     resources =
         new LakeResources(
             backendName,
@@ -76,7 +79,7 @@ final class LakeConnector implements SplittingConnector {
             resources.tableFiles(),
             schemas,
             store,
-            new SupportedFormats(catalog),
+            formats,
             filter)
         .discoverRelations();
   }

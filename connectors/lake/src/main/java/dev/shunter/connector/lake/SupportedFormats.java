@@ -11,12 +11,13 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Delta Lake tables by path, and Iceberg tables from {@code catalog} or else by path. */
-record SupportedFormats(@Nullable IcebergCatalog catalog) implements TableLogs {
+record SupportedFormats(@Nullable IcebergCatalog catalog, boolean assumesCommitted)
+    implements TableLogs {
   @Override
   public @Nullable TableLog openLog(TableFormat.Root root) {
     return switch (root.format()) {
       case DELTA -> new DeltaLog(root.prefix());
-      case ICEBERG -> catalog == null ? new IcebergLog(root.prefix()) : null;
+      case ICEBERG -> catalog == null ? new IcebergLog(root.prefix(), assumesCommitted) : null;
       default -> throw new UnservedTableException(root.format().describeRefusal());
     };
   }

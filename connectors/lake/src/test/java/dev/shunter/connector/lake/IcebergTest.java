@@ -64,7 +64,8 @@ final class IcebergTest {
         TableMetadata.newTableMetadata(
             SCHEMA, partitioning, directory.resolve("silver/rates").toString(), Map.of()));
     table = new BaseTable(fixture, "rates");
-    connector = LakeFixture.openDirectory(directory);
+    connector =
+        LakeFixture.openLake(Map.of("location", directory.toUri(), "icebergAssumeCommitted", true));
   }
 
   @Test
@@ -80,6 +81,17 @@ final class IcebergTest {
                 connector,
                 new Filter(scan, compareColumn(scan, "id", ComparisonOperator.LESS, 3L))))
         .containsExactly("2|x|{\"a\": 5}");
+  }
+
+  @Test
+  void readsByPathOnlyMetadataWhoseCreationIsTheCommit() throws Exception {
+    appendRows(1, 2);
+    connector = LakeFixture.openDirectory(directory);
+    assertThat(findReasons(connector).get("silver_rates"))
+        .contains("iceberg_catalog", "iceberg_assume_committed");
+    Path metadataFile = Path.of(fixture.current().metadataFileLocation());
+    Files.move(metadataFile, metadataFile.resolveSibling("v1.metadata.json"));
+    assertThat(readIds()).containsExactly("1");
   }
 
   @Test

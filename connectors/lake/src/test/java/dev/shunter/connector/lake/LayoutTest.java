@@ -140,6 +140,40 @@ final class LayoutTest {
   }
 
   @Test
+  void findsTheFirstFileThatContradictsItsDirectoryInALargeTable() throws Exception {
+    writeQuery(
+        directory.resolve("t"),
+        "SELECT 0 AS v, range AS p FROM range(20)",
+        "PARTITION_BY p",
+        "WRITE_PARTITION_COLUMNS");
+    Scan outdatedScan = createScan(connector, "t");
+    writeQuery(directory.resolve("t/p=3/late.parquet"), "SELECT 1 AS v, 4::BIGINT AS p");
+    assertThatThrownBy(() -> readMatches(outdatedScan, "p", 4L)).hasMessageContaining("schema");
+    assertThat(readMatches(createScan(connector, "t"), "p", 4L)).containsExactly("1|4", "0|4");
+    try (Connector declared = openPartitionedTable(List.of("p"))) {
+      assertThatThrownBy(() -> readRows(declared, createScan(declared, "t")))
+          .hasMessageContainingAll("late.parquet", "partitioned_by");
+    }
+  }
+
+  @Test
+  void refusesAFileThatContradictsAColumnDefinedByDirectories() throws Exception {
+    writeQuery(
+        directory.resolve("t"), "SELECT 0 AS v, range AS p FROM range(20)", "PARTITION_BY p");
+    writeQuery(directory.resolve("t/p=3/late.parquet"), "SELECT 1 AS v, 4::BIGINT AS p");
+    assertThatThrownBy(() -> readTable("t"))
+        .hasMessageContainingAll("late.parquet", "partitioned_by");
+    try (Connector declared = openPartitionedTable(List.of())) {
+      assertThat(readRows(declared, createScan(declared, "t"))).hasSize(21).contains("1|4");
+    }
+  }
+
+  private Connector openPartitionedTable(List<String> partitionNames) {
+    return LakeFixture.openDirectory(
+        directory, Map.of("t", new TableDeclaration(null, List.of(), List.of(), partitionNames)));
+  }
+
+  @Test
   void noticesANewColumnAndANewPartitionType() throws Exception {
     writeFiles("t/zip=12345/1.parquet");
     Scan outdatedScan = createScan(connector, "t");
@@ -167,7 +201,7 @@ final class LayoutTest {
     writeFiles("t/1.parquet");
     connector =
         LakeFixture.openDirectory(
-            directory, Map.of("t", new TableDeclaration(null, List.of("v"), List.of())));
+            directory, Map.of("t", new TableDeclaration(null, List.of("v"), List.of(), null)));
     Scan scan = createScan(connector, "t");
     assertThat(scan.table().primaryKey()).isEmpty();
     assertThat(readMatches(scan, "v", 0L)).hasSize(1);
@@ -199,7 +233,8 @@ final class LayoutTest {
     connector =
         LakeFixture.openDirectory(
             directory,
-            Maps.transformValues(paths, path -> new TableDeclaration(path, List.of(), List.of())));
+            Maps.transformValues(
+                paths, path -> new TableDeclaration(path, List.of(), List.of(), null)));
   }
 
   private List<String> readTable(String name) {

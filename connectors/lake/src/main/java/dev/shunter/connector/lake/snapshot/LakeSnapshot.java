@@ -3,7 +3,6 @@ package dev.shunter.connector.lake.snapshot;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
-import dev.shunter.connector.lake.snapshot.SharedListings.Listing;
 import dev.shunter.connector.lake.store.ReadScope;
 import dev.shunter.connector.lake.table.TableEntries;
 import dev.shunter.core.catalog.Table;
@@ -100,7 +99,7 @@ public final class LakeSnapshot {
       if (round >= MINIMUM_ROUND_COUNT && System.nanoTime() - deadlineNanos > 0) {
         throw SnapshotChangedException.createNonRetryable(
             backendName,
-            "files changed during every listing of \"%s\"; write less often, or filter by partition"
+            "files kept changing during the listings of \"%s\"; write less often, filter by partition, start temporary names with \"_\", or use Delta Lake or Iceberg"
                 .formatted(unprovenKeys.getFirst().prefix()));
       }
       candidates.putAll(fetchListings(unprovenKeys));

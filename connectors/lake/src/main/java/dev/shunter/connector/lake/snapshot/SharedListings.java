@@ -4,7 +4,6 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.shunter.connector.lake.store.ObjectStore;
 import dev.shunter.connector.lake.store.StoredObject;
-import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -19,25 +18,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SharedListings {
   private static final int MAXIMUM_OBJECT_COUNT = 500_000;
-
-  /**
-   * A listing confirms the previous one only within this time, which bounds the life of an object
-   * that both can miss. See journal/lake-snapshots.md.
-   */
-  private static final Duration MAXIMUM_GAP = Duration.ofSeconds(1);
-
-  /**
-   * A listing, which alone proves nothing because it is not atomic. The store held exactly {@code
-   * objects} from the end of the first of a run of equal listings to the start of the last.
-   *
-   * @param sinceNanos the end of the first listing of the run
-   * @param untilNanos the start of this listing; before {@code sinceNanos} if it is the first
-   */
-  record Listing(ListedObjects objects, long sinceNanos, long untilNanos, long endNanos) {
-    boolean canBeConfirmedAt(long startNanos) {
-      return startNanos - endNanos <= MAXIMUM_GAP.toNanos();
-    }
-  }
 
   private final ObjectStore store;
   private final long originNanos = System.nanoTime();
@@ -100,12 +80,9 @@ public final class SharedListings {
     List<StoredObject> objects = key.listObjects(store);
     long endNanos = System.nanoTime() - originNanos;
     Listing previous = previousListings.getIfPresent(key);
-    if (previous == null || !previous.objects().getObjects().equals(objects)) {
-      return new Listing(new ListedObjects(objects), endNanos, startNanos, endNanos);
-    }
-    boolean isSameRun = previous.canBeConfirmedAt(startNanos);
-    return new Listing(
-        previous.objects(), isSameRun ? previous.sinceNanos() : endNanos, startNanos, endNanos);
+    return previous == null
+        ? Listing.createFirst(objects, startNanos, endNanos)
+        : previous.createNext(objects, startNanos, endNanos, store.hasDirectoryVersions());
   }
 
   private synchronized @Nullable CompletableFuture<Listing> takeRequest(ListingKey key) {

@@ -112,6 +112,11 @@ public final class DirectoryStore implements ObjectStore {
   }
 
   @Override
+  public boolean hasDirectoryVersions() {
+    return true;
+  }
+
+  @Override
   public boolean hasPartialWrites() {
     return true;
   }

@@ -15,6 +15,9 @@ public interface ObjectStore extends AutoCloseable {
   /** Tests whether a file is visible while it is written. */
   boolean hasPartialWrites();
 
+  /** Tests whether creating and deleting a file changes the listed version of its directory. */
+  boolean hasDirectoryVersions();
+
   /**
    * Reads bytes of exactly the listed version of an object.
    *

@@ -99,6 +99,11 @@ public final class S3Store implements ObjectStore {
   }
 
   @Override
+  public boolean hasDirectoryVersions() {
+    return false;
+  }
+
+  @Override
   public boolean hasPartialWrites() {
     return false;
   }

@@ -43,6 +43,10 @@ public final class FileSummaries {
       Set<String> independentNames,
       @Nullable TableFormat format,
       @Nullable SqlException failure) {
+    boolean lacksColumn(String name) {
+      return failure == null && columns.stream().noneMatch(column -> column.name().equals(name));
+    }
+
     boolean hasFailed(SqlState state) {
       return failure != null && failure.getState() == state;
     }

@@ -173,7 +173,7 @@ public final class TableDiscovery {
             prefix,
             new LinkedHashSet<>(version.partitionNames()),
             Map.of(),
-            false,
+            Set.of(),
             TableHandle.canSplitFiles(version.files()),
             log);
     tables.add(schemas.createTable(name, version.columns(), handle));

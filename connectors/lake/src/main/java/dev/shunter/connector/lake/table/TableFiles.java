@@ -100,6 +100,11 @@ public final class TableFiles {
             throw change;
           } else if (summary.hasFailed(ParquetFile.INCOMPLETE_STATE)) {
             unfinishedFiles.awaitWriter(file.object(), scope);
+          } else if (!Collections.disjoint(summary.independentNames(), handle.listingNames())) {
+            throw new UnservedTableException(
+                "directories define the columns %s, but \"%s\" stores values of %s that may differ; rewrite the file, or set the table's partitioned_by to a list without them"
+                    .formatted(
+                        handle.listingNames(), file.object().path(), summary.independentNames()));
           } else if (!Collections.disjoint(summary.independentNames(), handle.partitionNames())
               || !fitsPartitionTypes(file, table)) {
             throw new SqlException(

@@ -12,7 +12,9 @@ import org.jspecify.annotations.Nullable;
  * @param prefix the table's directory with a trailing slash, or the path of its only file
  * @param partitionNames the columns whose directories state their values, so that no file differs
  * @param inferredTypes the types of the partition columns that no file stores
- * @param isListedByPartition whether to list only the directories that a predicate selects
+ * @param listingNames the partition names by which listings are narrowed. An unlisted file could
+ *     store any value, so their directories define these columns, and a file that differs is an
+ *     error
  * @param isSplittable whether the files suffice for two splits
  * @param log null for plain Parquet files
  */
@@ -20,7 +22,7 @@ public record TableHandle(
     String prefix,
     Set<String> partitionNames,
     Map<String, Type> inferredTypes,
-    boolean isListedByPartition,
+    Set<String> listingNames,
     boolean isSplittable,
     @Nullable TableLog log) {
   /** A smaller split would not repay the round trip to another planner. */

@@ -39,12 +39,17 @@ public final class TableSchemas {
 
   private final String backendName;
   private final Map<String, List<List<String>>> declaredAccessPaths;
+  private final Map<String, List<String>> declaredPartitionNames;
   private final Map<String, Table> previousTables = new ConcurrentHashMap<>();
 
-  /** Takes the column names of each declared key, by table name. */
-  public TableSchemas(String backendName, Map<String, List<List<String>>> declaredAccessPaths) {
+  /** Takes the column names of each declared key and of the declared partitions, by table name. */
+  public TableSchemas(
+      String backendName,
+      Map<String, List<List<String>>> declaredAccessPaths,
+      Map<String, List<String>> declaredPartitionNames) {
     this.backendName = backendName;
     this.declaredAccessPaths = declaredAccessPaths;
+    this.declaredPartitionNames = declaredPartitionNames;
   }
 
   Table createTable(String tableName, String prefix, Map<DataFile, Summary> files) {
@@ -75,16 +80,15 @@ public final class TableSchemas {
     types.putAll(inferredTypes);
     Set<String> partitionNames = new LinkedHashSet<>(directoryValues.keySet());
     files.values().forEach(summary -> partitionNames.removeAll(summary.independentNames()));
+    Set<String> listingNames = findListingNames(tableName, files);
+    partitionNames.addAll(listingNames);
 
     List<TableColumn> columns = new ArrayList<>();
     types.forEach(
         (name, type) ->
             columns.add(
                 new TableColumn(name, type.kind() == TypeKind.UNKNOWN ? Type.TEXT : type, true)));
-    boolean isLarge =
-        files.size() > SMALL_TABLE_FILE_COUNT
-            || files.keySet().stream().map(DataFile::partitionValues).distinct().count()
-                > SMALL_TABLE_PARTITION_COUNT;
+
     return createTable(
         tableName,
         columns,
@@ -92,9 +96,28 @@ public final class TableSchemas {
             prefix,
             Collections.unmodifiableSet(partitionNames),
             Map.copyOf(inferredTypes),
-            isLarge,
+            listingNames,
             TableHandle.canSplitFiles(files.keySet()),
             null));
+  }
+
+  private Set<String> findListingNames(String tableName, Map<DataFile, Summary> files) {
+    if (files.size() <= SMALL_TABLE_FILE_COUNT
+        && files.keySet().stream().map(DataFile::partitionValues).distinct().count()
+            <= SMALL_TABLE_PARTITION_COUNT) {
+      return Set.of();
+    }
+    List<String> declaredNames = declaredPartitionNames.get(tableName);
+    Set<String> names = new LinkedHashSet<>();
+    files.forEach(
+        (file, summary) -> {
+          for (String name : file.partitionValues().keySet()) {
+            if (declaredNames == null ? summary.lacksColumn(name) : declaredNames.contains(name)) {
+              names.add(name);
+            }
+          }
+        });
+    return Collections.unmodifiableSet(names);
   }
 
   /** A declared key is only an access path, because nothing enforces its uniqueness. */

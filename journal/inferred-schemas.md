@@ -41,6 +41,25 @@ an error was possible for pushed filters only, and would have made the outcome d
 An equality search in a MongoDB index still skips a value of another type until the next refresh. It is
 not a row that the query selects, and a `$type` alternative would cost every look-up the index's order.
 
+## Answers that depend on rows that the query does not read
+
+The generated-schema test failed once: `SELECT *` returned only `_id`, as `jsonb`. A refresh had seen the collection
+between its creation and its first insert, and nothing in the query could notice, since every value fits `jsonb`. The
+first guess, that the type was stored for good, was wrong: it lasted until the next refresh. Neo4j has the same window,
+because it lists a label that has only an index. `price / 2` has the same cause: one fraction in an unread row changes the operator.
+
+| Option | Verdict |
+|---|---|
+| Detect unknown fields in the rows that a query reads | Needs whole documents and a guard in both translators, and does not help the division |
+| Infer every number as `numeric` | Exact and free, but changes every id's type and every quotient of the released version |
+| Refuse `/` on inferred integers | Refuses what is cheap to prove on most tables |
+| **Before the execution, sample new rows or search for a fraction, if the template depends on it** | Chosen. Concurrent executions share one search, and other queries pay nothing |
+
+The search precedes the query's snapshot, so a fraction that arrives in between acts like concurrent DDL.
+
+A search in an index skips values of other types. For a field with which an index starts, one shared command per snapshot time now
+seeks them, for declared tables and joins too. For other indexed fields the query itself selects them.
+
 ## Keys and nullability
 
 A declared key counts only if a unique index or constraint enforces it, and that is checked again at

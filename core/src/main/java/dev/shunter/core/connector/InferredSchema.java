@@ -1,6 +1,7 @@
 package dev.shunter.core.connector;
 
 import dev.shunter.core.catalog.Table;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.NavigableSet;
 import java.util.Set;
@@ -8,6 +9,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentSkipListSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What is known about the fields of a backend without a schema: a grow-only set of facts, each of
@@ -16,11 +18,33 @@ import java.util.concurrent.ConcurrentSkipListSet;
  * the same columns. Thread-safe.
  */
 public final class InferredSchema {
-  /** Looks for a field that sampling has missed. */
-  @FunctionalInterface
+  /** The handle of a table whose columns may be inferred. */
+  public interface Handle {
+    /** Identifies the table among the facts; null if its columns are declared. */
+    @Nullable String schemaKey();
+
+    /** Tests whether the column's type is a placeholder, because no value of it was sampled. */
+    default boolean isUntyped(int columnIndex) {
+      return false;
+    }
+  }
+
+  /** Searches an inferred table for facts that discovery has missed. */
   public interface ColumnSearch {
     /** Adds the facts of the field that would be {@code columnName}, if {@code table} has one. */
     void searchColumn(Table table, String columnName, long deadlineNanos);
+
+    /** Adds the facts of the rows that {@code table} has gained since its last sample. */
+    void sampleNewRows(Table table);
+
+    /**
+     * Widens each of the bigint columns {@code columnIndexes} that holds a fraction in any row.
+     * Returns false if {@code timeout} ended the search.
+     */
+    boolean searchFractions(Table table, Set<Integer> columnIndexes, Duration timeout);
+
+    /** Tests whether the facts now give other columns than those of {@code table}. */
+    boolean isOutdated(Table table);
   }
 
   /** No engine allows this character in a name. */

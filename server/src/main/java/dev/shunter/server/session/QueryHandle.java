@@ -8,6 +8,7 @@ import dev.shunter.core.type.Type;
 import dev.shunter.pgwire.ResultColumn;
 import dev.shunter.pgwire.ResultTypeChangedException;
 import dev.shunter.pgwire.StatementResult;
+import dev.shunter.server.inference.InferredColumnCheck;
 import dev.shunter.server.query.BackendDirectory;
 import dev.shunter.server.query.QueryResult;
 import dev.shunter.server.security.GrantCheck;
@@ -52,11 +53,20 @@ final class QueryHandle {
   /** Returns the result's columns, which may no longer change once the client has seen them. */
   List<ResultColumn> getColumns() {
     refreshQuery();
+    if (publishedColumns == null
+        && !InferredColumnCheck.listChecks(query.getTemplate()).isEmpty()) {
+      return session.connection.runCancellable(
+          cancellation -> {
+            checkInferredColumns(false, cancellation);
+            return publishColumns();
+          });
+    }
     return publishColumns();
   }
 
   StatementResult.Rows execute(List<@Nullable Object> parameters, CancellationToken cancellation) {
     refreshQuery();
+    checkInferredColumns(true, cancellation);
     registerBackendReads();
     QueryResult result =
         session.runCounted(
@@ -142,6 +152,17 @@ final class QueryHandle {
       throw new ResultTypeChangedException();
     }
     query = current;
+  }
+
+  private void checkInferredColumns(boolean searchesFractions, CancellationToken cancellation) {
+    for (InferredColumnCheck check : InferredColumnCheck.listChecks(query.getTemplate())) {
+      check.updateCatalog(
+          session.getServices().backends(),
+          searchesFractions,
+          cancellation,
+          session.getStatementTimeout());
+      refreshQuery();
+    }
   }
 
   private void requireGrants(QueryTemplate template) {

@@ -4,7 +4,9 @@ import static dev.shunter.systemtest.support.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.mongodb.WriteConcern;
 import com.mongodb.client.MongoClient;
+import com.mongodb.client.MongoCollection;
 import com.mongodb.client.MongoDatabase;
 import dev.shunter.core.connector.BackendSession;
 import dev.shunter.core.connector.FragmentArguments;
@@ -108,6 +110,25 @@ final class MongoConformanceTest extends ConnectorConformance {
                   .getCollection("system.profile")
                   .countDocuments(Document.parse("{'command.lsid': {$exists: true}}")))
           .isGreaterThanOrEqualTo(3);
+    }
+  }
+
+  @Test
+  void seesAWriteThatOnlyThePrimaryHasAcknowledged() {
+    try (MongoClient client = ((MongoDbServer) getServer()).openClient()) {
+      MongoCollection<Document> counters =
+          client.getDatabase("store").getCollection("counters").withWriteConcern(WriteConcern.W1);
+      counters.insertOne(new Document("value", 0));
+      try {
+        harness.discoverTables();
+        for (int value = 1; value <= 5; value++) {
+          counters.replaceOne(new Document(), new Document("value", value));
+          assertThat(harness.readRows("SELECT value FROM counters"))
+              .containsExactly(Integer.toString(value));
+        }
+      } finally {
+        counters.drop();
+      }
     }
   }
 

@@ -44,6 +44,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A user's own database: a standalone server with TLS, a password and irregular documents. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
@@ -182,12 +183,24 @@ final class MongoDocumentsTest {
     }
   }
 
-  @Test
-  void findsAWrongTypeThatArrivesInAnIndexAfterDiscovery() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void findsAWrongTypeThatArrivesInAnIndexAfterDiscovery(boolean isDeclared) {
+    List.of("parts", "uses").forEach(name -> database.getCollection(name).drop());
+    insertDocuments("uses", "{x: 7}");
+    List<?> columns =
+        List.of(Map.of("name", "x", "type", "bigint"), Map.of("name", "y", "type", "bigint"));
+    Map<String, Object> tables =
+        isDeclared ? Map.of("parts", Map.of("columns", columns)) : Map.of();
     insertDocuments("parts", "{x: 7, y: 7}");
     database.getCollection("parts").createIndex(Indexes.ascending("x", "y"));
-    try (ConnectorHarness harness = connect(Map.of())) {
+    try (ConnectorHarness harness = connect(Map.of("tables", tables))) {
+      insertDocuments("parts", "{x: 7, y: '7'}");
+      assertThatThrownBy(() -> harness.readRows("SELECT 1 FROM parts WHERE x = 7 AND y = 7"))
+          .hasMessageContaining("BSON string");
       insertDocuments("parts", "{x: '7', y: '7'}");
+      assertThatThrownBy(() -> harness.readRows("SELECT 1 FROM uses JOIN parts USING (x)"))
+          .hasMessageContaining("BSON string");
       for (String condition : List.of("x = 7", "x > 1", "y = 7", "x IN (7, 8) AND y < 9")) {
         assertThatThrownBy(() -> harness.readRows("SELECT 1 FROM parts WHERE " + condition))
             .hasMessageContaining("BSON string");
@@ -328,7 +341,7 @@ final class MongoDocumentsTest {
           database,
           """
           {createRole: '%1$s', roles: [], privileges: [
-            {resource: {db: 'shop', collection: ''}, actions: ['%1$s']},
+            {resource: {db: 'shop', collection: ''}, actions: ['%1$s', 'dbHash']},
             {resource: {db: 'shop', collection: 'failing'}, actions: ['find']},
             {resource: {db: 'shop', collection: 'visible'}, actions: ['find', 'collStats']}]}
           """

@@ -83,6 +83,9 @@ abstract class GeneratedSchemaSuite {
     return false;
   }
 
+  /** Runs the checks of a subclass that need the sandbox, after the last round. */
+  void checkFixedSchemas() throws Exception {}
+
   /** Adds options, such as planner settings under {@code backends.store}. */
   void configureSandbox(SandboxOptions.Builder options) {}
 
@@ -128,6 +131,7 @@ abstract class GeneratedSchemaSuite {
           round++) {
         runRound(FIRST_SEED + round);
       }
+      checkFixedSchemas();
     }
     System.out.printf("%s: %d mismatches, %s%n", kind, mismatches.size(), counters);
     assertThat(mismatches).isEmpty();

@@ -1,5 +1,7 @@
 package dev.shunter.systemtest.differential;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.shunter.sandbox.data.BackendKind;
 import dev.shunter.sandbox.data.Sql;
 import dev.shunter.systemtest.support.SharedFixtures;
@@ -139,7 +141,7 @@ abstract class InferredSchemaSuite extends GeneratedSchemaSuite {
   abstract void deleteRows(Entities table, int bound);
 
   @Override
-  final List<EngineTable> createTables(Random random, String namePrefix) {
+  final List<EngineTable> createTables(Random random, String namePrefix) throws SQLException {
     tables.clear();
     for (int index = 0; index < TABLE_COUNT; index++) {
       Entities table =
@@ -150,6 +152,10 @@ abstract class InferredSchemaSuite extends GeneratedSchemaSuite {
         table.domainsByPath.put(drawPath(random, number), drawElement(random, domains));
       }
       table.idColumns.addAll(createStorage(random, table));
+      if (index == 0) {
+        // The planner discovers this table while it is empty.
+        assertThat(queryLong("SELECT count(*) FROM " + BACKEND + "." + table.name)).isZero();
+      }
       addRows(random, table, 1 + random.nextInt(40));
       tables.add(table);
     }
@@ -172,6 +178,28 @@ abstract class InferredSchemaSuite extends GeneratedSchemaSuite {
       Sql.executeStatement(connection, "SELECT later FROM " + BACKEND + "." + table.name);
     }
     return tables.stream().map(Entities::createTable).toList();
+  }
+
+  @Override
+  final void checkFixedSchemas() throws SQLException {
+    Random random = new Random(0);
+    Entities table =
+        new Entities("prices", new ArrayList<>(), new LinkedHashMap<>(), new ArrayList<>());
+    List.of("a", "price").forEach(path -> table.domainsByPath.put(path, SMALL_INTEGERS));
+    createStorage(random, table);
+    insertRow(random, table, Map.of("a", new Value("1", "1"), "price", new Value("7", "7")));
+    String query = "SELECT (max(price) / 2 * 10)::bigint FROM store.prices WHERE a = 1";
+    assertThat(queryLong(query)).isEqualTo(30);
+
+    // The query does not read the row whose fraction changes the meaning of its division.
+    insertRow(random, table, Map.of("a", new Value("2", "2"), "price", new Value("7.5", "7.5")));
+    assertThat(queryLong(query)).isEqualTo(35);
+  }
+
+  private long queryLong(String query) throws SQLException {
+    try (Connection connection = SharedFixtures.openConnection(getSandbox(), 0)) {
+      return Sql.queryLong(connection, query);
+    }
   }
 
   /** The first row has the first value of every domain, which determines its type. */

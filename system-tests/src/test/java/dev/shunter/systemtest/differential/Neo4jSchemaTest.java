@@ -74,6 +74,8 @@ final class Neo4jSchemaTest extends InferredSchemaSuite {
         runCypher(drawElement(random, INDEX_FORMS).formatted(pattern, property));
       }
     }
+    // An index makes Neo4j list a label or type that has no elements.
+    runCypher(INDEX_FORMS.getFirst().formatted(pattern, "absent"));
     runCypher("CALL db.awaitIndexes()");
     return List.of("element_id", "start_element_id", "end_element_id").stream()
         .limit(isNode ? 1 : 3)

@@ -128,7 +128,7 @@ final class MongoCatalog {
       InferredFields fields = new InferredFields(sampler.getSchema(), schemaKey);
       if (isSampled || !fields.isEmpty()) {
         addTable(
-            name, description, schemaKey, fields.listFields(name, isView(description)), List.of());
+            name, description, fields, fields.listFields(name, isView(description)), List.of());
       } else {
         addUnservedRelation(name, "sampling it timed out; declare its columns under \"tables\"");
       }
@@ -142,7 +142,7 @@ final class MongoCatalog {
   private void addTable(
       String name,
       BsonDocument description,
-      @Nullable String schemaKey,
+      @Nullable InferredFields inferred,
       List<Field> fields,
       List<String> declaredKey) {
     String collectionName = description.getString("name").getValue();
@@ -174,12 +174,14 @@ final class MongoCatalog {
     CollectionHandle handle =
         new CollectionHandle(
             collectionName,
-            schemaKey,
+            inferred == null ? null : inferred.getSchemaKey(),
             findStoredNames(collectionName),
             fields,
+            inferred == null ? Set.of() : inferred.findUntypedPaths(),
             indexes.listPaths(),
             uniquePaths,
             indexes.findTrustedPaths(fields),
+            indexes.getKeysByFirstPath(),
             options == null || options.containsKey("collation"),
             isView(description),
             supportsSnapshots);

@@ -1,7 +1,5 @@
 package dev.shunter.connector.mongodb;
 
-import com.github.benmanes.caffeine.cache.Caffeine;
-import com.github.benmanes.caffeine.cache.LoadingCache;
 import com.mongodb.MongoException;
 import com.mongodb.client.MongoClient;
 import com.mongodb.client.MongoDatabase;
@@ -18,13 +16,10 @@ import dev.shunter.core.connector.InferredSchema;
 import dev.shunter.core.connector.PreparedFragment;
 import dev.shunter.core.connector.RelationFilter;
 import dev.shunter.core.connector.SessionOptions;
-import dev.shunter.core.connector.SharedCheck;
 import dev.shunter.core.plan.PlanNode;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
-import org.bson.BsonDocument;
-import org.bson.BsonInt32;
 import org.jspecify.annotations.Nullable;
 
 /** One database of a MongoDB deployment. */
@@ -39,21 +34,29 @@ final class MongoConnector implements Connector {
   private final MongoDatabase discoveryDatabase;
   private final Map<String, TableDeclaration> declarations;
   private final CollectionSampler sampler;
-  private final boolean allowsTornReads;
-  private final LoadingCache<CollectionHandle, SharedCheck> indexChecks =
-      Caffeine.newBuilder().executor(Runnable::run).weakKeys().build(_ -> new SharedCheck());
+  private final MongoBackend sharedState;
 
   MongoConnector(String backend, MongoClient client, MongoConfiguration configuration) {
     this.backend = backend;
     this.client = client;
-    allowsTornReads = Boolean.TRUE.equals(configuration.allowTornReads());
+
     database = client.getDatabase(configuration.database());
     discoveryDatabase = database.withTimeout(DISCOVERY_TIMEOUT_SECONDS, TimeUnit.SECONDS);
     declarations = configuration.tables();
     sampler =
         new CollectionSampler(
             discoveryDatabase,
-            Objects.requireNonNullElse(configuration.sampleSize(), DEFAULT_SAMPLE_SIZE));
+            Objects.requireNonNullElse(configuration.sampleSize(), DEFAULT_SAMPLE_SIZE),
+            exception -> MongoErrors.translate(backend, null, exception));
+    sharedState =
+        new MongoBackend(
+            backend,
+            client,
+            database,
+            sampler.getSchema(),
+            new IndexChecks(backend, database),
+            new ClusterClock(),
+            Boolean.TRUE.equals(configuration.allowTornReads()));
   }
 
   @Override
@@ -86,8 +89,7 @@ final class MongoConnector implements Connector {
 
   @Override
   public BackendSession openSession(SessionOptions options) {
-    return new MongoSession(
-        backend, client, database, sampler.getSchema(), indexChecks::get, allowsTornReads, options);
+    return new MongoSession(sharedState, options);
   }
 
   @Override
@@ -95,7 +97,7 @@ final class MongoConnector implements Connector {
     try {
       database
           .withTimeout(HEALTH_TIMEOUT.toSeconds(), TimeUnit.SECONDS)
-          .runCommand(new BsonDocument("ping", new BsonInt32(1)));
+          .runCommand(MongoStatement.PING);
     } catch (MongoException exception) {
       throw new BackendUnavailableException(backend, MongoErrors.describe(exception), exception);
     }

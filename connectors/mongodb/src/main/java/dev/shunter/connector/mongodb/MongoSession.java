@@ -1,21 +1,15 @@
 package dev.shunter.connector.mongodb;
 
 import com.mongodb.MongoException;
-import com.mongodb.client.MongoClient;
-import com.mongodb.client.MongoDatabase;
 import dev.shunter.connector.mongodb.codec.MismatchException;
 import dev.shunter.connector.mongodb.pipeline.Command;
-import dev.shunter.connector.mongodb.pipeline.Command.Find;
 import dev.shunter.connector.mongodb.pipeline.CommandRunner;
 import dev.shunter.connector.mongodb.pipeline.MongoFragment;
 import dev.shunter.connector.mongodb.schema.CollectionHandle;
-import dev.shunter.connector.mongodb.schema.CollectionIndexes;
 import dev.shunter.connector.mongodb.schema.Field;
 import dev.shunter.connector.mongodb.schema.InferredFields;
 import dev.shunter.core.connector.BackendSession;
-import dev.shunter.core.connector.BackendUnavailableException;
 import dev.shunter.core.connector.FragmentArguments;
-import dev.shunter.core.connector.InferredSchema;
 import dev.shunter.core.connector.PreparedFragment;
 import dev.shunter.core.connector.PushdownRejectedException;
 import dev.shunter.core.connector.RowEstimates;
@@ -31,8 +25,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.function.Function;
-import org.bson.BsonDocument;
 import org.bson.BsonMaximumSizeExceededException;
 import org.bson.BsonTimestamp;
 import org.bson.BsonValue;
@@ -40,12 +32,11 @@ import org.bson.RawBsonDocument;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The commands of one attempt. On a replica set the first one chooses a snapshot and the others
- * read at its time, without any further round trip. A standalone server has no snapshots; there,
- * the commands are verified by their collections' write counters.
+ * The commands of one attempt. On a replica set they all read at one time, which is not before the
+ * primary's latest write at the session's start. A standalone server has no snapshots; there, the
+ * commands are verified by their collections' write counters.
  */
 final class MongoSession implements BackendSession {
-  private static final BsonDocument EMPTY_QUERY = BsonDocument.parse("{_id: {$in: []}}");
 
   /** A count without a query, which the server answers without reading documents. */
   record DocumentCount(String collection) implements PreparedFragment {
@@ -55,37 +46,22 @@ final class MongoSession implements BackendSession {
     }
   }
 
-  private final String backend;
-  private final MongoClient client;
-  private final MongoDatabase database;
-  private final InferredSchema schema;
-  private final Set<CollectionHandle> keyedCollections = ConcurrentHashMap.newKeySet();
-  private final Function<CollectionHandle, SharedCheck> indexChecks;
+  private final MongoBackend backend;
+  private final Set<MongoFragment> fragments = ConcurrentHashMap.newKeySet();
+  private final long startNanos = System.nanoTime();
   private final SessionOptions options;
   private final Semaphore connections;
   private final List<MongoStatement> statements = new ArrayList<>(1);
   private final Object snapshotLock = new Object();
   private final WriteCounters writeCounters;
-  private final boolean allowsTornReads;
+
   private volatile @Nullable BsonTimestamp snapshotTime;
   private boolean isCancelled;
 
-  MongoSession(
-      String backend,
-      MongoClient client,
-      MongoDatabase database,
-      InferredSchema schema,
-      Function<CollectionHandle, SharedCheck> indexChecks,
-      boolean allowsTornReads,
-      SessionOptions options) {
-    this.indexChecks = indexChecks;
+  MongoSession(MongoBackend backend, SessionOptions options) {
     this.backend = backend;
-    this.client = client;
-    this.database = database;
-    this.schema = schema;
-    this.allowsTornReads = allowsTornReads;
     this.options = options;
-    writeCounters = new WriteCounters(backend, database);
+    writeCounters = new WriteCounters(backend.name(), backend.database());
     connections = new Semaphore(options.connectionCount());
   }
 
@@ -99,13 +75,9 @@ final class MongoSession implements BackendSession {
     MongoFragment fragment = (MongoFragment) prepared;
     List<Command> commands = fragment.createCommands(arguments);
     boolean isSplit = arguments.splitCount() > 1 && fragment.isSplittable() && commands.size() == 1;
-    for (CollectionHandle collection : fragment.getCollections()) {
-      if (!collection.uniquePaths().isEmpty()) {
-        keyedCollections.add(collection);
-      }
-    }
+    fragments.add(fragment);
     try {
-      prepareSnapshot(fragment, isSplit);
+      prepareSnapshot(fragment);
       if (isSplit) {
         new ParallelRead(fragment, arguments, observer -> createRunner(fragment, observer), sink)
             .readRows(commands.getFirst());
@@ -115,7 +87,7 @@ final class MongoSession implements BackendSession {
         }
       }
     } catch (MongoException exception) {
-      SqlException error = MongoErrors.translate(backend, fragment, exception);
+      SqlException error = MongoErrors.translate(backend.name(), fragment, exception);
       if (error instanceof MismatchException mismatch) {
         widenColumn(fragment, mismatch);
       }
@@ -124,20 +96,16 @@ final class MongoSession implements BackendSession {
       widenColumn(fragment, mismatch);
       throw mismatch;
     } catch (BsonMaximumSizeExceededException exception) {
-      throw new PushdownRejectedException(backend, "the command exceeds MongoDB's size limit");
+      throw new PushdownRejectedException(
+          backend.name(), "the command exceeds MongoDB's size limit");
     }
   }
 
   @Override
   public void verifySnapshot() {
     writeCounters.verifyUnchanged();
-    SharedCheck.Reading reading = new SharedCheck.Reading(snapshotTime, System.nanoTime());
-    for (CollectionHandle collection : keyedCollections) {
-      indexChecks
-          .apply(collection)
-          .runUnlessCovered(
-              reading, () -> checkTimeout(reading), () -> verifyUniqueIndex(collection));
-    }
+    SharedCheck.Reading reading = new SharedCheck.Reading(snapshotTime, startNanos);
+    fragments.forEach(fragment -> backend.indexChecks().verifyFragment(fragment, reading));
   }
 
   @Override
@@ -152,12 +120,13 @@ final class MongoSession implements BackendSession {
   private long countDocuments(String collection) {
     long timeoutMillis = TimeUnit.NANOSECONDS.toMillis(options.deadlineNanos() - System.nanoTime());
     try {
-      return database
+      return backend
+          .database()
           .withTimeout(Math.max(1, timeoutMillis), TimeUnit.MILLISECONDS)
           .getCollection(collection)
           .estimatedDocumentCount();
     } catch (MongoException exception) {
-      throw MongoErrors.translate(backend, null, exception);
+      throw MongoErrors.translate(backend.name(), null, exception);
     }
   }
 
@@ -167,49 +136,37 @@ final class MongoSession implements BackendSession {
       for (Field field : collection.fields()) {
         if (collection.schemaKey() != null
             && mismatch.findValue(field) instanceof BsonValue value) {
-          new InferredFields(schema, collection.schemaKey()).addValue(field.path(), value);
+          new InferredFields(backend.schema(), collection.schemaKey())
+              .addValue(field.path(), value);
         }
       }
     }
   }
 
-  /** A verification also follows a cancellation, so only a timeout ends its wait. */
-  private void checkTimeout(SharedCheck.Reading reading) {
-    if (System.nanoTime() - reading.nanos()
-        > TimeUnit.SECONDS.toNanos(WriteCounters.TIMEOUT_SECONDS)) {
-      throw new BackendUnavailableException(backend, "listIndexes timed out", null);
-    }
-  }
-
-  private void verifyUniqueIndex(CollectionHandle collection) {
-    MongoDatabase bounded = database.withTimeout(WriteCounters.TIMEOUT_SECONDS, TimeUnit.SECONDS);
-    try {
-      CollectionIndexes indexes =
-          new CollectionIndexes(
-              bounded.getCollection(collection.name(), BsonDocument.class),
-              MongoCatalog.listIndexes(bounded, collection.name()));
-      if (!indexes.enforcesUniqueness(collection.uniquePaths())) {
-        throw new SnapshotChangedException(backend);
-      }
-    } catch (MongoException exception) {
-      throw MongoErrors.translate(backend, null, exception);
-    }
-  }
-
-  private void prepareSnapshot(MongoFragment fragment, boolean isSplit) {
-    CollectionHandle first = fragment.getCollections().getFirst();
-    if (!first.supportsSnapshots()) {
-      if (!allowsTornReads) {
-        writeCounters.watchCollections(fragment.getCollections());
-      }
-    } else if (isSplit || (options.isMultiStatement() && options.connectionCount() > 1)) {
-      // Commands that may start concurrently cannot leave the choice of the snapshot to the first.
+  private void prepareSnapshot(MongoFragment fragment) {
+    if (fragment.getCollections().getFirst().supportsSnapshots()) {
       synchronized (snapshotLock) {
         if (snapshotTime == null) {
-          Command probe = new Find(first.name(), EMPTY_QUERY, new BsonDocument(), null, 0, 1);
-          runCommand(probe, true, false, _ -> {}, _ -> {});
+          snapshotTime =
+              backend.clock().readTime(startNanos, this::throwIfCancelled, this::readOperationTime);
         }
       }
+    } else if (!backend.allowsTornReads()) {
+      writeCounters.watchCollections(fragment.getCollections());
+    }
+  }
+
+  private BsonTimestamp readOperationTime() {
+    MongoStatement statement = startStatement();
+    try {
+      BsonTimestamp time = statement.readOperationTime();
+      if (time == null) {
+        // The server was restarted without its replica set, which a discovery detects.
+        throw new SnapshotChangedException(backend.name());
+      }
+      return time;
+    } finally {
+      endStatement(statement);
     }
   }
 
@@ -217,26 +174,21 @@ final class MongoSession implements BackendSession {
     List<CollectionHandle> collections = fragment.getCollections();
     boolean overridesCollation =
         collections.stream().anyMatch(one -> one.hasCollation() && !one.isView());
-    boolean isSnapshot = collections.getFirst().supportsSnapshots();
-    return (command, consumer) ->
-        runCommand(command, isSnapshot, overridesCollation, observer, consumer);
+
+    return (command, consumer) -> runCommand(command, overridesCollation, observer, consumer);
   }
 
   private void runCommand(
       Command command,
-      boolean isSnapshot,
       boolean overridesCollation,
       Consumer<MongoStatement> observer,
       Consumer<RawBsonDocument> consumer) {
     connections.acquireUninterruptibly();
     MongoStatement statement = null;
     try {
-      statement = startStatement(isSnapshot);
+      statement = startStatement();
       observer.accept(statement);
-      BsonTimestamp time = statement.openCursor(command, overridesCollation);
-      if (isSnapshot) {
-        snapshotTime = time;
-      }
+      statement.openCursor(command, overridesCollation);
       statement.readDocuments(consumer);
     } finally {
       endStatement(statement);
@@ -244,17 +196,17 @@ final class MongoSession implements BackendSession {
     }
   }
 
-  private synchronized MongoStatement startStatement(boolean isSnapshot) {
+  private synchronized void throwIfCancelled() {
     if (isCancelled) {
       throw MongoStatement.createCancellation();
     }
+  }
+
+  private synchronized MongoStatement startStatement() {
+    throwIfCancelled();
     statements.add(
         new MongoStatement(
-            client,
-            database,
-            options.deadlineNanos(),
-            isSnapshot,
-            isSnapshot ? snapshotTime : null));
+            backend.client(), backend.database(), options.deadlineNanos(), snapshotTime));
     return statements.getLast();
   }
 

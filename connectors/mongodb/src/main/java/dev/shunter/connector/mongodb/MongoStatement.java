@@ -9,6 +9,7 @@ import com.mongodb.client.MongoClient;
 import com.mongodb.client.MongoCursor;
 import com.mongodb.client.MongoDatabase;
 import com.mongodb.client.model.Collation;
+import com.mongodb.connection.ClusterType;
 import dev.shunter.connector.mongodb.pipeline.Command;
 import dev.shunter.connector.mongodb.pipeline.Command.Aggregation;
 import dev.shunter.connector.mongodb.pipeline.Command.Find;
@@ -34,6 +35,12 @@ final class MongoStatement implements AutoCloseable {
   /** The default of 101 documents in the first batch would cost a look-up a second round trip. */
   private static final int BATCH_SIZE = 4 * Batch.TARGET_ROW_COUNT;
 
+  static final BsonDocument PING = BsonDocument.parse("{ping: 1}");
+
+  /** A router knows the writes through other routers only after a command to all shards. */
+  private static final BsonDocument SHARD_BROADCAST =
+      BsonDocument.parse("{listDatabases: 1, nameOnly: true, authorizedDatabases: true}");
+
   private static final int KILL_TIMEOUT_SECONDS = 10;
   private static final Collation BYTEWISE = Collation.builder().locale("simple").build();
 
@@ -47,27 +54,39 @@ final class MongoStatement implements AutoCloseable {
   private boolean isCancelled;
   private boolean isClosed;
 
-  /** If {@code isSnapshot}, reads at {@code snapshotTime}, or at a time that the server chooses. */
+  /** Reads at {@code snapshotTime}, or without a snapshot if it is null. */
   MongoStatement(
       MongoClient client,
       MongoDatabase database,
       long deadlineNanos,
-      boolean isSnapshot,
       @Nullable BsonTimestamp snapshotTime) {
     this.client = client;
     this.database = database;
     this.deadlineNanos = deadlineNanos;
     session =
         client.startSession(
-            ClientSessionOptions.builder().snapshot(isSnapshot).causallyConsistent(false).build());
+            ClientSessionOptions.builder()
+                .snapshot(snapshotTime != null)
+                .causallyConsistent(false)
+                .build());
     sessionId = session.getServerSession().getIdentifier();
     if (snapshotTime != null) {
       session.setSnapshotTimestamp(snapshotTime);
     }
   }
 
-  /** Sends the command and returns the time of its snapshot, if it has one. */
-  @Nullable BsonTimestamp openCursor(Command command, boolean overridesCollation) {
+  /** Returns the time of the primary's latest write, or null on a standalone server. */
+  @Nullable BsonTimestamp readOperationTime() {
+    boolean isSharded = client.getClusterDescription().getType() == ClusterType.SHARDED;
+    callInterruptibly(
+        () ->
+            client
+                .getDatabase("admin")
+                .runCommand(session, isSharded ? SHARD_BROADCAST : PING, RawBsonDocument.class));
+    return session.getOperationTime();
+  }
+
+  void openCursor(Command command, boolean overridesCollation) {
     long remainingNanos = deadlineNanos - System.nanoTime();
     if (remainingNanos <= 0) {
       throw MongoErrors.createTimeout();
@@ -91,7 +110,6 @@ final class MongoStatement implements AutoCloseable {
                           .batchSize(BATCH_SIZE)
                           .cursor();
                 });
-    return session.getSnapshotTimestamp();
   }
 
   void readDocuments(Consumer<RawBsonDocument> consumer) {

@@ -35,6 +35,13 @@ final class WriteCounters {
                 '$storageStats.wiredTiger.cursor.remove calls']}}
               """));
 
+  /**
+   * Hashes no collection, but locks the database. It thus waits for each write that was counted but
+   * has not committed, which could otherwise commit unnoticed during the session.
+   */
+  private static final BsonDocument WRITE_BARRIER =
+      BsonDocument.parse("{dbHash: 1, collections: ['$none']}");
+
   private final String backend;
   private final MongoDatabase database;
   private final Map<String, List<BsonDocument>> initialCounts = new HashMap<>();
@@ -46,10 +53,18 @@ final class WriteCounters {
 
   /** Reads the counters of the collections that the session is about to read for the first time. */
   synchronized void watchCollections(List<CollectionHandle> collections) {
+    int watchedCount = initialCounts.size();
     for (CollectionHandle collection : collections) {
       collection
           .sourceNames()
           .forEach(name -> initialCounts.computeIfAbsent(name, this::readCount));
+    }
+    if (initialCounts.size() > watchedCount) {
+      try {
+        database.withTimeout(TIMEOUT_SECONDS, TimeUnit.SECONDS).runCommand(WRITE_BARRIER);
+      } catch (MongoException exception) {
+        throw MongoErrors.translate(backend, null, exception);
+      }
     }
   }
 

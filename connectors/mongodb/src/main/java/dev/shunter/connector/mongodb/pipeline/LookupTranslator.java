@@ -80,6 +80,7 @@ final class LookupTranslator {
 
   private static Pipeline addLookup(
       Join join, Key key, Pipeline outer, Pipeline inner, List<Field> checkedFields) {
+    inner.getSourceFilter().addSearchedField(key.innerField.path());
     outer.materializeColumns(List.copyOf(outer.getColumns().keySet()));
     outer.addStage("$addFields", createDocument(KEY_FIELD, translateKey(key, outer)));
     inner.materializeColumns(List.copyOf(inner.getColumns().keySet()));

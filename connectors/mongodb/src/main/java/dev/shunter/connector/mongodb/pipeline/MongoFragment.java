@@ -8,6 +8,7 @@ import dev.shunter.connector.mongodb.pipeline.Pipeline.Combination;
 import dev.shunter.connector.mongodb.pipeline.Pipeline.Form;
 import dev.shunter.connector.mongodb.schema.CollectionHandle;
 import dev.shunter.connector.mongodb.schema.Field;
+import dev.shunter.connector.mongodb.schema.SearchedField;
 import dev.shunter.core.connector.FragmentArguments;
 import dev.shunter.core.connector.PreparedFragment;
 import dev.shunter.core.expression.CompiledExpression;
@@ -34,6 +35,7 @@ public final class MongoFragment implements PreparedFragment {
   private final String backend;
   private final List<CollectionHandle> collections;
   private final List<Field> checkedFields;
+  private final List<SearchedField> searchedFields;
   private final boolean isBareScan;
   private final @Nullable String source;
   private final boolean isFind;
@@ -53,7 +55,9 @@ public final class MongoFragment implements PreparedFragment {
       PlanNode fragment,
       Pipeline pipeline,
       List<CollectionHandle> collections,
-      List<Field> checkedFields) {
+      List<Field> checkedFields,
+      List<SearchedField> searchedFields) {
+    this.searchedFields = searchedFields;
     this.backend = backend;
     this.collections = collections;
     this.checkedFields = checkedFields;
@@ -113,6 +117,10 @@ public final class MongoFragment implements PreparedFragment {
   /** Returns every collection that the fragment reads; there is at least one. */
   public List<CollectionHandle> getCollections() {
     return collections;
+  }
+
+  public List<SearchedField> getSearchedFields() {
+    return searchedFields;
   }
 
   public boolean isBareScan() {

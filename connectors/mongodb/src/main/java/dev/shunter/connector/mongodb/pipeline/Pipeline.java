@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.bson.BsonArray;
 import org.bson.BsonValue;
@@ -65,6 +66,11 @@ final class Pipeline {
 
   @Nullable CollectionHandle getCollection() {
     return collection;
+  }
+
+  /** Returns the conditions of a pipeline that starts at a collection. */
+  SourceFilter getSourceFilter() {
+    return Objects.requireNonNull(filter);
   }
 
   List<Field> getScannedFields() {

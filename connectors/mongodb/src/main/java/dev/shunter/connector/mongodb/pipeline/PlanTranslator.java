@@ -35,6 +35,7 @@ public final class PlanTranslator {
   private static final int MAXIMUM_SENT_ROW_COUNT = 1000;
 
   private final List<CollectionHandle> collections = new ArrayList<>();
+  private final List<SourceFilter> sourceFilters = new ArrayList<>();
   private final List<Field> checkedFields = new ArrayList<>();
 
   private PlanTranslator() {}
@@ -51,7 +52,15 @@ public final class PlanTranslator {
               || translator.collections.stream()
                   .noneMatch(one -> one.isView() && one.hasCollation()));
       return new MongoFragment(
-          backend, fragment, pipeline, translator.collections, translator.checkedFields);
+          backend,
+          fragment,
+          pipeline,
+          translator.collections,
+          translator.checkedFields,
+          translator.sourceFilters.stream()
+              .flatMap(filter -> filter.getSearchedFields().stream())
+              .distinct()
+              .toList());
     } catch (UnsupportedException _) {
       return null;
     }
@@ -70,10 +79,13 @@ public final class PlanTranslator {
         CollectionHandle collection =
             (CollectionHandle) Objects.requireNonNull(scan.table().handle());
         collections.add(collection);
-        yield new Pipeline(
-            collection,
-            scan.columns(),
-            scan.columnIndexes().stream().map(collection.fields()::get).toList());
+        Pipeline pipeline =
+            new Pipeline(
+                collection,
+                scan.columns(),
+                scan.columnIndexes().stream().map(collection.fields()::get).toList());
+        sourceFilters.add(pipeline.getSourceFilter());
+        yield pipeline;
       }
       case SentTable table -> translateSentTable(table);
       case Join join ->

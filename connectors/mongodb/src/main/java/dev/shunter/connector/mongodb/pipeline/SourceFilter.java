@@ -2,6 +2,7 @@ package dev.shunter.connector.mongodb.pipeline;
 
 import dev.shunter.connector.mongodb.schema.CollectionHandle;
 import dev.shunter.connector.mongodb.schema.Field;
+import dev.shunter.connector.mongodb.schema.SearchedField;
 import dev.shunter.core.expression.ComparisonOperator;
 import dev.shunter.core.expression.Expression;
 import dev.shunter.core.expression.Expression.ArrayComparison;
@@ -16,6 +17,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.bson.BsonDocument;
 import org.jspecify.annotations.Nullable;
 
 /** The conditions on the documents of a collection, and what its indexes can do for them. */
@@ -31,6 +33,7 @@ final class SourceFilter {
   private final List<Field> scannedFields;
   private final List<Template> conditions = new ArrayList<>();
   private final List<KeyList> keyLists = new ArrayList<>();
+  private final Set<SearchedField> searchedFields = new HashSet<>();
   private final Set<String> indexedPaths = new HashSet<>();
   private final Set<String> equalityPaths = new HashSet<>();
   private final Set<String> rangePaths = new LinkedHashSet<>();
@@ -50,6 +53,22 @@ final class SourceFilter {
 
   List<KeyList> getKeyLists() {
     return keyLists;
+  }
+
+  Set<SearchedField> getSearchedFields() {
+    return searchedFields;
+  }
+
+  /** Returns false if no index starts with {@code path}, so that only the query can check it. */
+  boolean addSearchedField(String path) {
+    BsonDocument key = collection.indexKeysByFirstPath().get(path);
+    if (key == null) {
+      return false;
+    }
+    scannedFields.stream()
+        .filter(field -> field.path().equals(path) && field.isComparable())
+        .forEach(field -> searchedFields.add(new SearchedField(collection.name(), field, key)));
+    return true;
   }
 
   /** Tests whether one index serves both the conditions and a sort by {@code path}. */
@@ -104,8 +123,7 @@ final class SourceFilter {
         } else if (conjunct instanceof Comparison comparison) {
           addIndexedComparison(field, comparison.operator(), query);
         }
-        // No one has promised an inferred type, so the index search also covers the other types.
-        if (collection.schemaKey() != null && field.isComparable()) {
+        if (field.isComparable() && !addSearchedField(field.path())) {
           alternatives.add(Template.create(field.selectWrongTypes()));
         }
       } else if (TypeChecks.isCheckable(field)) {

@@ -1,7 +1,9 @@
 package dev.shunter.connector.mongodb.schema;
 
 import dev.shunter.core.catalog.Table;
+import dev.shunter.core.connector.InferredSchema;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.bson.BsonArray;
 import org.bson.BsonDocument;
@@ -15,10 +17,12 @@ import org.jspecify.annotations.Nullable;
  * @param schemaKey identifies the collection in the inferred schema; null if columns are declared
  * @param sourceNames the collections whose writes change its documents
  * @param fields one per column
+ * @param untypedPaths those of the inferred columns of which no value was sampled
  * @param indexes the paths of each usable index
  * @param uniquePaths the primary key, if it depends on a unique index that could be dropped
  * @param trustedPaths the indexed paths in which no value of a wrong type is known; a filter on
  *     them does not test each document for such values, because that would defeat the index
+ * @param indexKeysByFirstPath the key of one index for each path with which an index starts
  * @param hasCollation whether the collection's default collation must be overridden
  * @param isView whether it is a view or a time series, whose collation cannot be overridden
  * @param supportsSnapshots whether the server is a replica set or a sharded cluster
@@ -28,15 +32,22 @@ public record CollectionHandle(
     @Nullable String schemaKey,
     Set<String> sourceNames,
     List<Field> fields,
+    Set<String> untypedPaths,
     List<List<String>> indexes,
     Set<String> uniquePaths,
     Set<String> trustedPaths,
+    Map<String, BsonDocument> indexKeysByFirstPath,
     boolean hasCollation,
     boolean isView,
     boolean supportsSnapshots)
-    implements Table.Indexable {
+    implements Table.Indexable, InferredSchema.Handle {
+  @Override
+  public boolean isUntyped(int columnIndex) {
+    return untypedPaths.contains(fields.get(columnIndex).path());
+  }
+
   public boolean hasIndexStartingWith(String path) {
-    return indexes.stream().anyMatch(paths -> paths.getFirst().equals(path));
+    return indexKeysByFirstPath.containsKey(path);
   }
 
   @Override

@@ -3,9 +3,14 @@ package dev.shunter.connector.mongodb.schema;
 import com.mongodb.client.MongoCollection;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.bson.BsonBoolean;
 import org.bson.BsonDocument;
+import org.bson.BsonNull;
+import org.bson.BsonValue;
+import org.jspecify.annotations.Nullable;
 
 /** The indexes of one collection that cover all its documents. */
 public final class CollectionIndexes {
@@ -36,16 +41,24 @@ public final class CollectionIndexes {
     return listOrderedKeys().stream().map(key -> List.copyOf(key.keySet())).toList();
   }
 
+  /** Returns the key of one ordered index for each path with which one starts. */
+  public Map<String, BsonDocument> getKeysByFirstPath() {
+    return listOrderedKeys().stream()
+        .collect(
+            Collectors.toUnmodifiableMap(BsonDocument::getFirstKey, key -> key, (key, _) -> key));
+  }
+
   /** Searches each index for a leading value of a wrong type, which takes a few seeks. */
   public Set<String> findTrustedPaths(List<Field> fields) {
     Set<String> paths = new HashSet<>();
     listPaths().forEach(paths::addAll);
+    Map<String, BsonDocument> keys = getKeysByFirstPath();
     for (Field field : fields) {
-      listOrderedKeys().stream()
-          .filter(key -> field.isComparable() && key.getFirstKey().equals(field.path()))
-          .findFirst()
-          .filter(key -> hasWrongType(key, field))
-          .ifPresent(_ -> paths.remove(field.path()));
+      if (field.isComparable()
+          && keys.get(field.path()) instanceof BsonDocument key
+          && findWrongType(collection, key, field) != null) {
+        paths.remove(field.path());
+      }
     }
     return Set.copyOf(paths);
   }
@@ -61,7 +74,13 @@ public final class CollectionIndexes {
         .toList();
   }
 
-  private boolean hasWrongType(BsonDocument key, Field field) {
-    return collection.find(field.selectWrongTypes()).hint(key).first() != null;
+  /** Returns the name of a BSON type in the index {@code key} that does not fit {@code field}. */
+  public static @Nullable String findWrongType(
+      MongoCollection<BsonDocument> collection, BsonDocument key, Field field) {
+    BsonValue value = collection.find(field.selectWrongTypes()).hint(key).first();
+    for (String name : field.splitPath()) {
+      value = value instanceof BsonDocument parent ? parent.get(name, BsonNull.VALUE) : value;
+    }
+    return value == null ? null : BsonTypes.getName(value.getBsonType());
   }
 }

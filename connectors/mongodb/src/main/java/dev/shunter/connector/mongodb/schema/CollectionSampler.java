@@ -12,12 +12,15 @@ import com.mongodb.client.model.Aggregates;
 import com.mongodb.client.model.Filters;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.connector.InferredSchema;
+import dev.shunter.core.error.SqlException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import org.bson.BsonDocument;
 import org.bson.BsonInt32;
 import org.bson.BsonInt64;
@@ -27,7 +30,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Reads documents of undeclared collections, and adds what they show to the inferred schema. */
-public final class CollectionSampler {
+public final class CollectionSampler implements InferredSchema.ColumnSearch {
   private static final Logger LOGGER = LoggerFactory.getLogger(CollectionSampler.class);
   private static final BsonDocument NEWEST_FIRST = new BsonDocument("$natural", new BsonInt32(-1));
   private static final int MAXIMUM_NEW_DOCUMENT_COUNT = 100_000;
@@ -41,7 +44,8 @@ public final class CollectionSampler {
 
   private final MongoDatabase database;
   private final int sampleSize;
-  private final InferredSchema schema = new InferredSchema(this::searchColumn);
+  private final Function<MongoException, SqlException> errorTranslator;
+  private final InferredSchema schema = new InferredSchema(this);
   private final Cache<String, Long> documentCounts =
       Caffeine.newBuilder().expireAfterAccess(Duration.ofDays(1)).build();
 
@@ -50,7 +54,11 @@ public final class CollectionSampler {
       Caffeine.newBuilder().expireAfterWrite(SLOW_VIEW_INTERVAL).build();
 
   /** The first and last {@code sampleSize} documents decide the type of a new column. */
-  public CollectionSampler(MongoDatabase database, int sampleSize) {
+  public CollectionSampler(
+      MongoDatabase database,
+      int sampleSize,
+      Function<MongoException, SqlException> errorTranslator) {
+    this.errorTranslator = errorTranslator;
     this.database = database;
     this.sampleSize = sampleSize;
   }
@@ -93,30 +101,98 @@ public final class CollectionSampler {
     long newCount = documentCount - documentCounts.asMap().getOrDefault(schemaKey, 0L);
     if (newCount > tailSize) {
       if (readsNewDocuments) {
-        readUntilTimeout(
-            openCollection(name, NEW_DOCUMENTS_TIMEOUT)
-                .find()
-                .hint(NEWEST_FIRST)
-                .limit((int) Math.min(newCount, MAXIMUM_NEW_DOCUMENT_COUNT)),
-            sample);
+        readNewestDocuments(name, newCount, sample);
         fields.addSample(sample);
       }
       searchFractions(
-          name, fields, newCount, readsNewDocuments ? SAMPLE_TIMEOUT : SHORT_SEARCH_TIMEOUT);
+          name,
+          fields,
+          fields.listIntegerPaths(),
+          newCount,
+          readsNewDocuments ? SAMPLE_TIMEOUT : SHORT_SEARCH_TIMEOUT);
     }
     if (readsNewDocuments) {
       documentCounts.put(schemaKey, documentCount);
     }
   }
 
+  @Override
+  public void sampleNewRows(Table table) {
+    CollectionHandle handle = getHandle(table);
+    String schemaKey = Objects.requireNonNull(handle.schemaKey());
+    InferredFields fields = getFields(handle);
+    try {
+      if (handle.isView()) {
+        if (!handle.untypedPaths().isEmpty()) {
+          sampleView(handle.name(), schemaKey);
+        }
+      } else if (fields.isEmpty()) {
+        sampleCollection(handle.name(), schemaKey, true);
+      } else {
+        long documentCount = database.getCollection(handle.name()).estimatedDocumentCount();
+        long newCount = documentCount - documentCounts.asMap().getOrDefault(schemaKey, 0L);
+        if (newCount != 0) {
+          Shape sample = new Shape();
+          readNewestDocuments(handle.name(), newCount > 0 ? newCount : sampleSize, sample);
+          fields.addSample(sample);
+          documentCounts.put(schemaKey, documentCount);
+        }
+      }
+    } catch (MongoException exception) {
+      throw errorTranslator.apply(exception);
+    }
+  }
+
+  @Override
+  public boolean isOutdated(Table table) {
+    CollectionHandle handle = getHandle(table);
+    return !getFields(handle).listFields(table.name(), handle.isView()).equals(handle.fields());
+  }
+
+  private static CollectionHandle getHandle(Table table) {
+    return (CollectionHandle) Objects.requireNonNull(table.handle());
+  }
+
+  private InferredFields getFields(CollectionHandle handle) {
+    return new InferredFields(schema, Objects.requireNonNull(handle.schemaKey()));
+  }
+
+  private void readNewestDocuments(String name, long documentCount, Shape sample) {
+    readUntilTimeout(
+        openCollection(name, NEW_DOCUMENTS_TIMEOUT)
+            .find()
+            .hint(NEWEST_FIRST)
+            .limit((int) Math.min(documentCount, MAXIMUM_NEW_DOCUMENT_COUNT)),
+        sample);
+  }
+
+  @Override
+  public boolean searchFractions(Table table, Set<Integer> columnIndexes, Duration timeout) {
+    CollectionHandle handle = getHandle(table);
+    List<String> paths =
+        columnIndexes.stream().map(index -> handle.fields().get(index).path()).toList();
+    try {
+      return searchFractions(handle.name(), getFields(handle), paths, Long.MAX_VALUE, timeout);
+    } catch (MongoException exception) {
+      throw errorTranslator.apply(exception);
+    }
+  }
+
   /**
-   * Widens the integer columns that hold a fraction in one of the newest {@code documentCount}
-   * documents. The server searches, so only one document per widened column is transferred.
+   * Widens those of {@code candidatePaths} that hold a fraction in one of the newest {@code
+   * documentCount} documents, and returns false after {@code timeout}. The server searches, so only
+   * one document per widened column is transferred.
    */
-  private void searchFractions(
-      String name, InferredFields fields, long documentCount, Duration timeout) {
+  private boolean searchFractions(
+      String name,
+      InferredFields fields,
+      List<String> candidatePaths,
+      long documentCount,
+      Duration timeout) {
     long deadlineNanos = System.nanoTime() + timeout.toNanos();
-    List<String> paths = fields.listIntegerPaths();
+    boolean isLimited = documentCount < Long.MAX_VALUE;
+    List<String> paths = new ArrayList<>(candidatePaths);
+    paths.retainAll(fields.listIntegerPaths());
     while (!paths.isEmpty()) {
       List<Bson> stages =
           List.of(
@@ -125,28 +201,39 @@ public final class CollectionSampler {
                   Filters.or(paths.stream().map(CollectionSampler::selectFractions).toList())),
               Aggregates.limit(1));
       Shape sample = new Shape();
-      readUntilTimeout(
+      if (!readUntilTimeout(
           openCollection(name, Duration.ofNanos(deadlineNanos - System.nanoTime()))
-              .aggregate(stages)
-              .hint(NEWEST_FIRST),
-          sample);
+              .aggregate(stages.subList(isLimited ? 0 : 1, stages.size()))
+              .hint(isLimited ? NEWEST_FIRST : null),
+          sample)) {
+        return false;
+      }
       sample.listPaths().forEach(fields::widenColumn);
-      List<String> remainingPaths = fields.listIntegerPaths();
-      paths = remainingPaths.equals(paths) ? List.of() : remainingPaths;
+      if (!paths.retainAll(fields.listIntegerPaths())) {
+        break;
+      }
     }
+    return true;
   }
 
+  /** Selects the documents with a fraction at {@code path}, or in an array there. */
   private static Bson selectFractions(String path) {
     String value = "$" + path;
-    Document remainder = new Document("$mod", List.of(value, 1));
+    Document elements =
+        new Document("$cond", List.of(new Document("$isArray", value), value, List.of(value)));
+    Document remainder =
+        Document.parse("{$cond: [{$isNumber: '$$this'}, {$mod: ['$$this', 1]}, false]}");
     return Filters.and(
         new Document(path, new Document("$type", List.of("double", "decimal"))),
         Filters.expr(
-            new Document("$cond", List.of(new Document("$isNumber", value), remainder, false))));
+            new Document(
+                "$anyElementTrue",
+                new Document("$map", new Document("input", elements).append("in", remainder)))));
   }
 
-  private void searchColumn(Table table, String columnName, long deadlineNanos) {
-    CollectionHandle handle = (CollectionHandle) Objects.requireNonNull(table.handle());
+  @Override
+  public void searchColumn(Table table, String columnName, long deadlineNanos) {
+    CollectionHandle handle = getHandle(table);
     List<Bson> tests = listCandidatePaths(columnName).stream().map(Filters::exists).toList();
     if (handle.schemaKey() == null || tests.isEmpty()) {
       return;
@@ -167,7 +254,7 @@ public final class CollectionSampler {
     } catch (MongoException exception) {
       LOGGER.warn("Cannot search {} for a field: {}", table, exception.getMessage());
     }
-    new InferredFields(schema, handle.schemaKey()).addNamedColumn(sample, columnName);
+    getFields(handle).addNamedColumn(sample, columnName);
   }
 
   /** Returns the paths that flatten to {@code columnName}: any underscore may stand for a dot. */

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 import org.bson.BsonValue;
 
 /**
@@ -51,13 +52,28 @@ public final class InferredFields {
     widenColumn(path, shape);
   }
 
+  public String getSchemaKey() {
+    return schemaKey;
+  }
+
   public boolean isEmpty() {
     return attributesByPath.isEmpty();
   }
 
+  /** Returns the paths of the columns that are jsonb only because no value of them was seen. */
+  public Set<String> findUntypedPaths() {
+    return getPaths().stream()
+        .filter(path -> getTypeName(path).equals(Shape.UNKNOWN_TYPE))
+        .collect(Collectors.toUnmodifiableSet());
+  }
+
+  private Set<String> getPaths() {
+    return isEmpty() ? Set.of(ID_PATH) : attributesByPath.keySet();
+  }
+
   List<String> listIntegerPaths() {
     return attributesByPath.keySet().stream()
-        .filter(path -> getTypeName(path).equals("bigint"))
+        .filter(path -> getTypeName(path).startsWith("bigint"))
         .toList();
   }
 
@@ -83,7 +99,7 @@ public final class InferredFields {
 
   /** Returns the columns in order of first occurrence. Only a collection guarantees an id. */
   public List<Field> listFields(String table, boolean isView) {
-    List<String> paths = new ArrayList<>(isEmpty() ? Set.of(ID_PATH) : attributesByPath.keySet());
+    List<String> paths = new ArrayList<>(getPaths());
     paths.sort(Comparator.comparingInt(this::getPosition));
     // A top-level field keeps its own name; a nested one that collides with it gets a suffix.
     Set<String> names = new HashSet<>(paths);

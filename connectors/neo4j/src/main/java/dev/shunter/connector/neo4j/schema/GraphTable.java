@@ -1,6 +1,7 @@
 package dev.shunter.connector.neo4j.schema;
 
 import dev.shunter.core.catalog.Table;
+import dev.shunter.core.connector.InferredSchema;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Collectors;
@@ -17,7 +18,7 @@ public record GraphTable(
     List<StoredColumn> columns,
     @Nullable String schemaKey,
     @Nullable UniqueKey uniqueKey)
-    implements Table.Indexable {
+    implements Table.Indexable, InferredSchema.Handle {
   /**
    * A column's storage.
    *

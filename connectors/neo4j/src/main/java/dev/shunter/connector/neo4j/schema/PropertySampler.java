@@ -3,17 +3,22 @@ package dev.shunter.connector.neo4j.schema;
 import static java.util.Objects.requireNonNull;
 
 import dev.shunter.core.catalog.Table;
+import dev.shunter.core.catalog.TableColumn;
 import dev.shunter.core.connector.InferredSchema;
+import dev.shunter.core.connector.SnapshotChangedException;
 import dev.shunter.core.error.SqlException;
+import dev.shunter.core.error.SqlState;
 import dev.shunter.core.type.Type;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -22,7 +27,7 @@ import org.slf4j.LoggerFactory;
  * and the float type that later values needed instead of an integer one. A value of any other type
  * adds no fact, so it raises an error instead of changing the column. Thread-safe.
  */
-public final class PropertySampler {
+public final class PropertySampler implements InferredSchema.ColumnSearch {
   private static final Logger LOGGER = LoggerFactory.getLogger(PropertySampler.class);
   private static final int SAMPLE_SIZE = 1000;
   private static final long SURVEY_SIZE = 50_000;
@@ -34,7 +39,8 @@ public final class PropertySampler {
   private static final int MAXIMUM_PROPERTY_COUNT = 1597;
 
   private final GraphQueries queries;
-  private final InferredSchema schema = new InferredSchema(this::searchColumn);
+  private final InferredSchema schema = new InferredSchema(this);
+  private final Map<String, Long> sampledCounts = new ConcurrentHashMap<>();
   private final Map<String, Long> surveyedCounts = new ConcurrentHashMap<>();
 
   public PropertySampler(GraphQueries queries) {
@@ -87,17 +93,13 @@ public final class PropertySampler {
     }
     String match = "MATCH " + table.formatPattern("entity", "", "");
     String unwind = " UNWIND keys(entity) AS name WITH name, entity[name] AS value RETURN name, ";
+    long count = countElements(table);
     addRows(
         schemaKey,
         queries.queryRows(
             match + " WITH entity LIMIT " + SAMPLE_SIZE + unwind + shortenText("value")));
-    if (!maySurvey) {
-      return;
-    }
-    String countQuery = "MATCH " + table.formatEntityPattern("entity") + " RETURN count(entity)";
-    long count = Math.min(SURVEY_RANGE, (Long) queries.queryRows(countQuery).getFirst().getFirst());
-    if (count > SAMPLE_SIZE
-        && count > SURVEY_GROWTH_FACTOR * surveyedCounts.getOrDefault(schemaKey, 0L)) {
+    sampledCounts.put(schemaKey, count);
+    if (maySurvey && needsSurvey(schemaKey, count)) {
       surveyedCounts.put(schemaKey, count);
       tryAddRows(
           schemaKey,
@@ -106,33 +108,99 @@ public final class PropertySampler {
           Map.of("share", (double) SURVEY_SIZE / count),
           SURVEY_TIMEOUT);
       if (count > SURVEY_SIZE) {
-        searchFractions(schemaKey, match);
+        searchFractions(
+            schemaKey,
+            match + " WITH entity LIMIT " + SURVEY_RANGE,
+            listIntegerProperties(schemaKey),
+            SURVEY_TIMEOUT);
       }
     }
   }
 
-  /** Widens the integer properties that hold a fraction in an element that the survey skipped. */
-  private void searchFractions(String schemaKey, String match) {
-    List<String> names =
-        getTypes(schemaKey).entrySet().stream()
-            .filter(entry -> entry.getValue().equals(Type.BIGINT))
-            .map(Map.Entry::getKey)
-            .toList();
-    if (!names.isEmpty()) {
-      tryAddRows(
-          schemaKey,
-          match
-              + " WITH entity LIMIT "
-              + SURVEY_RANGE
-              + " UNWIND [name IN $names WHERE entity[name] IS :: FLOAT NOT NULL] AS name WITH name, entity[name] AS value"
-              + " RETURN name, max(value), toIntegerOrNull(value) = value",
-          Map.of("names", names),
-          SURVEY_TIMEOUT);
+  @Override
+  public void sampleNewRows(Table table) {
+    GraphTable handle = getHandle(table);
+    String schemaKey = requireNonNull(handle.schemaKey());
+    long count = countElements(handle.declaration());
+    long sampledCount = sampledCounts.getOrDefault(schemaKey, 0L);
+    if ((count != sampledCount && Math.min(count, sampledCount) < SAMPLE_SIZE)
+        || needsSurvey(schemaKey, count)) {
+      sampleTable(schemaKey, handle.declaration(), true);
     }
   }
 
-  private void searchColumn(Table table, String columnName, long deadlineNanos) {
-    GraphTable handle = (GraphTable) requireNonNull(table.handle());
+  @Override
+  public boolean isOutdated(Table table) {
+    return getTypes(requireNonNull(getHandle(table).schemaKey())).entrySet().stream()
+        .map(property -> new TableColumn(property.getKey(), property.getValue(), true))
+        .anyMatch(Predicate.not(Set.copyOf(table.columns())::contains));
+  }
+
+  private static GraphTable getHandle(Table table) {
+    return (GraphTable) requireNonNull(table.handle());
+  }
+
+  /** Returns the element count from the count store, up to {@link #SURVEY_RANGE}. */
+  private long countElements(TableDeclaration table) {
+    String query = "MATCH " + table.formatEntityPattern("entity") + " RETURN count(entity)";
+    return Math.min(SURVEY_RANGE, (Long) queries.queryRows(query).getFirst().getFirst());
+  }
+
+  private boolean needsSurvey(String schemaKey, long elementCount) {
+    return elementCount > SAMPLE_SIZE
+        && elementCount > SURVEY_GROWTH_FACTOR * surveyedCounts.getOrDefault(schemaKey, 0L);
+  }
+
+  private List<String> listIntegerProperties(String schemaKey) {
+    return getTypes(schemaKey).entrySet().stream()
+        .filter(entry -> entry.getValue().equals(Type.BIGINT))
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
+  @Override
+  public boolean searchFractions(Table table, Set<Integer> columnIndexes, Duration timeout) {
+    GraphTable handle = getHandle(table);
+    return searchFractions(
+        requireNonNull(handle.schemaKey()),
+        "MATCH " + handle.declaration().formatPattern("entity", "", ""),
+        columnIndexes.stream().map(index -> handle.columns().get(index).property()).toList(),
+        timeout);
+  }
+
+  /**
+   * Widens the properties {@code names} that hold a fraction, or a list with one, in an element of
+   * {@code match}. Returns false after {@code timeout}.
+   */
+  private boolean searchFractions(
+      String schemaKey, String match, List<String> names, Duration timeout) {
+    String query =
+        match
+            + " UNWIND [name IN $names WHERE entity[name] IS :: FLOAT NOT NULL OR entity[name] IS :: LIST<FLOAT> NOT NULL] AS name"
+            + " WITH name, entity[name] AS value"
+            + " WHERE any(one IN [] + value WHERE NOT coalesce(toIntegerOrNull(one) = one, false))"
+            + " RETURN name, max(value), valueType(value)";
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    while (!names.isEmpty() && deadlineNanos - System.nanoTime() > 0) {
+      try {
+        Duration remainingTime = Duration.ofNanos(deadlineNanos - System.nanoTime());
+        addRows(schemaKey, queries.queryRows(query, Map.of("names", names), remainingTime));
+        return true;
+      } catch (SnapshotChangedException _) {
+        // An element was deleted during the scan, which starts again.
+      } catch (SqlException exception) {
+        if (exception.getState() != SqlState.QUERY_CANCELED) {
+          throw exception;
+        }
+        return false;
+      }
+    }
+    return names.isEmpty();
+  }
+
+  @Override
+  public void searchColumn(Table table, String columnName, long deadlineNanos) {
+    GraphTable handle = getHandle(table);
     if (handle.schemaKey() == null) {
       return;
     }

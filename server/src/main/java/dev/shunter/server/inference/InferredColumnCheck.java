@@ -1,0 +1,129 @@
+package dev.shunter.server.inference;
+
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.LoadingCache;
+import com.google.common.base.Throwables;
+import dev.shunter.core.catalog.Table;
+import dev.shunter.core.concurrent.CancellationToken;
+import dev.shunter.core.connector.InferredSchema;
+import dev.shunter.core.connector.InferredSchema.ColumnSearch;
+import dev.shunter.core.connector.SharedCheck;
+import dev.shunter.core.connector.SnapshotChangedException;
+import dev.shunter.core.error.SqlException;
+import dev.shunter.core.error.SqlState;
+import dev.shunter.executor.Backend;
+import dev.shunter.server.backend.BackendRegistry;
+import dev.shunter.sql.QueryTemplate;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+
+/** Verifies a {@link SchemaAssumption} before each execution of a template. Thread-safe. */
+public final class InferredColumnCheck {
+  private static final Duration FRACTION_SEARCH_TIMEOUT = Duration.ofSeconds(5);
+  private static final LoadingCache<QueryTemplate, List<InferredColumnCheck>> CHECKS_BY_TEMPLATE =
+      Caffeine.newBuilder()
+          .executor(Runnable::run)
+          .weakKeys()
+          .build(
+              template ->
+                  SchemaAssumption.listAssumptions(template.getPlan()).stream()
+                      .map(InferredColumnCheck::new)
+                      .toList());
+
+  private final SchemaAssumption assumption;
+  private final SharedCheck newRowSample = new SharedCheck();
+  private final SharedCheck fractionSearch = new SharedCheck();
+  private volatile boolean wasSearchComplete;
+
+  InferredColumnCheck(SchemaAssumption assumption) {
+    this.assumption = assumption;
+  }
+
+  public static List<InferredColumnCheck> listChecks(QueryTemplate template) {
+    for (Table table : template.getTables()) {
+      if (table.handle() instanceof InferredSchema.Handle handle && handle.schemaKey() != null) {
+        return CHECKS_BY_TEMPLATE.get(template);
+      }
+    }
+    return List.of();
+  }
+
+  /**
+   * Returns once the catalog has the columns that the table's current rows imply.
+   *
+   * @param searchesFractions false to omit the search that scans the table
+   * @param timeout zero for none
+   */
+  public void updateCatalog(
+      BackendRegistry backends,
+      boolean searchesFractions,
+      CancellationToken cancellation,
+      Duration timeout) {
+    CompletableFuture<Void> update =
+        CompletableFuture.runAsync(
+            () -> refreshIfOutdated(backends, searchesFractions), Thread::startVirtualThread);
+    cancellation.addListener(update::completeExceptionally);
+    try {
+      (timeout.isZero() ? update : update.orTimeout(timeout.toMillis(), TimeUnit.MILLISECONDS))
+          .join();
+    } catch (CompletionException exception) {
+      if (exception.getCause() instanceof Throwable cause) {
+        Throwables.throwIfUnchecked(cause);
+      }
+      throw new SqlException(
+          SqlState.QUERY_CANCELED, "canceling statement due to statement timeout", exception);
+    }
+  }
+
+  private void refreshIfOutdated(BackendRegistry backends, boolean searchesFractions) {
+    Table table = assumption.table();
+    Backend backend = backends.getBackend(table.backend());
+    if (backend.isAvailable()
+        && backend.getConnector().findInferredSchema() instanceof InferredSchema schema
+        && searchTable(schema.getColumnSearch(), searchesFractions)) {
+      backends.refreshTables(List.of(table.backend()));
+      if (backends.listTables().contains(table)) {
+        throw new SnapshotChangedException(table.backend());
+      }
+    }
+  }
+
+  /** Returns whether the table's columns have changed. */
+  boolean searchTable(ColumnSearch search, boolean searchesFractions) {
+    Table table = assumption.table();
+    SharedCheck.Reading reading = new SharedCheck.Reading(null, System.nanoTime());
+    if (assumption.dependsOnNewRows()) {
+      newRowSample.runUnlessCovered(reading, () -> {}, () -> search.sampleNewRows(table));
+    }
+    if (searchesFractions && !assumption.dividedColumnIndexes().isEmpty()) {
+      fractionSearch.runUnlessCovered(
+          reading,
+          () -> {},
+          () ->
+              wasSearchComplete =
+                  search.searchFractions(
+                      table, assumption.dividedColumnIndexes(), FRACTION_SEARCH_TIMEOUT));
+      if (!wasSearchComplete) {
+        throw createRefusal();
+      }
+    }
+    return search.isOutdated(table);
+  }
+
+  private SqlException createRefusal() {
+    String names =
+        assumption.dividedColumnIndexes().stream()
+            .map(index -> '"' + assumption.table().columns().get(index).name() + '"')
+            .collect(Collectors.joining(", "));
+    return new SqlException(
+            SqlState.FEATURE_NOT_SUPPORTED,
+            "cannot tell whether / on inferred column %s is integer division: searching table \"%s\" for a fraction takes over %d s"
+                .formatted(names, assumption.table(), FRACTION_SEARCH_TIMEOUT.toSeconds()))
+        .withHint(
+            "Write div(x, y) for integer division or x::numeric / y for a fraction, or declare the table's columns.");
+  }
+}

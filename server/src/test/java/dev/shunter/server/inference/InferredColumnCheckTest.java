@@ -1,0 +1,115 @@
+package dev.shunter.server.inference;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.shunter.core.catalog.Table;
+import dev.shunter.core.catalog.TableColumn;
+import dev.shunter.core.connector.Discovery;
+import dev.shunter.core.connector.InferredSchema;
+import dev.shunter.core.error.SqlState;
+import dev.shunter.core.type.Type;
+import dev.shunter.server.catalog.CatalogSnapshot;
+import dev.shunter.server.system.SystemFunctions;
+import dev.shunter.sql.AnalysisContext;
+import dev.shunter.sql.Statement;
+import dev.shunter.sql.StatementAnalyzer;
+import dev.shunter.sql.StatementText;
+import java.time.Duration;
+import java.time.ZoneOffset;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+final class InferredColumnCheckTest {
+  private static final Table TABLE =
+      new Table(
+          "store",
+          "store",
+          "t",
+          Stream.of("a", "b", "c").map(name -> new TableColumn(name, Type.BIGINT, true)).toList(),
+          List.of(),
+          List.of(),
+          (InferredSchema.Handle) () -> "key");
+
+  private static final class TimedOutSearch implements InferredSchema.ColumnSearch {
+    @Override
+    public void searchColumn(Table table, String columnName, long deadlineNanos) {}
+
+    @Override
+    public void sampleNewRows(Table table) {}
+
+    @Override
+    public boolean searchFractions(Table table, Set<Integer> columnIndexes, Duration timeout) {
+      return false;
+    }
+
+    @Override
+    public boolean isOutdated(Table table) {
+      return false;
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          a  | SELECT a / 2 FROM t WHERE b = 1
+          ab | SELECT 1 FROM t WHERE (a + 1) / coalesce(b, 1) > 3
+          b  | SELECT CASE WHEN a > 0 THEN b END / 2 FROM t
+          b  | SELECT max(b) / count(a) FROM t
+          a  | SELECT lag(a) OVER (ORDER BY b) / 2 FROM t
+          ac | SELECT x / 2 FROM (SELECT a AS x FROM t UNION SELECT c FROM t) u
+          b  | WITH w AS MATERIALIZED (SELECT a, b FROM t) SELECT x.b / 2 FROM w x JOIN w y USING (a)
+          a  | WITH RECURSIVE r(n) AS (SELECT a FROM t UNION SELECT n / 2 FROM r) SELECT n FROM r
+          a  | SELECT (SELECT c FROM t i WHERE i.b < o.a / 2 ORDER BY c + o.b LIMIT 1) FROM t o
+          ab | SELECT x / 2 FROM t, unnest(ARRAY[a, b]) x
+          '' | SELECT a::numeric / 2, div(b, 2), sum(c) OVER () / 2 FROM t
+          """)
+  void findsTheColumnsOfIntegerDivisions(String expectedNames, String query) {
+    assertThat(
+            listAssumptions(query).stream()
+                .flatMap(assumption -> assumption.dividedColumnIndexes().stream())
+                .map(index -> TABLE.columns().get(index).name())
+                .distinct()
+                .sorted()
+                .collect(Collectors.joining()))
+        .isEqualTo(expectedNames);
+  }
+
+  @Test
+  void samplesNewRowsOnlyForAReadOfAllColumns() {
+    assertThat(listAssumptions("SELECT a, b FROM t")).isEmpty();
+    assertThat(listAssumptions("SELECT * FROM t"))
+        .containsExactly(new SchemaAssumption(TABLE, true, Set.of()));
+  }
+
+  @Test
+  void refusesADivisionWhoseSearchTimesOut() {
+    InferredColumnCheck check =
+        new InferredColumnCheck(listAssumptions("SELECT a / 2 FROM t").getFirst());
+
+    assertThatThrownBy(() -> check.searchTable(new TimedOutSearch(), true))
+        .hasFieldOrPropertyWithValue("state", SqlState.FEATURE_NOT_SUPPORTED)
+        .hasMessageContaining("column \"a\"");
+  }
+
+  private static List<SchemaAssumption> listAssumptions(String query) {
+    CatalogSnapshot catalog =
+        new CatalogSnapshot(
+            1, List.of("store"), List.of(new Discovery(List.of(TABLE))), List.of(), Map.of());
+    Statement statement =
+        new StatementAnalyzer(SystemFunctions.createRegistry())
+            .analyze(
+                new StatementText(query),
+                new AnalysisContext(catalog, List.of("store"), ZoneOffset.UTC, List.of()));
+    return SchemaAssumption.listAssumptions(
+        ((Statement.Query) statement).query().getTemplate().getPlan());
+  }
+}

@@ -8,7 +8,7 @@ package dev.shunter.model;
  * @param pairedMean the mean ratio to the incumbent's run of the same query
  * @param unpairedMean the mean ratio to the incumbent's mean cost at the time of each run
  * @param score the log-likelihood ratio, up to a constant factor
- * @param squaredDeviation the sum over the pairs; format 2 stores it instead of the score
+ * @param squaredDeviation the sum over the pairs' scores; format 2 stores it instead of the score
  */
 public record PlanComparison(
     int pairCount, float pairedMean, float unpairedMean, float score, float squaredDeviation) {
@@ -43,19 +43,32 @@ public record PlanComparison(
       return NONE.addPair(pairedRatio, unpairedRatio);
     }
     int count = pairCount + 1;
+    double deviation = pairScore - score / Math.max(1, pairCount);
     return new PlanComparison(
         count,
         (float) (pairedMean + (pairedRatio - pairedMean) / count),
         (float) (unpairedMean + (unpairedRatio - unpairedMean) / count),
         (float) (score + pairScore),
-        (float) (squaredDeviation + Math.pow(pairedRatio - pairedMean, 2) * pairCount / count));
+        (float) (squaredDeviation + deviation * deviation * pairCount / count));
   }
 
   /** Returns this comparison relative to the challenger that {@code promoted} describes. */
   public PlanComparison rebase(PlanComparison promoted) {
-    PlanComparison rebased =
-        create(pairCount, pairedMean - promoted.pairedMean, unpairedMean - promoted.unpairedMean);
-    return pairCount == 0 ? NONE : rebased;
+    float mean = pairedMean - promoted.pairedMean;
+    return pairCount == 0
+        ? NONE
+        : new PlanComparison(
+            pairCount,
+            mean,
+            unpairedMean - promoted.unpairedMean,
+            (float) (pairCount * computeScore(mean)),
+            squaredDeviation + promoted.squaredDeviation);
+  }
+
+  /** Returns the ratio of two runs. Their work can outweigh at most 1.5 times the latency. */
+  public static double combineRatios(double costLogRatio, double elapsedLogRatio) {
+    double limit = Math.log(PlanHistory.TOLERATED_RATIO);
+    return Math.clamp(costLogRatio, elapsedLogRatio - limit, elapsedLogRatio + limit);
   }
 
   /** Returns the less favorable mean: a delayed incumbent or cheap parameters lower only one. */
@@ -64,11 +77,8 @@ public record PlanComparison(
   }
 
   public boolean isAccepted() {
-    // The score assumes RUN_DEVIATION, so a small gain must also exceed the measured noise.
-    boolean isSignificant =
-        pairedMean
-            < -Math.min(
-                Math.log(PlanHistory.DRIFT_RATIO), 3 * Math.sqrt(squaredDeviation) / pairCount);
+    // The score assumes RUN_DEVIATION, but under overload equal plans differ by any factor.
+    boolean isSignificant = score + pairCount * HYSTERESIS > 3 * Math.sqrt(squaredDeviation);
     return score >= PROMOTION_SCORE && isSignificant && unpairedMean < 0;
   }
 

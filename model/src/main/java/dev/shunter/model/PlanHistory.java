@@ -7,13 +7,15 @@ import org.jspecify.annotations.Nullable;
  * The measured plans of one query class.
  *
  * @param plans the incumbent, which is the best-known plan, followed by its challengers
- * @param driftCount how often the incumbent's cost rose so far that the comparisons were discarded
+ * @param lossCount the experiments that found no cheaper plan, less those that use has paid off
+ * @param driftCount how often the incumbent's cost rose so far that the comparisons became stale
  * @param changeCount how often the incumbent was replaced
  */
 public record PlanHistory(
     long templateId,
     List<PlanRecord> plans,
     Baseline baseline,
+    float lossCount,
     int driftCount,
     long driftTime,
     int changeCount,
@@ -24,6 +26,9 @@ public record PlanHistory(
 
   /** The change of the incumbent's cost that counts as drift. */
   public static final double DRIFT_RATIO = 2;
+
+  /** The ratio by which a challenger may be cheaper than the incumbent, apart from drift. */
+  public static final double TOLERATED_RATIO = SLOWDOWN_BOUND / DRIFT_RATIO;
 
   /** The promotion invariant covers the challengers with this many pairs. */
   public static final int SUFFICIENT_PAIR_COUNT = 5;
@@ -49,6 +54,11 @@ public record PlanHistory(
     return plans.subList(1, plans.size());
   }
 
+  /** Returns the incumbent's log cost without a present or past slowdown. */
+  public double getUsualLogCost() {
+    return Math.min(getBestPlan().logCost(), baseline.logCost());
+  }
+
   public @Nullable PlanRecord findPlan(long planId) {
     for (PlanRecord plan : plans) {
       if (plan.planId() == planId) {
@@ -64,11 +74,10 @@ public record PlanHistory(
    * stays below {@link #DRIFT_RATIO}, and the product of the two is {@link #SLOWDOWN_BOUND}.
    */
   public @Nullable PlanRecord findInvariantViolation() {
-    double lowestLogCost =
-        Math.min(getBestPlan().logCost(), baseline.logCost())
-            - Math.log(SLOWDOWN_BOUND / DRIFT_RATIO);
+    double lowestLogCost = getUsualLogCost() - Math.log(TOLERATED_RATIO);
     for (PlanRecord plan : getChallengers()) {
       if (plan.comparison().pairCount() >= SUFFICIENT_PAIR_COUNT
+          && !plan.isStale()
           && plan.logCost() < lowestLogCost) {
         return plan;
       }
@@ -82,15 +91,19 @@ public record PlanHistory(
    */
   public double estimateLogRatio(PlanRecord plan) {
     double logCost = getBestPlan().logCost();
-    return plan.comparison().pairCount() == 0
-        ? plan.logCost() - logCost
-        : plan.comparison().getLogRatio() - Math.max(0, logCost - baseline.logCost());
+    if (plan.comparison().pairCount() == 0) {
+      return plan.logCost() - logCost;
+    }
+    double logRatio = plan.comparison().getLogRatio() + getUsualLogCost() - logCost;
+    return plan.isStale() ? Math.min(logRatio, plan.logCost() - logCost) : logRatio;
   }
 
   /** Tests whether a plan may be served: it is not known to exceed {@link #SLOWDOWN_BOUND}. */
   public boolean isValidPlan(long planId) {
     PlanRecord plan = findPlan(planId);
-    return plan == null || plan.comparison().pairedMean() <= Math.log(SLOWDOWN_BOUND);
+    return plan == null
+        || plan.isStale()
+        || plan.comparison().pairedMean() <= Math.log(SLOWDOWN_BOUND);
   }
 
   @Override
@@ -100,7 +113,7 @@ public record PlanHistory(
 
   @Override
   public boolean isValid() {
-    double sum = baseline.logCost() + baseline.variance() + baseline.logLoad();
+    double sum = lossCount + baseline.logCost() + baseline.variance() + baseline.logLoad();
     for (PlanRecord plan : plans) {
       sum += plan.logCost() + plan.logElapsed();
       sum += plan.comparison().getLogRatio() + plan.comparison().score();

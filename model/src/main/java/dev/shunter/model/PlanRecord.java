@@ -8,10 +8,12 @@ package dev.shunter.model;
  * @param logCost the recent mean logarithm of the plan's cost in nanoseconds, without the load
  * @param logElapsed the recent mean logarithm of its latency, with the load
  * @param formerLogCost its lowest baseline as the incumbent; infinite if it never was
- * @param comparison its test against the incumbent since the last drift
+ * @param rivalLogElapsed the incumbent's lowest {@code logElapsed} at any pair of {@code
+ *     comparison}
+ * @param comparison its test against the incumbent
  * @param idleMillis for how long the class has been in use since the plan last ran
  * @param retestMillis a rejected plan runs again once {@code idleMillis} times its expected saving
- *     reaches this
+ *     reaches this; 0 if it {@linkplain #isStale is stale}
  */
 public record PlanRecord(
     long planId,
@@ -20,7 +22,13 @@ public record PlanRecord(
     float logCost,
     float logElapsed,
     float formerLogCost,
+    float rivalLogElapsed,
     PlanComparison comparison,
     long idleMillis,
     long retestMillis,
-    long updateTime) {}
+    long updateTime) {
+  /** Tests whether the plan has not raced the incumbent since that one's speed last changed. */
+  public boolean isStale() {
+    return retestMillis == 0;
+  }
+}

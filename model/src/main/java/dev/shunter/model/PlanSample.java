@@ -10,6 +10,7 @@ import java.util.concurrent.TimeUnit;
  * @param isLowerBound whether the run ended without a result
  * @param pairedPlanId the incumbent that started on the same query together with it, or 0
  * @param pairedCostNanos the cost of that run, or a lower bound if only this run completed
+ * @param pairedElapsedNanos the same for its latency
  */
 public record PlanSample(
     long templateId,
@@ -21,7 +22,8 @@ public record PlanSample(
     float logLoad,
     boolean isLowerBound,
     long pairedPlanId,
-    long pairedCostNanos) {
+    long pairedCostNanos,
+    long pairedElapsedNanos) {
   /** The time that a plan's first run may lose to compilation and cold caches in the backends. */
   public static final long WARM_UP_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 

@@ -47,7 +47,9 @@ class ExtremeValueTest {
                 model,
                 List.of(
                     ObservationCodec.decodeObservation(
-                        ObservationCodec.encodeObservation(observation, Formats.NEWEST))));
+                        ObservationCodec.encodeObservation(observation, Formats.NEWEST))),
+                observation.time(),
+                Formats.NEWEST);
         assertThat(delta.factors().values()).allMatch(ModelEntry::isValid);
         assertThat(delta.sites().values()).allMatch(ModelEntry::isValid);
         model = model.applyDelta(delta);

@@ -36,7 +36,7 @@ final class ModelFixture {
     Observation stored =
         ObservationCodec.decodeObservation(
             ObservationCodec.encodeObservation(observation, Formats.NEWEST));
-    ModelDelta delta = Trainer.trainModel(model, List.of(stored));
+    ModelDelta delta = Trainer.trainModel(model, List.of(stored), stored.time(), Formats.NEWEST);
     model = model.applyDelta(ModelCodec.decodeDelta(ModelCodec.encodeDelta(delta)));
     time += 500;
   }

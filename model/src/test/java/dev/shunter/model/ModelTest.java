@@ -38,7 +38,7 @@ class ModelTest {
         List.of(
             new WorkSample(
                 "sales", 1, 2, SiteCosts.createPrior("sales").unitNanos(), 9000, false)));
-    fixture.trainPlans(new PlanSample(1, 2, 3, new byte[] {4}, 5000, 6000, 0, false, 0, 0));
+    fixture.trainPlans(new PlanSample(1, 2, 3, new byte[] {4}, 5000, 6000, 0, false, 0, 0, 0));
     byte[] checkpoint = ModelCodec.encodeDelta(fixture.getModel().toDelta());
     Model restored = Model.EMPTY.applyDelta(ModelCodec.decodeDelta(checkpoint));
     assertThat(restored.toDelta())

@@ -10,13 +10,14 @@ class PlanVerificationTest {
   private static final long CLASS_KEY = 5;
   private static final long FIRST = 11;
   private static final long SECOND = 13;
+  private static final long THIRD = 17;
 
   private final ModelFixture fixture = new ModelFixture();
 
   private void addRuns(long planId, long nanos, int runCount) {
     for (int run = 0; run < runCount; run++) {
       fixture.trainPlans(
-          new PlanSample(1, CLASS_KEY, planId, new byte[0], nanos, nanos, 0, false, 0, 0));
+          new PlanSample(1, CLASS_KEY, planId, new byte[0], nanos, nanos, 0, false, 0, 0, 0));
     }
   }
 
@@ -24,7 +25,17 @@ class PlanVerificationTest {
     long bestId = getHistory().getBestPlan().planId();
     fixture.trainPlans(
         new PlanSample(
-            1, CLASS_KEY, planId, new byte[0], nanos, nanos, 0, false, bestId, bestNanos));
+            1,
+            CLASS_KEY,
+            planId,
+            new byte[0],
+            nanos,
+            nanos,
+            0,
+            false,
+            bestId,
+            bestNanos,
+            bestNanos));
   }
 
   private PlanHistory getHistory() {
@@ -57,7 +68,7 @@ class PlanVerificationTest {
     addPair(SECOND, 30_000, 10_000);
     for (int run = 0; run < 10; run++) {
       fixture.trainPlans(
-          new PlanSample(1, CLASS_KEY, FIRST, new byte[0], 200_000, 200_000, 3, false, 0, 0));
+          new PlanSample(1, CLASS_KEY, FIRST, new byte[0], 200_000, 200_000, 3, false, 0, 0, 0));
     }
     assertThat(getHistory().driftCount()).isZero();
   }
@@ -88,7 +99,17 @@ class PlanVerificationTest {
     for (long nanos : new long[] {10 * second, 10 * second, 1500 * second}) {
       fixture.trainPlans(
           new PlanSample(
-              1, CLASS_KEY, SECOND, new byte[0], nanos, nanos, 0, true, FIRST, 600 * second));
+              1,
+              CLASS_KEY,
+              SECOND,
+              new byte[0],
+              nanos,
+              nanos,
+              0,
+              true,
+              FIRST,
+              600 * second,
+              600 * second));
       assertThat(getHistory().findPlan(SECOND).comparison().isRejected())
           .isEqualTo(nanos > 600 * second);
     }
@@ -107,10 +128,69 @@ class PlanVerificationTest {
     addPair(SECOND, 30_000, 10_000);
     assertThat(getHistory().findPlan(SECOND).comparison().isRejected()).isTrue();
     addRuns(FIRST, 200_000, 3);
-    assertThat(getHistory().findPlan(SECOND).comparison().isRejected()).isFalse();
+    assertThat(getHistory().findPlan(SECOND).isStale()).isTrue();
     addPair(SECOND, 30_000, 200_000);
     addPair(SECOND, 30_000, 200_000);
     assertThat(getHistory().getBestPlan().planId()).isEqualTo(SECOND);
+  }
+
+  @Test
+  void workOutweighsOnlyASmallDifferenceInLatency() {
+    for (int pair = 0; pair < 8; pair++) {
+      fixture.trainPlans(
+          new PlanSample(
+              1, CLASS_KEY, SECOND, new byte[0], 1_000, 20_000, 0, false, FIRST, 10_000, 10_000));
+    }
+    assertThat(getHistory().getBestPlan().planId()).isEqualTo(FIRST);
+    for (int pair = 0; pair < 3; pair++) {
+      fixture.trainPlans(
+          new PlanSample(
+              1, CLASS_KEY, THIRD, new byte[0], 15_000, 3_000, 0, false, FIRST, 10_000, 10_000));
+    }
+    assertThat(getHistory().getBestPlan().planId()).isEqualTo(THIRD);
+  }
+
+  @Test
+  void frequentClassNeedsFiveConsistentPairs() {
+    addRuns(FIRST, 10_000, 1000);
+    for (long nanos : new long[] {500, 500, 500, 200_000, 500}) {
+      addPair(SECOND, nanos, 10_000);
+    }
+    for (int pair = 0; pair < 5; pair++) {
+      assertThat(getHistory().getBestPlan().planId()).isEqualTo(FIRST);
+      addPair(THIRD, 3_000, 10_000);
+    }
+    assertThat(getHistory().getBestPlan().planId()).isEqualTo(THIRD);
+  }
+
+  @Test
+  void fluctuatingCostIsOneDriftAndOnePairConfirmsARejection() {
+    addPair(SECOND, 30_000, 10_000);
+    addPair(SECOND, 30_000, 10_000);
+    for (int cycle = 0; cycle < 10; cycle++) {
+      addRuns(FIRST, 30_000, 10);
+      addRuns(FIRST, 10_000, 10);
+    }
+    addPair(SECOND, 30_000, 10_000);
+    assertThat(getHistory().driftCount()).isOne();
+    assertThat(getHistory().findPlan(SECOND))
+        .matches(plan -> !plan.isStale() && plan.comparison().pairCount() == 2);
+  }
+
+  @Test
+  void rejectionUnderACommonDelayExpiresWithTheDelay() {
+    addRuns(FIRST, 500_000, 10);
+    addPair(SECOND, 1_000_000, 500_000);
+    addPair(SECOND, 1_000_000, 500_000);
+    assertThat(getHistory().findPlan(SECOND).isStale()).isFalse();
+    addRuns(FIRST, 10_000, 5);
+    assertThat(getHistory().findPlan(SECOND).isStale()).isTrue();
+  }
+
+  @Test
+  void slowHedgesRejectNoPlan() {
+    addRuns(SECOND, 500_000_000, 5);
+    assertThat(getHistory().findPlan(SECOND).comparison().pairCount()).isZero();
   }
 
   @Test
@@ -132,12 +212,13 @@ class PlanVerificationTest {
               0,
               random.nextInt(10) == 0,
               getHistory().getBestPlan().planId(),
+              (long) (1e6 * queryFactor),
               (long) (1e6 * queryFactor)));
       PlanHistory history = getHistory();
       double incumbentCost =
           Math.exp(Math.min(history.getBestPlan().logCost(), history.baseline().logCost()));
       for (PlanRecord plan : history.getChallengers()) {
-        if (plan.comparison().pairCount() >= 5) {
+        if (plan.comparison().pairCount() >= 5 && !plan.isStale()) {
           coveredCount++;
           assertThat(incumbentCost).isLessThanOrEqualTo(1.5001 * Math.exp(plan.logCost()));
         }

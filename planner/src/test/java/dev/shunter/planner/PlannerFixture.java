@@ -14,6 +14,7 @@ import dev.shunter.core.function.FunctionRegistry;
 import dev.shunter.core.plan.PlanNode;
 import dev.shunter.core.plan.Plans;
 import dev.shunter.core.type.Type;
+import dev.shunter.model.Formats;
 import dev.shunter.model.Hashes;
 import dev.shunter.model.Model;
 import dev.shunter.model.ModelDelta;
@@ -127,10 +128,11 @@ public final class PlannerFixture implements Catalog, Connector {
             0,
             false,
             0,
+            0,
             0);
     Observation observation =
         new Observation(1, false, List.of(sample), List.of(), List.of(), List.of());
-    model = model.applyDelta(Trainer.trainModel(model, List.of(observation)));
+    model = model.applyDelta(Trainer.trainModel(model, List.of(observation), 1, Formats.NEWEST));
   }
 
   public Model getModel() {

@@ -22,20 +22,38 @@ final class PlanCodec {
     output.writeBoolean(sample.isLowerBound());
     output.writeLong(sample.pairedPlanId());
     output.writeCount(sample.pairedCostNanos());
+    if (output.getFormatVersion() > Formats.OLDEST) {
+      output.writeCount(sample.pairedElapsedNanos());
+    }
   }
 
   static PlanSample readPlanSample(BinaryReader input) {
+    long templateId = input.readLong();
+    long classKey = input.readLong();
+    long planId = input.readLong();
+    byte[] placement = input.readBytes();
+    long costNanos = input.readCount();
+    long elapsedNanos = input.readCount();
+    float logLoad = input.readHalfFloat();
+    boolean isLowerBound = input.readBoolean();
+    long pairedPlanId = input.readLong();
+    long pairedCostNanos = input.readCount();
+    long pairedElapsedNanos =
+        input.getFormatVersion() > Formats.OLDEST
+            ? input.readCount()
+            : (long) ((double) pairedCostNanos / Math.max(1, costNanos) * elapsedNanos);
     return new PlanSample(
-        input.readLong(),
-        input.readLong(),
-        input.readLong(),
-        input.readBytes(),
-        input.readCount(),
-        input.readCount(),
-        input.readHalfFloat(),
-        input.readBoolean(),
-        input.readLong(),
-        input.readCount());
+        templateId,
+        classKey,
+        planId,
+        placement,
+        costNanos,
+        elapsedNanos,
+        logLoad,
+        isLowerBound,
+        pairedPlanId,
+        pairedCostNanos,
+        pairedElapsedNanos);
   }
 
   static void writeHistory(BinaryWriter output, PlanHistory history) {
@@ -45,6 +63,7 @@ final class PlanCodec {
     if (output.getFormatVersion() > Formats.OLDEST) {
       output.writeFloat(history.baseline().variance());
       output.writeFloat(history.baseline().logLoad());
+      output.writeFloat(history.lossCount());
     }
     output.writeCount(history.driftCount());
     output.writeCount(history.driftTime());
@@ -59,6 +78,7 @@ final class PlanCodec {
         input.getFormatVersion() > Formats.OLDEST
             ? new Baseline(input.readFloat(), input.readFloat(), input.readFloat())
             : Baseline.create(input.readFloat()),
+        input.getFormatVersion() > Formats.OLDEST ? input.readFloat() : 0,
         input.readSmallCount(),
         input.readCount(),
         input.readSmallCount(),
@@ -80,6 +100,7 @@ final class PlanCodec {
       output.writeFloat(plan.comparison().unpairedMean());
       output.writeFloat(plan.comparison().score());
       output.writeFloat(plan.formerLogCost());
+      output.writeFloat(plan.rivalLogElapsed());
       output.writeCount(plan.idleMillis());
     }
   }
@@ -108,6 +129,7 @@ final class PlanCodec {
         logCost,
         logElapsed,
         isOldest ? Float.POSITIVE_INFINITY : input.readFloat(),
+        isOldest ? Float.NEGATIVE_INFINITY : input.readFloat(),
         new PlanComparison(pairCount, pairedMean, unpairedMean, score, squaredDeviation),
         isOldest ? 0 : input.readCount(),
         retestMillis,

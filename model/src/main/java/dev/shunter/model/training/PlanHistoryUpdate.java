@@ -26,12 +26,16 @@ final class PlanHistoryUpdate {
   /** A class counts as in use for this long after a run, so a rare class ages by its runs. */
   private static final long ACTIVE_MILLIS = 2_000;
 
+  /** This many runs of the incumbent pay off one lost experiment. */
+  private static final double RUNS_PER_LOSS = 500;
+
   private final List<PlanRecordBuilder> plans = new ArrayList<>();
   private final long templateId;
   private final long time;
   private double baselineLogCost;
   private double variance;
   private double logLoad;
+  private double lossCount;
   private int driftCount;
   private long driftTime;
   private int changeCount;
@@ -42,6 +46,7 @@ final class PlanHistoryUpdate {
     baselineLogCost = history.baseline().logCost();
     variance = history.baseline().variance();
     logLoad = history.baseline().logLoad();
+    lossCount = history.lossCount();
     driftCount = history.driftCount();
     driftTime = history.driftTime();
     changeCount = history.changeCount();
@@ -59,6 +64,7 @@ final class PlanHistoryUpdate {
         samples.stream().filter(sample -> sample.planId() == incumbentId).toList();
     PlanHistoryUpdate update = new PlanHistoryUpdate(history, time);
     update.addIncumbentRuns(incumbentRuns);
+    update.expireDelayedComparisons();
     for (PlanSample sample : samples) {
       if (sample.planId() != incumbentId) {
         update.addChallengerRun(sample);
@@ -76,11 +82,12 @@ final class PlanHistoryUpdate {
                 .thenComparingLong(PlanSample::costNanos));
     PlanRecord record = new PlanRecordBuilder(best).build();
     return new PlanHistory(
-        best.templateId(), List.of(record), Baseline.create(record.logCost()), 0, 0, 0, time);
+        best.templateId(), List.of(record), Baseline.create(record.logCost()), 0, 0, 0, 0, time);
   }
 
   private void addIncumbentRuns(List<PlanSample> samples) {
     PlanRecordBuilder incumbent = plans.getFirst();
+    lossCount -= samples.size() / RUNS_PER_LOSS;
     long previousRunCount = incumbent.runCount;
     double driftLogRatio = Math.log(PlanHistory.DRIFT_RATIO);
     List<PlanSample> informative = new ArrayList<>();
@@ -117,38 +124,48 @@ final class PlanHistoryUpdate {
         Math.max(1, 2 * lowerBoundCount - count) * driftLogRatio / (DRIFT_ROUND_COUNT - 0.5);
     gain = gain * costError > stepLimit ? stepLimit / costError : gain;
     double shift = incumbent.logCost + gain * costError - baselineLogCost;
-    if (isRestart || Math.abs(shift) > driftLogRatio) {
-      if (!isRestart && shift > 0) {
-        discardComparisons();
+    if (isRestart || shift > driftLogRatio) {
+      if (!isRestart) {
+        recordDrift();
       }
       gain = 1;
       baselineLogCost = incumbent.logCost + costError;
     } else {
+      // It falls slowly too, so that a fluctuating cost is one drift, and not one per rise.
       baselineLogCost += Math.max(BASELINE_GAIN, shift < 0 ? meanGain : 0) * shift;
     }
     incumbent.logCost += gain * costError;
     incumbent.logElapsed += gain * elapsedError;
   }
 
-  private void discardComparisons() {
+  private void recordDrift() {
     recordIncumbentBaseline();
-    for (PlanRecordBuilder plan : plans) {
-      if (plan.comparison.pairCount() > 0) {
+    for (PlanRecordBuilder plan : getChallengers()) {
+      if (plan.comparison.pairCount() > 0 && !plan.isStale()) {
         // The plan's own mean may date from a cold start, whereas its ratio held until the drift.
         plan.logCost = baselineLogCost + plan.comparison.pairedMean();
       }
-      plan.comparison = PlanComparison.NONE;
-      plan.idleMillis = 0;
-      plan.retestMillis = PlanRecordBuilder.FIRST_RETEST_MILLIS;
+      plan.setStale(true);
     }
     driftCount++;
     driftTime = time;
   }
 
+  /** Pairs from a cold or overloaded period mostly measured a delay that has since ended. */
+  private void expireDelayedComparisons() {
+    double limit = plans.getFirst().logElapsed + Math.log(PlanHistory.DRIFT_RATIO);
+    for (PlanRecordBuilder plan : getChallengers()) {
+      if (plan.comparison.pairCount() > 0 && plan.rivalLogElapsed > limit && !plan.isStale()) {
+        lossCount--;
+        plan.setStale(true);
+      }
+    }
+  }
+
   private void recordIncumbentBaseline() {
     PlanRecordBuilder incumbent = plans.getFirst();
     if (incumbent.runCount > 0) {
-      incumbent.formerLogCost = Math.min(incumbent.formerLogCost, baselineLogCost);
+      incumbent.formerLogCost = Math.min(incumbent.formerLogCost, getUsualLogCost());
     }
   }
 
@@ -158,32 +175,87 @@ final class PlanHistoryUpdate {
     long warmUpNanos = plan == null ? PlanSample.WARM_UP_NANOS : 0;
     if (plan == null) {
       plan = new PlanRecordBuilder(sample);
+      plan.setStale(true);
       plans.add(plan);
     }
     plan.countRun(sample, time);
-    double costNanos = Math.max(1, sample.costNanos());
-    double usualNanos = Math.exp(incumbent.logCost + logLoad);
-    boolean isPaired = sample.pairedPlanId() == incumbent.planId;
-    double rivalNanos = isPaired ? Math.max(1, sample.pairedCostNanos()) : usualNanos;
-    boolean isWin = !sample.isLowerBound() && costNanos <= rivalNanos;
-    boolean isLoss = costNanos > rivalNanos + warmUpNanos && (isPaired || !sample.isLowerBound());
-    if (isWin || isLoss) {
-      plan.comparison =
-          plan.comparison.addPair(
-              Math.log(costNanos / rivalNanos), Math.log(costNanos / usualNanos));
-      plan.moveMeans(sample, 1.0 / plan.comparison.pairCount());
-    } else if (plan.comparison.pairCount() == 0 && sample.getLogCost() > plan.logCost) {
+    if (sample.pairedPlanId() == incumbent.planId) {
+      addPairedRun(plan, sample, warmUpNanos);
+    } else if (!sample.isLowerBound()) {
+      addUnpairedRun(plan, sample);
+    }
+    if (plan.comparison.pairCount() == 0
+        && (!sample.isLowerBound() || sample.getLogCost() > plan.logCost)) {
       plan.moveMeans(sample, 1);
     }
   }
 
-  /** An incumbent that has never completed yields to any plan that has. */
+  private void addPairedRun(PlanRecordBuilder plan, PlanSample sample, long warmUpNanos) {
+    double logRatio =
+        PlanComparison.combineRatios(
+            Math.log(Math.max(1.0, sample.costNanos()) / Math.max(1, sample.pairedCostNanos())),
+            sample.getLogElapsed() - Math.log(Math.max(1, sample.pairedElapsedNanos())));
+    boolean isWarmUp =
+        warmUpNanos > 0 && sample.elapsedNanos() <= sample.pairedElapsedNanos() + warmUpNanos;
+    lossCount += sample.isLowerBound() || logRatio > -PlanComparison.RUN_DEVIATION ? 1 : 0;
+    if (logRatio <= 0 ? !sample.isLowerBound() : !isWarmUp) {
+      addPair(plan, sample, logRatio);
+    }
+    plan.setStale(false);
+  }
+
+  /**
+   * Adds a run, such as a hedge, that has no rival with the same parameters and load. Only a large
+   * difference counts. A hedge runs at a slow moment, so its loss can only offset wins.
+   */
+  private void addUnpairedRun(PlanRecordBuilder plan, PlanSample sample) {
+    double logRatio = compareWithUsualRun(sample);
+    if (Math.abs(logRatio) > Math.log(PlanHistory.DRIFT_RATIO)
+        && (logRatio < 0 || (plan.comparison.score() > 0 && !plan.isStale()))) {
+      addPair(plan, sample, logRatio);
+      plan.setStale(false);
+    }
+  }
+
+  /** One pair confirms a stale comparison, unless it is a win, which starts a new test. */
+  private void addPair(PlanRecordBuilder plan, PlanSample sample, double logRatio) {
+    if (plan.isStale() && logRatio < -PlanComparison.HYSTERESIS) {
+      plan.comparison = PlanComparison.NONE;
+    }
+    plan.comparison = plan.comparison.addPair(logRatio, compareWithUsualRun(sample));
+    int pairCount = plan.comparison.pairCount();
+    double logElapsed = plans.getFirst().logElapsed;
+    plan.rivalLogElapsed = pairCount == 1 ? logElapsed : Math.min(logElapsed, plan.rivalLogElapsed);
+    plan.moveMeans(sample, plan.isStale() ? 1 : 1.0 / pairCount);
+  }
+
+  private double compareWithUsualRun(PlanSample sample) {
+    PlanRecordBuilder incumbent = plans.getFirst();
+    return PlanComparison.combineRatios(
+            sample.getLogCost() + sample.logLoad() - incumbent.logCost - logLoad,
+            sample.getLogElapsed() - incumbent.logElapsed)
+        + incumbent.logCost
+        - getUsualLogCost();
+  }
+
+  /**
+   * An incumbent that has never completed yields to any plan that has. A class with more runs needs
+   * more pairs: it gets them sooner, and a wrong promotion would affect more queries.
+   */
   private void promoteAcceptedChallenger() {
     boolean hasCompleted = plans.getFirst().runCount > 0;
-    plans.stream()
-        .filter(plan -> hasCompleted ? plan.comparison.isAccepted() : plan.runCount > 0)
-        .min(Comparator.comparingDouble(plan -> plan.comparison.unpairedMean()))
+    double runCount = plans.stream().mapToDouble(plan -> plan.runCount).sum();
+    getChallengers().stream()
+        .filter(plan -> hasCompleted ? isAccepted(plan, runCount) : plan.runCount > 0)
+        .min(Comparator.comparingDouble(plan -> plan.logCost))
         .ifPresent(this::promoteChallenger);
+  }
+
+  private static boolean isAccepted(PlanRecordBuilder plan, double classRunCount) {
+    return plan.comparison.isAccepted()
+        && !plan.isStale()
+        && plan.comparison.pairCount()
+            >= Math.min(PlanHistory.SUFFICIENT_PAIR_COUNT, Math.log(classRunCount / plan.runCount));
   }
 
   private void promoteChallenger(PlanRecordBuilder winner) {
@@ -193,12 +265,17 @@ final class PlanHistoryUpdate {
             ? PlanComparison.NONE
             : winner.comparison;
     recordIncumbentBaseline();
-    plans.forEach(plan -> plan.comparison = plan.comparison.rebase(result));
     PlanRecordBuilder previous = plans.getFirst();
+    for (PlanRecordBuilder plan : getChallengers()) {
+      plan.comparison = plan.isStale() ? PlanComparison.NONE : plan.comparison.rebase(result);
+      plan.rivalLogElapsed += winner.logElapsed - previous.logElapsed;
+    }
+    previous.rivalLogElapsed = winner.logElapsed;
     previous.comparison =
         PlanComparison.create(result.pairCount(), -result.pairedMean(), -result.unpairedMean());
     previous.retestMillis = PlanRecordBuilder.FIRST_RETEST_MILLIS;
     winner.comparison = PlanComparison.NONE;
+    winner.setStale(false);
     plans.removeIf(plan -> plan.planId == winner.planId);
     plans.addFirst(winner);
     baselineLogCost = winner.logCost;
@@ -206,35 +283,38 @@ final class PlanHistoryUpdate {
   }
 
   /**
-   * Promotes each plan that violates the invariant, unless its pairs contradict its mean. Its runs
-   * are then not comparable with the incumbent's recent ones, so its test starts again.
+   * A plan that violates the invariant has not been accepted, so its pairs contradict its mean or
+   * each other. It is tested again at once.
    */
   private PlanHistory restoreInvariant() {
     PlanHistory history = buildHistory();
     while (history.findInvariantViolation() instanceof PlanRecord violation) {
-      PlanRecordBuilder plan = plans.get(history.plans().indexOf(violation));
-      if (plan.comparison.pairedMean() < -PlanComparison.HYSTERESIS) {
-        promoteChallenger(plan);
-      } else {
-        plan.comparison = PlanComparison.NONE;
-      }
+      plans.get(history.plans().indexOf(violation)).setStale(true);
       history = buildHistory();
     }
     return history;
   }
 
   private PlanHistory buildHistory() {
-    plans
-        .subList(1, plans.size())
+    getChallengers()
         .sort(Comparator.comparingDouble(plan -> Math.min(plan.logCost, plan.formerLogCost)));
     return new PlanHistory(
         templateId,
         plans.stream().limit(MAXIMUM_PLAN_COUNT).map(PlanRecordBuilder::build).toList(),
         new Baseline((float) baselineLogCost, (float) variance, (float) logLoad),
+        (float) Math.max(0, lossCount),
         driftCount,
         driftTime,
         changeCount,
         time);
+  }
+
+  private List<PlanRecordBuilder> getChallengers() {
+    return plans.subList(1, plans.size());
+  }
+
+  private double getUsualLogCost() {
+    return Math.min(plans.getFirst().logCost, baselineLogCost);
   }
 
   private @Nullable PlanRecordBuilder findPlan(long planId) {

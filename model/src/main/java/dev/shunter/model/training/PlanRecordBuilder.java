@@ -17,6 +17,7 @@ final class PlanRecordBuilder {
   double logCost;
   double logElapsed;
   double formerLogCost = Double.POSITIVE_INFINITY;
+  double rivalLogElapsed;
   PlanComparison comparison = PlanComparison.NONE;
   long idleMillis;
   long retestMillis = FIRST_RETEST_MILLIS;
@@ -35,6 +36,7 @@ final class PlanRecordBuilder {
     logCost = record.logCost();
     logElapsed = record.logElapsed();
     formerLogCost = record.formerLogCost();
+    rivalLogElapsed = record.rivalLogElapsed();
     comparison = record.comparison();
     idleMillis = record.idleMillis();
     retestMillis = record.retestMillis();
@@ -48,9 +50,17 @@ final class PlanRecordBuilder {
 
   void countRun(PlanSample sample, long time) {
     runCount += sample.isLowerBound() ? 0 : 1;
-    retestMillis += (long) (RETEST_BACKOFF * idleMillis);
+    retestMillis += isStale() ? 0 : (long) (RETEST_BACKOFF * idleMillis);
     idleMillis = 0;
     updateTime = time;
+  }
+
+  boolean isStale() {
+    return retestMillis == 0;
+  }
+
+  void setStale(boolean isStale) {
+    retestMillis = isStale ? 0 : Math.max(retestMillis, FIRST_RETEST_MILLIS);
   }
 
   PlanRecord build() {
@@ -61,6 +71,7 @@ final class PlanRecordBuilder {
         (float) logCost,
         (float) logElapsed,
         (float) formerLogCost,
+        (float) rivalLogElapsed,
         comparison,
         idleMillis,
         retestMillis,

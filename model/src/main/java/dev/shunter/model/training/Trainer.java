@@ -1,6 +1,5 @@
 package dev.shunter.model.training;
 
-import dev.shunter.model.Formats;
 import dev.shunter.model.Hashes;
 import dev.shunter.model.Model;
 import dev.shunter.model.ModelDelta;
@@ -16,12 +15,6 @@ public final class Trainer {
   private static final double DRIFT_RATIO = 1.5;
 
   private Trainer() {}
-
-  /** Trains in the newest format, at the time of the latest observation. For simulated clocks. */
-  public static ModelDelta trainModel(Model model, List<Observation> observations) {
-    long time = observations.stream().mapToLong(Observation::time).max().orElse(0);
-    return trainModel(model, observations, time, Formats.NEWEST);
-  }
 
   /**
    * Returns the changes of one round. Samples with non-finite values train nothing.

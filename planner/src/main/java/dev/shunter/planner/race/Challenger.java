@@ -24,7 +24,7 @@ record Challenger(
       return new Challenger(plan, null, predicted, predicted);
     }
     // Only the measurement includes retries, and only the prediction includes drift while idle.
-    double measuredLogCost = history.baseline().logCost() + history.baseline().logLoad();
+    double measuredLogCost = history.getUsualLogCost() + history.baseline().logLoad();
     double predicted = Math.log(plan.getCostNanos()) - Math.max(incumbentLogCost, measuredLogCost);
     PlanRecord record = history.findPlan(plan.getPlanId());
     if (record == null) {

@@ -3,6 +3,7 @@ package dev.shunter.planner.race;
 import dev.shunter.model.PlanComparison;
 import dev.shunter.model.PlanHistory;
 import dev.shunter.model.PlanRecord;
+import dev.shunter.model.PlanSample;
 import dev.shunter.planner.Decision;
 import dev.shunter.planner.search.PhysicalPlan;
 import dev.shunter.planner.search.StallSet;
@@ -18,7 +19,7 @@ final class ExperimentSelector {
   /** The error otherwise, when most of the two plans' errors cancel out. */
   private static final double CORRELATED_DEVIATION = 0.6;
 
-  /** The saving that justifies a first experiment. It grows with the plans and pairs measured. */
+  /** The saving that justifies a first experiment. It grows with the square of the losses. */
   private static final double MINIMUM_SAVED_SHARE = 0.004;
 
   /** A challenger, and the share of the incumbent's cost that measuring it is expected to save. */
@@ -55,57 +56,56 @@ final class ExperimentSelector {
       StallSet costliest = new StallSet(decision.plan().getCostliestAccessShape(), Set.of());
       boolean isCorrelated = costliest.matchesAnyStatement(challenger.plan());
       return applyMinimum(
-          computeSavedShare(predicted, isCorrelated ? CORRELATED_DEVIATION : INDEPENDENT_DEVIATION),
-          history);
+          decision, predicted, isCorrelated ? CORRELATED_DEVIATION : INDEPENDENT_DEVIATION);
     }
     PlanComparison comparison = record.comparison();
-    if (comparison.pairCount() > 0 && !comparison.isRejected()) {
+    if (comparison.pairCount() == 0 && record.runCount() == 0) {
+      // If its experiment timed out before the incumbent ended, the next may too.
+      return record.idleMillis() < record.retestMillis()
+          ? 0
+          : applyMinimum(decision, challenger.logRatio(), CORRELATED_DEVIATION);
+    }
+    double former = record.formerLogCost() - history.getUsualLogCost();
+    if (comparison.pairCount() == 0 || record.isStale()) {
+      double optimistic = Math.min(challenger.logRatio(), Math.min(former, predicted));
+      return applyMinimum(decision, optimistic, CORRELATED_DEVIATION);
+    }
+    if (!comparison.isRejected()) {
+      double deviation = CORRELATED_DEVIATION / Math.sqrt(comparison.pairCount());
+      // The test of a plan that is winning always continues, and goes before mere predictions.
       double share =
-          computeSavedShare(
-              comparison.pairedMean(), CORRELATED_DEVIATION / Math.sqrt(comparison.pairCount()));
-      if (share >= MINIMUM_SAVED_SHARE * countComparedPlans(history) * comparison.pairCount()) {
+          comparison.pairedMean() < -2 * PlanComparison.HYSTERESIS
+              ? 2 * computeSavedShare(comparison.pairedMean(), deviation)
+              : applyMinimum(decision, comparison.pairedMean(), deviation);
+      if (share > 0) {
         return share;
       }
     }
-    double former = record.formerLogCost() - history.baseline().logCost();
-    // A few slow runs of the incumbent lower the challenger's ratio, but justify no retest.
-    double measured = comparison.pairCount() > 0 ? comparison.getLogRatio() : challenger.logRatio();
     // Pairs override the prediction until a backend drifts.
-    boolean isPredictionNewer =
-        comparison.pairCount() == 0
-            || record.updateTime() < decision.subject().getBackendDriftTime();
-    double optimistic =
-        Math.min(Math.min(measured, former), isPredictionNewer ? predicted : measured);
-    if (comparison.pairCount() == 0
-        && (record.runCount() > 0 || record.updateTime() < history.driftTime())) {
-      // The plan has had only its warm-up, or drift has discarded its comparison.
-      return applyMinimum(computeSavedShare(optimistic, INDEPENDENT_DEVIATION), history);
-    }
-    if (comparison.pairCount() == 0) {
-      // Its runs ended before the incumbent's, and the next may too, so other plans go first.
-      double dueShare = Math.min(1, (double) record.idleMillis() / record.retestMillis());
-      return applyMinimum(
-          dueShare * computeSavedShare(challenger.logRatio(), CORRELATED_DEVIATION), history);
+    long backendDriftTime = decision.subject().getBackendDriftTime();
+    double optimistic = Math.min(comparison.getLogRatio(), former);
+    if (record.updateTime() < backendDriftTime) {
+      optimistic = Math.min(optimistic, predicted);
     }
     // The least of three noisy estimates is too low by about one deviation.
     double share =
         computeSavedShare(optimistic + PlanComparison.RUN_DEVIATION, PlanComparison.RUN_DEVIATION);
     boolean hasDriftedWhileIdle =
-        history.updateTime() + record.retestMillis() < decision.subject().getBackendDriftTime()
+        history.updateTime() + record.retestMillis() < backendDriftTime
             && predicted < -PlanComparison.RUN_DEVIATION;
     return hasDriftedWhileIdle || share * record.idleMillis() >= record.retestMillis() ? share : 0;
   }
 
-  private static double applyMinimum(double share, @Nullable PlanHistory history) {
-    return share >= MINIMUM_SAVED_SHARE * Math.pow(countComparedPlans(history), 2) ? share : 0;
-  }
-
-  private static int countComparedPlans(@Nullable PlanHistory history) {
-    int planCount = 1;
-    for (PlanRecord plan : history == null ? List.<PlanRecord>of() : history.plans()) {
-      planCount += plan.comparison().pairCount() > 0 ? 1 : 0;
-    }
-    return planCount;
+  /** Returns the expected saving, or 0 if it does not justify a run of the estimated cost. */
+  private static double applyMinimum(Decision decision, double logRatio, double deviation) {
+    PlanHistory history = decision.subject().findHistory();
+    double lossFactor = history == null ? 1 : Math.pow(1 + history.lossCount() / 2, 2);
+    double cutOffRatio =
+        PlanHistory.DRIFT_RATIO + PlanSample.WARM_UP_NANOS / decision.getExpectedNanos();
+    double relativeCost = Math.min(Math.exp(logRatio), cutOffRatio);
+    double share = computeSavedShare(logRatio, deviation);
+    // No number of losses excludes a plan that is expected to save more than it costs.
+    return share >= Math.min(1, MINIMUM_SAVED_SHARE * lossFactor) * relativeCost ? share : 0;
   }
 
   /** Returns the expected gain beyond the hysteresis, for a logistic distribution of the ratio. */

@@ -168,13 +168,18 @@ public final class Race {
   }
 
   public synchronized void handleEnd(Run run, Result measured) {
-    boolean hasStalled =
+    // A hedge that only overtook the incumbent in a queue says nothing about either plan.
+    boolean hasLostToHedge =
         finisher != null
             && finisher.getRole() == Role.HEDGE
+            && finisher.result instanceof Result hedge
             && measured.status() == Status.CUT_OFF
-            && !lateOperators.isEmpty();
+            && hedge.elapsedNanos() < measured.elapsedNanos();
     // A stalled statement is requeued, so most of its time is a wait that the plan has caused.
-    Result result = hasStalled ? measured.withMinimum(getElapsedNanos()) : measured;
+    Result result =
+        hasLostToHedge && !lateOperators.isEmpty()
+            ? measured.withMinimum(getElapsedNanos())
+            : measured;
     run.result = result;
     boolean hasWon = finisher == null && result.status() == Status.COMPLETED;
     if (run.getRole() != Role.INCUMBENT) {
@@ -182,12 +187,8 @@ public final class Race {
     }
     if (run.getRole() == Role.HEDGE && !hasWon) {
       limits.hedges().recordEnd(lateOperators, false, driver.getNanoTime());
-    } else if (finisher != null && finisher.getRole() == Role.HEDGE && finisher.result != null) {
-      // A hedge that only overtook a plain read in a queue has added load, and counts as lost.
-      boolean isFaster =
-          result.status() != Status.COMPLETED
-              && finisher.result.elapsedNanos() < result.elapsedNanos();
-      limits.hedges().recordEnd(lateOperators, isFaster, driver.getNanoTime());
+    } else if (finisher != null && finisher.getRole() == Role.HEDGE) {
+      limits.hedges().recordEnd(lateOperators, hasLostToHedge, driver.getNanoTime());
     }
     List<PlanSample> samples =
         hasWon && run.getRole() == Role.HEDGE && !stallingStatements.isEmpty()

@@ -24,7 +24,7 @@ final class RaceSamples {
     List<PlanSample> samples = new ArrayList<>(1);
     if (result.status() != Status.FAILED
         && (run.getRole() == Role.INCUMBENT || isInformativeHedge(decision, run, result))) {
-      samples.add(createSample(decision, run, result, result.costNanos(), 0, 0));
+      samples.add(createSample(decision, run, result, null));
     }
     if (run.getRole() != Role.HEDGE
         && paired != null
@@ -33,18 +33,26 @@ final class RaceSamples {
         && own.status() != Status.FAILED) {
       boolean isComparable =
           rival.status() == Status.COMPLETED
-              || (own.status() == Status.COMPLETED && own.costNanos() < rival.costNanos());
+              || (own.status() == Status.COMPLETED && own.elapsedNanos() < rival.elapsedNanos());
       // A plan that cannot complete must not look fast for having failed early.
-      long costNanos =
-          own.status() == Status.PLAN_FAILED
-              ? own.costNanos()
-                  + (long) (PlanHistory.SLOWDOWN_BOUND * rival.costNanos())
-                  + paired.warmUpNanos
-              : own.costNanos();
-      long rivalId = isComparable ? incumbent.getPlan().getPlanId() : 0;
-      samples.add(createSample(decision, paired, own, costNanos, rivalId, rival.costNanos()));
+      long failureNanos =
+          (long) (PlanHistory.SLOWDOWN_BOUND * Math.max(rival.costNanos(), rival.elapsedNanos()))
+              + paired.warmUpNanos;
+      samples.add(
+          createSample(
+              decision,
+              paired,
+              own.status() == Status.PLAN_FAILED ? own.withMinimum(failureNanos) : own,
+              isComparable ? estimateFullRun(decision, rival) : null));
     }
     return samples;
+  }
+
+  /** An incumbent that was cut off before its measured mean is assumed to need that mean. */
+  private static Result estimateFullRun(Decision decision, Result incumbent) {
+    return incumbent.status() == Status.CUT_OFF && decision.reason() == Decision.Reason.BEST_KNOWN
+        ? incumbent.withMinimum((long) decision.getExpectedNanos())
+        : incumbent;
   }
 
   /** A hedge that is cut off soon after a late start says nothing about its plan. */
@@ -56,7 +64,7 @@ final class RaceSamples {
   }
 
   private static PlanSample createSample(
-      Decision decision, Run run, Result result, long costNanos, long rivalId, long rivalNanos) {
+      Decision decision, Run run, Result result, @Nullable Result rival) {
     // A plan that was abandoned before its class had any history must not become the incumbent.
     PhysicalPlan plan =
         decision.reason() == Decision.Reason.PREDICTED ? result.lastPlan() : run.getPlan();
@@ -65,11 +73,12 @@ final class RaceSamples {
         decision.subject().classKey(),
         plan.getPlanId(),
         plan.getRecipe(),
-        costNanos,
+        result.costNanos(),
         result.elapsedNanos(),
         result.logLoad(),
         result.status() != Status.COMPLETED,
-        rivalId,
-        rivalNanos);
+        rival == null ? 0 : decision.plan().getPlanId(),
+        rival == null ? 0 : rival.costNanos(),
+        rival == null ? 0 : rival.elapsedNanos());
   }
 }

@@ -2,6 +2,7 @@ package dev.shunter.planner.race;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.shunter.model.Formats;
 import dev.shunter.model.Hashes;
 import dev.shunter.model.Model;
 import dev.shunter.model.ModelDelta;
@@ -124,7 +125,8 @@ final class Simulation {
   }
 
   private void trainModel() {
-    ModelDelta delta = Trainer.trainModel(model, untrained);
+    ModelDelta delta =
+        Trainer.trainModel(model, untrained, untrained.getLast().time(), Formats.NEWEST);
     untrained.clear();
     assertThat(delta.histories().values())
         .allMatch(history -> history.isValid() && history.findInvariantViolation() == null);

@@ -8,6 +8,7 @@ final class FragmentCounters {
   private final int fragmentId;
   private final Long[] keyCounts;
   private int statementCount;
+private int connectionCount = 1;
   private long sentRowCount;
   private long rowCount;
   private long byteCount;
@@ -48,7 +49,8 @@ final class FragmentCounters {
     return rowCount;
   }
 
-  synchronized void addStatement(long nanos, int memberCount) {
+  synchronized void addStatement(long nanos, int memberCount, int grantedConnectionCount) {
+connectionCount = Math.max(connectionCount, grantedConnectionCount);
     workNanos += nanos / memberCount;
     statementCount++;
     backendNanos += nanos;
@@ -60,8 +62,7 @@ final class FragmentCounters {
 
   synchronized FragmentStatistics toStatistics() {
     return new FragmentStatistics(
-        fragmentId,
-        statementCount,
+        fragmentId, statementCount, connectionCount,
         List.of(keyCounts),
         sentRowCount,
         rowCount,

@@ -6,6 +6,7 @@ import java.util.List;
  * The work of one fragment, summed over its statements.
  *
  * @param statementCount 0 if the fragment was not reached, had no keys or was reused
+ * @param connectionCount the most connections that one statement was granted, at least 1
  * @param keyCounts the distinct keys of each key set; also set if they exceeded the input cap
  * @param sentRowCount the rows of all sent tables; also set if they exceeded the input cap
  * @param rowCount a lower bound unless {@code isComplete}
@@ -19,7 +20,7 @@ import java.util.List;
  */
 public record FragmentStatistics(
     int fragmentId,
-    int statementCount,
+    int statementCount, int connectionCount,
     List<Long> keyCounts,
     long sentRowCount,
     long rowCount,

@@ -164,7 +164,7 @@ final class Statement implements BatchSink {
       return false;
     }
     lease.adoptSnapshot(result);
-    fragment.getCounters().addStatement(result.getBackendNanos(), result.getMemberCount());
+    fragment.getCounters().addStatement(result.getBackendNanos(), result.getMemberCount(), 1);
     lease.getBackend().recordResponse(System.nanoTime());
     result
         .extractRows(Objects.requireNonNull(fragment.getShape()), scope.withContext(context))
@@ -217,7 +217,7 @@ final class Statement implements BatchSink {
     } finally {
       queue.finishStatement(slot, kind);
       long backendNanos = System.nanoTime() - startNanos - sinkNanos;
-      fragment.getCounters().addStatement(backendNanos, 1);
+      fragment.getCounters().addStatement(backendNanos, 1, arguments.splitCount());
       scope.run().addIdleNanos(backendNanos);
       synchronized (this) {
         isExecuting = false;

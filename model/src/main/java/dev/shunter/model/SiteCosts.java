@@ -15,8 +15,7 @@ public record SiteCosts(
     String name,
     float[] unitNanos,
     float[] logDeviations,
-    float logLoad,
-    long driftTime,
+    float logLoad, SiteTraffic traffic, long driftTime,
     long updateTime)
     implements ModelEntry {
 
@@ -31,6 +30,9 @@ public record SiteCosts(
   private static final double CENTRAL_STATEMENT_NANOS = 20_000;
   private static final double CENTRAL_SPEEDUP = 2;
 
+  /** A complex statement compiles for up to this multiple of the median. */
+  private static final double COMPILE_TIME_SPREAD = 2;
+
   public static SiteCosts createPrior(String name) {
     float[] unitNanos = new float[WorkFeature.COUNT];
     for (WorkFeature feature : WorkFeature.values()) {
@@ -43,7 +45,10 @@ public record SiteCosts(
     }
     float[] logDeviations = new float[WorkFeature.COUNT];
     Arrays.fill(logDeviations, PRIOR_LOG_DEVIATION);
-    return new SiteCosts(name, unitNanos, logDeviations, 0, 0, 0);
+    return new SiteCosts(name, unitNanos, logDeviations, 0, SiteTraffic.NONE, 0, 0); }
+
+  public SiteCosts withUnitCosts(float[] newUnitNanos, float[] newLogDeviations) {
+    return new SiteCosts(name, newUnitNanos, newLogDeviations, logLoad, traffic, driftTime, updateTime);
   }
 
   /** Returns the additive cost of {@code features}, without the load. */
@@ -55,15 +60,25 @@ public record SiteCosts(
     return nanos;
   }
 
-  @Override
-  public double getCostNanos() {
+  /**
+   * Returns the logarithm of a summary's time over its additive cost. Compilation explains some
+   * excess of a shape that has run only once.
+   */
+  public double computeResidual(WorkSummary summary) {
+    double predictedNanos = predictNanos(summary.features());
+    double nanos = Math.exp(summary.logNanos());
+    double excusedNanos = summary.roundCount() == 1 ? COMPILE_TIME_SPREAD * traffic.compileNanos() : 0;
+    return Math.log(Math.min(nanos, Math.max(predictedNanos, nanos - excusedNanos)) / predictedNanos);
+  }
+
+  @Override public double getCostNanos() {
     return 0;
   }
 
   @Override
   public boolean isValid() {
     return Bounds.areFeatures(unitNanos)
-        && Bounds.areAmounts(logDeviations)
+        && Bounds.areAmounts(logDeviations) && traffic.isValid()
         && Math.abs(logLoad) <= Bounds.MAXIMUM_LOG
         && IntStream.range(0, unitNanos.length).allMatch(index -> unitNanos[index] > 0);
   }

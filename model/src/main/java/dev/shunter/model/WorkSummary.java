@@ -5,14 +5,15 @@ package dev.shunter.model;
  *
  * @param features the mean of each {@link WorkFeature}
  * @param logNanos the mean logarithm of the time, without the site's load
- * @param roundCount the number of training rounds that contributed
+ * @param workShare the mean share of a statement that one query pays for; below 1 if it is shared
+ * @param roundCount the number of training rounds that contributed; 1 only after a single execution
  * @param shift the number of consecutive rounds far above (positive) or below the mean
  * @param isAlias whether this is a copy under a coarser key, which the regression must skip
  */
 public record WorkSummary(
     long siteKey,
     float[] features,
-    float logNanos,
+    float logNanos, float workShare,
     int roundCount,
     int shift,
     boolean isAlias,
@@ -25,6 +26,6 @@ public record WorkSummary(
 
   @Override
   public boolean isValid() {
-    return Bounds.areFeatures(features) && Math.abs(logNanos) <= Bounds.MAXIMUM_LOG;
+    return Bounds.areFeatures(features) && Bounds.areAmounts(workShare) && Math.abs(logNanos) <= Bounds.MAXIMUM_LOG;
   }
 }

@@ -20,7 +20,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 
 /** The writers of a run, and the ledger queries that read their rows through the target. */
-final class WriteLoad implements AutoCloseable {
+public final class WriteLoad implements AutoCloseable {
   private static final int CONNECTION_COUNT = 12;
 
   /** How many acknowledged commits a ledger query covers, so that its cost stays constant. */
@@ -34,7 +34,7 @@ final class WriteLoad implements AutoCloseable {
   private int queryCount;
 
   /** Starts writing, and reading each ledger once per second if {@code readsLedgers}. */
-  WriteLoad(BenchEnvironment environment, Target target, boolean readsLedgers) {
+  public WriteLoad(BenchEnvironment environment, Target target, boolean readsLedgers) {
     writers =
         new Writers(
             environment.getSandbox(),

@@ -54,8 +54,8 @@ record CandidateProfiler(
 
   /** The CPU time includes the backends' work for the writers. */
   private List<Double> measurePolicy(Query query, String policy) {
-    Target target = Target.createShunter(environment, policy);
-    try (ClosedLoop loop = new ClosedLoop(target.endpoints(), 1)) {
+    Target target = Target.createShunter(environment, PolicyRunner.LEARNED);
+ try (ClosedLoop loop = new ClosedLoop(environment.listPlanners(policy), 1)) {
       loop.runQueries(() -> query, WARM_UP_DURATION);
       ResourceUsage start = ResourceUsage.readUsage(target);
       List<QueryRecord> records = loop.runQueries(() -> query, MEASURED_DURATION);

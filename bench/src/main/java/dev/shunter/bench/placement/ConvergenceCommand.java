@@ -1,5 +1,8 @@
 package dev.shunter.bench.placement;
 
+import dev.shunter.bench.peak.ResourceUsage;
+import dev.shunter.bench.peak.WriteLoad;
+import dev.shunter.bench.peak.Target;
 import dev.shunter.bench.answer.Answer;
 import dev.shunter.bench.answer.AnswerCheck;
 import dev.shunter.bench.environment.BenchEnvironment;
@@ -30,7 +33,7 @@ import picocli.CommandLine.Option;
 @Command(
     name = "convergence",
     description =
-        "Runs the peak mix on a new cluster, and then alternates learned with fixed policies under the same load.")
+        "Runs the peak mix with writers on a new cluster, and then alternates learned with fixed policies under the same load.")
 public final class ConvergenceCommand implements Callable<Integer> {
   private static final int WINDOW_SECONDS = 10;
   private static final int EARLY_SECOND = 60;
@@ -62,6 +65,13 @@ public final class ConvergenceCommand implements Callable<Integer> {
       description = "The policies to compare with learned.")
   private List<String> fixedPolicies = List.of("bind");
 
+  @Option(
+      names = "--candidates",
+      paramLabel = "COUNT",
+      description =
+          "Then run each template alone under learned, the policies and this many candidates, and print their latency and CPU; 0 omits this.")
+  private int candidateLimit;
+
   private final List<QueryRecord> checkedRecords = new ArrayList<>();
 
   @Override
@@ -72,9 +82,18 @@ public final class ConvergenceCommand implements Callable<Integer> {
     }
     try (BenchEnvironment environment = new BenchEnvironment(environmentOptions)) {
       PeakWorkload workload = environment.createWorkload();
-      double earlyRatio = measureLearning(environment, workload);
-      printPlanningTimes(environment);
-      double policyRatio = comparePolicies(environment, workload);
+      double earlyRatio;
+      double policyRatio;
+      Target target = Target.createShunter(environment, PolicyRunner.LEARNED);
+      try (var _ = new WriteLoad(environment, target, false)) {
+        earlyRatio = measureLearning(environment, workload);
+        printPlanningTimes(environment);
+        policyRatio = comparePolicies(environment, workload);
+        if (candidateLimit > 0) {
+          new CandidateProfiler(environment, workload, fixedPolicies, candidateLimit)
+              .printProfiles();
+        }
+      }
       AnswerCheck check =
           AnswerCheck.checkAnswers(checkedRecords, environment.getReference()::openConnection);
       check.printSummary();
@@ -147,21 +166,24 @@ public final class ConvergenceCommand implements Callable<Integer> {
     Map<String, List<QueryRecord>> recordsByPolicy = new LinkedHashMap<>();
     recordsByPolicy.put(PolicyRunner.LEARNED, new ArrayList<>());
     fixedPolicies.forEach(policy -> recordsByPolicy.put(policy, new ArrayList<>()));
-    TextTable table = new TextTable(8, "policy", LatencySummary.HEADINGS);
+    Target target = Target.createShunter(environment, PolicyRunner.LEARNED);
+    TextTable table = new TextTable(8, "policy", LatencySummary.HEADINGS, ResourceUsage.readUsage(target).getHeadings());
     table.printHeadings();
     for (int round = 0; round < ROUND_COUNT; round++) {
       recordsByPolicy.forEach(
           (policy, policyRecords) -> {
             try (LoadDriver driver = createDriver(environment, policy)) {
               driver.runLoad(workload, loadOptions.rate, POLICY_WARM_UP);
-              List<QueryRecord> records =
+ResourceUsage start = ResourceUsage.readUsage(target);
+ List<QueryRecord> records =
                   driver.runLoad(workload, loadOptions.rate, Duration.ofSeconds(roundSeconds));
-              table.printRow(policy, LatencySummary.summarizeRecords(records).getCells());
+              table.printRow(policy, LatencySummary.summarizeRecords(records).getCells(), ResourceUsage.readUsage(target).subtractUsage(start).divideBy(records.size()).getCells());
               policyRecords.addAll(records);
             }
           });
     }
-    Map<String, Double> p99ByPolicy = new LinkedHashMap<>();
+    printTemplates(workload, recordsByPolicy);
+Map<String, Double> p99ByPolicy = new LinkedHashMap<>();
     recordsByPolicy.forEach(
         (policy, records) -> {
           checkedRecords.addAll(records);
@@ -172,6 +194,29 @@ public final class ConvergenceCommand implements Callable<Integer> {
         .mapToDouble(millis -> millis / learnedMillis)
         .min()
         .orElse(Double.NaN);
+  }
+
+  /** Prints each template's latency, and how many of the slowest 1% of all queries it has. */
+  private static void printTemplates(
+      PeakWorkload workload, Map<String, List<QueryRecord>> recordsByPolicy) {
+    List<String> headings = new ArrayList<>();
+    Map<String, List<Object>> rows = new LinkedHashMap<>();
+    recordsByPolicy.forEach(
+        (policy, records) -> {
+          headings.addAll(List.of(policy + " p50", "mean", "above p99"));
+          double p99Millis = LatencySummary.summarizeRecords(records).p99Millis();
+          for (String name : workload.getTemplateNames()) {
+            List<QueryRecord> runs =
+                records.stream().filter(run -> run.query().templateName().equals(name)).toList();
+            LatencySummary summary = LatencySummary.summarizeRecords(runs);
+            long slowCount = runs.stream().filter(run -> run.getLatencyMillis() > p99Millis).count();
+            rows.computeIfAbsent(name, _ -> new ArrayList<>())
+                .addAll(List.of(summary.p50Millis(), summary.meanMillis(), slowCount));
+          }
+        });
+    TextTable table = new TextTable(34, "template", headings);
+    table.printHeadings();
+    rows.forEach(table::printRow);
   }
 
   private LoadDriver createDriver(BenchEnvironment environment, String policy) {

@@ -1,5 +1,6 @@
 package dev.shunter.model.codec;
 
+import dev.shunter.model.SiteTraffic;
 import dev.shunter.model.Factor;
 import dev.shunter.model.ModelDelta;
 import dev.shunter.model.SiteCosts;
@@ -77,6 +78,12 @@ public final class ModelCodec {
     output.writeFloats(site.unitNanos());
     output.writeFloats(site.logDeviations());
     output.writeFloat(site.logLoad());
+    if (output.getFormatVersion() >= 3) {
+      output.writeFloat(site.traffic().concurrency());
+      output.writeFloat(site.traffic().compileNanos());
+      output.writeFloat(site.traffic().snapshotLossCount());
+      output.writeFloat(site.traffic().snapshotNanos());
+    }
     output.writeCount(site.driftTime());
     output.writeCount(site.updateTime());
   }
@@ -85,9 +92,8 @@ public final class ModelCodec {
     return new SiteCosts(
         input.readText(),
         input.readFloats(),
-        input.readFloats(),
-        input.readFloat(),
-        input.readCount(),
+        input.readFloats(), input.readFloat(),
+ input.getFormatVersion() >= 3 ? new SiteTraffic(input.readFloat(), input.readFloat(), input.readFloat(), input.readFloat()) : SiteTraffic.NONE, input.readCount(),
         input.readCount());
   }
 
@@ -95,6 +101,7 @@ public final class ModelCodec {
     output.writeLong(summary.siteKey());
     output.writeFloats(summary.features());
     output.writeFloat(summary.logNanos());
+if (output.getFormatVersion() >= 3) { output.writeFloat(summary.workShare()); }
     output.writeCount(summary.roundCount());
     output.writeHalfFloat(summary.shift());
     output.writeBoolean(summary.isAlias());
@@ -105,8 +112,7 @@ public final class ModelCodec {
     return new WorkSummary(
         input.readLong(),
         input.readFloats(),
-        input.readFloat(),
-        input.readSmallCount(),
+        input.readFloat(), input.getFormatVersion() >= 3 ? input.readFloat() : 1, input.readSmallCount(),
         (int) input.readHalfFloat(),
         input.readBoolean(),
         input.readCount());

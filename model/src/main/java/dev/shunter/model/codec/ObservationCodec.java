@@ -73,6 +73,11 @@ public final class ObservationCodec {
     }
     output.writeCount(sample.nanos());
     output.writeBoolean(sample.isLowerBound());
+    if (output.getFormatVersion() >= 3) {
+      output.writeHalfFloat(sample.session().workShare());
+      output.writeCount(sample.session().snapshotNanos());
+      output.writeBoolean(sample.session().isSnapshotLost());
+    }
   }
 
   private static WorkSample readWorkSample(BinaryReader input) {
@@ -84,6 +89,6 @@ public final class ObservationCodec {
       features[index] = (float) Math.expm1(input.readHalfFloat());
     }
     return new WorkSample(
-        site, shapeKey, accessKey, features, input.readCount(), input.readBoolean());
+        site, shapeKey, accessKey, features, input.readCount(), input.readBoolean(), input.getFormatVersion() >= 3 ? new WorkSample.Session(input.readHalfFloat(), input.readCount(), input.readBoolean()) : WorkSample.Session.SINGLE);
   }
 }

@@ -94,13 +94,7 @@ final class CostRegression {
     for (int index : indexes) {
       unitNanos[index] = Bounds.clampCost(unitNanos[index] * scale);
     }
-    return new SiteCosts(
-        site.name(),
-        unitNanos,
-        site.logDeviations(),
-        site.logLoad(),
-        site.driftTime(),
-        site.updateTime());
+    return site.withUnitCosts(unitNanos, site.logDeviations());
   }
 
   /** Returns the negative logarithm of the posterior, with Huber's loss up to a bound. */
@@ -111,7 +105,7 @@ final class CostRegression {
       double error =
           Math.min(
               IMPLAUSIBLE_LOG_ERROR,
-              Math.abs(summary.logNanos() - Math.log(site.predictNanos(summary.features()))));
+              Math.abs(site.computeResidual(summary)));
       double slope = Math.min(error, OUTLIER_LOG_ERROR);
       loss += getWeight(site, summary, 0) * slope * (error - slope / 2);
     }
@@ -153,7 +147,7 @@ final class CostRegression {
     double[] shares = new double[size];
     for (WorkSummary summary : summaries) {
       double predictedNanos = site.predictNanos(summary.features());
-      double error = summary.logNanos() - Math.log(predictedNanos);
+      double error = site.computeResidual(summary);
       double weight = getWeight(site, summary, error);
       for (int row = 0; row < size; row++) {
         shares[row] = (double) site.unitNanos()[row] * summary.features()[row] / predictedNanos;
@@ -173,8 +167,7 @@ final class CostRegression {
       unitNanos[index] = Bounds.clampCost(site.unitNanos()[index] * Math.exp(logStep));
       logDeviations[index] = (float) Math.sqrt(covariance.getEntry(index, index));
     }
-    return new SiteCosts(
-        site.name(), unitNanos, logDeviations, site.logLoad(), site.driftTime(), site.updateTime());
+    return site.withUnitCosts(unitNanos, logDeviations);
   }
 
   /**

@@ -37,8 +37,8 @@ final class CostTrainer {
   private static final double NEGLIGIBLE_LOG_RATIO = 0.1;
   private static final double LOWER_BOUND_LOG_MULTIPLIER = Math.log(2);
 
-  /** The samples of one shape in one round. */
-  private record Round(long shapeKey, long accessKey, float[] features, double logNanos) {}
+  /** The samples of one shape in one round. {@code logNanos} is their median. */
+  private record Round(long shapeKey, long accessKey, float[] features, double logNanos, double highestLogNanos, double workShare, int sampleCount) {}
 
   private final Model model;
   private final ModelDelta delta;
@@ -92,9 +92,16 @@ final class CostTrainer {
     double loadChange = estimateLoadChange(site, rounds);
     long driftTime = site.driftTime();
     OperatorDrift drift = null;
+    TrafficTrainer traffic = new TrafficTrainer(site, time);
+    samples.forEach(traffic::addSample);
     for (Round round : rounds) {
       WorkSummary previous = findSummary(round.shapeKey());
       WorkSummary summary = mergeRound(siteKey, previous, round, site.logLoad() + loadChange);
+      if (previous == null ? round.sampleCount() > 1 : previous.roundCount() == 1) {
+        traffic.addFirstExecution(
+            Math.exp(previous == null ? round.highestLogNanos() - site.logLoad() : previous.logNanos()),
+            Math.exp(round.logNanos() - site.logLoad()));
+      }
       if (previous != null && summary.roundCount() < previous.roundCount()) {
         driftTime = time;
         drift =
@@ -115,8 +122,7 @@ final class CostTrainer {
                 siteName,
                 drift == null ? site.unitNanos() : drift.rescaleUnitCosts(),
                 site.logDeviations(),
-                logLoad,
-                driftTime,
+                logLoad, traffic.buildTraffic(), driftTime,
                 time));
   }
 
@@ -174,7 +180,8 @@ final class CostTrainer {
             .toArray();
     WorkSample first = samples.getFirst();
     return new Round(
-        first.shapeKey(), first.accessKey(), features, logNanos[(logNanos.length - 1) / 2]);
+        first.shapeKey(), first.accessKey(), features, logNanos[(logNanos.length - 1) / 2], logNanos[logNanos.length - 1],
+ samples.stream().mapToDouble(sample -> sample.session().workShare()).average().orElseThrow(), samples.size());
   }
 
   /**
@@ -210,7 +217,7 @@ final class CostTrainer {
       long siteKey, @Nullable WorkSummary previous, Round round, double logLoad) {
     double logNanos = round.logNanos() - logLoad;
     WorkSummary fresh =
-        new WorkSummary(siteKey, round.features(), (float) logNanos, 1, 0, false, time);
+        new WorkSummary(siteKey, round.features(), (float) logNanos, (float) round.workShare(), previous == null && round.sampleCount() == 1 ? 1 : 2, 0, false, time);
     if (previous == null) {
       return fresh;
     }
@@ -234,16 +241,15 @@ final class CostTrainer {
           (float) ((1 - gain) * previous.features()[index] + gain * round.features()[index]);
     }
     float mergedLogNanos = (float) (previous.logNanos() + (shift == 0 ? gain * error : 0));
-    return new WorkSummary(
-        siteKey, features, mergedLogNanos, previous.roundCount() + 1, shift, false, time);
+    float workShare = (float) ((1 - gain) * previous.workShare() + gain * round.workShare());
+return new WorkSummary( siteKey, features, mergedLogNanos, workShare, previous.roundCount() + 1, shift, false, time);
   }
 
   private static WorkSummary createAlias(WorkSummary summary) {
     return new WorkSummary(
         summary.siteKey(),
         summary.features(),
-        summary.logNanos(),
-        summary.roundCount(),
+        summary.logNanos(), summary.workShare(), summary.roundCount(),
         0,
         true,
         summary.updateTime());

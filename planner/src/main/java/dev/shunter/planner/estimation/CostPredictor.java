@@ -1,5 +1,6 @@
 package dev.shunter.planner.estimation;
 
+import dev.shunter.model.SiteTraffic;
 import dev.shunter.model.Hashes;
 import dev.shunter.model.SiteCosts;
 import dev.shunter.model.WorkFeature;
@@ -36,6 +37,14 @@ public final class CostPredictor {
       this.logDeviation = logDeviation;
     }
   }
+
+  /**
+   * What a statement is expected to cost.
+   *
+   * @param workShare the share of the statement that its query pays for, given recent sharing
+   * @param compileNanos the further time of its next execution, if its shape has never run
+   */
+  public record Prediction(Belief time, double workShare, double compileNanos) {}
 
   /** Serving ranks plans by an upper quantile: this many deviations above the median. */
   private static final double RANKING_DEVIATION_COUNT = 0.4;
@@ -74,7 +83,7 @@ public final class CostPredictor {
         : belief.median() * Math.exp(estimation.sampleNoise(work.shape(), belief.logDeviation()));
   }
 
-  public Belief predictStatementNanos(Work work) {
+  public Prediction predictStatement(Work work) {
     SiteCosts site = getSite(work.site());
     float[] features = work.getFeatures();
     int bucket = Work.getSizeBucket(features);
@@ -100,7 +109,7 @@ public final class CostPredictor {
             (double) site.unitNanos()[index] * Math.min(divided[index], summary.features()[index]);
       }
       boolean isStale = summary.updateTime() < site.driftTime();
-      double residual = (summary.logNanos() - Math.log(measuredNanos)) * (isStale ? 0.5 : 1);
+      double residual = site.computeResidual(summary) * (isStale ? 0.5 : 1);
       // The residual of a much larger statement may belong to work that this one does not have.
       double commonTrust =
           Math.max(
@@ -116,8 +125,21 @@ public final class CostPredictor {
         summary == null && hasUnseenOperator(site, features)
             ? Math.hypot(UNSEEN_OPERATOR_DEVIATION, getLogDeviation(site, divided))
             : unknownShare * getLogDeviation(site, divided);
-    return new Belief(
-        nanos * Math.exp(site.logLoad()), Math.hypot(similarity.logDeviation, unitDeviation));
+    boolean isNewShape = similarity == Similarity.SAME_ACCESS || similarity == Similarity.NONE;
+    double loadFactor = Math.exp(site.logLoad());
+    return new Prediction(
+        new Belief(nanos * loadFactor, Math.hypot(similarity.logDeviation, unitDeviation)),
+        summary == null ? 1 : summary.workShare(),
+        isNewShape ? loadFactor * estimateCompileNanos(site, features) : 0);
+  }
+
+  /** The site's median is that of a filtered scan, and grows with the number of operators. */
+  private static double estimateCompileNanos(SiteCosts site, float[] features) {
+    return site.traffic().compileNanos() * Math.sqrt(features[WorkFeature.OPERATOR.ordinal()]);
+  }
+
+  public SiteTraffic getTraffic(String site) {
+    return getSite(site).traffic();
   }
 
   private static boolean hasUnseenOperator(SiteCosts site, float[] features) {
@@ -144,15 +166,15 @@ public final class CostPredictor {
         : (int) Math.min(MAXIMUM_SPLIT_COUNT, idleNanos / NANOS_PER_SPLIT);
   }
 
-  /** Returns the cost that every statement in a backend has. */
+  /** Returns the priced work that every statement in a backend has. */
   public double predictFixedNanos(String backend) {
     SiteCosts site = getSite(backend);
-    return site.unitNanos()[WorkFeature.STATEMENT.ordinal()] * Math.exp(site.logLoad());
+    return site.unitNanos()[WorkFeature.STATEMENT.ordinal()] * Math.exp(site.logLoad()) * site.traffic().getPrice();
   }
 
-  /** Returns the time that central operators take on all threads together. */
+  /** Returns the priced work of central operators on all threads together. */
   public double predictCentralWorkNanos(List<Amount> amounts) {
-    return sumCentralNanos(amounts, 1);
+    return sumCentralNanos(amounts, 1) * getTraffic(SiteCosts.CENTRAL).getPrice();
   }
 
   /** Returns the time by which central operators delay the result. */
@@ -204,7 +226,6 @@ public final class CostPredictor {
       double noise = estimation.sampleNoise(key + index, site.logDeviations()[index]);
       unitNanos[index] *= (float) Math.exp(noise);
     }
-    return new SiteCosts(
-        name, unitNanos, site.logDeviations(), site.logLoad(), site.driftTime(), site.updateTime());
+    return site.withUnitCosts(unitNanos, site.logDeviations());
   }
 }

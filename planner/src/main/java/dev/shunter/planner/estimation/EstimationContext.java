@@ -1,5 +1,7 @@
 package dev.shunter.planner.estimation;
 
+import dev.shunter.model.SiteCosts;
+import dev.shunter.model.SiteTraffic;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.expression.Expression;
 import dev.shunter.core.expression.Expression.Literal;
@@ -59,6 +61,10 @@ public record EstimationContext(
 
   public @Nullable TableStatistics findStatistics(Table table) {
     return model.tables().find(Hashes.hashText(table.getQualifiedName()));
+  }
+
+  public SiteTraffic getTraffic(String site) {
+    return model.sites().find(Hashes.hashText(site)) instanceof SiteCosts costs ? costs.traffic() : SiteTraffic.NONE;
   }
 
   /** Returns the value of a literal or parameter; null also for any other expression. */

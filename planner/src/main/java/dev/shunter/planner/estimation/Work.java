@@ -35,6 +35,11 @@ public record Work(
     return new Work(site, amounts, scans, shape, accessShape, count);
   }
 
+  /** Returns the work of all splits together over the elapsed time. */
+  public double getSpeedup() {
+    return Math.min(MAXIMUM_SPEEDUP, Math.pow(splitCount, SPEEDUP_EXPONENT));
+  }
+
   /** Returns the features of all splits together, as the search estimated them. */
   float[] getFeatures() {
     return sumFeatures(Quantity::getValue);
@@ -45,7 +50,7 @@ public record Work(
     if (splitCount == 1) {
       return features;
     }
-    float speedup = (float) Math.min(MAXIMUM_SPEEDUP, Math.pow(splitCount, SPEEDUP_EXPONENT));
+    float speedup = (float) getSpeedup();
     float[] divided = features.clone();
     for (WorkFeature feature : FEATURES) {
       divided[feature.ordinal()] /= feature.isPerRow() ? speedup : 1;

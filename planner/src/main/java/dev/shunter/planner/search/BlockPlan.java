@@ -13,8 +13,8 @@ public record BlockPlan(
     List<PlanAnnotation> annotations) {
 
   /**
-   * Returns the objective: the mean of the latency and the work at all sites. Work is measured in
-   * time at a site's present load, so its price rises with that load. Latency alone would spend any
+   * Returns the objective: the mean of the latency and the work at all sites, each at its
+ * {@linkplain dev.shunter.model.SiteTraffic#getPrice price}. Latency alone would spend any
    * amount of other queries' capacity to save a microsecond.
    */
   public static double combineCost(double latencyNanos, double workNanos) {

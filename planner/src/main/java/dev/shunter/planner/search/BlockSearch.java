@@ -108,7 +108,7 @@ final class BlockSearch {
       if (statement == null) {
         statement = applyStep(state, step);
       } else {
-        addPendingStep(state, step, statement.nanos());
+        addPendingStep(state, step, statement);
       }
       if (isPlain && statement != null && context.preference.isTooSmallToReduce(statement)) {
         smallGroups.add(step.groupSet());
@@ -133,13 +133,13 @@ final class BlockSearch {
     return statement;
   }
 
-  private void addPendingStep(SearchState state, Step step, double statementNanos) {
+  private void addPendingStep(SearchState state, Step step, Statement statement) {
     long inputSet =
         step.sentSet() | (step.keyMode() == Step.KeyMode.EARLIEST ? 0 : step.keySourceSet());
     double readyNanos =
-        Math.max(state.getReadyNanos(), state.getReadyNanos(inputSet) + statementNanos);
+        Math.max(state.getReadyNanos(), state.getReadyNanos(inputSet) + statement.nanos());
     double costNanos =
-        BlockPlan.combineCost(readyNanos, state.workNanos() + statementNanos)
+        BlockPlan.combineCost(readyNanos, state.workNanos() + statement.workNanos())
             + estimateRemainingNanos(state.readSet() | step.groupSet());
     queue.add(new Entry(state.penalty(), costNanos, state, step, null));
   }

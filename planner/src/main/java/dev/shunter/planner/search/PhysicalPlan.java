@@ -117,6 +117,11 @@ public final class PhysicalPlan {
     return backends;
   }
 
+  /** Returns for how long several statements are predicted to need one snapshot of a backend. */
+  public double getSnapshotNanos(String backend) {
+    return SessionStatements.NONE.addAll(statements, backend).getSnapshotNanos();
+  }
+
   public Work getCentralWork() {
     return centralWork;
   }

@@ -15,7 +15,9 @@ public sealed interface PlanAnnotation {
    * A statement in a backend.
    *
    * @param inputCount the expected keys and sent rows
-   * @param nanos the quantile of {@code time} by which the search ranks
+   * @param startNanos the predicted time from the start of the query
+ * @param workNanos its work at the price of its backend
+ * @param nanos the quantile of {@code time} by which the search ranks
    * @param isRepeated whether it runs once per iteration of a recursion or an apply
    */
   record Statement(
@@ -23,8 +25,7 @@ public sealed interface PlanAnnotation {
       Work work,
       double rowCount,
       double inputCount,
-      double nanos,
-      Belief time,
+      double startNanos, double nanos, double workNanos, Belief time,
       boolean isRepeated)
       implements PlanAnnotation {}
 

@@ -54,6 +54,9 @@ final class SearchContext {
   /** Whether statements are translated as they are built; a search translates them lazily. */
   final boolean isFinal;
 
+/** Whether no run of the query class has been measured. */
+final boolean isFirstRun;
+
   final Map<Integer, Keys> keysByParameter = new HashMap<>();
 
   /** The number of enclosing recursions and applies. */
@@ -78,6 +81,7 @@ final class SearchContext {
     this.pushdowns = pushdowns;
     this.preference = preference;
     this.isFinal = isFinal;
+isFirstRun = estimation.model().histories().find(classKey) == null;
     estimator = new RowEstimator(estimation, query.plan());
     predictor = new CostPredictor(estimation);
     nextParameterIndex = query.parameterCount();

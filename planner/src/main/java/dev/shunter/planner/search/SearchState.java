@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param operators the block's operators that are still to be placed, lowest first
  * @param operatorColumns the columns that those operators and the block's output need
  * @param isReduced whether a step has applied a partial aggregation or a top-N
- * @param workNanos the predicted time summed over all sites
+ * @param workNanos the predicted work of all sites, each at its price
  * @param penalty a policy's addition to the rank
  * @param annotations those of {@code step} alone
  */

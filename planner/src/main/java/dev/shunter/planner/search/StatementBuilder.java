@@ -1,5 +1,7 @@
 package dev.shunter.planner.search;
 
+import dev.shunter.planner.estimation.CostPredictor.Prediction;
+import dev.shunter.model.SiteTraffic;
 import dev.shunter.core.connector.PreparedFragment;
 import dev.shunter.core.expression.Column;
 import dev.shunter.core.expression.Expression;
@@ -303,20 +305,37 @@ final class StatementBuilder {
     context.estimator.assignEstimate(remote, estimate.withRows(rows));
     Work work =
         new WorkCounter(context.estimator).countStatement(backend, fragment, keyCounts, rows);
-    Belief time = context.predictor.predictStatementNanos(work);
-    int splitCount = context.predictor.chooseSplitCount(work, time);
+    Prediction prediction = context.predictor.predictStatement(work);
+    int splitCount = context.predictor.chooseSplitCount(work, prediction.time());
     if (splitCount > 1 && (context.isFinal ? prepared.isSplittable() : isSplittable(remote))) {
       work = work.withSplitCount(splitCount);
-      time = context.predictor.predictStatementNanos(work);
+      prediction = context.predictor.predictStatement(work);
     }
-    double nanos = context.predictor.getRankingNanos(work, time) * estimateSendProbability(keySets);
+    double sendProbability = estimateSendProbability(keySets);
+    double runNanos = sendProbability * context.predictor.getRankingNanos(work, prediction.time());
+    // A class that has run before will run again, which repays the compilation.
+    double compileNanos =
+        context.isFirstRun && context.repetitionDepth == 0 ? sendProbability * prediction.compileNanos() : 0;
+    double nanos = runNanos + compileNanos;
+    SiteTraffic traffic = context.predictor.getTraffic(backend);
+    double workNanos =
+        traffic.getPrice() * (runNanos * work.getSpeedup() * prediction.workShare() + compileNanos);
+    SessionStatements earlier = SessionStatements.collect(draft.parent, backend);
+    if (!context.pushdowns.allowsConcurrentStatements(backend)) {
+      startNanos = Math.max(startNanos, earlier.sumNanos());
+    }
     double inputCount =
         keyCounts.stream().mapToDouble(Quantity::getValue).sum()
             + sentTables.stream().mapToDouble(table -> context.getRows(table).getValue()).sum();
-    draft.annotations.add(
+    var statement =
         new PlanAnnotation.Statement(
-            remote, work, rows.getValue(), inputCount, nanos, time, context.repetitionDepth > 0));
-    draft.workNanos += nanos;
+            remote, work, rows.getValue(), inputCount, startNanos, nanos, workNanos, prediction.time(), context.repetitionDepth > 0);
+    draft.annotations.add(statement);
+    draft.workNanos += workNanos;
+    // A lost snapshot repeats both the latency and the work of the plan so far.
+    draft.workNanos +=
+        (earlier.add(statement).estimateRetryCount(traffic) - earlier.estimateRetryCount(traffic))
+            * (startNanos + nanos + draft.workNanos);
     Restrictions restrictions = context.pushdowns.getRestrictions();
     boolean isAvoided =
         restrictions.unstableBackends().contains(backend)
@@ -331,7 +350,7 @@ final class StatementBuilder {
     if (!residualConjuncts.isEmpty()) {
       context.trackRows(result, draft.annotations);
     }
-    return new Part(relationSet, result, Math.max(startNanos, sumQueuedNanos(backend)) + nanos);
+    return new Part(relationSet, result, startNanos + nanos);
   }
 
   private int countProducts(PlanNode node) {
@@ -378,21 +397,7 @@ final class StatementBuilder {
     return Math.max(MINIMUM_SEND_PROBABILITY, Math.sqrt(keyCount));
   }
 
-  /** Returns the time of the earlier steps' statements that need the same connection. */
-  private double sumQueuedNanos(String backend) {
-    double nanos = 0;
-    if (!context.pushdowns.allowsConcurrentStatements(backend)) {
-      for (SearchState state = draft.parent; state != null; state = state.parent()) {
-        for (PlanAnnotation annotation : state.annotations()) {
-          if (annotation instanceof PlanAnnotation.Statement earlier
-              && earlier.remote().backend().equals(backend)) {
-            nanos += earlier.nanos();
-          }
-        }
-      }
-    }
-    return nanos;
-  }
+  
 
   /** Steps that differ only in the sources of their inputs are taken to split alike. */
   private boolean isSplittable(Remote remote) {

@@ -58,11 +58,12 @@ public record MeasuredRows(PlanningSubject subject, double logError) {
         Objects.requireNonNullElse(
             search.buildPlan(Objects.requireNonNull(Placement.decodeRecipe(plan.getRecipe()))),
             plan);
-    double remainingNanos = current.getCostNanos() - elapsedNanos;
+    double remainingNanos = current.getLatencyNanos() - elapsedNanos;
     if (remainingNanos < SEARCHED_REMAINDER_NANOS) {
       return current;
     }
     PhysicalPlan best = search.findBestPlan(Preference.create(Policy.Kind.LEARNED));
-    return REPLACEMENT_RATIO * best.getCostNanos() < remainingNanos ? best : current;
+    double remainingCostNanos = current.getCostNanos() * remainingNanos / current.getLatencyNanos();
+return REPLACEMENT_RATIO * best.getCostNanos() < remainingCostNanos ? best : current;
   }
 }

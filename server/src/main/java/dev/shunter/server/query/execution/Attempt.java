@@ -202,6 +202,7 @@ public final class Attempt {
     long startNanos = System.nanoTime();
     BatchSource rows = null;
     List<RowSample> samples;
+String changedBackend = null;
     CountDownLatch monitorEnd =
         isStaged()
             ? createStages().monitorRun(new Start(plan, measured), restrictions, execution)
@@ -210,16 +211,17 @@ public final class Attempt {
       rows = execution.run(compiled.executable(), fragmentId -> getControl(compiled, fragmentId));
     } catch (CapExceededException exceeded) {
       if (isPlanFixed()) {
-        throw exceeded;
-      }
-    } finally {
+        throw exceeded; } } catch (SnapshotChangedException change) {
+changedBackend = change.getBackend();
+throw change;
+} finally {
       if (monitorEnd != null) {
         monitorEnd.countDown();
       }
       ExecutionStatistics statistics = execution.getStatistics();
       samples =
           trace.addRun(
-              plan, statistics, subject.estimation(), System.nanoTime() - startNanos, rows != null);
+              plan, statistics, subject.estimation(), System.nanoTime() - startNanos, rows != null, changedBackend);
     }
     if (rows == null) {
       adaptationCount++;
@@ -229,9 +231,9 @@ public final class Attempt {
     return rows;
   }
 
-  /** Fixed policies measure the backends, so they read no copies. */
+  
   private boolean allowsCopy(Table table) {
-    return (policy.kind() == Policy.Kind.LEARNED || policy.kind() == Policy.Kind.RANDOM)
+    return policy.kind().readsCopies()
         && subject.estimation().findStatistics(table) instanceof TableStatistics statistics
         && statistics.rowCount() <= BackendSession.MAXIMUM_VERSIONED_ROW_COUNT;
   }

@@ -1,5 +1,8 @@
 package dev.shunter.server.query.execution;
 
+import dev.shunter.model.Hashes;
+import dev.shunter.model.SiteCosts;
+import org.jspecify.annotations.Nullable;
 import dev.shunter.executor.ExecutionStatistics;
 import dev.shunter.executor.FragmentStatistics;
 import dev.shunter.model.Model;
@@ -49,25 +52,29 @@ public final class RunTrace {
   private Run lastRun;
   private int runCount;
   private long elapsedNanos;
-  private long workNanos;
+  private double pricedWorkNanos;
 
   public RunTrace(PhysicalPlan plan) {
     lastRun = new Run(plan, List.of(), new long[0], 0, 0);
   }
 
-  /** Adds a run and returns its row samples. */
+  /**
+ * Adds a run and returns its row samples.
+ *
+ * @param changedBackend the backend whose snapshot the run lost, if any
+ */
   List<RowSample> addRun(
       PhysicalPlan plan,
       ExecutionStatistics statistics,
       EstimationContext estimation,
-      long runNanos,
-      boolean isComplete) {
+      long runNanos, boolean isComplete, @Nullable String changedBackend) {
     SampleCollector collector = new SampleCollector(plan, statistics, estimation);
     List<RowSample> newRowSamples = collector.collectRowSamples();
     addRowSamples(newRowSamples);
-    SampleCollector.addBounded(workSamples, collector.collectWorkSamples(isComplete));
+    SampleCollector.addBounded(workSamples, collector.collectWorkSamples(isComplete, changedBackend));
     long runWorkNanos = statistics.busyNanos();
     long busyNanos = runWorkNanos;
+pricedWorkNanos += runWorkNanos * estimation.getTraffic(SiteCosts.CENTRAL).getPrice();
     long waitNanos = 0;
     for (Statement statement : plan.getStatements()) {
       FragmentStatistics fragment = statistics.findFragment(statement.remote().fragmentId());
@@ -81,6 +88,8 @@ public final class RunTrace {
             new Usage(fragment.statementCount(), rowCount, fragment.backendNanos()),
             Usage::add);
         runWorkNanos += fragment.workNanos();
+        pricedWorkNanos += fragment.workNanos() * statement.work().withSplitCount(fragment.connectionCount()).getSpeedup()
+           * estimation.getTraffic(statement.remote().backend()).getPrice();
         busyNanos += fragment.backendNanos();
       }
       waitNanos += fragment == null ? 0 : fragment.slotWaitNanos();
@@ -91,7 +100,6 @@ public final class RunTrace {
         new Run(plan, statistics.fragments(), collector.collectCounts(), activeNanos, runWorkNanos);
     runCount++;
     elapsedNanos += activeNanos;
-    workNanos += runWorkNanos;
     return newRowSamples;
   }
 
@@ -143,15 +151,19 @@ public final class RunTrace {
 
   /** Summarizes the whole attempt, so that a plan's cost includes its retries. */
   public Result createResult(Status status, Model model) {
-    long costNanos = (long) BlockPlan.combineCost(elapsedNanos, workNanos);
+    long costNanos = (long) BlockPlan.combineCost(elapsedNanos, pricedWorkNanos);
     return new Result(status, lastRun.plan(), costNanos, elapsedNanos, getLogLoad(model));
   }
 
-  private float getLogLoad(Model model) {
+  /** Returns the logarithm of the factor by which load and prices raise the cost of any plan. */
+private float getLogLoad(Model model) {
     double weightedSum = 0;
     double busyNanos = 1;
     for (Map.Entry<String, Usage> usage : usages.entrySet()) {
-      weightedSum += model.getLogLoad(usage.getKey()) * usage.getValue().busyNanos();
+      if (model.sites().find(Hashes.hashText(usage.getKey())) instanceof SiteCosts site) {
+        double logPrice = Math.log(BlockPlan.combineCost(1, site.traffic().getPrice()));
+        weightedSum += (site.logLoad() + logPrice) * usage.getValue().busyNanos();
+      }
       busyNanos += usage.getValue().busyNanos();
     }
     return (float) (weightedSum / busyNanos);

@@ -1,5 +1,7 @@
 package dev.shunter.server.query.execution;
 
+import java.util.HashSet;
+import java.util.Set;
 import dev.shunter.core.plan.PlanNode;
 import dev.shunter.core.plan.PlanNode.KeySet;
 import dev.shunter.core.plan.Plans;
@@ -58,14 +60,24 @@ final class SampleCollector {
     return samples;
   }
 
-  List<WorkSample> collectWorkSamples(boolean isComplete) {
+  /** {@code changedBackend} is the backend whose snapshot the run lost, if any. */
+  List<WorkSample> collectWorkSamples(boolean isComplete, @Nullable String changedBackend) {
+    Set<String> sampledBackends = new HashSet<>();
     List<WorkSample> samples = new ArrayList<>();
     for (Statement statement : plan.getStatements()) {
       FragmentStatistics fragment = statistics.findFragment(statement.remote().fragmentId());
       if (fragment != null && fragment.statementCount() > 0) {
         long nanos = fragment.backendNanos() / getRepetitions(statement, fragment);
+        String backend = statement.remote().backend();
+        long snapshotNanos = sampledBackends.add(backend) ? (long) plan.getSnapshotNanos(backend) : 0;
         WorkSample sample =
-            statement.work().createSample(estimation, nanos, !fragment.isComplete());
+            statement.work().withSplitCount(fragment.connectionCount())
+                .createSample(estimation, nanos, !fragment.isComplete())
+                .withSession(
+                    new WorkSample.Session(
+                        (fragment.workNanos() + 1f) / (fragment.backendNanos() + 1f),
+                        snapshotNanos,
+                        snapshotNanos > 0 && backend.equals(changedBackend)));
         boolean isGuessed =
             sample.features()[WorkFeature.SCANNED_ROW.ordinal()] > 0
                 && hasUnknownTableSize(statement.remote().fragment());

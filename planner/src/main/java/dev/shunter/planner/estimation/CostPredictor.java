@@ -1,5 +1,6 @@
 package dev.shunter.planner.estimation;
 
+import java.util.Arrays;
 import dev.shunter.model.SiteTraffic;
 import dev.shunter.model.Hashes;
 import dev.shunter.model.SiteCosts;
@@ -136,6 +137,15 @@ public final class CostPredictor {
   /** The site's median is that of a filtered scan, and grows with the number of operators. */
   private static double estimateCompileNanos(SiteCosts site, float[] features) {
     return site.traffic().compileNanos() * Math.sqrt(features[WorkFeature.OPERATOR.ordinal()]);
+  }
+
+  /** Returns the additive time of each {@link WorkFeature} in {@code work}, at the present load. */
+  public double[] predictFeatureNanos(Work work) {
+    SiteCosts site = getSite(work.site());
+    float[] features = work.divideAmongSplits(work.getFeatures());
+    double[] nanos = new double[features.length];
+    Arrays.setAll(nanos, index -> Math.exp(site.logLoad()) * site.unitNanos()[index] * features[index]);
+    return nanos;
   }
 
   public SiteTraffic getTraffic(String site) {

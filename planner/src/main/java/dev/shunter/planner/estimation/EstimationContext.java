@@ -1,5 +1,6 @@
 package dev.shunter.planner.estimation;
 
+import dev.shunter.core.connector.BackendSession;
 import dev.shunter.model.SiteCosts;
 import dev.shunter.model.SiteTraffic;
 import dev.shunter.core.catalog.Table;
@@ -61,6 +62,11 @@ public record EstimationContext(
 
   public @Nullable TableStatistics findStatistics(Table table) {
     return model.tables().find(Hashes.hashText(table.getQualifiedName()));
+  }
+
+  public boolean isSmallEnoughToCopy(Table table) {
+    return findStatistics(table) instanceof TableStatistics statistics
+        && statistics.rowCount() <= BackendSession.MAXIMUM_VERSIONED_ROW_COUNT;
   }
 
   public SiteTraffic getTraffic(String site) {

@@ -110,12 +110,11 @@ final class KeyBinder {
 
   /**
    * Tests whether a part is expected to hold nearly all values of a primary key, its own or the
-   * target's, so that its keys would restrict nothing. Only the search for the expected best plan
-   * omits such a link, so an experiment may still try it.
+   * target's, so that its keys would restrict nothing.
    */
   boolean isUnselective(Part part, KeyLink link) {
     if (!context.preference.isCostBased()
-        || context.estimation.samplingSeed() != 0
+        
         || Long.bitCount(part.relationSet()) > 1) {
       return false;
     }

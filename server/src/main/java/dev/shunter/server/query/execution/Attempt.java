@@ -234,8 +234,7 @@ throw change;
   
   private boolean allowsCopy(Table table) {
     return policy.kind().readsCopies()
-        && subject.estimation().findStatistics(table) instanceof TableStatistics statistics
-        && statistics.rowCount() <= BackendSession.MAXIMUM_VERSIONED_ROW_COUNT;
+        && subject.estimation().isSmallEnoughToCopy(table);
   }
 
   private FragmentControl getControl(PlanRunner.CompiledPlan compiled, int fragmentId) {

@@ -28,10 +28,10 @@ class PlanSpaceTest {
       large+Range small
       learned searches an index for each outer row
       select * from b.small s, lateral (select * from a.large l where l.id <= s.parent order by l.id desc limit 1) n
-      large+Limit small
+      large+Limit+SentTable small
       learned searches an index for a correlated maximum
       select (select max(id) from a.large l where l.id < s.parent) from b.small s
-      Aggregate+large small
+      Aggregate+large+SentTable small
       learned sends keys that can fail
       select * from b.small s join a.large l on l.id = s.kind::bigint
       Keys+large small

@@ -1,5 +1,6 @@
 package dev.shunter.planner.search;
 
+import dev.shunter.planner.graph.LateralJoin;
 import dev.shunter.planner.estimation.CostPredictor.Prediction;
 import dev.shunter.model.SiteTraffic;
 import dev.shunter.core.connector.PreparedFragment;
@@ -106,6 +107,16 @@ final class StatementBuilder {
     Set<Column> needed = getNeededColumns(relationSet);
     residualConjuncts.forEach(conjunct -> needed.addAll(Expressions.collectColumns(conjunct)));
     return createRemote(backend, Operators.retainColumns(fragment, needed), relationSet);
+  }
+
+  /** Sends {@code left}, the result of the apply's left input, to the backend of its right input. */
+  @Nullable Part buildLateralJoin(LateralJoin join, Part left) {
+    SentTable table = new SentTable(0, left.node().columns());
+    context.estimator.assignEstimate(table, context.estimator.estimateRows(left.node()));
+    sentTables.add(left.node());
+    startNanos = left.readyNanos();
+    isPartitionable = false;
+    return createRemote(join.backend(), join.createFragment(table), step.groupSet());
   }
 
   private @Nullable PlanNode buildRelation(int index, String backend) {

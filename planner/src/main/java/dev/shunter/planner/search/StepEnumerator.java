@@ -1,5 +1,6 @@
 package dev.shunter.planner.search;
 
+import dev.shunter.planner.graph.LateralJoin;
 import static dev.shunter.planner.graph.RelationSets.isSubset;
 
 import dev.shunter.core.plan.PlanNode;
@@ -96,8 +97,11 @@ final class StepEnumerator {
       if (!(graph.getRelations().get(index).node() instanceof Scan)) {
         addKeyVariants(
             state,
-            Step.createStatement(1L << index, 0, Reduction.NONE, 0).withNested(List.of()),
-            steps);
+            Step.createStatement(1L << index, 0, Reduction.NONE, 0).withNested(List.of()), steps); }
+      if (LateralJoin.find(graph.getRelations().get(index).node()) instanceof LateralJoin join
+          && getPushdownLevel(join.backend()).allowsOperators()
+          && (context.preference.isCostBased() || context.preference.isRandom())) {
+        steps.add(Step.createStatement(1L << index, 0, Reduction.NONE, 1).withNested(List.of()));
       }
     }
     steps.removeIf(

@@ -1,5 +1,6 @@
 package dev.shunter.planner.search;
 
+import dev.shunter.planner.graph.LateralJoin;
 import dev.shunter.core.expression.Expression;
 import dev.shunter.core.plan.PlanNode;
 import dev.shunter.core.plan.PlanNode.Apply;
@@ -46,6 +47,9 @@ final class SubqueryPlanner {
     Step step = draft.step;
     int index = Long.numberOfTrailingZeros(step.groupSet());
     Relation relation = block.graph().getRelations().get(index);
+    if (step.operatorCount() == 1 && LateralJoin.find(relation.node()) instanceof LateralJoin join) {
+      return placeLateralJoin(draft, join, relation.filters());
+    }
     if (!Preference.isBareRead(step) || relation.node() instanceof PlanNode.Scan) {
       return null;
     }
@@ -77,6 +81,29 @@ final class SubqueryPlanner {
         subquery.penalty()
             + context.preference.getStepPenalty(step, draft.parent.readSet() == 0, 0, false);
     return new Part(step.groupSet(), subquery.node(), subquery.readyNanos());
+  }
+
+  private @Nullable Part placeLateralJoin(StepDraft draft, LateralJoin join, List<Expression> filters) {
+    Step step = draft.step;
+    boolean isValid = step.equals(
+        Step.createStatement(Long.lowestOneBit(step.groupSet()), 0, Step.Reduction.NONE, 1).withNested(step.nested()));
+    BlockPlan left = isValid ? placeBlock(join.apply().left(), false, step.nested().iterator()) : null;
+    if (left == null) {
+      return null;
+    }
+    draft.step = step.withNested(List.of(left.placement()));
+    draft.annotations.addAll(left.annotations());
+    draft.workNanos += left.workNanos();
+    draft.penalty += left.penalty();
+    Part joined =
+        new StatementBuilder(context, block, draft)
+            .buildLateralJoin(join, new Part(step.groupSet(), left.node(), left.readyNanos()));
+    // The search translates no statement of a nested step later.
+    if (joined == null
+        || context.pushdowns.prepareFragment(join.backend(), ((PlanNode.Remote) joined.node()).fragment()) == null) {
+      return null;
+    }
+    return new Part(step.groupSet(), Operators.addFilter(joined.node(), filters), joined.readyNanos());
   }
 
   private @Nullable Subquery planRelation(

@@ -1,5 +1,6 @@
 package dev.shunter.connector.sql;
 
+import static java.util.Objects.requireNonNullElseGet;
 import static dev.shunter.connector.sql.SqlExpression.createPredicate;
 import static dev.shunter.connector.sql.UnsupportedPushdownException.requireSupport;
 import static java.util.Objects.requireNonNull;
@@ -48,7 +49,7 @@ record ExpressionTranslator(SqlDialect dialect, Map<Column, SqlExpression> colum
           case ColumnReference(var column) -> getColumn(column);
           case Literal(var value, var type) ->
               dialect.translateConstant(Constant.createLiteral(value), type);
-          case Parameter(var index, var type) -> dialect.translateParameter(index, type);
+          case Parameter(var index, var type) -> requireNonNullElseGet(dialect.correlatedValues.get(index), () -> dialect.translateParameter(index, type));
           case Call(var function, var arguments, var type)
               when function.getName().equals("floor")
                   && type.kind() == TypeKind.NUMERIC

@@ -1,5 +1,7 @@
 package dev.shunter.connector.sql;
 
+import java.util.HashMap;
+import java.util.Map;
 import static java.util.Objects.requireNonNull;
 
 import dev.shunter.connector.sql.SqlExpression.Constant;
@@ -23,6 +25,9 @@ import org.jspecify.annotations.Nullable;
  */
 public abstract class SqlDialect {
   private final Placeholders placeholders = new Placeholders();
+
+  /** The columns that lateral joins pass to their subqueries, by parameter index. */
+  final Map<Integer, SqlExpression> correlatedValues = new HashMap<>();
 
   /** A FROM item with its alias, and the value of each of its columns. */
   public record Relation(String fromItem, List<SqlExpression> columns) {}
@@ -153,6 +158,11 @@ public abstract class SqlDialect {
    * anti joins use the engine's own join kinds.
    */
   protected boolean isCorrelationSupported() {
+    return true;
+  }
+
+  /** Tests whether the engine runs a lateral subquery as an index search for each outer row. */
+  protected boolean isLateralSupported() {
     return true;
   }
 

@@ -1,5 +1,8 @@
 package dev.shunter.connector.sql;
 
+import dev.shunter.core.plan.JoinKind;
+import dev.shunter.core.plan.PlanNode.Correlation;
+import dev.shunter.core.plan.PlanNode.Apply;
 import static dev.shunter.connector.sql.UnsupportedPushdownException.requireSupport;
 
 import dev.shunter.connector.sql.SelectBlock.Stage;
@@ -95,7 +98,8 @@ public final class StatementGenerator {
       case Join join ->
           new JoinTranslator(dialect, this::createAlias)
               .translateJoin(join, translateNode(join.left()), translateNode(join.right()));
-      case Aggregate aggregate ->
+      case Apply apply -> translateApply(apply);
+case Aggregate aggregate ->
           AggregationTranslator.applyAggregate(
               dialect, translateInput(aggregate.input(), Stage.FILTERED), aggregate);
       case Window window -> translateWindow(window);
@@ -145,6 +149,22 @@ public final class StatementGenerator {
       block.columns.put(table.columns().get(index), relation.columns().get(index));
     }
     return block;
+  }
+
+  /** Translates to a lateral join, whose subquery reads left columns in place of parameters. */
+  private SelectBlock translateApply(Apply apply) {
+    requireSupport(
+        dialect.isLateralSupported() && (apply.kind() == JoinKind.INNER || apply.kind() == JoinKind.LEFT),
+        "a lateral join");
+    SelectBlock left = translateNode(apply.left()).nestAs(createAlias());
+    for (Correlation correlation : apply.correlation()) {
+      dialect.correlatedValues.put(correlation.parameterIndex(), left.getTranslator().getColumn(correlation.column()));
+    }
+    SelectBlock right = translateNode(apply.right()).nestBehindBarrier(createAlias());
+    left.from += " " + apply.kind() + " JOIN LATERAL " + right.from + " ON TRUE";
+    left.columns.putAll(right.columns);
+    left.isJoin = true;
+    return left;
   }
 
   /** Applies the conjuncts that cannot fail first, and then the others in their order. */

@@ -106,6 +106,11 @@ public abstract class CompensatingDialect extends SqlDialect {
   }
 
   @Override
+  protected boolean isLateralSupported() {
+    return false;
+  }
+
+  @Override
   protected final SqlExpression translateFloorQuotient(
       SqlExpression dividend, SqlExpression divisor) {
     return getDecimals().divideAndFloor(dividend, divisor);

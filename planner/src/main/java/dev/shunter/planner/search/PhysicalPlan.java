@@ -24,6 +24,8 @@ public final class PhysicalPlan {
   /** A statement is costly from this share of the longest one. */
   private static final double SIGNIFICANT_COST_SHARE = 0.2;
 
+private static final double LIKELY_PROBABILITY = 0.8;
+
   private final PlanNode root;
   private final long planId;
   private final byte[] recipe;
@@ -85,6 +87,17 @@ public final class PhysicalPlan {
 
   public double getLatencyNanos() {
     return latencyNanos;
+  }
+
+  /** Returns when the last statement ends that is expected to have keys, or needs none. */
+  public double getLikelyLatencyNanos() {
+    return statements.stream().allMatch(statement -> statement.sendProbability() > LIKELY_PROBABILITY)
+        ? latencyNanos
+        : statements.stream()
+            .filter(statement -> statement.sendProbability() > LIKELY_PROBABILITY)
+            .mapToDouble(statement -> statement.startNanos() + statement.nanos())
+            .max()
+            .orElse(0);
   }
 
   /** Returns the sum of {@link Work#getPriorNanos} over all sites. */

@@ -340,7 +340,7 @@ final class StatementBuilder {
             + sentTables.stream().mapToDouble(table -> context.getRows(table).getValue()).sum();
     var statement =
         new PlanAnnotation.Statement(
-            remote, work, rows.getValue(), inputCount, startNanos, nanos, workNanos, prediction.time(), context.repetitionDepth > 0);
+            remote, work, rows.getValue(), inputCount, sendProbability, startNanos, nanos, workNanos, prediction.time(), context.repetitionDepth > 0);
     draft.annotations.add(statement);
     draft.workNanos += workNanos;
     // A lost snapshot repeats both the latency and the work of the plan so far.

@@ -8,7 +8,7 @@ final class FragmentCounters {
   private final int fragmentId;
   private final Long[] keyCounts;
   private int statementCount;
-private int connectionCount = 1;
+  private int connectionCount = 1;
   private long sentRowCount;
   private long rowCount;
   private long byteCount;
@@ -50,7 +50,7 @@ private int connectionCount = 1;
   }
 
   synchronized void addStatement(long nanos, int memberCount, int grantedConnectionCount) {
-connectionCount = Math.max(connectionCount, grantedConnectionCount);
+    connectionCount = Math.max(connectionCount, grantedConnectionCount);
     workNanos += nanos / memberCount;
     statementCount++;
     backendNanos += nanos;
@@ -62,7 +62,9 @@ connectionCount = Math.max(connectionCount, grantedConnectionCount);
 
   synchronized FragmentStatistics toStatistics() {
     return new FragmentStatistics(
-        fragmentId, statementCount, connectionCount,
+        fragmentId,
+        statementCount,
+        connectionCount,
         List.of(keyCounts),
         sentRowCount,
         rowCount,

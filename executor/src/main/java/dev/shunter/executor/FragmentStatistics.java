@@ -20,7 +20,8 @@ import java.util.List;
  */
 public record FragmentStatistics(
     int fragmentId,
-    int statementCount, int connectionCount,
+    int statementCount,
+    int connectionCount,
     List<Long> keyCounts,
     long sentRowCount,
     long rowCount,

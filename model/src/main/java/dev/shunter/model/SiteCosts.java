@@ -15,7 +15,9 @@ public record SiteCosts(
     String name,
     float[] unitNanos,
     float[] logDeviations,
-    float logLoad, SiteTraffic traffic, long driftTime,
+    float logLoad,
+    SiteTraffic traffic,
+    long driftTime,
     long updateTime)
     implements ModelEntry {
 
@@ -45,10 +47,12 @@ public record SiteCosts(
     }
     float[] logDeviations = new float[WorkFeature.COUNT];
     Arrays.fill(logDeviations, PRIOR_LOG_DEVIATION);
-    return new SiteCosts(name, unitNanos, logDeviations, 0, SiteTraffic.NONE, 0, 0); }
+    return new SiteCosts(name, unitNanos, logDeviations, 0, SiteTraffic.NONE, 0, 0);
+  }
 
   public SiteCosts withUnitCosts(float[] newUnitNanos, float[] newLogDeviations) {
-    return new SiteCosts(name, newUnitNanos, newLogDeviations, logLoad, traffic, driftTime, updateTime);
+    return new SiteCosts(
+        name, newUnitNanos, newLogDeviations, logLoad, traffic, driftTime, updateTime);
   }
 
   /** Returns the additive cost of {@code features}, without the load. */
@@ -67,18 +71,22 @@ public record SiteCosts(
   public double computeResidual(WorkSummary summary) {
     double predictedNanos = predictNanos(summary.features());
     double nanos = Math.exp(summary.logNanos());
-    double excusedNanos = summary.roundCount() == 1 ? COMPILE_TIME_SPREAD * traffic.compileNanos() : 0;
-    return Math.log(Math.min(nanos, Math.max(predictedNanos, nanos - excusedNanos)) / predictedNanos);
+    double excusedNanos =
+        summary.roundCount() == 1 ? COMPILE_TIME_SPREAD * traffic.compileNanos() : 0;
+    return Math.log(
+        Math.min(nanos, Math.max(predictedNanos, nanos - excusedNanos)) / predictedNanos);
   }
 
-  @Override public double getCostNanos() {
+  @Override
+  public double getCostNanos() {
     return 0;
   }
 
   @Override
   public boolean isValid() {
     return Bounds.areFeatures(unitNanos)
-        && Bounds.areAmounts(logDeviations) && traffic.isValid()
+        && Bounds.areAmounts(logDeviations)
+        && traffic.isValid()
         && Math.abs(logLoad) <= Bounds.MAXIMUM_LOG
         && IntStream.range(0, unitNanos.length).allMatch(index -> unitNanos[index] > 0);
   }

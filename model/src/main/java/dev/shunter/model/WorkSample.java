@@ -14,7 +14,9 @@ public record WorkSample(
     long shapeKey,
     long accessKey,
     float[] features,
-    long nanos, boolean isLowerBound, Session session) {
+    long nanos,
+    boolean isLowerBound,
+    Session session) {
 
   /**
    * How the statement ran.
@@ -27,13 +29,22 @@ public record WorkSample(
     public static final Session SINGLE = new Session(1, 0, false);
   }
 
-  public WorkSample(String site, long shapeKey, long accessKey, float[] features, long nanos, boolean isLowerBound) {
+  public WorkSample(
+      String site,
+      long shapeKey,
+      long accessKey,
+      float[] features,
+      long nanos,
+      boolean isLowerBound) {
     this(site, shapeKey, accessKey, features, nanos, isLowerBound, Session.SINGLE);
   }
 
   public boolean isValid() {
-    return nanos >= 0 && Bounds.areFeatures(features)
-        && session.workShare >= 0 && session.workShare <= 1 && session.snapshotNanos >= 0;
+    return nanos >= 0
+        && Bounds.areFeatures(features)
+        && session.workShare >= 0
+        && session.workShare <= 1
+        && session.snapshotNanos >= 0;
   }
 
   public WorkSample withSession(Session newSession) {

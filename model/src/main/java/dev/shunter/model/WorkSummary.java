@@ -13,7 +13,8 @@ package dev.shunter.model;
 public record WorkSummary(
     long siteKey,
     float[] features,
-    float logNanos, float workShare,
+    float logNanos,
+    float workShare,
     int roundCount,
     int shift,
     boolean isAlias,
@@ -26,6 +27,8 @@ public record WorkSummary(
 
   @Override
   public boolean isValid() {
-    return Bounds.areFeatures(features) && Bounds.areAmounts(workShare) && Math.abs(logNanos) <= Bounds.MAXIMUM_LOG;
+    return Bounds.areFeatures(features)
+        && Bounds.areAmounts(workShare)
+        && Math.abs(logNanos) <= Bounds.MAXIMUM_LOG;
   }
 }

@@ -67,9 +67,12 @@ class TrafficLearningTest {
     Observation observation =
         ObservationCodec.decodeObservation(
             ObservationCodec.encodeObservation(
-                new Observation(0, false, List.of(), List.of(), samples, List.of()), Formats.NEWEST));
+                new Observation(0, false, List.of(), List.of(), samples, List.of()),
+                Formats.NEWEST));
     for (int round = 0; round < roundCount; round++) {
-      ModelDelta delta = Trainer.trainModel(model, List.of(observation), model.time() + ROUND_MILLIS, Formats.NEWEST);
+      ModelDelta delta =
+          Trainer.trainModel(
+              model, List.of(observation), model.time() + ROUND_MILLIS, Formats.NEWEST);
       model = model.applyDelta(ModelCodec.decodeDelta(ModelCodec.encodeDelta(delta)));
     }
   }

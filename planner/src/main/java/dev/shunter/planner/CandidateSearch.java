@@ -1,6 +1,5 @@
 package dev.shunter.planner;
 
-import dev.shunter.planner.search.SavingBound;
 import dev.shunter.model.Hashes;
 import dev.shunter.model.PlanHistory;
 import dev.shunter.model.PlanRecord;
@@ -9,6 +8,7 @@ import dev.shunter.planner.search.Placement;
 import dev.shunter.planner.search.PlanSearch;
 import dev.shunter.planner.search.Preference;
 import dev.shunter.planner.search.Restrictions;
+import dev.shunter.planner.search.SavingBound;
 import dev.shunter.planner.search.StallSet;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -29,7 +29,9 @@ final class CandidateSearch {
 
   private CandidateSearch() {}
 
-  /** Returns the measured plans, and those others that could replace the incumbent, cheapest first. */
+  /**
+   * Returns the measured plans, and those others that could replace the incumbent, cheapest first.
+   */
   static List<PhysicalPlan> searchCandidates(PlanningSubject subject, long seed) {
     List<PhysicalPlan> plans = searchAlternatives(subject, seed);
     PlanHistory history = subject.findHistory();
@@ -40,7 +42,10 @@ final class CandidateSearch {
             .orElse(plans.getFirst());
     SavingBound bound =
         new SavingBound(
-            subject.estimation(), incumbent, history == null ? 0 : history.getCostNanos(), subject::mayReadCopies);
+            subject.estimation(),
+            incumbent,
+            history == null ? 0 : history.getCostNanos(),
+            subject::mayReadCopies);
     return plans.stream()
         .filter(
             plan ->
@@ -55,7 +60,7 @@ final class CandidateSearch {
    * Returns the measured plans and one plan of each outline, in ascending order of predicted cost.
    */
   static List<PhysicalPlan> searchAlternatives(PlanningSubject subject, long seed) {
-PlanHistory history = subject.findHistory();
+    PlanHistory history = subject.findHistory();
     PlanSearch search = subject.createSearch(Restrictions.NONE);
     Preference learned = Preference.create(Policy.Kind.LEARNED);
     Set<Placement> placements =

@@ -45,13 +45,17 @@ public record PlanningSubject(
 
   /** Lists the measured plans of the class and those of lowest predicted cost, for EXPLAIN. */
   public List<PhysicalPlan> listAlternatives() {
-    return CandidateSearch.searchAlternatives(this, classKey); }
+    return CandidateSearch.searchAlternatives(this, classKey);
+  }
 
   /** Tests whether all the query's tables in {@code backend} can be copied. */
   boolean mayReadCopies(String backend) {
     return query.tables().stream()
         .filter(table -> table.backend().equals(backend))
-        .allMatch(table -> connectors.apply(backend).hasTableVersions(table) && estimation.isSmallEnoughToCopy(table));
+        .allMatch(
+            table ->
+                connectors.apply(backend).hasTableVersions(table)
+                    && estimation.isSmallEnoughToCopy(table));
   }
 
   public @Nullable PlanHistory findHistory() {

@@ -71,7 +71,8 @@ class EstimationTest {
     assertThat(summarizePlan(scan)).doesNotContain("charges+Keys");
     assertThat(summarizePlan(measured.revisePlan(scan, 0, Restrictions.NONE)))
         .contains("charges+Keys");
-    assertThat(measured.revisePlan(scan, (long) scan.getLatencyNanos(), Restrictions.NONE).getPlanId())
+    assertThat(
+            measured.revisePlan(scan, (long) scan.getLatencyNanos(), Restrictions.NONE).getPlanId())
         .isEqualTo(scan.getPlanId());
   }
 

@@ -40,20 +40,24 @@ public final class EnvironmentOptions extends CommonSandboxOptions {
       description = "Serve each schema from the kind of store that is this many positions further.")
   public int rotation;
 
-  @Option(names = "--no-copies", description = "The planners keep no copies of tables or of lake files.")
+  @Option(
+      names = "--no-copies",
+      description = "The planners keep no copies of tables or of lake files.")
   public boolean omitsCopies;
 
   SandboxOptions.Builder createBuilder(Path sandboxDirectory, DatasetSchema schema) {
     DatasetSchema rotated = rotateKinds(schema);
     SandboxOptions.Builder builder = createBuilder(sandboxDirectory);
     if (omitsCopies) {
-      rotated.backends().forEach(
-          (backend, kind) -> {
-            builder.plannerSetting("backends." + backend + ".table_copy_memory", "0MB");
-            if (kind == BackendKind.LAKE) {
-              builder.plannerSetting("backends." + backend + ".copies", false);
-            }
-          });
+      rotated
+          .backends()
+          .forEach(
+              (backend, kind) -> {
+                builder.plannerSetting("backends." + backend + ".table_copy_memory", "0MB");
+                if (kind == BackendKind.LAKE) {
+                  builder.plannerSetting("backends." + backend + ".copies", false);
+                }
+              });
     }
     return builder.schema(rotated).scale(scale).port(port);
   }

@@ -55,7 +55,7 @@ record CandidateProfiler(
   /** The CPU time includes the backends' work for the writers. */
   private List<Double> measurePolicy(Query query, String policy) {
     Target target = Target.createShunter(environment, PolicyRunner.LEARNED);
- try (ClosedLoop loop = new ClosedLoop(environment.listPlanners(policy), 1)) {
+    try (ClosedLoop loop = new ClosedLoop(environment.listPlanners(policy), 1)) {
       loop.runQueries(() -> query, WARM_UP_DURATION);
       ResourceUsage start = ResourceUsage.readUsage(target);
       List<QueryRecord> records = loop.runQueries(() -> query, MEASURED_DURATION);

@@ -1,8 +1,5 @@
 package dev.shunter.bench.placement;
 
-import dev.shunter.bench.peak.ResourceUsage;
-import dev.shunter.bench.peak.WriteLoad;
-import dev.shunter.bench.peak.Target;
 import dev.shunter.bench.answer.Answer;
 import dev.shunter.bench.answer.AnswerCheck;
 import dev.shunter.bench.environment.BenchEnvironment;
@@ -11,6 +8,9 @@ import dev.shunter.bench.load.LatencySummary;
 import dev.shunter.bench.load.LoadDriver;
 import dev.shunter.bench.load.LoadOptions;
 import dev.shunter.bench.load.QueryRecord;
+import dev.shunter.bench.peak.ResourceUsage;
+import dev.shunter.bench.peak.Target;
+import dev.shunter.bench.peak.WriteLoad;
 import dev.shunter.bench.report.ErrorReport;
 import dev.shunter.bench.report.TextTable;
 import dev.shunter.bench.workload.PeakWorkload;
@@ -167,23 +167,31 @@ public final class ConvergenceCommand implements Callable<Integer> {
     recordsByPolicy.put(PolicyRunner.LEARNED, new ArrayList<>());
     fixedPolicies.forEach(policy -> recordsByPolicy.put(policy, new ArrayList<>()));
     Target target = Target.createShunter(environment, PolicyRunner.LEARNED);
-    TextTable table = new TextTable(8, "policy", LatencySummary.HEADINGS, ResourceUsage.readUsage(target).getHeadings());
+    TextTable table =
+        new TextTable(
+            8, "policy", LatencySummary.HEADINGS, ResourceUsage.readUsage(target).getHeadings());
     table.printHeadings();
     for (int round = 0; round < ROUND_COUNT; round++) {
       recordsByPolicy.forEach(
           (policy, policyRecords) -> {
             try (LoadDriver driver = createDriver(environment, policy)) {
               driver.runLoad(workload, loadOptions.rate, POLICY_WARM_UP);
-ResourceUsage start = ResourceUsage.readUsage(target);
- List<QueryRecord> records =
+              ResourceUsage start = ResourceUsage.readUsage(target);
+              List<QueryRecord> records =
                   driver.runLoad(workload, loadOptions.rate, Duration.ofSeconds(roundSeconds));
-              table.printRow(policy, LatencySummary.summarizeRecords(records).getCells(), ResourceUsage.readUsage(target).subtractUsage(start).divideBy(records.size()).getCells());
+              table.printRow(
+                  policy,
+                  LatencySummary.summarizeRecords(records).getCells(),
+                  ResourceUsage.readUsage(target)
+                      .subtractUsage(start)
+                      .divideBy(records.size())
+                      .getCells());
               policyRecords.addAll(records);
             }
           });
     }
     printTemplates(workload, recordsByPolicy);
-Map<String, Double> p99ByPolicy = new LinkedHashMap<>();
+    Map<String, Double> p99ByPolicy = new LinkedHashMap<>();
     recordsByPolicy.forEach(
         (policy, records) -> {
           checkedRecords.addAll(records);
@@ -209,7 +217,8 @@ Map<String, Double> p99ByPolicy = new LinkedHashMap<>();
             List<QueryRecord> runs =
                 records.stream().filter(run -> run.query().templateName().equals(name)).toList();
             LatencySummary summary = LatencySummary.summarizeRecords(runs);
-            long slowCount = runs.stream().filter(run -> run.getLatencyMillis() > p99Millis).count();
+            long slowCount =
+                runs.stream().filter(run -> run.getLatencyMillis() > p99Millis).count();
             rows.computeIfAbsent(name, _ -> new ArrayList<>())
                 .addAll(List.of(summary.p50Millis(), summary.meanMillis(), slowCount));
           }

@@ -1,9 +1,9 @@
 package dev.shunter.model.codec;
 
-import dev.shunter.model.SiteTraffic;
 import dev.shunter.model.Factor;
 import dev.shunter.model.ModelDelta;
 import dev.shunter.model.SiteCosts;
+import dev.shunter.model.SiteTraffic;
 import dev.shunter.model.WorkSummary;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -92,8 +92,13 @@ public final class ModelCodec {
     return new SiteCosts(
         input.readText(),
         input.readFloats(),
-        input.readFloats(), input.readFloat(),
- input.getFormatVersion() >= 3 ? new SiteTraffic(input.readFloat(), input.readFloat(), input.readFloat(), input.readFloat()) : SiteTraffic.NONE, input.readCount(),
+        input.readFloats(),
+        input.readFloat(),
+        input.getFormatVersion() >= 3
+            ? new SiteTraffic(
+                input.readFloat(), input.readFloat(), input.readFloat(), input.readFloat())
+            : SiteTraffic.NONE,
+        input.readCount(),
         input.readCount());
   }
 
@@ -101,7 +106,9 @@ public final class ModelCodec {
     output.writeLong(summary.siteKey());
     output.writeFloats(summary.features());
     output.writeFloat(summary.logNanos());
-if (output.getFormatVersion() >= 3) { output.writeFloat(summary.workShare()); }
+    if (output.getFormatVersion() >= 3) {
+      output.writeFloat(summary.workShare());
+    }
     output.writeCount(summary.roundCount());
     output.writeHalfFloat(summary.shift());
     output.writeBoolean(summary.isAlias());
@@ -112,7 +119,9 @@ if (output.getFormatVersion() >= 3) { output.writeFloat(summary.workShare()); }
     return new WorkSummary(
         input.readLong(),
         input.readFloats(),
-        input.readFloat(), input.getFormatVersion() >= 3 ? input.readFloat() : 1, input.readSmallCount(),
+        input.readFloat(),
+        input.getFormatVersion() >= 3 ? input.readFloat() : 1,
+        input.readSmallCount(),
         (int) input.readHalfFloat(),
         input.readBoolean(),
         input.readCount());

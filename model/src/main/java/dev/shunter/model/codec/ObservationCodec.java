@@ -89,6 +89,14 @@ public final class ObservationCodec {
       features[index] = (float) Math.expm1(input.readHalfFloat());
     }
     return new WorkSample(
-        site, shapeKey, accessKey, features, input.readCount(), input.readBoolean(), input.getFormatVersion() >= 3 ? new WorkSample.Session(input.readHalfFloat(), input.readCount(), input.readBoolean()) : WorkSample.Session.SINGLE);
+        site,
+        shapeKey,
+        accessKey,
+        features,
+        input.readCount(),
+        input.readBoolean(),
+        input.getFormatVersion() >= 3
+            ? new WorkSample.Session(input.readHalfFloat(), input.readCount(), input.readBoolean())
+            : WorkSample.Session.SINGLE);
   }
 }

@@ -102,10 +102,7 @@ final class CostRegression {
     double[] logRatios = computeLogRatios(site, SiteCosts.createPrior(site.name()));
     double loss = MathArrays.linearCombination(logRatios, PRIOR_PRECISION.operate(logRatios)) / 2;
     for (WorkSummary summary : summaries) {
-      double error =
-          Math.min(
-              IMPLAUSIBLE_LOG_ERROR,
-              Math.abs(site.computeResidual(summary)));
+      double error = Math.min(IMPLAUSIBLE_LOG_ERROR, Math.abs(site.computeResidual(summary)));
       double slope = Math.min(error, OUTLIER_LOG_ERROR);
       loss += getWeight(site, summary, 0) * slope * (error - slope / 2);
     }

@@ -38,7 +38,14 @@ final class CostTrainer {
   private static final double LOWER_BOUND_LOG_MULTIPLIER = Math.log(2);
 
   /** The samples of one shape in one round. {@code logNanos} is their median. */
-  private record Round(long shapeKey, long accessKey, float[] features, double logNanos, double highestLogNanos, double workShare, int sampleCount) {}
+  private record Round(
+      long shapeKey,
+      long accessKey,
+      float[] features,
+      double logNanos,
+      double highestLogNanos,
+      double workShare,
+      int sampleCount) {}
 
   private final Model model;
   private final ModelDelta delta;
@@ -99,7 +106,8 @@ final class CostTrainer {
       WorkSummary summary = mergeRound(siteKey, previous, round, site.logLoad() + loadChange);
       if (previous == null ? round.sampleCount() > 1 : previous.roundCount() == 1) {
         traffic.addFirstExecution(
-            Math.exp(previous == null ? round.highestLogNanos() - site.logLoad() : previous.logNanos()),
+            Math.exp(
+                previous == null ? round.highestLogNanos() - site.logLoad() : previous.logNanos()),
             Math.exp(round.logNanos() - site.logLoad()));
       }
       if (previous != null && summary.roundCount() < previous.roundCount()) {
@@ -122,7 +130,9 @@ final class CostTrainer {
                 siteName,
                 drift == null ? site.unitNanos() : drift.rescaleUnitCosts(),
                 site.logDeviations(),
-                logLoad, traffic.buildTraffic(), driftTime,
+                logLoad,
+                traffic.buildTraffic(),
+                driftTime,
                 time));
   }
 
@@ -180,8 +190,16 @@ final class CostTrainer {
             .toArray();
     WorkSample first = samples.getFirst();
     return new Round(
-        first.shapeKey(), first.accessKey(), features, logNanos[(logNanos.length - 1) / 2], logNanos[logNanos.length - 1],
- samples.stream().mapToDouble(sample -> sample.session().workShare()).average().orElseThrow(), samples.size());
+        first.shapeKey(),
+        first.accessKey(),
+        features,
+        logNanos[(logNanos.length - 1) / 2],
+        logNanos[logNanos.length - 1],
+        samples.stream()
+            .mapToDouble(sample -> sample.session().workShare())
+            .average()
+            .orElseThrow(),
+        samples.size());
   }
 
   /**
@@ -217,7 +235,15 @@ final class CostTrainer {
       long siteKey, @Nullable WorkSummary previous, Round round, double logLoad) {
     double logNanos = round.logNanos() - logLoad;
     WorkSummary fresh =
-        new WorkSummary(siteKey, round.features(), (float) logNanos, (float) round.workShare(), previous == null && round.sampleCount() == 1 ? 1 : 2, 0, false, time);
+        new WorkSummary(
+            siteKey,
+            round.features(),
+            (float) logNanos,
+            (float) round.workShare(),
+            previous == null && round.sampleCount() == 1 ? 1 : 2,
+            0,
+            false,
+            time);
     if (previous == null) {
       return fresh;
     }
@@ -242,14 +268,24 @@ final class CostTrainer {
     }
     float mergedLogNanos = (float) (previous.logNanos() + (shift == 0 ? gain * error : 0));
     float workShare = (float) ((1 - gain) * previous.workShare() + gain * round.workShare());
-return new WorkSummary( siteKey, features, mergedLogNanos, workShare, previous.roundCount() + 1, shift, false, time);
+    return new WorkSummary(
+        siteKey,
+        features,
+        mergedLogNanos,
+        workShare,
+        previous.roundCount() + 1,
+        shift,
+        false,
+        time);
   }
 
   private static WorkSummary createAlias(WorkSummary summary) {
     return new WorkSummary(
         summary.siteKey(),
         summary.features(),
-        summary.logNanos(), summary.workShare(), summary.roundCount(),
+        summary.logNanos(),
+        summary.workShare(),
+        summary.roundCount(),
         0,
         true,
         summary.updateTime());

@@ -86,7 +86,8 @@ record OperatorDrift(SiteCosts site, int featureIndex, double factor) {
         summary.siteKey(),
         summary.features(),
         (float) (summary.logNanos() + computeLogRatio(summary)),
-        summary.workShare(), summary.roundCount(),
+        summary.workShare(),
+        summary.roundCount(),
         0,
         summary.isAlias(),
         summary.updateTime());

@@ -1,12 +1,12 @@
 package dev.shunter.planner.estimation;
 
-import java.util.Arrays;
-import dev.shunter.model.SiteTraffic;
 import dev.shunter.model.Hashes;
 import dev.shunter.model.SiteCosts;
+import dev.shunter.model.SiteTraffic;
 import dev.shunter.model.WorkFeature;
 import dev.shunter.model.WorkSummary;
 import dev.shunter.planner.estimation.Work.Amount;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -144,7 +144,8 @@ public final class CostPredictor {
     SiteCosts site = getSite(work.site());
     float[] features = work.divideAmongSplits(work.getFeatures());
     double[] nanos = new double[features.length];
-    Arrays.setAll(nanos, index -> Math.exp(site.logLoad()) * site.unitNanos()[index] * features[index]);
+    Arrays.setAll(
+        nanos, index -> Math.exp(site.logLoad()) * site.unitNanos()[index] * features[index]);
     return nanos;
   }
 
@@ -179,7 +180,9 @@ public final class CostPredictor {
   /** Returns the priced work that every statement in a backend has. */
   public double predictFixedNanos(String backend) {
     SiteCosts site = getSite(backend);
-    return site.unitNanos()[WorkFeature.STATEMENT.ordinal()] * Math.exp(site.logLoad()) * site.traffic().getPrice();
+    return site.unitNanos()[WorkFeature.STATEMENT.ordinal()]
+        * Math.exp(site.logLoad())
+        * site.traffic().getPrice();
   }
 
   /** Returns the priced work of central operators on all threads together. */

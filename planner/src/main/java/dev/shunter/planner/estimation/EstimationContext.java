@@ -1,9 +1,7 @@
 package dev.shunter.planner.estimation;
 
-import dev.shunter.core.connector.BackendSession;
-import dev.shunter.model.SiteCosts;
-import dev.shunter.model.SiteTraffic;
 import dev.shunter.core.catalog.Table;
+import dev.shunter.core.connector.BackendSession;
 import dev.shunter.core.expression.Expression;
 import dev.shunter.core.expression.Expression.Literal;
 import dev.shunter.core.expression.Expression.Parameter;
@@ -11,6 +9,8 @@ import dev.shunter.model.Factor;
 import dev.shunter.model.Hashes;
 import dev.shunter.model.Model;
 import dev.shunter.model.RowSample.Term;
+import dev.shunter.model.SiteCosts;
+import dev.shunter.model.SiteTraffic;
 import dev.shunter.model.TableStatistics;
 import java.util.List;
 import java.util.Map;
@@ -70,7 +70,9 @@ public record EstimationContext(
   }
 
   public SiteTraffic getTraffic(String site) {
-    return model.sites().find(Hashes.hashText(site)) instanceof SiteCosts costs ? costs.traffic() : SiteTraffic.NONE;
+    return model.sites().find(Hashes.hashText(site)) instanceof SiteCosts costs
+        ? costs.traffic()
+        : SiteTraffic.NONE;
   }
 
   /** Returns the value of a literal or parameter; null also for any other expression. */

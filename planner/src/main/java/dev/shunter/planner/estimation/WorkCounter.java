@@ -193,7 +193,7 @@ public final class WorkCounter {
       case Limit limit ->
           countSubtree(limit.input(), Map.of(), getRows(limit).divide(getRows(limit.input())));
       case Join join -> countJoin(join, lookupCounts);
-case PlanNode.Apply apply -> countApply(apply);
+      case PlanNode.Apply apply -> countApply(apply);
       default -> {
         countOperator(node);
         Plans.getChildren(node).forEach(child -> countSubtree(child, Map.of(), Quantity.ONE));
@@ -233,8 +233,12 @@ case PlanNode.Apply apply -> countApply(apply);
     int firstIndex = amounts.size();
     add(WorkFeature.SEARCHED_KEY, Quantity.ONE, 1);
     countSubtree(apply.right(), Map.of(), Quantity.ONE);
-    amounts.subList(firstIndex, amounts.size())
-        .replaceAll(each -> new Amount(each.feature(), each.rows().multiply(getRows(apply.left())), each.weight()));
+    amounts
+        .subList(firstIndex, amounts.size())
+        .replaceAll(
+            each ->
+                new Amount(
+                    each.feature(), each.rows().multiply(getRows(apply.left())), each.weight()));
   }
 
   private void countJoin(Join join, Map<Column, Quantity> lookupCounts) {

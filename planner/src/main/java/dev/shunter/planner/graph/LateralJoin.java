@@ -1,12 +1,12 @@
 package dev.shunter.planner.graph;
 
-import java.util.Set;
-import dev.shunter.core.plan.PlanNode;
-import dev.shunter.core.plan.JoinKind;
-import dev.shunter.sql.algebra.PlanProperties;
-import dev.shunter.sql.algebra.PlanExpressions;
 import dev.shunter.core.expression.ExpressionProperties;
+import dev.shunter.core.plan.JoinKind;
+import dev.shunter.core.plan.PlanNode;
 import dev.shunter.core.plan.PlanNode.Apply;
+import dev.shunter.sql.algebra.PlanExpressions;
+import dev.shunter.sql.algebra.PlanProperties;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** An apply whose right input can run in {@code backend} for all left rows in one statement. */
@@ -24,7 +24,10 @@ public record LateralJoin(Apply apply, JoinKind kind, String backend) {
     }
     return switch (apply.kind()) {
       case INNER, LEFT -> new LateralJoin(apply, apply.kind(), backend);
-      case SINGLE -> PlanProperties.isUnique(apply.right(), Set.of()) ? new LateralJoin(apply, JoinKind.LEFT, backend) : null;
+      case SINGLE ->
+          PlanProperties.isUnique(apply.right(), Set.of())
+              ? new LateralJoin(apply, JoinKind.LEFT, backend)
+              : null;
       default -> null;
     };
   }

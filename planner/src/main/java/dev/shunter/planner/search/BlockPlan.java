@@ -14,8 +14,8 @@ public record BlockPlan(
 
   /**
    * Returns the objective: the mean of the latency and the work at all sites, each at its
- * {@linkplain dev.shunter.model.SiteTraffic#getPrice price}. Latency alone would spend any
-   * amount of other queries' capacity to save a microsecond.
+   * {@linkplain dev.shunter.model.SiteTraffic#getPrice price}. Latency alone would spend any amount
+   * of other queries' capacity to save a microsecond.
    */
   public static double combineCost(double latencyNanos, double workNanos) {
     return (latencyNanos + workNanos) / 2;

@@ -113,9 +113,8 @@ final class KeyBinder {
    * target's, so that its keys would restrict nothing.
    */
   boolean isUnselective(Part part, KeyLink link) {
-    if (!context.preference.isCostBased()
-        
-        || Long.bitCount(part.relationSet()) > 1) {
+    if (!context.preference.isCostBased() || Long.bitCount(part.relationSet()) > 1) {
+
       return false;
     }
     ColumnEstimator columns = context.estimator.getColumns();

@@ -24,7 +24,7 @@ public final class PhysicalPlan {
   /** A statement is costly from this share of the longest one. */
   private static final double SIGNIFICANT_COST_SHARE = 0.2;
 
-private static final double LIKELY_PROBABILITY = 0.8;
+  private static final double LIKELY_PROBABILITY = 0.8;
 
   private final PlanNode root;
   private final long planId;
@@ -38,6 +38,7 @@ private static final double LIKELY_PROBABILITY = 0.8;
   private final Set<String> backends = new TreeSet<>();
   private final Work centralWork;
   private @Nullable RowBound rowBound;
+  private boolean hasLateralJoin;
 
   PhysicalPlan(BlockPlan plan, Placement placement) {
     root = plan.node();
@@ -53,6 +54,9 @@ private static final double LIKELY_PROBABILITY = 0.8;
       switch (annotation) {
         case Statement statement -> {
           statements.add(statement);
+          Plans.visitAll(
+              statement.remote().fragment(),
+              node -> hasLateralJoin |= node instanceof PlanNode.Apply);
           backends.add(statement.remote().backend());
           shape += statement.work().shape();
         }
@@ -91,7 +95,8 @@ private static final double LIKELY_PROBABILITY = 0.8;
 
   /** Returns when the last statement ends that is expected to have keys, or needs none. */
   public double getLikelyLatencyNanos() {
-    return statements.stream().allMatch(statement -> statement.sendProbability() > LIKELY_PROBABILITY)
+    return statements.stream()
+            .allMatch(statement -> statement.sendProbability() > LIKELY_PROBABILITY)
         ? latencyNanos
         : statements.stream()
             .filter(statement -> statement.sendProbability() > LIKELY_PROBABILITY)
@@ -107,6 +112,10 @@ private static final double LIKELY_PROBABILITY = 0.8;
 
   public boolean hasPartialAggregation() {
     return hasPartialAggregation;
+  }
+
+  public boolean hasLateralJoin() {
+    return hasLateralJoin;
   }
 
   public List<Statement> getStatements() {

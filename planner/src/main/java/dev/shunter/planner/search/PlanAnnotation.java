@@ -16,9 +16,9 @@ public sealed interface PlanAnnotation {
    *
    * @param inputCount the expected keys and sent rows
    * @param sendProbability below 1 if there may be no keys, so that it is not sent
- * @param startNanos the predicted time from the start of the query
- * @param workNanos its work at the price of its backend
- * @param nanos the quantile of {@code time} by which the search ranks
+   * @param startNanos the predicted time from the start of the query
+   * @param workNanos its work at the price of its backend
+   * @param nanos the quantile of {@code time} by which the search ranks
    * @param isRepeated whether it runs once per iteration of a recursion or an apply
    */
   record Statement(
@@ -26,7 +26,11 @@ public sealed interface PlanAnnotation {
       Work work,
       double rowCount,
       double inputCount,
-      double sendProbability, double startNanos, double nanos, double workNanos, Belief time,
+      double sendProbability,
+      double startNanos,
+      double nanos,
+      double workNanos,
+      Belief time,
       boolean isRepeated)
       implements PlanAnnotation {}
 

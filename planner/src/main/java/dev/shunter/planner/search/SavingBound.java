@@ -20,7 +20,9 @@ public final class SavingBound {
   /** A plan's further work may cost this many deviations less than predicted. */
   private static final double OPTIMISTIC_DEVIATION_COUNT = 2;
 
-  /** Time beyond this multiple of the additive cost has a cause that any other statement may avoid. */
+  /**
+   * Time beyond this multiple of the additive cost has a cause that any other statement may avoid.
+   */
   private static final double EXPLAINED_RATIO = 2;
 
   /** One work feature in a site, or the unexplained time of one statement shape. */
@@ -37,7 +39,10 @@ public final class SavingBound {
    * @param mayReadCopies tests whether table copies could replace the statements in a backend
    */
   public SavingBound(
-      EstimationContext estimation, PhysicalPlan incumbent, double measuredNanos, Predicate<String> mayReadCopies) {
+      EstimationContext estimation,
+      PhysicalPlan incumbent,
+      double measuredNanos,
+      Predicate<String> mayReadCopies) {
     predictor = new CostPredictor(estimation);
     this.incumbent = incumbent;
     this.mayReadCopies = mayReadCopies;
@@ -52,7 +57,8 @@ public final class SavingBound {
     double savedNanos = unexplainedNanos;
     for (Map.Entry<Component, Double> difference : differences.entrySet()) {
       double nanos = difference.getValue();
-      savedNanos -= nanos < 0 ? nanos : nanos * getOptimisticShare(plan, difference.getKey().site());
+      savedNanos -=
+          nanos < 0 ? nanos : nanos * getOptimisticShare(plan, difference.getKey().site());
     }
     double totalNanos = incumbentNanos.values().stream().mapToDouble(Double::doubleValue).sum();
     return savedNanos > MINIMUM_SAVED_SHARE * totalNanos

@@ -54,8 +54,8 @@ final class SearchContext {
   /** Whether statements are translated as they are built; a search translates them lazily. */
   final boolean isFinal;
 
-/** Whether no run of the query class has been measured. */
-final boolean isFirstRun;
+  /** Whether no run of the query class has been measured. */
+  final boolean isFirstRun;
 
   final Map<Integer, Keys> keysByParameter = new HashMap<>();
 
@@ -81,7 +81,7 @@ final boolean isFirstRun;
     this.pushdowns = pushdowns;
     this.preference = preference;
     this.isFinal = isFinal;
-isFirstRun = estimation.model().histories().find(classKey) == null;
+    isFirstRun = estimation.model().histories().find(classKey) == null;
     estimator = new RowEstimator(estimation, query.plan());
     predictor = new CostPredictor(estimation);
     nextParameterIndex = query.parameterCount();

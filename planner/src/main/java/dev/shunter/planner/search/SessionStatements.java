@@ -28,7 +28,8 @@ record SessionStatements(int count, double startNanos, double endNanos, double s
   SessionStatements addAll(List<? extends PlanAnnotation> annotations, String backend) {
     SessionStatements statements = this;
     for (PlanAnnotation annotation : annotations) {
-      if (annotation instanceof Statement statement && statement.remote().backend().equals(backend)) {
+      if (annotation instanceof Statement statement
+          && statement.remote().backend().equals(backend)) {
         statements = statements.add(statement);
       }
     }
@@ -43,7 +44,9 @@ record SessionStatements(int count, double startNanos, double endNanos, double s
         sumNanos + statement.nanos());
   }
 
-  /** A connector repeats a single statement itself, so that statement's time includes its retries. */
+  /**
+   * A connector repeats a single statement itself, so that statement's time includes its retries.
+   */
   double getSnapshotNanos() {
     return count > 1 ? endNanos - startNanos : 0;
   }

@@ -1,8 +1,5 @@
 package dev.shunter.planner.search;
 
-import dev.shunter.planner.graph.LateralJoin;
-import dev.shunter.planner.estimation.CostPredictor.Prediction;
-import dev.shunter.model.SiteTraffic;
 import dev.shunter.core.connector.PreparedFragment;
 import dev.shunter.core.expression.Column;
 import dev.shunter.core.expression.Expression;
@@ -20,7 +17,8 @@ import dev.shunter.core.plan.PlanNode.Scan;
 import dev.shunter.core.plan.PlanNode.SentTable;
 import dev.shunter.core.plan.Plans;
 import dev.shunter.core.type.Type;
-import dev.shunter.planner.estimation.Belief;
+import dev.shunter.model.SiteTraffic;
+import dev.shunter.planner.estimation.CostPredictor.Prediction;
 import dev.shunter.planner.estimation.CountSource;
 import dev.shunter.planner.estimation.Quantity;
 import dev.shunter.planner.estimation.RowEstimate;
@@ -29,6 +27,7 @@ import dev.shunter.planner.estimation.WorkCounter;
 import dev.shunter.planner.graph.Block;
 import dev.shunter.planner.graph.JoinGraph;
 import dev.shunter.planner.graph.KeyFilterPushdown;
+import dev.shunter.planner.graph.LateralJoin;
 import dev.shunter.planner.graph.Operators;
 import dev.shunter.planner.graph.PartialAggregation;
 import dev.shunter.planner.graph.Relation;
@@ -109,7 +108,9 @@ final class StatementBuilder {
     return createRemote(backend, Operators.retainColumns(fragment, needed), relationSet);
   }
 
-  /** Sends {@code left}, the result of the apply's left input, to the backend of its right input. */
+  /**
+   * Sends {@code left}, the result of the apply's left input, to the backend of its right input.
+   */
   @Nullable Part buildLateralJoin(LateralJoin join, Part left) {
     SentTable table = new SentTable(0, left.node().columns());
     context.estimator.assignEstimate(table, context.estimator.estimateRows(left.node()));
@@ -326,7 +327,9 @@ final class StatementBuilder {
     double runNanos = sendProbability * context.predictor.getRankingNanos(work, prediction.time());
     // A class that has run before will run again, which repays the compilation.
     double compileNanos =
-        context.isFirstRun && context.repetitionDepth == 0 ? sendProbability * prediction.compileNanos() : 0;
+        context.isFirstRun && context.repetitionDepth == 0
+            ? sendProbability * prediction.compileNanos()
+            : 0;
     double nanos = runNanos + compileNanos;
     SiteTraffic traffic = context.predictor.getTraffic(backend);
     double workNanos =
@@ -340,7 +343,16 @@ final class StatementBuilder {
             + sentTables.stream().mapToDouble(table -> context.getRows(table).getValue()).sum();
     var statement =
         new PlanAnnotation.Statement(
-            remote, work, rows.getValue(), inputCount, sendProbability, startNanos, nanos, workNanos, prediction.time(), context.repetitionDepth > 0);
+            remote,
+            work,
+            rows.getValue(),
+            inputCount,
+            sendProbability,
+            startNanos,
+            nanos,
+            workNanos,
+            prediction.time(),
+            context.repetitionDepth > 0);
     draft.annotations.add(statement);
     draft.workNanos += workNanos;
     // A lost snapshot repeats both the latency and the work of the plan so far.
@@ -407,8 +419,6 @@ final class StatementBuilder {
     }
     return Math.max(MINIMUM_SEND_PROBABILITY, Math.sqrt(keyCount));
   }
-
-  
 
   /** Steps that differ only in the sources of their inputs are taken to split alike. */
   private boolean isSplittable(Remote remote) {

@@ -9,7 +9,8 @@ import java.util.List;
  * @param groupSet the relations that one statement reads
  * @param keySourceSet the relations of the earlier results whose keys restrict the group
  * @param sentSet the relations of the earlier results that are sent to the backend and joined there
- * @param operatorCount how many of the block's operators the statement includes; in a nested step, 1 if its apply runs in a backend
+ * @param operatorCount how many of the block's operators the statement includes; in a nested step,
+ *     1 if its apply runs in a backend
  * @param isNested whether the group, a single subquery, is planned on its own instead
  * @param nested the placements of that subquery's blocks
  */

@@ -1,6 +1,5 @@
 package dev.shunter.planner.search;
 
-import dev.shunter.planner.graph.LateralJoin;
 import static dev.shunter.planner.graph.RelationSets.isSubset;
 
 import dev.shunter.core.plan.PlanNode;
@@ -8,6 +7,7 @@ import dev.shunter.core.plan.PlanNode.Project;
 import dev.shunter.core.plan.PlanNode.Scan;
 import dev.shunter.planner.graph.JoinGraph;
 import dev.shunter.planner.graph.KeyLink;
+import dev.shunter.planner.graph.LateralJoin;
 import dev.shunter.planner.graph.Operators;
 import dev.shunter.planner.graph.PartialAggregation;
 import dev.shunter.planner.graph.Relation;
@@ -97,7 +97,9 @@ final class StepEnumerator {
       if (!(graph.getRelations().get(index).node() instanceof Scan)) {
         addKeyVariants(
             state,
-            Step.createStatement(1L << index, 0, Reduction.NONE, 0).withNested(List.of()), steps); }
+            Step.createStatement(1L << index, 0, Reduction.NONE, 0).withNested(List.of()),
+            steps);
+      }
       if (LateralJoin.find(graph.getRelations().get(index).node()) instanceof LateralJoin join
           && getPushdownLevel(join.backend()).allowsOperators()
           && (context.preference.isCostBased() || context.preference.isRandom())) {

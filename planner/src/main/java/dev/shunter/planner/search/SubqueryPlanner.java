@@ -1,6 +1,5 @@
 package dev.shunter.planner.search;
 
-import dev.shunter.planner.graph.LateralJoin;
 import dev.shunter.core.expression.Expression;
 import dev.shunter.core.plan.PlanNode;
 import dev.shunter.core.plan.PlanNode.Apply;
@@ -8,6 +7,7 @@ import dev.shunter.core.plan.PlanNode.Recursion;
 import dev.shunter.core.plan.Plans;
 import dev.shunter.planner.estimation.WorkCounter;
 import dev.shunter.planner.graph.Block;
+import dev.shunter.planner.graph.LateralJoin;
 import dev.shunter.planner.graph.Operators;
 import dev.shunter.planner.graph.Relation;
 import java.util.ArrayList;
@@ -47,7 +47,8 @@ final class SubqueryPlanner {
     Step step = draft.step;
     int index = Long.numberOfTrailingZeros(step.groupSet());
     Relation relation = block.graph().getRelations().get(index);
-    if (step.operatorCount() == 1 && LateralJoin.find(relation.node()) instanceof LateralJoin join) {
+    if (step.operatorCount() == 1
+        && LateralJoin.find(relation.node()) instanceof LateralJoin join) {
       return placeLateralJoin(draft, join, relation.filters());
     }
     if (!Preference.isBareRead(step) || relation.node() instanceof PlanNode.Scan) {
@@ -83,11 +84,15 @@ final class SubqueryPlanner {
     return new Part(step.groupSet(), subquery.node(), subquery.readyNanos());
   }
 
-  private @Nullable Part placeLateralJoin(StepDraft draft, LateralJoin join, List<Expression> filters) {
+  private @Nullable Part placeLateralJoin(
+      StepDraft draft, LateralJoin join, List<Expression> filters) {
     Step step = draft.step;
-    boolean isValid = step.equals(
-        Step.createStatement(Long.lowestOneBit(step.groupSet()), 0, Step.Reduction.NONE, 1).withNested(step.nested()));
-    BlockPlan left = isValid ? placeBlock(join.apply().left(), false, step.nested().iterator()) : null;
+    boolean isValid =
+        step.equals(
+            Step.createStatement(Long.lowestOneBit(step.groupSet()), 0, Step.Reduction.NONE, 1)
+                .withNested(step.nested()));
+    BlockPlan left =
+        isValid ? placeBlock(join.apply().left(), false, step.nested().iterator()) : null;
     if (left == null) {
       return null;
     }
@@ -100,10 +105,13 @@ final class SubqueryPlanner {
             .buildLateralJoin(join, new Part(step.groupSet(), left.node(), left.readyNanos()));
     // The search translates no statement of a nested step later.
     if (joined == null
-        || context.pushdowns.prepareFragment(join.backend(), ((PlanNode.Remote) joined.node()).fragment()) == null) {
+        || context.pushdowns.prepareFragment(
+                join.backend(), ((PlanNode.Remote) joined.node()).fragment())
+            == null) {
       return null;
     }
-    return new Part(step.groupSet(), Operators.addFilter(joined.node(), filters), joined.readyNanos());
+    return new Part(
+        step.groupSet(), Operators.addFilter(joined.node(), filters), joined.readyNanos());
   }
 
   private @Nullable Subquery planRelation(

@@ -64,6 +64,6 @@ public record MeasuredRows(PlanningSubject subject, double logError) {
     }
     PhysicalPlan best = search.findBestPlan(Preference.create(Policy.Kind.LEARNED));
     double remainingCostNanos = current.getCostNanos() * remainingNanos / current.getLatencyNanos();
-return REPLACEMENT_RATIO * best.getCostNanos() < remainingCostNanos ? best : current;
+    return REPLACEMENT_RATIO * best.getCostNanos() < remainingCostNanos ? best : current;
   }
 }

@@ -1,9 +1,9 @@
 package dev.shunter.connector.sql;
 
-import static java.util.Objects.requireNonNullElseGet;
 import static dev.shunter.connector.sql.SqlExpression.createPredicate;
 import static dev.shunter.connector.sql.UnsupportedPushdownException.requireSupport;
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElseGet;
 
 import dev.shunter.connector.sql.SqlExpression.Constant;
 import dev.shunter.core.expression.Column;
@@ -49,7 +49,10 @@ record ExpressionTranslator(SqlDialect dialect, Map<Column, SqlExpression> colum
           case ColumnReference(var column) -> getColumn(column);
           case Literal(var value, var type) ->
               dialect.translateConstant(Constant.createLiteral(value), type);
-          case Parameter(var index, var type) -> requireNonNullElseGet(dialect.correlatedValues.get(index), () -> dialect.translateParameter(index, type));
+          case Parameter(var index, var type) ->
+              requireNonNullElseGet(
+                  dialect.correlatedValues.get(index),
+                  () -> dialect.translateParameter(index, type));
           case Call(var function, var arguments, var type)
               when function.getName().equals("floor")
                   && type.kind() == TypeKind.NUMERIC

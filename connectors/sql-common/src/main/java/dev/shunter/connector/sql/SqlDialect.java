@@ -1,7 +1,5 @@
 package dev.shunter.connector.sql;
 
-import java.util.HashMap;
-import java.util.Map;
 import static java.util.Objects.requireNonNull;
 
 import dev.shunter.connector.sql.SqlExpression.Constant;
@@ -15,7 +13,9 @@ import dev.shunter.core.type.Type;
 import dev.shunter.core.vector.Batch;
 import dev.shunter.core.vector.Vector;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**

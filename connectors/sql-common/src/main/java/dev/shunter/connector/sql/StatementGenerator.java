@@ -1,8 +1,5 @@
 package dev.shunter.connector.sql;
 
-import dev.shunter.core.plan.JoinKind;
-import dev.shunter.core.plan.PlanNode.Correlation;
-import dev.shunter.core.plan.PlanNode.Apply;
 import static dev.shunter.connector.sql.UnsupportedPushdownException.requireSupport;
 
 import dev.shunter.connector.sql.SelectBlock.Stage;
@@ -14,8 +11,11 @@ import dev.shunter.core.expression.Column;
 import dev.shunter.core.expression.Expression;
 import dev.shunter.core.expression.Expressions;
 import dev.shunter.core.plan.Assignment;
+import dev.shunter.core.plan.JoinKind;
 import dev.shunter.core.plan.PlanNode;
 import dev.shunter.core.plan.PlanNode.Aggregate;
+import dev.shunter.core.plan.PlanNode.Apply;
+import dev.shunter.core.plan.PlanNode.Correlation;
 import dev.shunter.core.plan.PlanNode.Filter;
 import dev.shunter.core.plan.PlanNode.Join;
 import dev.shunter.core.plan.PlanNode.Limit;
@@ -99,7 +99,7 @@ public final class StatementGenerator {
           new JoinTranslator(dialect, this::createAlias)
               .translateJoin(join, translateNode(join.left()), translateNode(join.right()));
       case Apply apply -> translateApply(apply);
-case Aggregate aggregate ->
+      case Aggregate aggregate ->
           AggregationTranslator.applyAggregate(
               dialect, translateInput(aggregate.input(), Stage.FILTERED), aggregate);
       case Window window -> translateWindow(window);
@@ -154,11 +154,13 @@ case Aggregate aggregate ->
   /** Translates to a lateral join, whose subquery reads left columns in place of parameters. */
   private SelectBlock translateApply(Apply apply) {
     requireSupport(
-        dialect.isLateralSupported() && (apply.kind() == JoinKind.INNER || apply.kind() == JoinKind.LEFT),
+        dialect.isLateralSupported()
+            && (apply.kind() == JoinKind.INNER || apply.kind() == JoinKind.LEFT),
         "a lateral join");
     SelectBlock left = translateNode(apply.left()).nestAs(createAlias());
     for (Correlation correlation : apply.correlation()) {
-      dialect.correlatedValues.put(correlation.parameterIndex(), left.getTranslator().getColumn(correlation.column()));
+      dialect.correlatedValues.put(
+          correlation.parameterIndex(), left.getTranslator().getColumn(correlation.column()));
     }
     SelectBlock right = translateNode(apply.right()).nestBehindBarrier(createAlias());
     left.from += " " + apply.kind() + " JOIN LATERAL " + right.from + " ON TRUE";

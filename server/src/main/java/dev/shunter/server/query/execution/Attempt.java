@@ -2,7 +2,6 @@ package dev.shunter.server.query.execution;
 
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.concurrent.CancellationToken;
-import dev.shunter.core.connector.BackendSession;
 import dev.shunter.core.connector.PushdownRejectedException;
 import dev.shunter.core.connector.RetainedSnapshot;
 import dev.shunter.core.connector.SnapshotChangedException;
@@ -17,7 +16,6 @@ import dev.shunter.executor.ExecutionStatistics;
 import dev.shunter.executor.FragmentControl;
 import dev.shunter.executor.FragmentStatistics;
 import dev.shunter.model.RowSample;
-import dev.shunter.model.TableStatistics;
 import dev.shunter.planner.PlanningSubject;
 import dev.shunter.planner.Policy;
 import dev.shunter.planner.search.PhysicalPlan;
@@ -202,7 +200,7 @@ public final class Attempt {
     long startNanos = System.nanoTime();
     BatchSource rows = null;
     List<RowSample> samples;
-String changedBackend = null;
+    String changedBackend = null;
     CountDownLatch monitorEnd =
         isStaged()
             ? createStages().monitorRun(new Start(plan, measured), restrictions, execution)
@@ -211,17 +209,24 @@ String changedBackend = null;
       rows = execution.run(compiled.executable(), fragmentId -> getControl(compiled, fragmentId));
     } catch (CapExceededException exceeded) {
       if (isPlanFixed()) {
-        throw exceeded; } } catch (SnapshotChangedException change) {
-changedBackend = change.getBackend();
-throw change;
-} finally {
+        throw exceeded;
+      }
+    } catch (SnapshotChangedException change) {
+      changedBackend = change.getBackend();
+      throw change;
+    } finally {
       if (monitorEnd != null) {
         monitorEnd.countDown();
       }
       ExecutionStatistics statistics = execution.getStatistics();
       samples =
           trace.addRun(
-              plan, statistics, subject.estimation(), System.nanoTime() - startNanos, rows != null, changedBackend);
+              plan,
+              statistics,
+              subject.estimation(),
+              System.nanoTime() - startNanos,
+              rows != null,
+              changedBackend);
     }
     if (rows == null) {
       adaptationCount++;
@@ -231,9 +236,10 @@ throw change;
     return rows;
   }
 
-  
+  /** A copy has no ordered index, which a lateral join needs. */
   private boolean allowsCopy(Table table) {
     return policy.kind().readsCopies()
+        && !plan.hasLateralJoin()
         && subject.estimation().isSmallEnoughToCopy(table);
   }
 

@@ -1,14 +1,13 @@
 package dev.shunter.server.query.execution;
 
-import dev.shunter.model.Hashes;
-import dev.shunter.model.SiteCosts;
-import org.jspecify.annotations.Nullable;
 import dev.shunter.executor.ExecutionStatistics;
 import dev.shunter.executor.FragmentStatistics;
+import dev.shunter.model.Hashes;
 import dev.shunter.model.Model;
 import dev.shunter.model.Observation;
 import dev.shunter.model.PlanSample;
 import dev.shunter.model.RowSample;
+import dev.shunter.model.SiteCosts;
 import dev.shunter.model.WorkSample;
 import dev.shunter.planner.estimation.EstimationContext;
 import dev.shunter.planner.race.Run.Result;
@@ -21,6 +20,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** The measurements of one attempt, over all the plans that it ran. Not thread-safe. */
 public final class RunTrace {
@@ -59,22 +59,25 @@ public final class RunTrace {
   }
 
   /**
- * Adds a run and returns its row samples.
- *
- * @param changedBackend the backend whose snapshot the run lost, if any
- */
+   * Adds a run and returns its row samples.
+   *
+   * @param changedBackend the backend whose snapshot the run lost, if any
+   */
   List<RowSample> addRun(
       PhysicalPlan plan,
       ExecutionStatistics statistics,
       EstimationContext estimation,
-      long runNanos, boolean isComplete, @Nullable String changedBackend) {
+      long runNanos,
+      boolean isComplete,
+      @Nullable String changedBackend) {
     SampleCollector collector = new SampleCollector(plan, statistics, estimation);
     List<RowSample> newRowSamples = collector.collectRowSamples();
     addRowSamples(newRowSamples);
-    SampleCollector.addBounded(workSamples, collector.collectWorkSamples(isComplete, changedBackend));
+    SampleCollector.addBounded(
+        workSamples, collector.collectWorkSamples(isComplete, changedBackend));
     long runWorkNanos = statistics.busyNanos();
     long busyNanos = runWorkNanos;
-pricedWorkNanos += runWorkNanos * estimation.getTraffic(SiteCosts.CENTRAL).getPrice();
+    pricedWorkNanos += runWorkNanos * estimation.getTraffic(SiteCosts.CENTRAL).getPrice();
     long waitNanos = 0;
     for (Statement statement : plan.getStatements()) {
       FragmentStatistics fragment = statistics.findFragment(statement.remote().fragmentId());
@@ -88,8 +91,10 @@ pricedWorkNanos += runWorkNanos * estimation.getTraffic(SiteCosts.CENTRAL).getPr
             new Usage(fragment.statementCount(), rowCount, fragment.backendNanos()),
             Usage::add);
         runWorkNanos += fragment.workNanos();
-        pricedWorkNanos += fragment.workNanos() * statement.work().withSplitCount(fragment.connectionCount()).getSpeedup()
-           * estimation.getTraffic(statement.remote().backend()).getPrice();
+        pricedWorkNanos +=
+            fragment.workNanos()
+                * statement.work().withSplitCount(fragment.connectionCount()).getSpeedup()
+                * estimation.getTraffic(statement.remote().backend()).getPrice();
         busyNanos += fragment.backendNanos();
       }
       waitNanos += fragment == null ? 0 : fragment.slotWaitNanos();
@@ -156,7 +161,7 @@ pricedWorkNanos += runWorkNanos * estimation.getTraffic(SiteCosts.CENTRAL).getPr
   }
 
   /** Returns the logarithm of the factor by which load and prices raise the cost of any plan. */
-private float getLogLoad(Model model) {
+  private float getLogLoad(Model model) {
     double weightedSum = 0;
     double busyNanos = 1;
     for (Map.Entry<String, Usage> usage : usages.entrySet()) {

@@ -1,7 +1,5 @@
 package dev.shunter.server.query.execution;
 
-import java.util.HashSet;
-import java.util.Set;
 import dev.shunter.core.plan.PlanNode;
 import dev.shunter.core.plan.PlanNode.KeySet;
 import dev.shunter.core.plan.Plans;
@@ -18,7 +16,9 @@ import dev.shunter.planner.search.PhysicalPlan;
 import dev.shunter.planner.search.PlanAnnotation.Count;
 import dev.shunter.planner.search.PlanAnnotation.Statement;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Turns the executor's statistics of one run into training samples. */
@@ -69,9 +69,12 @@ final class SampleCollector {
       if (fragment != null && fragment.statementCount() > 0) {
         long nanos = fragment.backendNanos() / getRepetitions(statement, fragment);
         String backend = statement.remote().backend();
-        long snapshotNanos = sampledBackends.add(backend) ? (long) plan.getSnapshotNanos(backend) : 0;
+        long snapshotNanos =
+            sampledBackends.add(backend) ? (long) plan.getSnapshotNanos(backend) : 0;
         WorkSample sample =
-            statement.work().withSplitCount(fragment.connectionCount())
+            statement
+                .work()
+                .withSplitCount(fragment.connectionCount())
                 .createSample(estimation, nanos, !fragment.isComplete())
                 .withSession(
                     new WorkSample.Session(

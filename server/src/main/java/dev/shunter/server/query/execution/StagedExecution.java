@@ -99,12 +99,15 @@ final class StagedExecution {
               runner.getTableSamples().estimateFilters(measured.subject(), context));
       plan = measured.revisePlan(plan, 0, restrictions);
     }
-    if (!isLongerThan(new Start(plan, measured), LONG_PLAN_NANOS) || plan.getLikelyLatencyNanos() < LONG_PLAN_NANOS) {
+    if (!isLongerThan(new Start(plan, measured), LONG_PLAN_NANOS)
+        || plan.getLikelyLatencyNanos() < LONG_PLAN_NANOS) {
       return new Start(plan, measured);
     }
     double share = isFirstRun ? FIRST_RUN_SHARE : LATER_RUN_SHARE;
     Deque<FilterCount> counts = new ArrayDeque<>(FilterCount.listCounts(measured.subject()));
-    while (!counts.isEmpty() && getNanos(counts.getFirst()) <= share * plan.getLikelyLatencyNanos()) { double budgetNanos = share * plan.getLikelyLatencyNanos();
+    while (!counts.isEmpty()
+        && getNanos(counts.getFirst()) <= share * plan.getLikelyLatencyNanos()) {
+      double budgetNanos = share * plan.getLikelyLatencyNanos();
       double longestNanos = Math.min(budgetNanos, DURATION_RATIO * getNanos(counts.getFirst()));
       List<FilterCount> stage = new ArrayList<>();
       while (!counts.isEmpty() && getNanos(counts.getFirst()) <= longestNanos) {

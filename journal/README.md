@@ -58,6 +58,7 @@ code of its time; [docs/](../docs) describes the present. A partly superseded en
 - [system-catalogs](system-catalogs.md): Serving `pg_catalog` to real clients.
 - [client-memory](client-memory.md): Sharing memory and connections between users.
 - [access-control](access-control.md): Users, grants and the configuration files. *Partly superseded.*
+- [created-views](created-views.md): Storing `CREATE VIEW` in the Raft log, and what a view fixes.
 - [view-barriers](view-barriers.md): Keeping a view's hidden rows out of errors.
 - [configuration-reload](configuration-reload.md): Rejecting a reload that would break a backend.
 - [query-history](query-history.md): One view of all planners' queries.

@@ -27,3 +27,23 @@ Left as they are: ties in window orders and `DISTINCT ON`; columns with an expli
 ([backend-types.md](backend-types.md)); the last digit of `cbrt` and `cosh`, which comes from the C library; a
 backend's own overload of `concat`; and one back reference to a group in another branch of a regular
 expression. About 20 queries succeed that PostgreSQL rejects, mostly for mixing collations.
+
+## Second run
+
+A new script sent 14,866 SELECTs of 171 files. 38 gave other rows, and none an internal error. Reading each
+one, and testing each documented difference, found these faults:
+
+| Fault | Decision |
+|---|---|
+| Two of the supposed ties were windows over a sorted subquery, whose order PostgreSQL keeps | That order breaks the window's ties wherever the frame has an equivalent in `ROWS` |
+| `SELECT 1 a, 1 + x ... GROUP BY ROLLUP (a)` made every `1` NULL. The manual had blamed PostgreSQL | A key without columns stands only for its own entry |
+| `a[2:3][1]` was a subscript of a slice; in PostgreSQL it is a slice of two dimensions | 0A000 |
+| `TZ` printed the JDK's names, such as `MSK` for Minsk: 253 of 11,840 samples of the 2020s differed | Joda-Time keeps the zone database's names. 0A000 where its offset is not the JDK's |
+| `allballs` implies UTC; `format_type` with a NULL modifier says `character` | Fixed |
+
+After that 35 differ. 24 depend on an order that SQL leaves open, as judged by reading them; 3 on the C library's
+last digit; 4 read comments, which Shunter's catalog lacks; 2 read `pg_locks` through a view; and 2 call a backend's
+own overload of `concat`. 20 more have the same rows with ties in another order.
+
+The JDK's zone database was 2026a and the server's newer, so Vancouver, Edmonton and Casablanca differed
+from late 2026. Joda-Time's offsets would not help: they differed from both for Winnipeg and Havana.

@@ -1,5 +1,6 @@
 package dev.shunter.cluster;
 
+import dev.shunter.cluster.runtime.DefinitionService;
 import dev.shunter.cluster.MemberStatus.State;
 import dev.shunter.cluster.admin.AdminService;
 import dev.shunter.cluster.protocol.CommitRequest;
@@ -49,7 +50,7 @@ final class ReplicatedNode<M> implements ClusterNode<M> {
   private final String nodeName;
   private final Supervisor<M> supervisor;
   private final MemberInspector<M> inspector;
-  private final AdminService<M> adminService;
+  private final AdminService<M> adminService; private final DefinitionStore definitionStore;
   private final List<IntConsumer> memberCountListeners = new CopyOnWriteArrayList<>();
   private final ExecutorService listenerExecutor =
       Executors.newSingleThreadExecutor(Thread.ofVirtual().factory());
@@ -66,7 +67,8 @@ final class ReplicatedNode<M> implements ClusterNode<M> {
     supervisor = new Supervisor<>(options, machine, this::handleTick);
     inspector = new MemberInspector<>(nodeName, supervisor, machine);
     adminService = new AdminService<>(nodeName, supervisor, inspector, machine);
-    latencyProbe.start();
+    definitionStore = new DefinitionService(supervisor, () -> beginStatement().finish());
+latencyProbe.start();
   }
 
   private void handleTick(Replica<M> replica) {
@@ -113,6 +115,9 @@ final class ReplicatedNode<M> implements ClusterNode<M> {
   }
 
   @Override
+public DefinitionStore getDefinitionStore() { return definitionStore; }
+
+@Override
   public int getWriteFormat() {
     return getReplica().getActiveState().getWriteFormat();
   }

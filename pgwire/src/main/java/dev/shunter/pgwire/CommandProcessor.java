@@ -91,10 +91,7 @@ final class CommandProcessor {
       }
     } catch (RuntimeException | Error failure) {
       connection.throwIfTerminated();
-      SqlException error = ErrorMessages.convertToSqlException(failure);
-      ErrorMessages.write(writer, ErrorMessages.Severity.ERROR, error);
-      session.handleError();
-      hasRequestFailed = true;
+      reportError(ErrorMessages.convertToSqlException(failure));
       if (!isWholeRequest) {
         isSkippingToSync = true;
         writer.flush();
@@ -105,8 +102,11 @@ final class CommandProcessor {
     }
   }
 
-  private void finishRequest() throws IOException {
-    session.finishRequest();
+  private void reportError(SqlException error) throws IOException {
+ErrorMessages.write(writer, ErrorMessages.Severity.ERROR, error); session.handleError(); hasRequestFailed = true; }
+
+private void finishRequest() throws IOException {
+try { session.finishRequest(); } catch (SqlException commitFailure) { reportError(commitFailure); session.finishRequest(); }
     TransactionStatus status = session.getTransactionStatus();
     isOutsideTransaction = status == TransactionStatus.IDLE;
     if (isOutsideTransaction) {

@@ -44,7 +44,7 @@ public final class MemoryBackend implements ConnectorFactory<MemoryBackend.Keys>
 
   public final Multiset<String> scannedTableNames = ConcurrentHashMultiset.create();
   public volatile List<String> indexedTableNames = List.of();
-  public volatile boolean isDown;
+  public volatile boolean isDown; public volatile boolean hasAddedColumn;
 
   /** Statements wait until this completes. */
   public volatile CompletableFuture<Boolean> statementStart =
@@ -86,7 +86,7 @@ public final class MemoryBackend implements ConnectorFactory<MemoryBackend.Keys>
           List.of(
               new TableColumn("id", idType, false),
               new TableColumn("note", Type.TEXT, true),
-              new TableColumn("amount", Type.createNumeric(12, 2), true));
+              new TableColumn("amount", Type.createNumeric(12, 2), true), new TableColumn("added", Type.INTEGER, true)).subList(0, hasAddedColumn ? 4 : 3);
       return tableNames.stream()
           .map(
               table ->
@@ -137,7 +137,7 @@ public final class MemoryBackend implements ConnectorFactory<MemoryBackend.Keys>
       BatchWriter writer =
           new BatchWriter(scan.columns().stream().map(Column::type).toList(), sink);
       for (long id = 1; id <= ROW_COUNT; id++) {
-        Object[] row = {id, id % 2 == 0 ? null : "n," + id, BigDecimal.valueOf(150 * id, 2)};
+        Object[] row = {id, id % 2 == 0 ? null : "n," + id, BigDecimal.valueOf(150 * id, 2), id};
         for (int index = 0; index < scan.columns().size(); index++) {
           writer.getColumn(index).appendValue(row[scan.columnIndexes().get(index)]);
         }

@@ -28,7 +28,7 @@ public final class QueryTemplate {
       ParameterProgram parameters,
       int columnCount,
       List<Table> tables,
-      List<RelationName> namedRelations) {}
+      List<RelationUse> relationUses) {}
 
   private final Description description;
   private final PlanNode plan;
@@ -111,9 +111,8 @@ public final class QueryTemplate {
     return description.tables();
   }
 
-  /** Returns the tables and views that the text itself names, which the user needs grants for. */
-  public List<RelationName> getNamedRelations() {
-    return description.namedRelations();
+  public List<RelationUse> getRelationUses() {
+    return description.relationUses();
   }
 
   /** Estimates the heap that the template retains. */
@@ -139,7 +138,7 @@ public final class QueryTemplate {
             description.parameters(),
             sharing.getColumnCount(),
             description.tables(),
-            description.namedRelations());
+            description.relationUses());
     return new QueryTemplate(
         extended,
         shared,

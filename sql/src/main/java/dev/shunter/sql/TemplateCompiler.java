@@ -58,7 +58,7 @@ final class TemplateCompiler {
             program,
             factory.getColumnCount(),
             binding.getTables(),
-            binding.getNamedRelations());
+            binding.getRelationUses());
     // The catalog version is local to a node, so the tables' definitions take its place.
     List<Object> identity =
         List.of(

@@ -1,5 +1,6 @@
 package dev.shunter.sql;
 
+import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -144,8 +145,7 @@ class TemplateCacheTest {
   void refreshesQueryWhenItsContextChanges() {
     database.defineView("open_orders", "select id from orders where note = 'open'");
     PreparedQuery query = database.prepareQuery("select * from open_orders where id = $1");
-    assertThat(query.getTemplate().getNamedRelations())
-        .containsExactly(new RelationName("sales", "open_orders"));
+    assertThat(query.getTemplate().getRelationUses()).containsExactly(new RelationUse(null, new RelationName("sales", "open_orders"), Set.of("id")));
     assertThat(database.analyzer.refreshQuery(query, database.context)).isSameAs(query);
     AnalysisContext berlin =
         new AnalysisContext(database, List.of("sales"), ZoneId.of("Europe/Berlin"), List.of());

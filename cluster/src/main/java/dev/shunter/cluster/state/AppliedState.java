@@ -1,5 +1,7 @@
 package dev.shunter.cluster.state;
 
+import java.util.zip.CRC32C;
+import dev.shunter.cluster.state.Command.ChangeDefinitions;
 import dev.shunter.cluster.Member;
 import dev.shunter.cluster.ModelMachine;
 import dev.shunter.cluster.VersionedModel;
@@ -12,7 +14,7 @@ import dev.shunter.cluster.state.Command.SetFormats;
 import dev.shunter.cluster.state.Command.SetMembers;
 import dev.shunter.cluster.state.Command.StageModel;
 import dev.shunter.cluster.state.ControlState.Origin;
-import dev.shunter.cluster.storage.Frames;
+
 import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -60,7 +62,8 @@ public record AppliedState<M>(
       case Join join -> create(applyJoin(join), model.model());
       case Publish publish -> applyPublish(publish, machine);
       case SetFormats change -> create(applySetFormats(change), model.model());
-      case PermitLease lease -> new AppliedState<>(control.withPermitLease(lease), model);
+      case ChangeDefinitions change -> create(applyChangeDefinitions(change), model.model());
+case PermitLease lease -> new AppliedState<>(control.withPermitLease(lease), model);
       case SetMembers change -> new AppliedState<>(applySetMembers(change), model);
       case SetExplorationPaused pause ->
           new AppliedState<>(control.withExplorationPaused(pause.isPaused()), model);
@@ -110,7 +113,12 @@ public record AppliedState<M>(
         : control.withFormats(change.formats()).withNextVersion(BatchSet.EMPTY, control.excluded());
   }
 
-  private ControlState applySetMembers(SetMembers change) {
+  private ControlState applyChangeDefinitions(ChangeDefinitions change) {
+return change.baseRevision() != control.definitions().getRevision() ? control
+ : control.withDefinitions(control.definitions().applyChanges(change.revision(), change.changes())).withNextVersion(BatchSet.EMPTY, control.excluded());
+}
+
+private ControlState applySetMembers(SetMembers change) {
     View view = control.view();
     if (change.baseEpoch() != view.epoch()) {
       return control;
@@ -133,7 +141,7 @@ public record AppliedState<M>(
     control.stagedModel().forEach(output::writeBytes);
     byte[] encoded = output.toByteArray();
     ControlState cleared = control.withStagedModel(List.of());
-    return Frames.computeChecksum(encoded) == restore.checksum()
+    var checksum = new CRC32C(); checksum.update(encoded); return (int) checksum.getValue() == restore.checksum()
         ? create(
             cleared.withNextVersion(BatchSet.EMPTY, control.trained().subtract(restore.included())),
             machine.decodeModel(encoded))

@@ -1,5 +1,6 @@
 package dev.shunter.cluster.state;
 
+import dev.shunter.cluster.Definitions;
 import dev.shunter.cluster.state.Command.PermitLease;
 import java.util.List;
 import java.util.Map;
@@ -23,7 +24,7 @@ public record ControlState(
     Map<String, Long> incarnations,
     Exploration exploration,
     List<byte[]> stagedModel,
-    Formats formats) {
+    Formats formats, Definitions definitions) {
 
   public static final ControlState INITIAL =
       new ControlState(
@@ -34,12 +35,11 @@ public record ControlState(
           BatchSet.EMPTY,
           Map.of(),
           new Exploration(new PermitLease(0, 0, 0), false),
-          List.of(),
-          Formats.OLDEST);
+          List.of(), Formats.OLDEST, Definitions.EMPTY);
 
   public ControlState {
     excluded = Objects.requireNonNullElse(excluded, BatchSet.EMPTY);
-    formats = Objects.requireNonNullElse(formats, Formats.OLDEST);
+    formats = Objects.requireNonNullElse(formats, Formats.OLDEST); definitions = Objects.requireNonNullElse(definitions, Definitions.EMPTY);
   }
 
   /** The constants that are chosen when the cluster is created. */
@@ -62,8 +62,7 @@ public record ControlState(
         excluded,
         newIncarnations,
         exploration,
-        stagedModel,
-        formats);
+        stagedModel, formats, definitions);
   }
 
   ControlState withNextVersion(BatchSet batches, BatchSet nextExcluded) {
@@ -75,8 +74,7 @@ public record ControlState(
         nextExcluded,
         incarnations,
         exploration,
-        stagedModel,
-        formats);
+        stagedModel, formats, definitions);
   }
 
   ControlState withPermitLease(PermitLease lease) {
@@ -89,16 +87,18 @@ public record ControlState(
 
   private ControlState withExploration(Exploration next) {
     return new ControlState(
-        origin, view, version, trained, excluded, incarnations, next, stagedModel, formats);
+        origin, view, version, trained, excluded, incarnations, next, stagedModel, formats, definitions);
   }
 
   ControlState withStagedModel(List<byte[]> chunks) {
     return new ControlState(
-        origin, view, version, trained, excluded, incarnations, exploration, chunks, formats);
+        origin, view, version, trained, excluded, incarnations, exploration, chunks, formats, definitions);
   }
 
   ControlState withFormats(Formats next) {
     return new ControlState(
-        origin, view, version, trained, excluded, incarnations, exploration, stagedModel, next);
+        origin, view, version, trained, excluded, incarnations, exploration, stagedModel, next, definitions);
   }
+
+ControlState withDefinitions(Definitions next) { return new ControlState(origin, view, version, trained, excluded, incarnations, exploration, stagedModel, formats, next); }
 }

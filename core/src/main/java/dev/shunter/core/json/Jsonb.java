@@ -1,5 +1,6 @@
 package dev.shunter.core.json;
 
+import dev.shunter.core.number.BigDigits;
 import static dev.shunter.core.error.SqlState.INVALID_PARAMETER_VALUE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -75,7 +76,7 @@ public final class Jsonb {
       }
       case JsonString string -> appendQuoted(string.value(), output);
       case JsonNumber number ->
-          output.append(numberMapper.apply(number.getValue()).toPlainString());
+          output.append(BigDigits.formatDecimal(numberMapper.apply(number.getValue())));
       case JsonLiteral literal -> output.append(literal.getText());
     }
   }

@@ -63,7 +63,7 @@ public final class Integers {
       return null;
     }
     int group = findDigitGroup(matcher);
-    return new BigInteger(
+    return BigDigits.parseInteger(
         matcher.group(1) + matcher.group(group).replace("_", ""), RADIX_BY_GROUP[group]);
   }
 

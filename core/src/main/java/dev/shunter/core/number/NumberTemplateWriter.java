@@ -81,7 +81,7 @@ public final class NumberTemplateWriter {
     }
     BigDecimal rounded = exact.setScale(scale, mode);
     boolean isNegative = isFloat ? Math.copySign(1, value.doubleValue()) < 0 : rounded.signum() < 0;
-    return new NumberTemplateWriter(template, rounded.abs().toPlainString(), isNegative)
+    return new NumberTemplateWriter(template, BigDigits.formatDecimal(rounded.abs()), isNegative)
         .write(rounded);
   }
 

@@ -48,8 +48,7 @@ public final class Numerics {
     }
     if (isPlainDecimal(word) || SYNTAX.matcher(word).matches()) {
       try {
-        return normalize(new BigDecimal(word.replace("_", "")));
-      } catch (NumberFormatException _) {
+        return normalize(BigDigits.parseDecimal(word.replace("_", ""))); } catch (NumberFormatException | ArithmeticException _) {
         throw createOverflowError();
       }
     }
@@ -73,7 +72,7 @@ public final class Numerics {
 
   public static String format(BigDecimal value) {
     return isFinite(value)
-        ? value.toPlainString()
+        ? BigDigits.formatDecimal(value)
         : Double.toString(NonFiniteNumerics.toDouble(value));
   }
 

@@ -1,5 +1,6 @@
 package dev.shunter.core.type;
 
+import dev.shunter.core.number.BigDigits;
 import dev.shunter.core.number.NonFiniteNumerics;
 import dev.shunter.core.number.Numerics;
 import dev.shunter.core.vector.VectorBuilder;
@@ -60,7 +61,7 @@ final class BinaryNumeric {
     }
     int fractionGroupCount = Math.ceilDiv(value.scale(), BASE_DIGIT_COUNT);
     String digits =
-        value.abs().setScale(fractionGroupCount * BASE_DIGIT_COUNT).unscaledValue().toString();
+        BigDigits.formatDecimal(value.abs().movePointRight(fractionGroupCount * BASE_DIGIT_COUNT));
     digits = "0".repeat(Math.floorMod(-digits.length(), BASE_DIGIT_COUNT)) + digits;
     int end = digits.length();
     while (digits.startsWith("0000", end - BASE_DIGIT_COUNT)) {
@@ -127,7 +128,7 @@ final class BinaryNumeric {
       digits.writeDigits(readGroup(bytes, offset, group), BASE_DIGIT_COUNT);
     }
     output.appendValue(
-        new BigDecimal(new BigInteger(digits.toString()), -exponent)
+        new BigDecimal(BigDigits.parseInteger(digits.toString(), 10), -exponent)
             .setScale(scale, RoundingMode.DOWN));
   }
 

@@ -1,5 +1,10 @@
 package dev.shunter.server.catalog;
 
+import dev.shunter.sql.RelationName;
+import java.util.stream.Stream;
+import dev.shunter.server.configuration.ConfigurationLoader;
+import java.util.Comparator;
+import java.util.concurrent.atomic.AtomicLong;
 import dev.shunter.core.catalog.Catalog;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.catalog.UnservedRelation;
@@ -36,16 +41,24 @@ public final class CatalogSnapshot implements Catalog {
   private static final int OID_STEP = 4;
   private static final int OID_BUCKET_COUNT = 500_000_000;
 
-  private final long version;
+  /** Counts down, so that no snapshot with created views has the version of one without. */
+private static final AtomicLong LAST_DERIVED_VERSION = new AtomicLong();
+
+private final long version;
   private final List<Type> backendTypes;
   private final List<String> backendNames;
   private final Map<String, Supplier<String>> undiscoveredBackends;
   private final Map<String, Long> schemaOids = new TreeMap<>();
-  private final Map<String, Map<String, Relation>> relationsBySchema = new HashMap<>();
-  private final Map<Long, Relation> relationsByOid = new LinkedHashMap<>();
-  private final Map<List<String>, UnservedRelation> unservedRelations = new LinkedHashMap<>();
-  private final Set<Long> usedOids = new HashSet<>();
-  private final Set<String> backendObjectNames = new HashSet<>();
+private final Map<List<String>, UnservedRelation> unservedRelations;
+private final Set<String> backendObjectNames;
+
+/** The snapshot of the tables and configured views, if this one holds only the created views. */
+private final @Nullable CatalogSnapshot base;
+
+private final Map<String, Map<String, Relation>> relationsBySchema = new HashMap<>();
+private final Map<Long, Relation> relationsByOid = new LinkedHashMap<>();
+private final Map<String, Set<RelationName>> viewsByOwner = new HashMap<>();
+private final Set<Long> usedOids = new HashSet<>();
 
   /**
    * Creates a snapshot. Of several relations with one name, the first table wins.
@@ -61,7 +74,7 @@ public final class CatalogSnapshot implements Catalog {
     this.version = version;
 
     this.backendNames = backendNames;
-    this.undiscoveredBackends = undiscoveredBackends;
+    this.undiscoveredBackends = undiscoveredBackends; base = null; unservedRelations = new LinkedHashMap<>(); backendObjectNames = new HashSet<>();
     schemaOids.putAll(
         Map.of("pg_catalog", PG_CATALOG_OID, "public", 2200L, "information_schema", 13_000L));
     backendNames.forEach(this::addSchema);
@@ -82,7 +95,42 @@ public final class CatalogSnapshot implements Catalog {
             .toList();
   }
 
-  /** Derives an OID from a key that includes the kind of object. */
+  private CatalogSnapshot(CatalogSnapshot base) {
+  this.base = base;
+  version = LAST_DERIVED_VERSION.decrementAndGet();
+  backendTypes = base.backendTypes;
+  backendNames = base.backendNames;
+  undiscoveredBackends = base.undiscoveredBackends;
+  unservedRelations = base.unservedRelations;
+  backendObjectNames = base.backendObjectNames;
+  schemaOids.putAll(base.schemaOids);
+}
+
+/** Returns this snapshot with {@code views} as its created views. A table or configured view hides one of its name. */
+public CatalogSnapshot withCreatedViews(Collection<View> views) {
+  if (base != null) { return base.withCreatedViews(views); }
+  if (views.isEmpty()) { return this; }
+  CatalogSnapshot derived = new CatalogSnapshot(this);
+  for (View view : views.stream().sorted(Comparator.comparing(View::schema).thenComparing(View::name)).toList()) {
+    if (findRelation(view.schema(), view.name()) == null) {
+      derived.addRelation(view.schema(), view.name(), null, view);
+      derived.viewsByOwner.computeIfAbsent(Objects.requireNonNull(view.creation()).owner(), _ -> new HashSet<>()).add(new RelationName(view.schema(), view.name()));
+    }
+  }
+  return derived;
+}
+
+public Set<RelationName> getOwnedViews(String userName) { return viewsByOwner.getOrDefault(userName, Set.of()); }
+
+/** Tests whether {@code schema} is a backend's or the system's, so that no view can be created in it. */
+public boolean isReadOnlySchema(String schema) {
+  if (base != null) { return base.isReadOnlySchema(schema); }
+  return backendNames.contains(schema) || isUndiscovered(schema)
+      || (schema.matches(ConfigurationLoader.RESERVED_SCHEMA_PATTERN) && !schema.equals(View.TEMPORARY_SCHEMA))
+      || relationsBySchema.getOrDefault(schema, Map.of()).values().stream().anyMatch(relation -> relation.table() != null);
+}
+
+/** Derives an OID from a key that includes the kind of object. */
   public static long hashToOid(String key) {
     return FIRST_USER_OID + (long) OID_STEP * Math.floorMod(key.hashCode(), OID_BUCKET_COUNT);
   }
@@ -131,16 +179,16 @@ public final class CatalogSnapshot implements Catalog {
   }
 
   public @Nullable Relation findRelation(String schema, String name) {
-    return relationsBySchema.getOrDefault(schema, Map.of()).get(name);
+    Relation relation = relationsBySchema.getOrDefault(schema, Map.of()).get(name); return relation != null || base == null ? relation : base.findRelation(schema, name);
   }
 
   /** Finds a relation by its own OID, or by that of its key's index or constraint. */
   public @Nullable Relation findOwningRelation(long oid) {
-    return relationsByOid.get(oid < FIRST_USER_OID ? oid : oid - oid % OID_STEP);
+    Relation relation = relationsByOid.get(oid < FIRST_USER_OID ? oid : oid - oid % OID_STEP); return relation != null || base == null ? relation : base.findOwningRelation(oid);
   }
 
   public Collection<Relation> getRelations() {
-    return Collections.unmodifiableCollection(relationsByOid.values());
+    return base == null ? Collections.unmodifiableCollection(relationsByOid.values()) : Stream.concat(base.getRelations().stream(), relationsByOid.values().stream()).toList();
   }
 
   public Collection<UnservedRelation> getUnservedRelations() {
@@ -198,7 +246,7 @@ public final class CatalogSnapshot implements Catalog {
 
   private long allocateOid(String key) {
     long oid = hashToOid(key);
-    while (!usedOids.add(oid)) {
+    while ((base != null && base.usedOids.contains(oid)) || !usedOids.add(oid)) {
       oid += OID_STEP;
     }
     return oid;

@@ -31,7 +31,10 @@ public record Relation(
     return view == null ? null : view.definition();
   }
 
-  public boolean hasPrimaryKey() {
+  /** Returns null unless this is a created view. */
+public @Nullable String findOwner() { return view == null || view.creation() == null ? null : view.creation().owner(); }
+
+public boolean hasPrimaryKey() {
     return !getPrimaryKey().isEmpty();
   }
 

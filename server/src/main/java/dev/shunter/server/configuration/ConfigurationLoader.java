@@ -23,7 +23,7 @@ public final class ConfigurationLoader {
   private static final String NAME_PATTERN = "[a-z_][a-z0-9_]{0,62}";
   private static final String NAME_RULE =
       "1 to 63 lower-case letters, digits or underscores, not starting with a digit";
-  private static final String RESERVED_SCHEMA_PATTERN = "pg_.*|information_schema|shunter|system";
+  public static final String RESERVED_SCHEMA_PATTERN = "pg_.*|information_schema|shunter|system";
 
   private final Path file;
   private final Map<String, ConnectorFactory<?>> factories = new TreeMap<>();

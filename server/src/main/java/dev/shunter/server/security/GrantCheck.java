@@ -1,49 +1,39 @@
 package dev.shunter.server.security;
 
-import dev.shunter.core.catalog.Catalog;
-import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
-import dev.shunter.core.plan.PlanNode;
-import dev.shunter.core.plan.Plans;
-import dev.shunter.sql.QueryTemplate;
+import dev.shunter.core.error.SqlException;
 import dev.shunter.sql.RelationName;
-import java.util.Objects;
-import java.util.stream.Stream;
-
+import dev.shunter.sql.QueryTemplate;
+import dev.shunter.server.catalog.CatalogSnapshot;
+import dev.shunter.sql.RelationUse;
 /** Decides whether a user may run a query. */
 public final class GrantCheck {
   private GrantCheck() {}
 
-  /**
-   * Throws 42501 unless each named relation is granted, or each column that the plan reads of it.
-   */
-  public static void requireGrants(User user, QueryTemplate template, Catalog catalog) {
-    for (RelationName relation : template.getNamedRelations()) {
-      if (user.canReadRelation(relation.schema(), relation.name())) {
-        continue;
+  /** Throws 42501 unless {@code user} may read what the query names, and each view's owner what that view names. */
+  public static void requireGrants(User user, QueryTemplate template, CatalogSnapshot catalog, UserDirectory users) {
+    for (RelationUse use : template.getRelationUses()) {
+      String ownerName = use.viewOwner();
+      if (ownerName == null || ownerName.equals(user.name())) {
+        requireGrant(user, use, catalog, "");
+      } else if (users.findViewOwner(ownerName) instanceof User owner) {
+        requireGrant(owner.withOwnedViews(catalog), use, catalog, " to view owner \"" + ownerName + "\"");
+      } else {
+        throw new SqlException(SqlState.INSUFFICIENT_PRIVILEGE, "view owner \"" + ownerName + "\" no longer exists")
+            .withHint("An administrator can take the view over with CREATE OR REPLACE VIEW.");
       }
-      if (!user.canReadAnyColumn(relation.schema(), relation.name())
-          || catalog.findView(relation.schema(), relation.name()) != null) {
-        throw new SqlException(
-            SqlState.INSUFFICIENT_PRIVILEGE, "permission denied for table " + relation);
-      }
-      Stream.of(template.getPlan(), template.getPerRowPlan())
-          .filter(Objects::nonNull)
-          .forEach(plan -> Plans.visitAll(plan, node -> requireColumnGrants(user, relation, node)));
     }
   }
 
-  private static void requireColumnGrants(User user, RelationName relation, PlanNode node) {
-    if (node instanceof PlanNode.Scan scan
-        && scan.table().schema().equals(relation.schema())
-        && scan.table().name().equals(relation.name())) {
-      for (int index : scan.columnIndexes()) {
-        String column = scan.table().columns().get(index).name();
-        if (!user.canReadColumn(relation.schema(), relation.name(), column)) {
-          throw new SqlException(
-              SqlState.INSUFFICIENT_PRIVILEGE,
-              "permission denied for column \"%s\" of table %s".formatted(column, relation));
-        }
+  private static void requireGrant(User user, RelationUse use, CatalogSnapshot catalog, String messageSuffix) {
+    RelationName relation = use.relation();
+    if (user.canReadRelation(relation.schema(), relation.name())) { return; }
+    if (!user.canReadAnyColumn(relation.schema(), relation.name()) || catalog.findView(relation.schema(), relation.name()) != null) {
+      throw new SqlException(SqlState.INSUFFICIENT_PRIVILEGE, "permission denied for table " + relation + messageSuffix);
+    }
+    for (String column : use.columnNames()) {
+      if (!user.canReadColumn(relation.schema(), relation.name(), column)) {
+        throw new SqlException(SqlState.INSUFFICIENT_PRIVILEGE, "permission denied for column \"%s\" of table %s%s".formatted(column, relation, messageSuffix));
       }
     }
   }

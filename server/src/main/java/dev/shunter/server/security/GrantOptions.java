@@ -9,7 +9,7 @@ final class GrantOptions {
       names = "--grant",
       split = ",",
       paramLabel = "SCHEMA[.TABLE[(COLUMN)]]",
-      description = "Allows reading these.")
+      description = "Allows reading these. SCHEMA:create allows creating views.")
   private List<String> additions = List.of();
 
   @Option(

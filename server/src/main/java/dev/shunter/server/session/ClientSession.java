@@ -1,5 +1,7 @@
 package dev.shunter.server.session;
 
+import dev.shunter.server.catalog.CatalogSnapshot;
+import dev.shunter.server.view.SessionViews;
 import static dev.shunter.server.settings.SettingDefinitions.ISOLATION;
 import static dev.shunter.server.settings.SettingDefinitions.LAST_OBSERVATION_ID;
 import static dev.shunter.server.settings.SettingDefinitions.MODEL_VERSION;
@@ -53,7 +55,7 @@ import org.jspecify.annotations.Nullable;
 final class ClientSession implements Session, SessionContext {
   final ClientConnection connection;
   final SessionSettings settings;
-  final Transaction transaction;
+  final Transaction transaction; final SessionViews views;
   final ActivityTracker activity;
   final SessionProfile profile = new SessionProfile();
 
@@ -88,9 +90,9 @@ final class ClientSession implements Session, SessionContext {
     this.manager = manager;
     this.services = services;
     this.connection = connection;
-    this.user = user;
+    this.user = user; views = new SessionViews(manager.viewStore);
     settings = new SessionSettings(defaults, connection.getStartupParameters(), user);
-    transaction = new Transaction(settings, connection);
+    transaction = new Transaction(settings, views, connection);
     activity = new ActivityTracker(services.nodeName(), connection, settings, transaction);
     reportSettings();
   }
@@ -143,7 +145,7 @@ final class ClientSession implements Session, SessionContext {
   }
 
   /** A name that is missing from the catalog may have been created since the last discovery. */
-  private Statement analyzeStatement(StatementText text, List<Type> parameterTypes) {
+  Statement analyzeStatement(StatementText text, List<Type> parameterTypes) {
     Set<String> errorMessages = new HashSet<>();
     while (true) {
       AnalysisContext context = createAnalysisContext(parameterTypes);
@@ -163,6 +165,9 @@ final class ClientSession implements Session, SessionContext {
           services.backends().searchColumn(readableTables, undefined.getColumnName());
         }
         services.backends().refreshTables(findMentionedBackends(text.getText()));
+if (services.cluster().isReady()) {
+// Activates the views that other planners have created.
+services.engine().readModelVersion(); }
         if (getCatalog().getVersion() == context.catalog().getVersion()) {
           throw error;
         }
@@ -360,9 +365,12 @@ final class ClientSession implements Session, SessionContext {
   }
 
   @Override
-  public User getUser() {
-    return user;
-  }
+  public User getUser() { return user.withOwnedViews(getCatalog()); }
+
+@Override
+public CatalogSnapshot getCatalog() { return views.getCatalog(); }
+
+long getViewRevision() { return manager.viewStore.getRevision(); }
 
   @Override
   public int getProcessId() {

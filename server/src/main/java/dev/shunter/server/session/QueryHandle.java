@@ -1,5 +1,6 @@
 package dev.shunter.server.session;
 
+import dev.shunter.sql.algebra.PlanProperties;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.concurrent.CancellationToken;
 import dev.shunter.core.error.SqlException;
@@ -65,19 +66,27 @@ final class QueryHandle {
   }
 
   StatementResult.Rows execute(List<@Nullable Object> parameters, CancellationToken cancellation) {
-    refreshQuery();
-    checkInferredColumns(true, cancellation);
-    registerBackendReads();
-    QueryResult result =
-        session.runCounted(
-            () ->
-                session
-                    .getServices()
-                    .engine()
-                    .execute(new QueryRetries(session, this, parameters, cancellation)));
-    session.recordResult(result);
-    return new StatementResult.Rows(publishColumns(), result.rows());
-  }
+    long viewRevision = session.getViewRevision();
+refreshQuery(); checkInferredColumns(true, cancellation); registerBackendReads();
+QueryResult result = runQuery(parameters, cancellation);
+// A lagging planner learns of an earlier change of views only when the query finishes.
+if (session.getViewRevision() != viewRevision && discardIfOutdated(result)) { checkInferredColumns(true, cancellation); result = runQuery(parameters, cancellation); }
+session.recordResult(result);
+return new StatementResult.Rows(publishColumns(), result.rows()); }
+
+private QueryResult runQuery(List<@Nullable Object> parameters, CancellationToken cancellation) {
+return session.runCounted(() -> session.getServices().engine().execute(new QueryRetries(session, this, parameters, cancellation))); }
+
+/** Closes {@code result} and returns true if the query reads a changed view, or the catalogs. */
+private boolean discardIfOutdated(QueryResult result) {
+QueryTemplate previous = query.getTemplate();
+boolean isOutdated = true;
+try {
+  refreshQuery();
+  isOutdated = query.getTemplate().getFingerprint() != previous.getFingerprint()
+    || (!PlanProperties.isVolatile(previous.getPlan()) && previous.getTables().stream().anyMatch(table -> table.backend().equals(BackendDirectory.SYSTEM_BACKEND)));
+  return isOutdated;
+} finally { if (isOutdated) { result.rows().close(); } } }
 
   StatementResult.Rows explain(
       List<@Nullable Object> parameters,
@@ -166,7 +175,7 @@ final class QueryHandle {
   }
 
   private void requireGrants(QueryTemplate template) {
-    GrantCheck.requireGrants(session.getUser(), template, session.getCatalog());
+    GrantCheck.requireGrants(session.getUser(), template, session.getCatalog(), session.getServices().configuration().getUsers());
   }
 
   private void registerBackendReads() {

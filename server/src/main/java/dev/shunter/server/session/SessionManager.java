@@ -1,5 +1,6 @@
 package dev.shunter.server.session;
 
+import dev.shunter.server.view.ViewStore;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
 import dev.shunter.executor.queue.ClientLoad;
@@ -29,7 +30,8 @@ import org.jspecify.annotations.Nullable;
 public final class SessionManager implements SessionFactory, AutoCloseable {
   private static final int RESERVED_CONNECTION_COUNT = 8;
 
-  private final NodeServices services;
+  final ViewStore viewStore;
+private final NodeServices services;
   private final int nodeConnectionLimit;
   private final Consumer<StatementOutcome> outcomeListener;
   private final Map<Integer, ClientSession> sessions = new ConcurrentHashMap<>();
@@ -38,7 +40,7 @@ public final class SessionManager implements SessionFactory, AutoCloseable {
   private final PeriodicTask scheduler = new PeriodicTask("session-timeouts");
 
   public SessionManager(NodeServices services, Consumer<StatementOutcome> outcomeListener) {
-    this.services = services;
+    this.services = services; viewStore = new ViewStore(services.cluster().getDefinitionStore(), services.backends()::getCatalog);
     clients = services.executor().getClientLoad();
     nodeConnectionLimit = services.configuration().getConfiguration().listen().maxConnections();
     this.outcomeListener = outcomeListener;

@@ -1,5 +1,7 @@
 package dev.shunter.server.session;
 
+import java.util.function.Consumer;
+import dev.shunter.server.view.ViewCommands;
 import dev.shunter.core.concurrent.CancellationToken;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.type.Type;
@@ -101,7 +103,10 @@ final class SessionStatement implements PreparedStatement {
       case Statement.Prepare prepare -> prepareQuery(prepare);
       case Statement.Deallocate deallocate -> deallocateStatement(deallocate.name());
       case Statement.Discard discard -> discardState(discard.target());
-      case Statement.Unlisten _ -> new Command("UNLISTEN");
+      case Statement.CreateView create -> changeViews("CREATE VIEW", commands -> commands.createView(create,
+   ((Statement.Query) session.analyzeStatement(create.query(), List.of())).query().getTemplate(), session.getEvaluationContext()));
+case Statement.DropView drop -> changeViews("DROP VIEW", commands -> commands.dropViews(drop));
+case Statement.Unlisten _ -> new Command("UNLISTEN");
       case Statement.Show show -> SettingCommands.showSetting(session, show);
       case Statement.SetSetting set -> SettingCommands.setSetting(session, set);
       case Statement.Reset reset -> SettingCommands.resetSetting(session, reset.name());
@@ -223,13 +228,21 @@ final class SessionStatement implements PreparedStatement {
     return new Command("DEALLOCATE");
   }
 
-  private StatementResult discardState(String target) {
+  private StatementResult changeViews(String tag, Consumer<ViewCommands> change) {
+// Reading the version activates every change of views that has returned on any planner.
+session.readModelVersion();
+change.accept(new ViewCommands(session, session.views));
+session.transaction.reserveMemory();
+return new Command(tag); }
+
+private StatementResult discardState(String target) {
     if (target.equals("ALL")) {
       session.transaction.requireNoBlock("DISCARD ALL");
       registry.closeCursors();
       registry.removeNamedStatements();
       session.settings.resetAll();
     }
-    return new Command("DISCARD " + target);
+    if (target.equals("ALL") || target.equals("TEMP")) { session.views.dropTemporaryViews(); }
+return new Command("DISCARD " + target);
   }
 }

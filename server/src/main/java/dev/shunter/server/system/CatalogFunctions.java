@@ -1,5 +1,7 @@
 package dev.shunter.server.system;
 
+import java.util.Objects;
+import java.util.stream.Stream;
 import static dev.shunter.core.function.FunctionDefinitions.getArgument;
 import static dev.shunter.server.system.SystemFunctions.define;
 import static dev.shunter.server.system.SystemFunctions.defineConstants;
@@ -166,8 +168,8 @@ final class CatalogFunctions {
     if (oid == ServerTables.OWNER_OID) {
       return ServerTables.OWNER_NAME;
     }
-    return ServerTables.listVisibleUsers(session).stream()
-        .map(User::name)
+    return Stream.concat(ServerTables.listVisibleUsers(session).stream()
+        .map(User::name), RelationTables.listRelations(session).map(Relation::findOwner).filter(Objects::nonNull))
         .filter(name -> ServerTables.getRoleOid(name) == oid)
         .findFirst()
         .orElse("unknown (OID=" + oid + ")");

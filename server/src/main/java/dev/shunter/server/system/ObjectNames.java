@@ -1,5 +1,6 @@
 package dev.shunter.server.system;
 
+import dev.shunter.core.catalog.View;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
 import dev.shunter.core.text.Quoting;
@@ -23,10 +24,9 @@ record ObjectNames(CatalogSnapshot catalog, List<String> searchPath) {
     return new ObjectNames(session.getCatalog(), session.getSearchPath());
   }
 
-  /** Returns the existing schemas of the search path, with the implicit pg_catalog if asked. */
+  /** Returns the existing schemas of the search path, with the implicit ones if asked. */
   List<String> listSchemas(boolean isImplicitIncluded) {
-    boolean isCatalogAdded = isImplicitIncluded && !searchPath.contains("pg_catalog");
-    return Stream.concat(Stream.of("pg_catalog").filter(_ -> isCatalogAdded), searchPath.stream())
+    return Stream.concat(Stream.of(View.TEMPORARY_SCHEMA, "pg_catalog").filter(schema -> isImplicitIncluded && !searchPath.contains(schema)), searchPath.stream())
         .filter(catalog.getSchemaOids()::containsKey)
         .distinct()
         .toList();
@@ -101,7 +101,7 @@ record ObjectNames(CatalogSnapshot catalog, List<String> searchPath) {
     };
   }
 
-  private @Nullable Relation findUnqualified(String name) {
+  @Nullable Relation findUnqualified(String name) {
     return listSchemas(true).stream()
         .map(schema -> catalog.findRelation(schema, name))
         .filter(Objects::nonNull)

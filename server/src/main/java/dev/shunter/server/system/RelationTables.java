@@ -57,19 +57,7 @@ final class RelationTables {
         .filter(schema -> session.getUser().canUseSchema(schema.getKey()));
   }
 
-  /** Returns no columns for a view that is invalid, or whose backend was never reachable. */
-  static List<TableColumn> getColumns(SessionContext session, Relation relation) {
-    View view = relation.view();
-    if (view == null) {
-      return Objects.requireNonNull(relation.table()).columns();
-    }
-    try {
-      return ViewColumns.deriveColumns(
-          session.getServices().analyzer(), session.getCatalog(), view);
-    } catch (SqlException _) {
-      return List.of();
-    }
-  }
+  
 
   static List<TableColumn> getKeyColumns(Relation relation) {
     Table table = Objects.requireNonNull(relation.table());
@@ -105,9 +93,10 @@ final class RelationTables {
                         .set("oid", relation.oid())
                         .set("relname", relation.name())
                         .set("relnamespace", relation.schemaOid())
-                        .set("relkind", relation.view() == null ? "r" : "v")
+                        .set("relkind", relation.view() == null ? "r" : "v").set("relowner", relation.findOwner() instanceof String owner ? ServerTables.getRoleOid(owner) : ServerTables.OWNER_OID)
+.set("relpersistence", relation.schema().equals(View.TEMPORARY_SCHEMA) ? "t" : "p")
                         .set("relhasindex", relation.hasPrimaryKey())
-                        .set("relnatts", getColumns(session, relation).size()));
+                        .set("relnatts", session.listColumns(relation).size()));
     Stream<Row> indexes =
         listKeyedTables(session)
             .map(
@@ -125,7 +114,7 @@ final class RelationTables {
   private static Stream<Row> listAttributes(SessionContext session) {
     return Stream.concat(
         listRelations(session)
-            .flatMap(relation -> describeColumns(relation.oid(), getColumns(session, relation))),
+            .flatMap(relation -> describeColumns(relation.oid(), session.listColumns(relation))),
         listKeyedTables(session)
             .flatMap(table -> describeColumns(table.getKeyIndexOid(), getKeyColumns(table))));
   }
@@ -195,7 +184,7 @@ final class RelationTables {
   private static Stream<Row> listViews(SessionContext session) {
     return listRelations(session)
         .filter(relation -> relation.view() != null)
-        .map(view -> describeByName(view, "viewname").set("definition", view.findDefinition()));
+        .map(view -> describeByName(view, "viewname").set("viewowner", Objects.requireNonNullElse(view.findOwner(), ServerTables.OWNER_NAME)).set("definition", view.findDefinition()));
   }
 
   private static Row describeByName(Relation relation, String nameColumn) {

@@ -1,5 +1,6 @@
 package dev.shunter.server.security;
 
+import java.nio.file.Files;
 import static dev.shunter.server.TestNode.BASE_CONFIGURATION;
 import static dev.shunter.server.TestNode.PASSWORD;
 import static dev.shunter.server.TestNode.catchState;
@@ -100,7 +101,15 @@ class LdapTest {
     }
   }
 
-  private String catchSignInState(String user, String password) {
+  @Test
+void findsAViewOwnerWhoHasNotSignedInSinceARestart() throws Exception {
+  try (Connection administrator = node.connect("root")) { runSql(administrator, "CREATE VIEW reports.pay AS TABLE sales.salaries"); }
+  node.close();
+  node = new TestNode(directory, Files.readString(directory.resolve("shunter.yaml")), new MemoryBackend());
+  try (Connection analyst = node.connect("ana")) { assertThat(runSql(analyst, "TABLE reports.pay")).hasSize(10); }
+}
+
+private String catchSignInState(String user, String password) {
     String url = "jdbc:postgresql://127.0.0.1:" + node.node.getSqlPort() + "/shunter";
     return catchState(() -> DriverManager.getConnection(url, user, password).close());
   }

@@ -42,6 +42,17 @@ class UserCommandTest {
   }
 
   @Test
+  void userHasTheHighestQueueShareOfItsRoles() {
+    runCommand("", "role", "set", "analysts");
+    runCommand("", "role", "set", "dashboards", "--queue-share", "20");
+    runCommand("secret\n", "user", "add", "ana", "--role", "analysts", "--role", "dashboards");
+    assertThat(runCommand("", "role", "set", "dashboards", "--queue-share", "0")).isNotZero();
+    assertThat(output.toString()).contains("--queue-share must be between 1 and 1000, but is 0").doesNotContain("Exception");
+    assertThat(UserDirectory.load(getFile(), null).findUser("ana").limits().queueShare())
+        .isEqualTo(20);
+  }
+
+  @Test
   void leavesTheFileUnchangedAfterAnError() throws Exception {
     runCommand("", "role", "set", "analysts");
     runCommand("secret\n", "user", "add", "ana", "--role", "analysts");

@@ -1,5 +1,9 @@
 package dev.shunter.sql.binder;
 
+import java.util.HashMap;
+import dev.shunter.core.expression.Column;
+import dev.shunter.sql.RelationUse;
+import dev.shunter.core.catalog.View.Creation;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.catalog.View;
 import dev.shunter.core.expression.Expression;
@@ -28,8 +32,9 @@ public final class BindingContext {
   private final PlanFactory factory;
   private final boolean hasViewBarriers;
   private final Set<Table> tables = new LinkedHashSet<>();
-  private final Set<RelationName> namedRelations = new LinkedHashSet<>();
-  private final Deque<RelationName> openViews = new ArrayDeque<>();
+  private final List<RelationUse> uses = new ArrayList<>();
+private final Map<Column, Runnable> useRecorders = new HashMap<>();
+  private final Deque<View> openViews = new ArrayDeque<>();
   private final Map<Object, Integer> offsets = new IdentityHashMap<>();
   private final Map<Term, String> outputNames = new IdentityHashMap<>();
   private final Set<View> views = new LinkedHashSet<>();
@@ -46,9 +51,7 @@ public final class BindingContext {
     return List.copyOf(tables);
   }
 
-  public List<RelationName> getNamedRelations() {
-    return List.copyOf(namedRelations);
-  }
+  public List<RelationUse> getRelationUses() { return uses.stream().distinct().toList(); }
 
   public List<View> getViews() {
     return List.copyOf(views);
@@ -68,13 +71,16 @@ public final class BindingContext {
 
   /** Returns the schemas for unqualified names. A view does not depend on its reader's setting. */
   List<String> getSearchPath() {
-    List<String> path =
-        new ArrayList<>(
-            isInView() ? List.of(openViews.getFirst().schema()) : analysis.searchPath());
-    if (!path.contains(SYSTEM_SCHEMA)) {
-      path.addFirst(SYSTEM_SCHEMA);
-    }
-    return path;
+    Creation creation = findViewCreation();
+boolean isInConfiguredView = isInView() && creation == null;
+List<String> path = new ArrayList<>(isInConfiguredView ? List.of(openViews.getFirst().schema()) : creation != null ? creation.searchPath() : analysis.searchPath());
+if (!path.contains(SYSTEM_SCHEMA)) { path.addFirst(SYSTEM_SCHEMA); }
+if (!isInConfiguredView && !path.contains(View.TEMPORARY_SCHEMA)) { path.addFirst(View.TEMPORARY_SCHEMA); }
+return path;
+}
+
+/** Returns null unless the text being bound is the definition of a created view. */
+@Nullable Creation findViewCreation() { return isInView() ? openViews.getFirst().creation() : null;
   }
 
   /** Tests whether the text being bound is a view's definition, whose literals have no slots. */
@@ -82,16 +88,15 @@ public final class BindingContext {
     return !openViews.isEmpty();
   }
 
-  /** A view inside another view needs no barrier, since both definitions are trusted. */
-  boolean needsViewBarrier() {
-    return hasViewBarriers && !isInView();
+  /** A view inside a configured view needs no barrier, since that definition is trusted. */
+boolean needsViewBarrier() { return hasViewBarriers && (!isInView() || findViewCreation() != null);
   }
 
-  boolean isViewOpen(RelationName view) {
+  boolean isViewOpen(View view) {
     return openViews.contains(view);
   }
 
-  <T> T bindInView(RelationName view, Supplier<T> binder) {
+  <T> T bindInView(View view, Supplier<T> binder) {
     openViews.push(view);
     T result = binder.get();
     openViews.pop();
@@ -115,11 +120,21 @@ public final class BindingContext {
     return outputNames.get(subquery);
   }
 
-  void recordName(RelationName relation) {
-    if (!isInView()) {
-      namedRelations.add(relation);
-    }
+  /** Records that the text being bound names {@code relation}, which has {@code fields}. */
+void recordRelationUse(RelationName relation, List<Field> fields) {
+  Creation creation = findViewCreation();
+  if (!isInView() || creation != null) {
+    Set<String> columnNames = new LinkedHashSet<>();
+    uses.add(new RelationUse(creation == null ? null : creation.owner(), relation, columnNames));
+    fields.forEach(field -> useRecorders.put(field.column(), () -> columnNames.add(field.name())));
   }
+}
+
+/** Returns a reference to {@code field}, and records its use for the check of column grants. */
+Expression createReference(Field field) {
+  useRecorders.getOrDefault(field.column(), () -> {}).run();
+  return new Expression.ColumnReference(field.column());
+}
 
   /** Remembers the fields of this instance of a whole-row value, under their aliases. */
   void recordRowFields(Expression row, List<NameResolver.NamedValue> fields) {

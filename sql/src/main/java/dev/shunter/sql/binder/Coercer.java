@@ -1,5 +1,10 @@
 package dev.shunter.sql.binder;
 
+import java.util.Set;
+import dev.shunter.core.type.Casts;
+import java.time.ZoneId;
+import dev.shunter.core.function.EvaluationContext;
+import dev.shunter.core.catalog.View.Creation;
 import static dev.shunter.sql.lexer.SqlErrors.createError;
 import static dev.shunter.sql.lexer.SqlErrors.locateErrors;
 import static dev.shunter.sql.lexer.SqlErrors.quote;
@@ -28,7 +33,10 @@ import org.jspecify.annotations.Nullable;
 /** Converts expressions to types, and gives types to untyped literals and parameters. */
 public final class Coercer {
 
-  private final BindingContext context;
+  /** The types whose input depends on the clock or the time zone. */
+private static final Set<TypeKind> TEMPORAL_KINDS = Set.of(TypeKind.DATE, TypeKind.TIME, TypeKind.TIMESTAMP, TypeKind.TIMESTAMPTZ);
+
+private final BindingContext context;
 
   Coercer(BindingContext context) {
     this.context = context;
@@ -87,7 +95,9 @@ public final class Coercer {
     }
     return switch (expression) {
       case Parameter parameter -> context.getParameters().resolveUnknown(parameter, type);
-      case Literal(String text, _) -> Constants.createFromText(text, type);
+      case Literal(String text, _) when context.findViewCreation() instanceof Creation creation && TEMPORAL_KINDS.stream().anyMatch(type::containsKind) ->
+ new Literal(Casts.cast(text, Type.TEXT, type, new EvaluationContext(List.of(), ZoneId.of(creation.timeZone()), creation.timeMicros(), null)), type);
+case Literal(String text, _) -> Constants.createFromText(text, type);
       case Literal _ -> new Literal(null, type);
       case Expression.Call(CollateClause clause, var operands, _) ->
           clause.createCall(coerce(operands.getFirst(), type));

@@ -1,5 +1,9 @@
 package dev.shunter.sql.binder;
 
+import java.util.HashMap;
+import java.util.Map;
+import dev.shunter.core.catalog.View.Dependency;
+import dev.shunter.core.catalog.View.Creation;
 import static dev.shunter.sql.lexer.SqlErrors.createError;
 import static dev.shunter.sql.lexer.SqlErrors.locateErrors;
 import static dev.shunter.sql.lexer.SqlErrors.quote;
@@ -149,21 +153,14 @@ final class FromBinder {
           use.columnNames(),
           use.plan().columns().subList(0, use.columnNames().size()));
     }
-    Catalog catalog = context.getAnalysis().catalog();
+    Creation creation = context.findViewCreation();
     for (String schema :
         relation.schema() == null ? context.getSearchPath() : List.of(relation.schema())) {
-      View view = catalog.findView(schema, name);
-      Table table = view == null ? catalog.findTable(schema, name) : null;
-      if (view != null || table != null) {
-        context.recordName(new RelationName(schema, name));
-      }
-      if (view != null) {
-        return bindView(view, relation.offset());
-      }
-      if (table != null) {
-        context.recordTable(table);
-        return bindTable(relation.isOnly() ? table.withoutChildren() : table);
-      }
+      Dependency dependency = creation == null ? null : creation.findDependency(schema, name);
+if ((creation == null || dependency != null) && bindCatalogRelation(schema, relation) instanceof Source source) {
+  context.recordRelationUse(new RelationName(schema, name), source.fields());
+  return dependency == null ? source : selectColumns(source, dependency);
+}
     }
     SqlException error =
         new SqlException(
@@ -176,7 +173,28 @@ final class FromBinder {
         : error;
   }
 
-  private Source bindTable(Table table) {
+  private @Nullable Source bindCatalogRelation(String schema, NamedRelation relation) {
+  Catalog catalog = context.getAnalysis().catalog();
+  if (catalog.findView(schema, relation.name()) instanceof View view) { return bindView(view, relation.offset()); }
+  if (catalog.findTable(schema, relation.name()) instanceof Table table) {
+    context.recordTable(table);
+    return bindTable(relation.isOnly() ? table.withoutChildren() : table);
+  }
+  return null;
+}
+
+/** Hides the columns that a relation gained after the creation of the view that names it. */
+private static Source selectColumns(Source source, Dependency dependency) {
+  Map<String, Column> columnsByName = new HashMap<>();
+  source.fields().forEach(field -> columnsByName.put(field.name(), field.column()));
+  if (columnsByName.size() < source.fields().size()) {
+    throw new SqlException(SqlState.DUPLICATE_COLUMN, "view " + quote(dependency.name()) + " has several columns with one name");
+  }
+  List<String> names = dependency.columnNames().stream().filter(columnsByName::containsKey).toList();
+  return Source.createRelation(dependency.schema(), dependency.name(), source.plan(), names, names.stream().map(columnsByName::get).toList());
+}
+
+private Source bindTable(Table table) {
     List<Column> columns =
         table.columns().stream()
             .map(column -> context.getFactory().createColumn(column.name(), column.type()))
@@ -192,7 +210,7 @@ final class FromBinder {
 
   private Source bindView(View view, int offset) {
     RelationName name = new RelationName(view.schema(), view.name());
-    if (context.isViewOpen(name)) {
+    if (context.isViewOpen(view)) {
       throw new SqlException(
           SqlState.INVALID_OBJECT_DEFINITION, "infinite recursion detected in view " + quote(name));
     }
@@ -200,8 +218,7 @@ final class FromBinder {
     String text = view.definition();
     try {
       BoundQuery query =
-          context.bindInView(
-              name,
+          context.bindInView(view,
               () ->
                   new QueryBinder(context)
                       .bindQuery(
@@ -209,7 +226,11 @@ final class FromBinder {
                               text, Lexer.tokenize(text, 0, text.length()))));
       PlanNode definition = query.projectOutputs(context);
       PlanNode plan = context.needsViewBarrier() ? ViewBarriers.addBarrier(definition) : definition;
-      return Source.createRelation(view.schema(), view.name(), plan, query.names(), plan.columns());
+      List<String> names = view.creation() == null ? query.names() : view.creation().columnNames();
+if (names.size() != query.names().size()) {
+  throw new SqlException(SqlState.UNDEFINED_COLUMN, "a column that view " + quote(name) + " selects with * no longer exists");
+}
+return Source.createRelation(view.schema(), view.name(), plan, names, plan.columns());
     } catch (SqlException error) {
       // A position within the definition means nothing in the client's text.
       throw error

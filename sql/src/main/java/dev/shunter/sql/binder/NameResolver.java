@@ -163,7 +163,7 @@ final class NameResolver {
 
   private Expression useField(Scope level, Field field, int offset) {
     level.block().recordUse(field.column());
-    return context.recordOffset(new ColumnReference(field.column()), offset);
+    return context.recordOffset(context.createReference(field), offset);
   }
 
   private SqlException createUndefinedColumn(String description, String name, int offset) {

@@ -42,11 +42,11 @@ final class FromParser {
   FromItem parseNamedRelation() {
     boolean isOnly = cursor.accept("only");
     return isOnly && cursor.isAt("(")
-        ? cursor.parseParenthesized(() -> parseRelationName(true))
-        : parseRelationName(isOnly);
+        ? cursor.parseParenthesized(() -> parseRelationName(cursor, true))
+        : parseRelationName(cursor, isOnly);
   }
 
-  private FromItem parseRelationName(boolean isOnly) {
+  static FromItem.NamedRelation parseRelationName(TokenCursor cursor, boolean isOnly) {
     int offset = cursor.getOffset();
     if (!cursor.isAtName()) {
       throw cursor.createUnexpected();

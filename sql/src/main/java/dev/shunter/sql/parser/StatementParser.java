@@ -39,7 +39,7 @@ public final class StatementParser {
   }
 
   /** Parses the tokens, which must form exactly one statement that is not a query. */
-  public Statement parseStatement() {
+  public Statement parseStatement() { if (new ViewCommandParser(source, cursor).parseCommand() instanceof Statement command) { return command; }
     rejectWritingCommand(cursor);
     if (cursor.isAtAny(Keywords.UNSUPPORTED_COMMANDS)) {
       throw createUnsupported(cursor.getOffset(), cursor.peek().text().toUpperCase(Locale.ROOT));

@@ -1,0 +1,104 @@
+package dev.shunter.cluster.runtime;
+
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import dev.shunter.cluster.DefinitionStore;
+import dev.shunter.cluster.transport.Calls;
+import dev.shunter.cluster.protocol.Replica;
+import java.time.Duration;
+import java.io.IOException;
+import dev.shunter.cluster.Definitions;
+import dev.shunter.cluster.NoQuorumException;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.Map;
+import dev.shunter.cluster.state.Command.ChangeDefinitions;
+import dev.shunter.cluster.state.Codec;
+import dev.shunter.cluster.state.Command;
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
+/** Sends changes of the definitions to the leader, and waits until the members have activated them. */
+public final class DefinitionService implements DefinitionStore {
+  private static final Logger LOGGER = LoggerFactory.getLogger(DefinitionService.class);
+  private static final String APPEND_SERVICE = "definitions.append";
+  private static final String ACTIVATE_SERVICE = "definitions.activate";
+  private static final Codec<Command> CODEC = new Codec<>(Command.class);
+  private static final Duration CALL_TIMEOUT = Duration.ofSeconds(1);
+
+  /** Outlasts an election and a slow member's delay of the activation. */
+  private static final Duration COMMIT_TIMEOUT = Duration.ofSeconds(15);
+
+  private final Supervisor<?> supervisor;
+  private final Runnable versionBarrier;
+
+  /** Registers the services; {@code versionBarrier} blocks until this node and a majority agree on a version. */
+  public DefinitionService(Supervisor<?> supervisor, Runnable versionBarrier) {
+    this.supervisor = supervisor;
+    this.versionBarrier = versionBarrier;
+    supervisor.getCalls().registerService(APPEND_SERVICE, Thread::startVirtualThread, payload -> {
+      Calls.waitForResult(supervisor.getIncarnation().getRaftLog().appendCommand(CODEC.decode(payload)), "the commit");
+      return new byte[0];
+    });
+    supervisor.getCalls().registerService(ACTIVATE_SERVICE, Thread::startVirtualThread, payload -> {
+      try {
+        versionBarrier.run();
+        return payload;
+      } catch (NoQuorumException e) {
+        throw new IOException(e);
+      }
+    });
+  }
+
+  @Override
+  public Definitions getDefinitions() { return getReplica().getActiveState().control().definitions(); }
+
+  @Override
+  public boolean isWritable() { return !getReplica().getActiveState().control().formats().isOldestProtocol(); }
+
+  @Override
+  public boolean changeDefinitions(long baseRevision, Map<String, byte[]> changes) {
+    if (!isWritable()) { throw new IllegalStateException("a member cannot read definitions"); }
+    long revision = ThreadLocalRandom.current().nextLong();
+    proposeUntilDecided(new ChangeDefinitions(baseRevision, revision, changes));
+    List<Long> revisions = getDefinitions().revisions();
+    if (revisions.contains(revision)) {
+      versionBarrier.run();
+      activateOnPeers();
+      return true;
+    }
+    if (!revisions.contains(baseRevision)) {
+      throw new NoQuorumException("this node missed too many changes of the definitions");
+    }
+    return false;
+  }
+
+  private void proposeUntilDecided(ChangeDefinitions change) {
+    byte[] payload = CODEC.encode(change);
+    BooleanSupplier isDecided = () -> getDefinitions().getRevision() != change.baseRevision();
+    long deadlineNanos = System.nanoTime() + COMMIT_TIMEOUT.toNanos();
+    try {
+      while (!isDecided.getAsBoolean() && System.nanoTime() - deadlineNanos < 0) {
+        if (getReplica().getStatus().leader() instanceof String leader) {
+          supervisor.getCalls().notifyService(leader, APPEND_SERVICE, payload);
+        }
+        Polling.waitUntil(isDecided, CALL_TIMEOUT);
+      }
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    }
+    if (!isDecided.getAsBoolean()) { throw new NoQuorumException("no majority confirmed the change"); }
+  }
+
+  private void activateOnPeers() {
+    CompletableFuture<?>[] calls = getReplica().getStatus().reachableMembers().keySet().stream()
+        .map(peer -> supervisor.getCalls().startCall(peer, ACTIVATE_SERVICE, new byte[0], CALL_TIMEOUT))
+        .toArray(CompletableFuture<?>[]::new);
+    try {
+      Calls.waitForResult(CompletableFuture.allOf(calls), "the activation");
+    } catch (IOException e) {
+      LOGGER.info("A member will activate the new definitions later: {}", e.getMessage());
+    }
+  }
+
+  private Replica<?> getReplica() { return supervisor.getIncarnation().getReplica(); }
+}

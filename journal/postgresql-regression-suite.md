@@ -45,5 +45,9 @@ After that 35 differ. 24 depend on an order that SQL leaves open, as judged by r
 last digit; 4 read comments, which Shunter's catalog lacks; 2 read `pg_locks` through a view; and 2 call a backend's
 own overload of `concat`. 20 more have the same rows with ties in another order.
 
+Valid queries that failed with another code than 0A000 fell from 1,494 to 91. Nearly all had used the suite's own functions
+and types, whose names the connector now discovers. Of the 91, 33 name a schema or sequence that the script did not expose,
+and 17 are unusual or extreme dates and intervals.
+
 The JDK's zone database was 2026a and the server's newer, so Vancouver, Edmonton and Casablanca differed
 from late 2026. Joda-Time's offsets would not help: they differed from both for Winnipeg and Havana.

@@ -38,7 +38,7 @@ public interface ClusterNode<M> extends AutoCloseable {
 
   DefinitionStore getDefinitionStore();
 
-/** Returns the format for new records, which every member reads, without locking or I/O. */
+  /** Returns the format for new records, which every member reads, without locking or I/O. */
   int getWriteFormat();
 
   /** Logs a record that no client waits for. It is dropped if this node has no majority. */

@@ -1,7 +1,11 @@
 package dev.shunter.cluster;
 
 import java.util.Map;
-/** The cluster's {@link Definitions}, which change by compare-and-set through the Raft log. Each change is a new version. */
+
+/**
+ * The cluster's {@link Definitions}, which change by compare-and-set through the Raft log. Each
+ * change is a new version.
+ */
 public interface DefinitionStore {
   /** Returns the definitions of this node's current version, without locking or I/O. */
   Definitions getDefinitions();
@@ -10,7 +14,8 @@ public interface DefinitionStore {
   boolean isWritable();
 
   /**
-   * Applies {@code changes} unless {@code baseRevision} is outdated. Afterwards every reachable member has them, and any other has them when its next statement finishes.
+   * Applies {@code changes} unless {@code baseRevision} is outdated. Afterwards every reachable
+   * member has them, and any other has them when its next statement finishes.
    *
    * @return false if another change came first
    * @throws NoQuorumException if the outcome is unknown

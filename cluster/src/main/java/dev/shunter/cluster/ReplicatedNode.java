@@ -1,6 +1,5 @@
 package dev.shunter.cluster;
 
-import dev.shunter.cluster.runtime.DefinitionService;
 import dev.shunter.cluster.MemberStatus.State;
 import dev.shunter.cluster.admin.AdminService;
 import dev.shunter.cluster.protocol.CommitRequest;
@@ -8,6 +7,7 @@ import dev.shunter.cluster.protocol.PermitClient;
 import dev.shunter.cluster.protocol.PermitClient.Grant;
 import dev.shunter.cluster.protocol.Replica;
 import dev.shunter.cluster.protocol.ReplicaStatus;
+import dev.shunter.cluster.runtime.DefinitionService;
 import dev.shunter.cluster.runtime.Incarnation;
 import dev.shunter.cluster.runtime.LatencyProbe;
 import dev.shunter.cluster.runtime.MemberInspector;
@@ -50,7 +50,8 @@ final class ReplicatedNode<M> implements ClusterNode<M> {
   private final String nodeName;
   private final Supervisor<M> supervisor;
   private final MemberInspector<M> inspector;
-  private final AdminService<M> adminService; private final DefinitionStore definitionStore;
+  private final AdminService<M> adminService;
+  private final DefinitionStore definitionStore;
   private final List<IntConsumer> memberCountListeners = new CopyOnWriteArrayList<>();
   private final ExecutorService listenerExecutor =
       Executors.newSingleThreadExecutor(Thread.ofVirtual().factory());
@@ -68,7 +69,7 @@ final class ReplicatedNode<M> implements ClusterNode<M> {
     inspector = new MemberInspector<>(nodeName, supervisor, machine);
     adminService = new AdminService<>(nodeName, supervisor, inspector, machine);
     definitionStore = new DefinitionService(supervisor, () -> beginStatement().finish());
-latencyProbe.start();
+    latencyProbe.start();
   }
 
   private void handleTick(Replica<M> replica) {
@@ -115,9 +116,11 @@ latencyProbe.start();
   }
 
   @Override
-public DefinitionStore getDefinitionStore() { return definitionStore; }
+  public DefinitionStore getDefinitionStore() {
+    return definitionStore;
+  }
 
-@Override
+  @Override
   public int getWriteFormat() {
     return getReplica().getActiveState().getWriteFormat();
   }

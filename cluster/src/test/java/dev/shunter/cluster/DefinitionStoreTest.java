@@ -1,19 +1,21 @@
 package dev.shunter.cluster;
 
-import dev.shunter.cluster.storage.Checkpoint;
-import org.junit.jupiter.api.io.TempDir;
-import java.util.concurrent.ExecutorService;
-import java.util.stream.Stream;
-import dev.shunter.cluster.state.ControlState;
-import java.util.concurrent.CompletableFuture;
-import java.util.List;
-import org.junit.jupiter.api.Test;
-import java.util.concurrent.Executors;
-import java.nio.file.Path;
-import java.util.Map;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.shunter.cluster.state.AppliedState;
 import dev.shunter.cluster.state.Command;
-import static org.assertj.core.api.Assertions.assertThat;
+import dev.shunter.cluster.state.ControlState;
+import dev.shunter.cluster.storage.Checkpoint;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
 class DefinitionStoreTest {
   @Test
   void appliesEachChangeOnceAndRestoresItOnAnEmptyDisk(@TempDir Path directory) throws Exception {
@@ -21,23 +23,31 @@ class DefinitionStoreTest {
       cluster.startAndWait(0, 1, 2);
       int leader = cluster.findLeader();
       try (ExecutorService threads = Executors.newCachedThreadPool()) {
-        List<CompletableFuture<Void>> writers = Stream.of(1, 2).map(offset -> cluster.getNode((leader + offset) % 3).getDefinitionStore())
-            .map(store -> CompletableFuture.runAsync(() -> incrementCounter(store, 5), threads)).toList();
+        List<CompletableFuture<Void>> writers =
+            Stream.of(1, 2)
+                .map(offset -> cluster.getNode((leader + offset) % 3).getDefinitionStore())
+                .map(store -> CompletableFuture.runAsync(() -> incrementCounter(store, 5), threads))
+                .toList();
         cluster.stopNode(leader);
         writers.forEach(CompletableFuture::join);
       }
       cluster.wipeDisk(leader);
       cluster.startAndWait(leader);
       cluster.getNode(leader).beginStatement().finish();
-      assertThat(cluster.getNode(leader).getDefinitionStore().getDefinitions().values().get("counter")).containsExactly(10);
+      assertThat(
+              cluster.getNode(leader).getDefinitionStore().getDefinitions().values().get("counter"))
+          .containsExactly(10);
     }
   }
 
   @Test
   void keepsDefinitionsInASnapshot(@TempDir Path directory) throws Exception {
     CountingMachine machine = new CountingMachine();
-    ControlState state = AppliedState.create(ControlState.INITIAL, machine.createInitialModel())
-        .applyCommand(new Command.ChangeDefinitions(0, 7, Map.of("key", new byte[] {1})), machine).control();
+    ControlState state =
+        AppliedState.create(ControlState.INITIAL, machine.createInitialModel())
+            .applyCommand(
+                new Command.ChangeDefinitions(0, 7, Map.of("key", new byte[] {1})), machine)
+            .control();
     Path file = directory.resolve("snapshot");
     new Checkpoint(state, new byte[1]).writeFile(file);
     Definitions restored = Checkpoint.readFile(file).control().definitions();
@@ -50,7 +60,9 @@ class DefinitionStoreTest {
     while (remainingCount > 0) {
       Definitions current = store.getDefinitions();
       byte[] next = {(byte) (current.values().getOrDefault("counter", new byte[1])[0] + 1)};
-      if (store.changeDefinitions(current.getRevision(), Map.of("counter", next))) { remainingCount--; }
+      if (store.changeDefinitions(current.getRevision(), Map.of("counter", next))) {
+        remainingCount--;
+      }
     }
   }
 }

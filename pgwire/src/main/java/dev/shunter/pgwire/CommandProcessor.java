@@ -103,10 +103,18 @@ final class CommandProcessor {
   }
 
   private void reportError(SqlException error) throws IOException {
-ErrorMessages.write(writer, ErrorMessages.Severity.ERROR, error); session.handleError(); hasRequestFailed = true; }
+    ErrorMessages.write(writer, ErrorMessages.Severity.ERROR, error);
+    session.handleError();
+    hasRequestFailed = true;
+  }
 
-private void finishRequest() throws IOException {
-try { session.finishRequest(); } catch (SqlException commitFailure) { reportError(commitFailure); session.finishRequest(); }
+  private void finishRequest() throws IOException {
+    try {
+      session.finishRequest();
+    } catch (SqlException commitFailure) {
+      reportError(commitFailure);
+      session.finishRequest();
+    }
     TransactionStatus status = session.getTransactionStatus();
     isOutsideTransaction = status == TransactionStatus.IDLE;
     if (isOutsideTransaction) {

@@ -1,6 +1,5 @@
 package dev.shunter.server;
 
-import java.util.stream.Collectors;
 import com.google.common.collect.Iterables;
 import dev.shunter.cluster.TlsFiles;
 import dev.shunter.core.catalog.Table;
@@ -39,6 +38,7 @@ import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -166,13 +166,21 @@ final class CheckConfigCommand implements Callable<Integer> {
                     names.add(User.formatColumnGrant(table.schema(), table.name(), column.name())));
       }
     }
-    // The cluster holds the created views, so a grant in a schema that permits them cannot be checked.
-Set<String> viewSchemas = grantsByGrantee.values().stream().flatMap(List::stream).filter(grant -> grant.endsWith(User.CREATE_GRANT_SUFFIX))
-  .map(grant -> grant.substring(0, grant.lastIndexOf(':'))).filter(schema -> !catalog.isReadOnlySchema(schema)).collect(Collectors.toSet());
-grantsByGrantee.forEach(
+    // The cluster holds the created views, so a grant in a schema that permits them cannot be
+    // checked.
+    Set<String> viewSchemas =
+        grantsByGrantee.values().stream()
+            .flatMap(List::stream)
+            .filter(grant -> grant.endsWith(User.CREATE_GRANT_SUFFIX))
+            .map(grant -> grant.substring(0, grant.lastIndexOf(':')))
+            .filter(schema -> !catalog.isReadOnlySchema(schema))
+            .collect(Collectors.toSet());
+    grantsByGrantee.forEach(
         (grantee, grants) -> {
           for (String grant : grants) {
-            if (!names.contains(grant) && !viewSchemas.contains(grant.split("[.:]", 2)[0]) && !catalog.isUndiscovered(grant.split("\\.", 2)[0])) {
+            if (!names.contains(grant)
+                && !viewSchemas.contains(grant.split("[.:]", 2)[0])
+                && !catalog.isUndiscovered(grant.split("\\.", 2)[0])) {
               warnings.add("%s: the grant \"%s\" matches no relation".formatted(grantee, grant));
             }
           }

@@ -44,7 +44,8 @@ public final class MemoryBackend implements ConnectorFactory<MemoryBackend.Keys>
 
   public final Multiset<String> scannedTableNames = ConcurrentHashMultiset.create();
   public volatile List<String> indexedTableNames = List.of();
-  public volatile boolean isDown; public volatile boolean hasAddedColumn;
+  public volatile boolean isDown;
+  public volatile boolean hasAddedColumn;
 
   /** Statements wait until this completes. */
   public volatile CompletableFuture<Boolean> statementStart =
@@ -84,9 +85,11 @@ public final class MemoryBackend implements ConnectorFactory<MemoryBackend.Keys>
       checkHealth();
       List<TableColumn> columns =
           List.of(
-              new TableColumn("id", idType, false),
-              new TableColumn("note", Type.TEXT, true),
-              new TableColumn("amount", Type.createNumeric(12, 2), true), new TableColumn("added", Type.INTEGER, true)).subList(0, hasAddedColumn ? 4 : 3);
+                  new TableColumn("id", idType, false),
+                  new TableColumn("note", Type.TEXT, true),
+                  new TableColumn("amount", Type.createNumeric(12, 2), true),
+                  new TableColumn("added", Type.INTEGER, true))
+              .subList(0, hasAddedColumn ? 4 : 3);
       return tableNames.stream()
           .map(
               table ->

@@ -88,22 +88,31 @@ public sealed interface Statement {
   record CopyOut(PreparedQuery query, Map<String, String> options) implements Statement {}
 
   /**
- * CREATE VIEW, whose query is not yet analyzed.
- *
- * @param columnNames the names of the first columns
- */
-record CreateView(ViewName name, List<String> columnNames, StatementText query, boolean isReplacing, boolean isTemporary) implements Statement {}
+   * CREATE VIEW, whose query is not yet analyzed.
+   *
+   * @param columnNames the names of the first columns
+   */
+  record CreateView(
+      ViewName name,
+      List<String> columnNames,
+      StatementText query,
+      boolean isReplacing,
+      boolean isTemporary)
+      implements Statement {}
 
-/** DROP VIEW. */
-record DropView(List<ViewName> names, boolean isMissingAllowed, boolean isCascading) implements Statement {}
+  /** DROP VIEW. */
+  record DropView(List<ViewName> names, boolean isMissingAllowed, boolean isCascading)
+      implements Statement {}
 
-/** A name as it is written. */
-record ViewName(@Nullable String schema, String name) {
-  @Override
-  public String toString() { return schema == null ? name : schema + "." + name; }
-}
+  /** A name as it is written. */
+  record ViewName(@Nullable String schema, String name) {
+    @Override
+    public String toString() {
+      return schema == null ? name : schema + "." + name;
+    }
+  }
 
-/** UNLISTEN, which connection pools send to reset a session. */
+  /** UNLISTEN, which connection pools send to reset a session. */
   record Unlisten() implements Statement {}
 
   /**

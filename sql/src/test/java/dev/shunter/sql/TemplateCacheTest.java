@@ -1,6 +1,5 @@
 package dev.shunter.sql;
 
-import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -12,6 +11,7 @@ import java.time.LocalDate;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -145,7 +145,9 @@ class TemplateCacheTest {
   void refreshesQueryWhenItsContextChanges() {
     database.defineView("open_orders", "select id from orders where note = 'open'");
     PreparedQuery query = database.prepareQuery("select * from open_orders where id = $1");
-    assertThat(query.getTemplate().getRelationUses()).containsExactly(new RelationUse(null, new RelationName("sales", "open_orders"), Set.of("id")));
+    assertThat(query.getTemplate().getRelationUses())
+        .containsExactly(
+            new RelationUse(null, new RelationName("sales", "open_orders"), Set.of("id")));
     assertThat(database.analyzer.refreshQuery(query, database.context)).isSameAs(query);
     AnalysisContext berlin =
         new AnalysisContext(database, List.of("sales"), ZoneId.of("Europe/Berlin"), List.of());

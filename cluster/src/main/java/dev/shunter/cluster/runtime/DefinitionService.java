@@ -1,23 +1,26 @@
 package dev.shunter.cluster.runtime;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
 import dev.shunter.cluster.DefinitionStore;
-import dev.shunter.cluster.transport.Calls;
-import dev.shunter.cluster.protocol.Replica;
-import java.time.Duration;
-import java.io.IOException;
 import dev.shunter.cluster.Definitions;
 import dev.shunter.cluster.NoQuorumException;
-import java.util.List;
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.Map;
-import dev.shunter.cluster.state.Command.ChangeDefinitions;
+import dev.shunter.cluster.protocol.Replica;
 import dev.shunter.cluster.state.Codec;
 import dev.shunter.cluster.state.Command;
-import org.slf4j.LoggerFactory;
+import dev.shunter.cluster.state.Command.ChangeDefinitions;
+import dev.shunter.cluster.transport.Calls;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
-/** Sends changes of the definitions to the leader, and waits until the members have activated them. */
+import org.slf4j.LoggerFactory;
+
+/**
+ * Sends changes of the definitions to the leader, and waits until the members have activated them.
+ */
 public final class DefinitionService implements DefinitionStore {
   private static final Logger LOGGER = LoggerFactory.getLogger(DefinitionService.class);
   private static final String APPEND_SERVICE = "definitions.append";
@@ -31,33 +34,54 @@ public final class DefinitionService implements DefinitionStore {
   private final Supervisor<?> supervisor;
   private final Runnable versionBarrier;
 
-  /** Registers the services; {@code versionBarrier} blocks until this node and a majority agree on a version. */
+  /**
+   * Registers the services; {@code versionBarrier} blocks until this node and a majority agree on a
+   * version.
+   */
   public DefinitionService(Supervisor<?> supervisor, Runnable versionBarrier) {
     this.supervisor = supervisor;
     this.versionBarrier = versionBarrier;
-    supervisor.getCalls().registerService(APPEND_SERVICE, Thread::startVirtualThread, payload -> {
-      Calls.waitForResult(supervisor.getIncarnation().getRaftLog().appendCommand(CODEC.decode(payload)), "the commit");
-      return new byte[0];
-    });
-    supervisor.getCalls().registerService(ACTIVATE_SERVICE, Thread::startVirtualThread, payload -> {
-      try {
-        versionBarrier.run();
-        return payload;
-      } catch (NoQuorumException e) {
-        throw new IOException(e);
-      }
-    });
+    supervisor
+        .getCalls()
+        .registerService(
+            APPEND_SERVICE,
+            Thread::startVirtualThread,
+            payload -> {
+              Calls.waitForResult(
+                  supervisor.getIncarnation().getRaftLog().appendCommand(CODEC.decode(payload)),
+                  "the commit");
+              return new byte[0];
+            });
+    supervisor
+        .getCalls()
+        .registerService(
+            ACTIVATE_SERVICE,
+            Thread::startVirtualThread,
+            payload -> {
+              try {
+                versionBarrier.run();
+                return payload;
+              } catch (NoQuorumException e) {
+                throw new IOException(e);
+              }
+            });
   }
 
   @Override
-  public Definitions getDefinitions() { return getReplica().getActiveState().control().definitions(); }
+  public Definitions getDefinitions() {
+    return getReplica().getActiveState().control().definitions();
+  }
 
   @Override
-  public boolean isWritable() { return !getReplica().getActiveState().control().formats().isOldestProtocol(); }
+  public boolean isWritable() {
+    return !getReplica().getActiveState().control().formats().isOldestProtocol();
+  }
 
   @Override
   public boolean changeDefinitions(long baseRevision, Map<String, byte[]> changes) {
-    if (!isWritable()) { throw new IllegalStateException("a member cannot read definitions"); }
+    if (!isWritable()) {
+      throw new IllegalStateException("a member cannot read definitions");
+    }
     long revision = ThreadLocalRandom.current().nextLong();
     proposeUntilDecided(new ChangeDefinitions(baseRevision, revision, changes));
     List<Long> revisions = getDefinitions().revisions();
@@ -86,13 +110,20 @@ public final class DefinitionService implements DefinitionStore {
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
     }
-    if (!isDecided.getAsBoolean()) { throw new NoQuorumException("no majority confirmed the change"); }
+    if (!isDecided.getAsBoolean()) {
+      throw new NoQuorumException("no majority confirmed the change");
+    }
   }
 
   private void activateOnPeers() {
-    CompletableFuture<?>[] calls = getReplica().getStatus().reachableMembers().keySet().stream()
-        .map(peer -> supervisor.getCalls().startCall(peer, ACTIVATE_SERVICE, new byte[0], CALL_TIMEOUT))
-        .toArray(CompletableFuture<?>[]::new);
+    CompletableFuture<?>[] calls =
+        getReplica().getStatus().reachableMembers().keySet().stream()
+            .map(
+                peer ->
+                    supervisor
+                        .getCalls()
+                        .startCall(peer, ACTIVATE_SERVICE, new byte[0], CALL_TIMEOUT))
+            .toArray(CompletableFuture<?>[]::new);
     try {
       Calls.waitForResult(CompletableFuture.allOf(calls), "the activation");
     } catch (IOException e) {
@@ -100,5 +131,7 @@ public final class DefinitionService implements DefinitionStore {
     }
   }
 
-  private Replica<?> getReplica() { return supervisor.getIncarnation().getReplica(); }
+  private Replica<?> getReplica() {
+    return supervisor.getIncarnation().getReplica();
+  }
 }

@@ -1,10 +1,9 @@
 package dev.shunter.cluster.state;
 
-import java.util.zip.CRC32C;
-import dev.shunter.cluster.state.Command.ChangeDefinitions;
 import dev.shunter.cluster.Member;
 import dev.shunter.cluster.ModelMachine;
 import dev.shunter.cluster.VersionedModel;
+import dev.shunter.cluster.state.Command.ChangeDefinitions;
 import dev.shunter.cluster.state.Command.Join;
 import dev.shunter.cluster.state.Command.PermitLease;
 import dev.shunter.cluster.state.Command.Publish;
@@ -14,13 +13,13 @@ import dev.shunter.cluster.state.Command.SetFormats;
 import dev.shunter.cluster.state.Command.SetMembers;
 import dev.shunter.cluster.state.Command.StageModel;
 import dev.shunter.cluster.state.ControlState.Origin;
-
 import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -63,7 +62,7 @@ public record AppliedState<M>(
       case Publish publish -> applyPublish(publish, machine);
       case SetFormats change -> create(applySetFormats(change), model.model());
       case ChangeDefinitions change -> create(applyChangeDefinitions(change), model.model());
-case PermitLease lease -> new AppliedState<>(control.withPermitLease(lease), model);
+      case PermitLease lease -> new AppliedState<>(control.withPermitLease(lease), model);
       case SetMembers change -> new AppliedState<>(applySetMembers(change), model);
       case SetExplorationPaused pause ->
           new AppliedState<>(control.withExplorationPaused(pause.isPaused()), model);
@@ -114,11 +113,15 @@ case PermitLease lease -> new AppliedState<>(control.withPermitLease(lease), mod
   }
 
   private ControlState applyChangeDefinitions(ChangeDefinitions change) {
-return change.baseRevision() != control.definitions().getRevision() ? control
- : control.withDefinitions(control.definitions().applyChanges(change.revision(), change.changes())).withNextVersion(BatchSet.EMPTY, control.excluded());
-}
+    return change.baseRevision() != control.definitions().getRevision()
+        ? control
+        : control
+            .withDefinitions(
+                control.definitions().applyChanges(change.revision(), change.changes()))
+            .withNextVersion(BatchSet.EMPTY, control.excluded());
+  }
 
-private ControlState applySetMembers(SetMembers change) {
+  private ControlState applySetMembers(SetMembers change) {
     View view = control.view();
     if (change.baseEpoch() != view.epoch()) {
       return control;
@@ -141,7 +144,9 @@ private ControlState applySetMembers(SetMembers change) {
     control.stagedModel().forEach(output::writeBytes);
     byte[] encoded = output.toByteArray();
     ControlState cleared = control.withStagedModel(List.of());
-    var checksum = new CRC32C(); checksum.update(encoded); return (int) checksum.getValue() == restore.checksum()
+    var checksum = new CRC32C();
+    checksum.update(encoded);
+    return (int) checksum.getValue() == restore.checksum()
         ? create(
             cleared.withNextVersion(BatchSet.EMPTY, control.trained().subtract(restore.included())),
             machine.decodeModel(encoded))

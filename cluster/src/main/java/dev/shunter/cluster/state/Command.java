@@ -1,9 +1,9 @@
 package dev.shunter.cluster.state;
 
-import java.util.Map;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.shunter.cluster.Member;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -61,9 +61,10 @@ public sealed interface Command {
   record SetMembers(long baseEpoch, List<Member> members) implements Command {}
 
   /** Changes the definitions, in a new version; ignored unless {@code baseRevision} is current. */
-record ChangeDefinitions(long baseRevision, long revision, Map<String, byte[]> changes) implements Command {}
+  record ChangeDefinitions(long baseRevision, long revision, Map<String, byte[]> changes)
+      implements Command {}
 
-record SetExplorationPaused(boolean isPaused) implements Command {}
+  record SetExplorationPaused(boolean isPaused) implements Command {}
 
   /** One part of an encoded model, which is too large for one entry. Index 0 begins an upload. */
   record StageModel(int chunkIndex, byte[] chunk) implements Command {}

@@ -24,7 +24,8 @@ public record ControlState(
     Map<String, Long> incarnations,
     Exploration exploration,
     List<byte[]> stagedModel,
-    Formats formats, Definitions definitions) {
+    Formats formats,
+    Definitions definitions) {
 
   public static final ControlState INITIAL =
       new ControlState(
@@ -35,11 +36,14 @@ public record ControlState(
           BatchSet.EMPTY,
           Map.of(),
           new Exploration(new PermitLease(0, 0, 0), false),
-          List.of(), Formats.OLDEST, Definitions.EMPTY);
+          List.of(),
+          Formats.OLDEST,
+          Definitions.EMPTY);
 
   public ControlState {
     excluded = Objects.requireNonNullElse(excluded, BatchSet.EMPTY);
-    formats = Objects.requireNonNullElse(formats, Formats.OLDEST); definitions = Objects.requireNonNullElse(definitions, Definitions.EMPTY);
+    formats = Objects.requireNonNullElse(formats, Formats.OLDEST);
+    definitions = Objects.requireNonNullElse(definitions, Definitions.EMPTY);
   }
 
   /** The constants that are chosen when the cluster is created. */
@@ -62,7 +66,9 @@ public record ControlState(
         excluded,
         newIncarnations,
         exploration,
-        stagedModel, formats, definitions);
+        stagedModel,
+        formats,
+        definitions);
   }
 
   ControlState withNextVersion(BatchSet batches, BatchSet nextExcluded) {
@@ -74,7 +80,9 @@ public record ControlState(
         nextExcluded,
         incarnations,
         exploration,
-        stagedModel, formats, definitions);
+        stagedModel,
+        formats,
+        definitions);
   }
 
   ControlState withPermitLease(PermitLease lease) {
@@ -87,18 +95,57 @@ public record ControlState(
 
   private ControlState withExploration(Exploration next) {
     return new ControlState(
-        origin, view, version, trained, excluded, incarnations, next, stagedModel, formats, definitions);
+        origin,
+        view,
+        version,
+        trained,
+        excluded,
+        incarnations,
+        next,
+        stagedModel,
+        formats,
+        definitions);
   }
 
   ControlState withStagedModel(List<byte[]> chunks) {
     return new ControlState(
-        origin, view, version, trained, excluded, incarnations, exploration, chunks, formats, definitions);
+        origin,
+        view,
+        version,
+        trained,
+        excluded,
+        incarnations,
+        exploration,
+        chunks,
+        formats,
+        definitions);
   }
 
   ControlState withFormats(Formats next) {
     return new ControlState(
-        origin, view, version, trained, excluded, incarnations, exploration, stagedModel, next, definitions);
+        origin,
+        view,
+        version,
+        trained,
+        excluded,
+        incarnations,
+        exploration,
+        stagedModel,
+        next,
+        definitions);
   }
 
-ControlState withDefinitions(Definitions next) { return new ControlState(origin, view, version, trained, excluded, incarnations, exploration, stagedModel, formats, next); }
+  ControlState withDefinitions(Definitions next) {
+    return new ControlState(
+        origin,
+        view,
+        version,
+        trained,
+        excluded,
+        incarnations,
+        exploration,
+        stagedModel,
+        formats,
+        next);
+  }
 }

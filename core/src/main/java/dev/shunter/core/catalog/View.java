@@ -1,10 +1,12 @@
 package dev.shunter.core.catalog;
 
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
 /**
- * A named SELECT statement, which the binder expands like a subquery. The cluster stores a created view as the JSON of this record.
+ * A named SELECT statement, which the binder expands like a subquery. The cluster stores a created
+ * view as the JSON of this record.
  *
  * @param creation null for a view of the configuration
  */
@@ -12,14 +14,24 @@ public record View(String schema, String name, String definition, @Nullable Crea
   public static final String TEMPORARY_SCHEMA = "pg_temp";
 
   /**
-   * What CREATE VIEW fixes, so that the definition means the same for every reader and after tables gain columns.
+   * What CREATE VIEW fixes, so that the definition means the same for every reader and after tables
+   * gain columns.
    *
    * @param owner the user whose grants the definition uses
    * @param timeMicros the instant of literals such as {@code 'today'}
    */
-  public record Creation(String owner, List<String> columnNames, List<String> searchPath, List<Dependency> dependencies, String timeZone, long timeMicros) {
+  public record Creation(
+      String owner,
+      List<String> columnNames,
+      List<String> searchPath,
+      List<Dependency> dependencies,
+      String timeZone,
+      long timeMicros) {
     public @Nullable Dependency findDependency(String schema, String name) {
-      return dependencies.stream().filter(each -> each.schema().equals(schema) && each.name().equals(name)).findFirst().orElse(null);
+      return dependencies.stream()
+          .filter(each -> each.schema().equals(schema) && each.name().equals(name))
+          .findFirst()
+          .orElse(null);
     }
   }
 
@@ -27,11 +39,14 @@ public record View(String schema, String name, String definition, @Nullable Crea
   public record Dependency(String schema, String name, List<String> columnNames) {}
 
   /** Creates a view of the configuration. */
-  public View(String schema, String name, String definition) { this(schema, name, definition, null); }
+  public View(String schema, String name, String definition) {
+    this(schema, name, definition, null);
+  }
 
   /** Part of a template's fingerprint, so a configured view prints as in release 0.1.0. */
   @Override
   public String toString() {
-    return "View[schema=%s, name=%s, definition=%s]%s".formatted(schema, name, definition, Objects.toString(creation, ""));
+    return "View[schema=%s, name=%s, definition=%s]%s"
+        .formatted(schema, name, definition, Objects.toString(creation, ""));
   }
 }

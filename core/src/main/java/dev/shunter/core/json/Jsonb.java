@@ -1,6 +1,5 @@
 package dev.shunter.core.json;
 
-import dev.shunter.core.number.BigDigits;
 import static dev.shunter.core.error.SqlState.INVALID_PARAMETER_VALUE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -11,6 +10,7 @@ import dev.shunter.core.json.JsonValue.JsonLiteral;
 import dev.shunter.core.json.JsonValue.JsonNumber;
 import dev.shunter.core.json.JsonValue.JsonObject;
 import dev.shunter.core.json.JsonValue.JsonString;
+import dev.shunter.core.number.BigDigits;
 import dev.shunter.core.text.Texts;
 import dev.shunter.core.type.Type;
 import dev.shunter.core.type.TypeKind;

@@ -48,7 +48,8 @@ public final class Numerics {
     }
     if (isPlainDecimal(word) || SYNTAX.matcher(word).matches()) {
       try {
-        return normalize(BigDigits.parseDecimal(word.replace("_", ""))); } catch (NumberFormatException | ArithmeticException _) {
+        return normalize(BigDigits.parseDecimal(word.replace("_", "")));
+      } catch (NumberFormatException | ArithmeticException _) {
         throw createOverflowError();
       }
     }

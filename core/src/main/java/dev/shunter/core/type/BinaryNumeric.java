@@ -5,7 +5,6 @@ import dev.shunter.core.number.NonFiniteNumerics;
 import dev.shunter.core.number.Numerics;
 import dev.shunter.core.vector.VectorBuilder;
 import java.math.BigDecimal;
-import java.math.BigInteger;
 import java.math.RoundingMode;
 
 /** The binary form of numeric: digit count, weight, sign and scale, then base-10,000 digits. */

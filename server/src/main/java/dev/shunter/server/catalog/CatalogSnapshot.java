@@ -1,10 +1,5 @@
 package dev.shunter.server.catalog;
 
-import dev.shunter.sql.RelationName;
-import java.util.stream.Stream;
-import dev.shunter.server.configuration.ConfigurationLoader;
-import java.util.Comparator;
-import java.util.concurrent.atomic.AtomicLong;
 import dev.shunter.core.catalog.Catalog;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.catalog.UnservedRelation;
@@ -14,8 +9,11 @@ import dev.shunter.core.connector.Discovery;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
 import dev.shunter.core.type.Type;
+import dev.shunter.server.configuration.ConfigurationLoader;
+import dev.shunter.sql.RelationName;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -24,7 +22,9 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -42,23 +42,23 @@ public final class CatalogSnapshot implements Catalog {
   private static final int OID_BUCKET_COUNT = 500_000_000;
 
   /** Counts down, so that no snapshot with created views has the version of one without. */
-private static final AtomicLong LAST_DERIVED_VERSION = new AtomicLong();
+  private static final AtomicLong LAST_DERIVED_VERSION = new AtomicLong();
 
-private final long version;
+  private final long version;
   private final List<Type> backendTypes;
   private final List<String> backendNames;
   private final Map<String, Supplier<String>> undiscoveredBackends;
   private final Map<String, Long> schemaOids = new TreeMap<>();
-private final Map<List<String>, UnservedRelation> unservedRelations;
-private final Set<String> backendObjectNames;
+  private final Map<List<String>, UnservedRelation> unservedRelations;
+  private final Set<String> backendObjectNames;
 
-/** The snapshot of the tables and configured views, if this one holds only the created views. */
-private final @Nullable CatalogSnapshot base;
+  /** The snapshot of the tables and configured views, if this one holds only the created views. */
+  private final @Nullable CatalogSnapshot base;
 
-private final Map<String, Map<String, Relation>> relationsBySchema = new HashMap<>();
-private final Map<Long, Relation> relationsByOid = new LinkedHashMap<>();
-private final Map<String, Set<RelationName>> viewsByOwner = new HashMap<>();
-private final Set<Long> usedOids = new HashSet<>();
+  private final Map<String, Map<String, Relation>> relationsBySchema = new HashMap<>();
+  private final Map<Long, Relation> relationsByOid = new LinkedHashMap<>();
+  private final Map<String, Set<RelationName>> viewsByOwner = new HashMap<>();
+  private final Set<Long> usedOids = new HashSet<>();
 
   /**
    * Creates a snapshot. Of several relations with one name, the first table wins.
@@ -74,7 +74,10 @@ private final Set<Long> usedOids = new HashSet<>();
     this.version = version;
 
     this.backendNames = backendNames;
-    this.undiscoveredBackends = undiscoveredBackends; base = null; unservedRelations = new LinkedHashMap<>(); backendObjectNames = new HashSet<>();
+    this.undiscoveredBackends = undiscoveredBackends;
+    base = null;
+    unservedRelations = new LinkedHashMap<>();
+    backendObjectNames = new HashSet<>();
     schemaOids.putAll(
         Map.of("pg_catalog", PG_CATALOG_OID, "public", 2200L, "information_schema", 13_000L));
     backendNames.forEach(this::addSchema);
@@ -96,41 +99,64 @@ private final Set<Long> usedOids = new HashSet<>();
   }
 
   private CatalogSnapshot(CatalogSnapshot base) {
-  this.base = base;
-  version = LAST_DERIVED_VERSION.decrementAndGet();
-  backendTypes = base.backendTypes;
-  backendNames = base.backendNames;
-  undiscoveredBackends = base.undiscoveredBackends;
-  unservedRelations = base.unservedRelations;
-  backendObjectNames = base.backendObjectNames;
-  schemaOids.putAll(base.schemaOids);
-}
-
-/** Returns this snapshot with {@code views} as its created views. A table or configured view hides one of its name. */
-public CatalogSnapshot withCreatedViews(Collection<View> views) {
-  if (base != null) { return base.withCreatedViews(views); }
-  if (views.isEmpty()) { return this; }
-  CatalogSnapshot derived = new CatalogSnapshot(this);
-  for (View view : views.stream().sorted(Comparator.comparing(View::schema).thenComparing(View::name)).toList()) {
-    if (findRelation(view.schema(), view.name()) == null) {
-      derived.addRelation(view.schema(), view.name(), null, view);
-      derived.viewsByOwner.computeIfAbsent(Objects.requireNonNull(view.creation()).owner(), _ -> new HashSet<>()).add(new RelationName(view.schema(), view.name()));
-    }
+    this.base = base;
+    version = LAST_DERIVED_VERSION.decrementAndGet();
+    backendTypes = base.backendTypes;
+    backendNames = base.backendNames;
+    undiscoveredBackends = base.undiscoveredBackends;
+    unservedRelations = base.unservedRelations;
+    backendObjectNames = base.backendObjectNames;
+    schemaOids.putAll(base.schemaOids);
   }
-  return derived;
-}
 
-public Set<RelationName> getOwnedViews(String userName) { return viewsByOwner.getOrDefault(userName, Set.of()); }
+  /**
+   * Returns this snapshot with {@code views} as its created views. A table or configured view hides
+   * one of its name.
+   */
+  public CatalogSnapshot withCreatedViews(Collection<View> views) {
+    if (base != null) {
+      return base.withCreatedViews(views);
+    }
+    if (views.isEmpty()) {
+      return this;
+    }
+    CatalogSnapshot derived = new CatalogSnapshot(this);
+    for (View view :
+        views.stream()
+            .sorted(Comparator.comparing(View::schema).thenComparing(View::name))
+            .toList()) {
+      if (findRelation(view.schema(), view.name()) == null) {
+        derived.addRelation(view.schema(), view.name(), null, view);
+        derived
+            .viewsByOwner
+            .computeIfAbsent(Objects.requireNonNull(view.creation()).owner(), _ -> new HashSet<>())
+            .add(new RelationName(view.schema(), view.name()));
+      }
+    }
+    return derived;
+  }
 
-/** Tests whether {@code schema} is a backend's or the system's, so that no view can be created in it. */
-public boolean isReadOnlySchema(String schema) {
-  if (base != null) { return base.isReadOnlySchema(schema); }
-  return backendNames.contains(schema) || isUndiscovered(schema)
-      || (schema.matches(ConfigurationLoader.RESERVED_SCHEMA_PATTERN) && !schema.equals(View.TEMPORARY_SCHEMA))
-      || relationsBySchema.getOrDefault(schema, Map.of()).values().stream().anyMatch(relation -> relation.table() != null);
-}
+  public Set<RelationName> getOwnedViews(String userName) {
+    return viewsByOwner.getOrDefault(userName, Set.of());
+  }
 
-/** Derives an OID from a key that includes the kind of object. */
+  /**
+   * Tests whether {@code schema} is a backend's or the system's, so that no view can be created in
+   * it.
+   */
+  public boolean isReadOnlySchema(String schema) {
+    if (base != null) {
+      return base.isReadOnlySchema(schema);
+    }
+    return backendNames.contains(schema)
+        || isUndiscovered(schema)
+        || (schema.matches(ConfigurationLoader.RESERVED_SCHEMA_PATTERN)
+            && !schema.equals(View.TEMPORARY_SCHEMA))
+        || relationsBySchema.getOrDefault(schema, Map.of()).values().stream()
+            .anyMatch(relation -> relation.table() != null);
+  }
+
+  /** Derives an OID from a key that includes the kind of object. */
   public static long hashToOid(String key) {
     return FIRST_USER_OID + (long) OID_STEP * Math.floorMod(key.hashCode(), OID_BUCKET_COUNT);
   }
@@ -179,16 +205,20 @@ public boolean isReadOnlySchema(String schema) {
   }
 
   public @Nullable Relation findRelation(String schema, String name) {
-    Relation relation = relationsBySchema.getOrDefault(schema, Map.of()).get(name); return relation != null || base == null ? relation : base.findRelation(schema, name);
+    Relation relation = relationsBySchema.getOrDefault(schema, Map.of()).get(name);
+    return relation != null || base == null ? relation : base.findRelation(schema, name);
   }
 
   /** Finds a relation by its own OID, or by that of its key's index or constraint. */
   public @Nullable Relation findOwningRelation(long oid) {
-    Relation relation = relationsByOid.get(oid < FIRST_USER_OID ? oid : oid - oid % OID_STEP); return relation != null || base == null ? relation : base.findOwningRelation(oid);
+    Relation relation = relationsByOid.get(oid < FIRST_USER_OID ? oid : oid - oid % OID_STEP);
+    return relation != null || base == null ? relation : base.findOwningRelation(oid);
   }
 
   public Collection<Relation> getRelations() {
-    return base == null ? Collections.unmodifiableCollection(relationsByOid.values()) : Stream.concat(base.getRelations().stream(), relationsByOid.values().stream()).toList();
+    return base == null
+        ? Collections.unmodifiableCollection(relationsByOid.values())
+        : Stream.concat(base.getRelations().stream(), relationsByOid.values().stream()).toList();
   }
 
   public Collection<UnservedRelation> getUnservedRelations() {

@@ -32,9 +32,11 @@ public record Relation(
   }
 
   /** Returns null unless this is a created view. */
-public @Nullable String findOwner() { return view == null || view.creation() == null ? null : view.creation().owner(); }
+  public @Nullable String findOwner() {
+    return view == null || view.creation() == null ? null : view.creation().owner();
+  }
 
-public boolean hasPrimaryKey() {
+  public boolean hasPrimaryKey() {
     return !getPrimaryKey().isEmpty();
   }
 

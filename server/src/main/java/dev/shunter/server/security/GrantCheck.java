@@ -1,39 +1,56 @@
 package dev.shunter.server.security;
 
-import dev.shunter.core.error.SqlState;
 import dev.shunter.core.error.SqlException;
-import dev.shunter.sql.RelationName;
-import dev.shunter.sql.QueryTemplate;
+import dev.shunter.core.error.SqlState;
 import dev.shunter.server.catalog.CatalogSnapshot;
+import dev.shunter.sql.QueryTemplate;
+import dev.shunter.sql.RelationName;
 import dev.shunter.sql.RelationUse;
+
 /** Decides whether a user may run a query. */
 public final class GrantCheck {
   private GrantCheck() {}
 
-  /** Throws 42501 unless {@code user} may read what the query names, and each view's owner what that view names. */
-  public static void requireGrants(User user, QueryTemplate template, CatalogSnapshot catalog, UserDirectory users) {
+  /**
+   * Throws 42501 unless {@code user} may read what the query names, and each view's owner what that
+   * view names.
+   */
+  public static void requireGrants(
+      User user, QueryTemplate template, CatalogSnapshot catalog, UserDirectory users) {
     for (RelationUse use : template.getRelationUses()) {
       String ownerName = use.viewOwner();
       if (ownerName == null || ownerName.equals(user.name())) {
         requireGrant(user, use, catalog, "");
       } else if (users.findViewOwner(ownerName) instanceof User owner) {
-        requireGrant(owner.withOwnedViews(catalog), use, catalog, " to view owner \"" + ownerName + "\"");
+        requireGrant(
+            owner.withOwnedViews(catalog), use, catalog, " to view owner \"" + ownerName + "\"");
       } else {
-        throw new SqlException(SqlState.INSUFFICIENT_PRIVILEGE, "view owner \"" + ownerName + "\" no longer exists")
+        throw new SqlException(
+                SqlState.INSUFFICIENT_PRIVILEGE,
+                "view owner \"" + ownerName + "\" no longer exists")
             .withHint("An administrator can take the view over with CREATE OR REPLACE VIEW.");
       }
     }
   }
 
-  private static void requireGrant(User user, RelationUse use, CatalogSnapshot catalog, String messageSuffix) {
+  private static void requireGrant(
+      User user, RelationUse use, CatalogSnapshot catalog, String messageSuffix) {
     RelationName relation = use.relation();
-    if (user.canReadRelation(relation.schema(), relation.name())) { return; }
-    if (!user.canReadAnyColumn(relation.schema(), relation.name()) || catalog.findView(relation.schema(), relation.name()) != null) {
-      throw new SqlException(SqlState.INSUFFICIENT_PRIVILEGE, "permission denied for table " + relation + messageSuffix);
+    if (user.canReadRelation(relation.schema(), relation.name())) {
+      return;
+    }
+    if (!user.canReadAnyColumn(relation.schema(), relation.name())
+        || catalog.findView(relation.schema(), relation.name()) != null) {
+      throw new SqlException(
+          SqlState.INSUFFICIENT_PRIVILEGE,
+          "permission denied for table " + relation + messageSuffix);
     }
     for (String column : use.columnNames()) {
       if (!user.canReadColumn(relation.schema(), relation.name(), column)) {
-        throw new SqlException(SqlState.INSUFFICIENT_PRIVILEGE, "permission denied for column \"%s\" of table %s%s".formatted(column, relation, messageSuffix));
+        throw new SqlException(
+            SqlState.INSUFFICIENT_PRIVILEGE,
+            "permission denied for column \"%s\" of table %s%s"
+                .formatted(column, relation, messageSuffix));
       }
     }
   }

@@ -103,19 +103,24 @@ public final class LdapUsers {
       storeMembership(userName, membership);
       return true;
     } catch (LDAPException exception) {
-      throw reportFailure(exception); } }
+      throw reportFailure(exception);
+    }
+  }
 
-/** Starts to track the groups of a user who has not signed in. */
-void loadMembership(String userName) {
-  try (LDAPConnection connection = openConnection()) {
-    storeMembership(userName, searchMembership(connection, searchUser(connection, userName)));
-  } catch (LDAPException exception) { throw reportFailure(exception); }
-}
+  /** Starts to track the groups of a user who has not signed in. */
+  void loadMembership(String userName) {
+    try (LDAPConnection connection = openConnection()) {
+      storeMembership(userName, searchMembership(connection, searchUser(connection, userName)));
+    } catch (LDAPException exception) {
+      throw reportFailure(exception);
+    }
+  }
 
-private static SqlException reportFailure(LDAPException exception) {
-  LOGGER.warn("The LDAP server failed: {}", exception.getMessage());
-  return new SqlException(SqlState.CANNOT_CONNECT_NOW, "the LDAP server is unavailable", exception);
-}
+  private static SqlException reportFailure(LDAPException exception) {
+    LOGGER.warn("The LDAP server failed: {}", exception.getMessage());
+    return new SqlException(
+        SqlState.CANNOT_CONNECT_NOW, "the LDAP server is unavailable", exception);
+  }
 
   @Nullable Membership findMembership(String userName) {
     return memberships.get(userName);

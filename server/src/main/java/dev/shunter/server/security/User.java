@@ -1,9 +1,9 @@
 package dev.shunter.server.security;
 
-import dev.shunter.server.catalog.CatalogSnapshot;
-import dev.shunter.sql.RelationName;
 import dev.shunter.core.catalog.View;
 import dev.shunter.pgwire.ScramVerifier;
+import dev.shunter.server.catalog.CatalogSnapshot;
+import dev.shunter.sql.RelationName;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
  * A user, with the grants of its roles included.
  *
  * @param verifier null on a node without a users file
- * @param grants each is {@code SCHEMA}, {@code SCHEMA.RELATION}, {@code SCHEMA.TABLE(COLUMN)} or {@code SCHEMA:create}
+ * @param grants each is {@code SCHEMA}, {@code SCHEMA.RELATION}, {@code SCHEMA.TABLE(COLUMN)} or
+ *     {@code SCHEMA:create}
  */
 public record User(
     String name,
@@ -20,11 +21,13 @@ public record User(
     Set<String> roles,
     Set<String> grants,
     int connectionLimit,
-    QueryLimits limits, Set<RelationName> ownedViews) {
+    QueryLimits limits,
+    Set<RelationName> ownedViews) {
   /** What everyone may read; these tables filter their rows by user. */
   static final Set<String> PUBLIC_GRANTS =
       Set.of(
-          "pg_catalog", View.TEMPORARY_SCHEMA,
+          "pg_catalog",
+          View.TEMPORARY_SCHEMA,
           "information_schema",
           "shunter.queries",
           "shunter.local_queries",
@@ -33,19 +36,25 @@ public record User(
 
   public static final String CREATE_GRANT_SUFFIX = ":create";
 
-/** Returns this user with the views that it owns in {@code catalog}. */
-public User withOwnedViews(CatalogSnapshot catalog) {
-  Set<RelationName> views = catalog.getOwnedViews(name);
-  return views.isEmpty() ? this : new User(name, verifier, isAdministrator, roles, grants, connectionLimit, limits, views);
-}
+  /** Returns this user with the views that it owns in {@code catalog}. */
+  public User withOwnedViews(CatalogSnapshot catalog) {
+    Set<RelationName> views = catalog.getOwnedViews(name);
+    return views.isEmpty()
+        ? this
+        : new User(name, verifier, isAdministrator, roles, grants, connectionLimit, limits, views);
+  }
 
-public boolean canCreateIn(String schema) {
-  return isAdministrator || schema.equals(View.TEMPORARY_SCHEMA) || grants.contains(schema + CREATE_GRANT_SUFFIX);
-}
+  public boolean canCreateIn(String schema) {
+    return isAdministrator
+        || schema.equals(View.TEMPORARY_SCHEMA)
+        || grants.contains(schema + CREATE_GRANT_SUFFIX);
+  }
 
-public boolean canReadRelation(String schema, String relation) {
-  return canReadWholeSchema(schema) || grants.contains(schema + "." + relation) || ownedViews.contains(new RelationName(schema, relation));
-}
+  public boolean canReadRelation(String schema, String relation) {
+    return canReadWholeSchema(schema)
+        || grants.contains(schema + "." + relation)
+        || ownedViews.contains(new RelationName(schema, relation));
+  }
 
   public static String formatColumnGrant(String schema, String table, String column) {
     return schema + "." + table + "(" + column + ")";
@@ -65,7 +74,8 @@ public boolean canReadRelation(String schema, String relation) {
   /** Tests whether the user may read at least a part of {@code schema}. */
   public boolean canUseSchema(String schema) {
     return canReadWholeSchema(schema)
-        || schema.equals("public") || canCreateIn(schema)
+        || schema.equals("public")
+        || canCreateIn(schema)
         || grants.stream().anyMatch(grant -> grant.startsWith(schema + "."));
   }
 

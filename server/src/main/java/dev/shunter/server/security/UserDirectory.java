@@ -44,7 +44,14 @@ public final class UserDirectory {
   public @Nullable User findUser(String name) {
     if (!isPasswordRequired) {
       return new User(
-          name, null, true, Set.of(), Set.of(), Integer.MAX_VALUE, collectLimits(List.of()), Set.of());
+          name,
+          null,
+          true,
+          Set.of(),
+          Set.of(),
+          Integer.MAX_VALUE,
+          collectLimits(List.of()),
+          Set.of());
     }
     if (!users.containsKey(name)
         && ldapUsers != null
@@ -57,18 +64,21 @@ public final class UserDirectory {
           Set.copyOf(roleNames),
           collectGrants(List.of(), roleNames),
           Integer.MAX_VALUE,
-          collectLimits(roleNames), Set.of());
+          collectLimits(roleNames),
+          Set.of());
     }
     return users.get(name);
   }
 
   /** As {@link #findUser}, but asks LDAP for an owner who has not signed in on this planner. */
-public @Nullable User findViewOwner(String name) {
-  if (ldapUsers != null && findUser(name) == null) { ldapUsers.loadMembership(name); }
-  return findUser(name);
-}
+  public @Nullable User findViewOwner(String name) {
+    if (ldapUsers != null && findUser(name) == null) {
+      ldapUsers.loadMembership(name);
+    }
+    return findUser(name);
+  }
 
-/** Returns the test of a password by LDAP, or null if the users file decides for {@code name}. */
+  /** Returns the test of a password by LDAP, or null if the users file decides for {@code name}. */
   public @Nullable Predicate<String> findLdapCheck(String name) {
     LdapUsers ldap = ldapUsers;
     return ldap == null || users.containsKey(name) ? null : password -> ldap.signIn(name, password);
@@ -86,7 +96,8 @@ public @Nullable User findViewOwner(String name) {
         Set.copyOf(entry.roles()),
         collectGrants(entry.grants(), entry.roles()),
         Objects.requireNonNullElse(entry.connectionLimit(), Integer.MAX_VALUE),
-        collectLimits(entry.roles()), Set.of());
+        collectLimits(entry.roles()),
+        Set.of());
   }
 
   private Set<String> collectGrants(List<String> ownGrants, List<String> roleNames) {

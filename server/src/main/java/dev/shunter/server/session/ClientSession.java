@@ -1,7 +1,5 @@
 package dev.shunter.server.session;
 
-import dev.shunter.server.catalog.CatalogSnapshot;
-import dev.shunter.server.view.SessionViews;
 import static dev.shunter.server.settings.SettingDefinitions.ISOLATION;
 import static dev.shunter.server.settings.SettingDefinitions.LAST_OBSERVATION_ID;
 import static dev.shunter.server.settings.SettingDefinitions.MODEL_VERSION;
@@ -24,6 +22,7 @@ import dev.shunter.pgwire.StatementResult;
 import dev.shunter.server.NodeServices;
 import dev.shunter.server.activity.ActiveStatement;
 import dev.shunter.server.activity.NodeQueries;
+import dev.shunter.server.catalog.CatalogSnapshot;
 import dev.shunter.server.query.QueryResult;
 import dev.shunter.server.query.execution.SessionProfile;
 import dev.shunter.server.query.report.QueryProgress;
@@ -34,6 +33,7 @@ import dev.shunter.server.settings.SettingDefinitions;
 import dev.shunter.server.settings.SettingValues;
 import dev.shunter.server.system.ActivityDirectory;
 import dev.shunter.server.system.SessionContext;
+import dev.shunter.server.view.SessionViews;
 import dev.shunter.sql.AnalysisContext;
 import dev.shunter.sql.Statement;
 import dev.shunter.sql.StatementAnalyzer;
@@ -55,7 +55,8 @@ import org.jspecify.annotations.Nullable;
 final class ClientSession implements Session, SessionContext {
   final ClientConnection connection;
   final SessionSettings settings;
-  final Transaction transaction; final SessionViews views;
+  final Transaction transaction;
+  final SessionViews views;
   final ActivityTracker activity;
   final SessionProfile profile = new SessionProfile();
 
@@ -90,7 +91,8 @@ final class ClientSession implements Session, SessionContext {
     this.manager = manager;
     this.services = services;
     this.connection = connection;
-    this.user = user; views = new SessionViews(manager.viewStore);
+    this.user = user;
+    views = new SessionViews(manager.viewStore);
     settings = new SessionSettings(defaults, connection.getStartupParameters(), user);
     transaction = new Transaction(settings, views, connection);
     activity = new ActivityTracker(services.nodeName(), connection, settings, transaction);
@@ -165,9 +167,10 @@ final class ClientSession implements Session, SessionContext {
           services.backends().searchColumn(readableTables, undefined.getColumnName());
         }
         services.backends().refreshTables(findMentionedBackends(text.getText()));
-if (services.cluster().isReady()) {
-// Activates the views that other planners have created.
-services.engine().readModelVersion(); }
+        if (services.cluster().isReady()) {
+          // Activates the views that other planners have created.
+          services.engine().readModelVersion();
+        }
         if (getCatalog().getVersion() == context.catalog().getVersion()) {
           throw error;
         }
@@ -365,12 +368,18 @@ services.engine().readModelVersion(); }
   }
 
   @Override
-  public User getUser() { return user.withOwnedViews(getCatalog()); }
+  public User getUser() {
+    return user.withOwnedViews(getCatalog());
+  }
 
-@Override
-public CatalogSnapshot getCatalog() { return views.getCatalog(); }
+  @Override
+  public CatalogSnapshot getCatalog() {
+    return views.getCatalog();
+  }
 
-long getViewRevision() { return manager.viewStore.getRevision(); }
+  long getViewRevision() {
+    return manager.viewStore.getRevision();
+  }
 
   @Override
   public int getProcessId() {

@@ -1,6 +1,5 @@
 package dev.shunter.server.session;
 
-import dev.shunter.sql.algebra.PlanProperties;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.concurrent.CancellationToken;
 import dev.shunter.core.error.SqlException;
@@ -17,6 +16,7 @@ import dev.shunter.server.security.User;
 import dev.shunter.sql.Laziness;
 import dev.shunter.sql.PreparedQuery;
 import dev.shunter.sql.QueryTemplate;
+import dev.shunter.sql.algebra.PlanProperties;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -67,26 +67,46 @@ final class QueryHandle {
 
   StatementResult.Rows execute(List<@Nullable Object> parameters, CancellationToken cancellation) {
     long viewRevision = session.getViewRevision();
-refreshQuery(); checkInferredColumns(true, cancellation); registerBackendReads();
-QueryResult result = runQuery(parameters, cancellation);
-// A lagging planner learns of an earlier change of views only when the query finishes.
-if (session.getViewRevision() != viewRevision && discardIfOutdated(result)) { checkInferredColumns(true, cancellation); result = runQuery(parameters, cancellation); }
-session.recordResult(result);
-return new StatementResult.Rows(publishColumns(), result.rows()); }
+    refreshQuery();
+    checkInferredColumns(true, cancellation);
+    registerBackendReads();
+    QueryResult result = runQuery(parameters, cancellation);
+    // A lagging planner learns of an earlier change of views only when the query finishes.
+    if (session.getViewRevision() != viewRevision && discardIfOutdated(result)) {
+      checkInferredColumns(true, cancellation);
+      result = runQuery(parameters, cancellation);
+    }
+    session.recordResult(result);
+    return new StatementResult.Rows(publishColumns(), result.rows());
+  }
 
-private QueryResult runQuery(List<@Nullable Object> parameters, CancellationToken cancellation) {
-return session.runCounted(() -> session.getServices().engine().execute(new QueryRetries(session, this, parameters, cancellation))); }
+  private QueryResult runQuery(List<@Nullable Object> parameters, CancellationToken cancellation) {
+    return session.runCounted(
+        () ->
+            session
+                .getServices()
+                .engine()
+                .execute(new QueryRetries(session, this, parameters, cancellation)));
+  }
 
-/** Closes {@code result} and returns true if the query reads a changed view, or the catalogs. */
-private boolean discardIfOutdated(QueryResult result) {
-QueryTemplate previous = query.getTemplate();
-boolean isOutdated = true;
-try {
-  refreshQuery();
-  isOutdated = query.getTemplate().getFingerprint() != previous.getFingerprint()
-    || (!PlanProperties.isVolatile(previous.getPlan()) && previous.getTables().stream().anyMatch(table -> table.backend().equals(BackendDirectory.SYSTEM_BACKEND)));
-  return isOutdated;
-} finally { if (isOutdated) { result.rows().close(); } } }
+  /** Closes {@code result} and returns true if the query reads a changed view, or the catalogs. */
+  private boolean discardIfOutdated(QueryResult result) {
+    QueryTemplate previous = query.getTemplate();
+    boolean isOutdated = true;
+    try {
+      refreshQuery();
+      isOutdated =
+          query.getTemplate().getFingerprint() != previous.getFingerprint()
+              || (!PlanProperties.isVolatile(previous.getPlan())
+                  && previous.getTables().stream()
+                      .anyMatch(table -> table.backend().equals(BackendDirectory.SYSTEM_BACKEND)));
+      return isOutdated;
+    } finally {
+      if (isOutdated) {
+        result.rows().close();
+      }
+    }
+  }
 
   StatementResult.Rows explain(
       List<@Nullable Object> parameters,
@@ -175,7 +195,11 @@ try {
   }
 
   private void requireGrants(QueryTemplate template) {
-    GrantCheck.requireGrants(session.getUser(), template, session.getCatalog(), session.getServices().configuration().getUsers());
+    GrantCheck.requireGrants(
+        session.getUser(),
+        template,
+        session.getCatalog(),
+        session.getServices().configuration().getUsers());
   }
 
   private void registerBackendReads() {

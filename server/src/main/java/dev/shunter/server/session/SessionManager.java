@@ -1,6 +1,5 @@
 package dev.shunter.server.session;
 
-import dev.shunter.server.view.ViewStore;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
 import dev.shunter.executor.queue.ClientLoad;
@@ -16,6 +15,7 @@ import dev.shunter.server.security.UserDirectory;
 import dev.shunter.server.settings.SettingDefinitions;
 import dev.shunter.server.settings.SettingValues;
 import dev.shunter.server.system.ActivityDirectory;
+import dev.shunter.server.view.ViewStore;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
@@ -31,7 +31,7 @@ public final class SessionManager implements SessionFactory, AutoCloseable {
   private static final int RESERVED_CONNECTION_COUNT = 8;
 
   final ViewStore viewStore;
-private final NodeServices services;
+  private final NodeServices services;
   private final int nodeConnectionLimit;
   private final Consumer<StatementOutcome> outcomeListener;
   private final Map<Integer, ClientSession> sessions = new ConcurrentHashMap<>();
@@ -40,7 +40,9 @@ private final NodeServices services;
   private final PeriodicTask scheduler = new PeriodicTask("session-timeouts");
 
   public SessionManager(NodeServices services, Consumer<StatementOutcome> outcomeListener) {
-    this.services = services; viewStore = new ViewStore(services.cluster().getDefinitionStore(), services.backends()::getCatalog);
+    this.services = services;
+    viewStore =
+        new ViewStore(services.cluster().getDefinitionStore(), services.backends()::getCatalog);
     clients = services.executor().getClientLoad();
     nodeConnectionLimit = services.configuration().getConfiguration().listen().maxConnections();
     this.outcomeListener = outcomeListener;

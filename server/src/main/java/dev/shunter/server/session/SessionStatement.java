@@ -1,7 +1,5 @@
 package dev.shunter.server.session;
 
-import java.util.function.Consumer;
-import dev.shunter.server.view.ViewCommands;
 import dev.shunter.core.concurrent.CancellationToken;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.type.Type;
@@ -12,10 +10,12 @@ import dev.shunter.pgwire.ResultColumn;
 import dev.shunter.pgwire.StatementRegistry;
 import dev.shunter.pgwire.StatementResult;
 import dev.shunter.pgwire.StatementResult.Command;
+import dev.shunter.server.view.ViewCommands;
 import dev.shunter.sql.PreparedQuery;
 import dev.shunter.sql.Statement;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** An analyzed statement of one session. Runs queries, and dispatches the other commands. */
@@ -103,10 +103,19 @@ final class SessionStatement implements PreparedStatement {
       case Statement.Prepare prepare -> prepareQuery(prepare);
       case Statement.Deallocate deallocate -> deallocateStatement(deallocate.name());
       case Statement.Discard discard -> discardState(discard.target());
-      case Statement.CreateView create -> changeViews("CREATE VIEW", commands -> commands.createView(create,
-   ((Statement.Query) session.analyzeStatement(create.query(), List.of())).query().getTemplate(), session.getEvaluationContext()));
-case Statement.DropView drop -> changeViews("DROP VIEW", commands -> commands.dropViews(drop));
-case Statement.Unlisten _ -> new Command("UNLISTEN");
+      case Statement.CreateView create ->
+          changeViews(
+              "CREATE VIEW",
+              commands ->
+                  commands.createView(
+                      create,
+                      ((Statement.Query) session.analyzeStatement(create.query(), List.of()))
+                          .query()
+                          .getTemplate(),
+                      session.getEvaluationContext()));
+      case Statement.DropView drop ->
+          changeViews("DROP VIEW", commands -> commands.dropViews(drop));
+      case Statement.Unlisten _ -> new Command("UNLISTEN");
       case Statement.Show show -> SettingCommands.showSetting(session, show);
       case Statement.SetSetting set -> SettingCommands.setSetting(session, set);
       case Statement.Reset reset -> SettingCommands.resetSetting(session, reset.name());
@@ -229,20 +238,23 @@ case Statement.Unlisten _ -> new Command("UNLISTEN");
   }
 
   private StatementResult changeViews(String tag, Consumer<ViewCommands> change) {
-// Reading the version activates every change of views that has returned on any planner.
-session.readModelVersion();
-change.accept(new ViewCommands(session, session.views));
-session.transaction.reserveMemory();
-return new Command(tag); }
+    // Reading the version activates every change of views that has returned on any planner.
+    session.readModelVersion();
+    change.accept(new ViewCommands(session, session.views));
+    session.transaction.reserveMemory();
+    return new Command(tag);
+  }
 
-private StatementResult discardState(String target) {
+  private StatementResult discardState(String target) {
     if (target.equals("ALL")) {
       session.transaction.requireNoBlock("DISCARD ALL");
       registry.closeCursors();
       registry.removeNamedStatements();
       session.settings.resetAll();
     }
-    if (target.equals("ALL") || target.equals("TEMP")) { session.views.dropTemporaryViews(); }
-return new Command("DISCARD " + target);
+    if (target.equals("ALL") || target.equals("TEMP")) {
+      session.views.dropTemporaryViews();
+    }
+    return new Command("DISCARD " + target);
   }
 }

@@ -1,12 +1,12 @@
 package dev.shunter.server.session;
 
-import dev.shunter.server.view.SessionViews;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
 import dev.shunter.pgwire.ClientConnection;
 import dev.shunter.pgwire.Session.TransactionStatus;
 import dev.shunter.server.settings.SessionSettings;
 import dev.shunter.server.settings.SettingDefinitions;
+import dev.shunter.server.view.SessionViews;
 import dev.shunter.sql.Statement;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -15,25 +15,34 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The transaction of one session. It scopes {@code now()}, parameters, cursors and changes of views, and holds
- * nothing in any backend: every query takes its own snapshots, as in READ COMMITTED.
+ * The transaction of one session. It scopes {@code now()}, parameters, cursors and changes of
+ * views, and holds nothing in any backend: every query takes its own snapshots, as in READ
+ * COMMITTED.
  */
 final class Transaction {
   /** {@code totalByteCount} is the memory of this savepoint and all earlier ones. */
-  private record Savepoint(String name, SessionSettings.Snapshot settings, SessionViews.State views, long totalByteCount) {}
+  private record Savepoint(
+      String name,
+      SessionSettings.Snapshot settings,
+      SessionViews.State views,
+      long totalByteCount) {}
 
   private static final int SAVEPOINT_LIMIT = 10_000;
 
   private final SessionSettings settings;
-  private final SessionViews views; private final ClientConnection connection;
+  private final SessionViews views;
+  private final ClientConnection connection;
   private final Set<String> readBackends = new HashSet<>(0);
   private final List<Savepoint> savepoints = new ArrayList<>(0);
   private SessionSettings.@Nullable Snapshot startSettings;
-  private SessionViews.State startViews; private volatile TransactionStatus status = TransactionStatus.IDLE;
+  private SessionViews.State startViews;
+  private volatile TransactionStatus status = TransactionStatus.IDLE;
   private volatile long startMicros;
   private @Nullable String isolationLevel;
 
-  Transaction(SessionSettings settings, SessionViews views, ClientConnection connection) { this.views = views; startViews = views.getState();
+  Transaction(SessionSettings settings, SessionViews views, ClientConnection connection) {
+    this.views = views;
+    startViews = views.getState();
     this.settings = settings;
     this.connection = connection;
   }
@@ -73,8 +82,8 @@ final class Transaction {
     boolean isCommit = isCommitRequested && status != TransactionStatus.FAILED;
     String previousIsolationLevel = isolationLevel;
     // If the commit fails, handleError rolls back.
-status = TransactionStatus.IDLE;
-finish(isCommit);
+    status = TransactionStatus.IDLE;
+    finish(isCommit);
     connection.getRegistry().finishTransaction(isCommit);
     if (isChained) {
       ensureStarted(ActivityTracker.getCurrentMicros());
@@ -156,17 +165,25 @@ finish(isCommit);
     }
     long totalByteCount =
         2 * settings.getValues().estimateByteCount()
-            + views.getState().estimateByteCount() + getSavepointByteCount();
-connection.getRegistry().setSessionByteCount(totalByteCount + getViewByteCount());
-savepoints.add(new Savepoint(name, settings.getSnapshot(), views.getState(), totalByteCount)); }
+            + views.getState().estimateByteCount()
+            + getSavepointByteCount();
+    connection.getRegistry().setSessionByteCount(totalByteCount + getViewByteCount());
+    savepoints.add(new Savepoint(name, settings.getSnapshot(), views.getState(), totalByteCount));
+  }
 
-/** Charges the savepoints and views to the session's memory, or throws 53200. */
-void reserveMemory() { connection.getRegistry().setSessionByteCount(getSavepointByteCount() + getViewByteCount()); }
+  /** Charges the savepoints and views to the session's memory, or throws 53200. */
+  void reserveMemory() {
+    connection.getRegistry().setSessionByteCount(getSavepointByteCount() + getViewByteCount());
+  }
 
-/** Includes the state at the start, so that a rollback never needs more memory. */
-private long getViewByteCount() { return Math.max(startViews.estimateByteCount(), views.getState().estimateByteCount()); }
+  /** Includes the state at the start, so that a rollback never needs more memory. */
+  private long getViewByteCount() {
+    return Math.max(startViews.estimateByteCount(), views.getState().estimateByteCount());
+  }
 
-private long getSavepointByteCount() { return savepoints.isEmpty() ? 0 : savepoints.getLast().totalByteCount(); }
+  private long getSavepointByteCount() {
+    return savepoints.isEmpty() ? 0 : savepoints.getLast().totalByteCount();
+  }
 
   void releaseSavepoint(String name) {
     requireBlock("RELEASE SAVEPOINT");
@@ -176,7 +193,8 @@ private long getSavepointByteCount() { return savepoints.isEmpty() ? 0 : savepoi
   void rollBackToSavepoint(String name) {
     requireBlock("ROLLBACK TO SAVEPOINT");
     savepoints.subList(findSavepoint(name) + 1, savepoints.size()).clear();
-    settings.restoreSnapshot(savepoints.getLast().settings()); views.restoreState(savepoints.getLast().views());
+    settings.restoreSnapshot(savepoints.getLast().settings());
+    views.restoreState(savepoints.getLast().views());
     status = TransactionStatus.IN_TRANSACTION;
   }
 
@@ -192,11 +210,16 @@ private long getSavepointByteCount() { return savepoints.isEmpty() ? 0 : savepoi
 
   private void finish(boolean isCommit) {
     if (isCommit) {
-      views.commitChanges(); settings.commit();
+      views.commitChanges();
+      settings.commit();
     } else if (startSettings != null) {
-      settings.restoreSnapshot(startSettings); views.restoreState(startViews); } startViews = views.getState();
+      settings.restoreSnapshot(startSettings);
+      views.restoreState(startViews);
+    }
+    startViews = views.getState();
     startSettings = null;
-    savepoints.clear(); reserveMemory();
+    savepoints.clear();
+    reserveMemory();
     isolationLevel = null;
     readBackends.clear();
     status = TransactionStatus.IDLE;

@@ -1,7 +1,5 @@
 package dev.shunter.server.system;
 
-import java.util.Objects;
-import java.util.stream.Stream;
 import static dev.shunter.core.function.FunctionDefinitions.getArgument;
 import static dev.shunter.server.system.SystemFunctions.define;
 import static dev.shunter.server.system.SystemFunctions.defineConstants;
@@ -16,9 +14,11 @@ import dev.shunter.server.catalog.Relation;
 import dev.shunter.server.security.User;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The functions with which clients interpret the rows of pg_catalog. */
@@ -168,8 +168,9 @@ final class CatalogFunctions {
     if (oid == ServerTables.OWNER_OID) {
       return ServerTables.OWNER_NAME;
     }
-    return Stream.concat(ServerTables.listVisibleUsers(session).stream()
-        .map(User::name), RelationTables.listRelations(session).map(Relation::findOwner).filter(Objects::nonNull))
+    return Stream.concat(
+            ServerTables.listVisibleUsers(session).stream().map(User::name),
+            RelationTables.listRelations(session).map(Relation::findOwner).filter(Objects::nonNull))
         .filter(name -> ServerTables.getRoleOid(name) == oid)
         .findFirst()
         .orElse("unknown (OID=" + oid + ")");

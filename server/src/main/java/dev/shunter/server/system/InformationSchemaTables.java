@@ -73,7 +73,7 @@ final class InformationSchemaTables {
                 describeColumns(
                     session,
                     relation,
-                    session.listColumns( relation),
+                    session.listColumns(relation),
                     (row, column) -> {
                       row.set("is_nullable", column.isNullable() ? "YES" : "NO")
                           .set("udt_catalog", session.getDatabaseName());

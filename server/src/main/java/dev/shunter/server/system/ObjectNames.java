@@ -26,7 +26,10 @@ record ObjectNames(CatalogSnapshot catalog, List<String> searchPath) {
 
   /** Returns the existing schemas of the search path, with the implicit ones if asked. */
   List<String> listSchemas(boolean isImplicitIncluded) {
-    return Stream.concat(Stream.of(View.TEMPORARY_SCHEMA, "pg_catalog").filter(schema -> isImplicitIncluded && !searchPath.contains(schema)), searchPath.stream())
+    return Stream.concat(
+            Stream.of(View.TEMPORARY_SCHEMA, "pg_catalog")
+                .filter(schema -> isImplicitIncluded && !searchPath.contains(schema)),
+            searchPath.stream())
         .filter(catalog.getSchemaOids()::containsKey)
         .distinct()
         .toList();

@@ -1,6 +1,5 @@
 package dev.shunter.server.system;
 
-import java.util.Optional;
 import static dev.shunter.core.function.FunctionDefinitions.getArgument;
 
 import dev.shunter.core.catalog.Table;
@@ -13,11 +12,14 @@ import dev.shunter.server.security.User;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.BiPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The {@code has_*_privilege} functions. Only privileges to read and to create views can be held. */
+/**
+ * The {@code has_*_privilege} functions. Only privileges to read and to create views can be held.
+ */
 final class PrivilegeFunctions {
   /** Tests access to an object that is given by its name or OID; null if the OID is unknown. */
   @FunctionalInterface
@@ -75,8 +77,17 @@ final class PrivilegeFunctions {
                         session, user, object, getArgument(arguments, arguments.length - 2));
               }
               String privileges = getArgument(arguments, arguments.length - 1);
-              if (names.equals("has_schema_privilege") && containsAny(privileges, "create") && findSchema(session, object).filter(schema -> user.canCreateIn(schema) && !session.getCatalog().isReadOnlySchema(schema)).isPresent()) { return true; }
-return canAccess == null
+              if (names.equals("has_schema_privilege")
+                  && containsAny(privileges, "create")
+                  && findSchema(session, object)
+                      .filter(
+                          schema ->
+                              user.canCreateIn(schema)
+                                  && !session.getCatalog().isReadOnlySchema(schema))
+                      .isPresent()) {
+                return true;
+              }
+              return canAccess == null
                   ? null
                   : canAccess && containsAny(privileges, heldPrivileges);
             });
@@ -134,12 +145,17 @@ return canAccess == null
   }
 
   private static @Nullable Boolean canUseSchema(SessionContext session, User user, Object object) {
-return findSchema(session, object).map(user::canUseSchema).orElse(null); }
+    return findSchema(session, object).map(user::canUseSchema).orElse(null);
+  }
 
-/** Unlike a regnamespace, the schema's name is not parsed as an identifier. */
-private static Optional<String> findSchema(SessionContext session, Object object) {
-if (object instanceof String name && session.getCatalog().hasSchema(name)) { return Optional.of(name); }
-return ObjectNames.findKey(session.getCatalog().getSchemaOids(), resolveOid(session, TypeKind.REGNAMESPACE, object)); }
+  /** Unlike a regnamespace, the schema's name is not parsed as an identifier. */
+  private static Optional<String> findSchema(SessionContext session, Object object) {
+    if (object instanceof String name && session.getCatalog().hasSchema(name)) {
+      return Optional.of(name);
+    }
+    return ObjectNames.findKey(
+        session.getCatalog().getSchemaOids(), resolveOid(session, TypeKind.REGNAMESPACE, object));
+  }
 
   private static long resolveOid(SessionContext session, TypeKind kind, Object object) {
     return object instanceof String name ? session.resolveName(kind, name) : (Long) object;

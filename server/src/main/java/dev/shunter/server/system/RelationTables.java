@@ -3,12 +3,10 @@ package dev.shunter.server.system;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.catalog.TableColumn;
 import dev.shunter.core.catalog.View;
-import dev.shunter.core.error.SqlException;
 import dev.shunter.core.text.Quoting;
 import dev.shunter.core.type.Types;
 import dev.shunter.core.type.ZeroBasedList;
 import dev.shunter.server.catalog.Relation;
-import dev.shunter.server.catalog.ViewColumns;
 import dev.shunter.server.system.SystemTable.RowSource;
 import java.util.Collections;
 import java.util.List;
@@ -57,8 +55,6 @@ final class RelationTables {
         .filter(schema -> session.getUser().canUseSchema(schema.getKey()));
   }
 
-  
-
   static List<TableColumn> getKeyColumns(Relation relation) {
     Table table = Objects.requireNonNull(relation.table());
     return table.primaryKey().stream().map(table.columns()::get).toList();
@@ -93,8 +89,15 @@ final class RelationTables {
                         .set("oid", relation.oid())
                         .set("relname", relation.name())
                         .set("relnamespace", relation.schemaOid())
-                        .set("relkind", relation.view() == null ? "r" : "v").set("relowner", relation.findOwner() instanceof String owner ? ServerTables.getRoleOid(owner) : ServerTables.OWNER_OID)
-.set("relpersistence", relation.schema().equals(View.TEMPORARY_SCHEMA) ? "t" : "p")
+                        .set("relkind", relation.view() == null ? "r" : "v")
+                        .set(
+                            "relowner",
+                            relation.findOwner() instanceof String owner
+                                ? ServerTables.getRoleOid(owner)
+                                : ServerTables.OWNER_OID)
+                        .set(
+                            "relpersistence",
+                            relation.schema().equals(View.TEMPORARY_SCHEMA) ? "t" : "p")
                         .set("relhasindex", relation.hasPrimaryKey())
                         .set("relnatts", session.listColumns(relation).size()));
     Stream<Row> indexes =
@@ -184,7 +187,13 @@ final class RelationTables {
   private static Stream<Row> listViews(SessionContext session) {
     return listRelations(session)
         .filter(relation -> relation.view() != null)
-        .map(view -> describeByName(view, "viewname").set("viewowner", Objects.requireNonNullElse(view.findOwner(), ServerTables.OWNER_NAME)).set("definition", view.findDefinition()));
+        .map(
+            view ->
+                describeByName(view, "viewname")
+                    .set(
+                        "viewowner",
+                        Objects.requireNonNullElse(view.findOwner(), ServerTables.OWNER_NAME))
+                    .set("definition", view.findDefinition()));
   }
 
   private static Row describeByName(Relation relation, String nameColumn) {

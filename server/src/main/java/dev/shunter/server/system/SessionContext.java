@@ -1,17 +1,17 @@
 package dev.shunter.server.system;
 
 import dev.shunter.core.catalog.TableColumn;
-import dev.shunter.core.error.SqlException;
-import dev.shunter.server.catalog.ViewColumns;
-import dev.shunter.server.catalog.Relation;
 import dev.shunter.core.catalog.View;
 import dev.shunter.core.concurrent.CancellationToken;
+import dev.shunter.core.error.SqlException;
 import dev.shunter.core.function.EvaluationContext;
 import dev.shunter.core.type.ObjectNameResolver;
 import dev.shunter.core.type.TypeKind;
 import dev.shunter.pgwire.StatementRegistry;
 import dev.shunter.server.NodeServices;
 import dev.shunter.server.catalog.CatalogSnapshot;
+import dev.shunter.server.catalog.Relation;
+import dev.shunter.server.catalog.ViewColumns;
 import dev.shunter.server.security.User;
 import dev.shunter.server.settings.SessionSettings;
 import java.time.Duration;
@@ -65,21 +65,27 @@ public interface SessionContext extends ObjectNameResolver {
   }
 
   /** Returns the catalog with this session's temporary and uncommitted views. */
-CatalogSnapshot getCatalog();
+  CatalogSnapshot getCatalog();
 
-/** Finds a relation, in the search path if {@code schema} is null. */
-default @Nullable Relation findRelation(@Nullable String schema, String name) {
-  return schema == null ? ObjectNames.createFor(this).findUnqualified(name) : getCatalog().findRelation(schema, name);
-}
+  /** Finds a relation, in the search path if {@code schema} is null. */
+  default @Nullable Relation findRelation(@Nullable String schema, String name) {
+    return schema == null
+        ? ObjectNames.createFor(this).findUnqualified(name)
+        : getCatalog().findRelation(schema, name);
+  }
 
-/** Returns no columns for a view that is invalid, or whose backend was never reachable. */
-default List<TableColumn> listColumns(Relation relation) {
-  View view = relation.view();
-  if (view == null) { return Objects.requireNonNull(relation.table()).columns(); }
-  try {
-    return ViewColumns.deriveColumns(getServices().analyzer(), getCatalog(), view);
-  } catch (SqlException _) { return List.of(); }
-}
+  /** Returns no columns for a view that is invalid, or whose backend was never reachable. */
+  default List<TableColumn> listColumns(Relation relation) {
+    View view = relation.view();
+    if (view == null) {
+      return Objects.requireNonNull(relation.table()).columns();
+    }
+    try {
+      return ViewColumns.deriveColumns(getServices().analyzer(), getCatalog(), view);
+    } catch (SqlException _) {
+      return List.of();
+    }
+  }
 
   @Override
   default long resolveName(TypeKind kind, String name) {

@@ -1,8 +1,8 @@
 package dev.shunter.server.system;
 
-import dev.shunter.core.catalog.View;
 import static dev.shunter.core.function.FunctionDefinitions.getArgument;
 
+import dev.shunter.core.catalog.View;
 import dev.shunter.core.concurrent.WorkMeter;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
@@ -66,7 +66,10 @@ public final class SystemFunctions {
         "PostgreSQL %s (Shunter %s) on x86_64-pc-linux-gnu, 64-bit"
             .formatted(SettingDefinitions.SERVER_VERSION, ProductVersion.VERSION));
     defineConstants(stable, "pg_is_in_recovery() bool; pg_is_other_temp_schema(oid) bool", false);
-    defineProperty(stable, "pg_my_temp_schema() oid", session -> session.getCatalog().getSchemaOids().getOrDefault(View.TEMPORARY_SCHEMA, 0L));
+    defineProperty(
+        stable,
+        "pg_my_temp_schema() oid",
+        session -> session.getCatalog().getSchemaOids().getOrDefault(View.TEMPORARY_SCHEMA, 0L));
     defineConstants(stable, "pg_advisory_unlock_all() text", "");
     defineConstants(stable, "pg_encoding_to_char(int4) name; getdatabaseencoding() name", "UTF8");
     defineProperty(

@@ -1,30 +1,44 @@
 package dev.shunter.server.view;
 
-import java.util.Optional;
-import java.util.HashMap;
-import dev.shunter.sql.RelationName;
-import java.util.Objects;
-import java.util.stream.Stream;
-import java.util.Map;
-import dev.shunter.core.error.SqlState;
-import dev.shunter.server.catalog.CatalogSnapshot;
-import org.jspecify.annotations.Nullable;
-import dev.shunter.core.error.SqlException;
-import java.util.function.Predicate;
 import com.google.common.collect.Maps;
 import dev.shunter.core.catalog.View;
-/** One session's temporary views and uncommitted changes of the cluster's views. Only {@link #getCatalog} is thread-safe. */
+import dev.shunter.core.error.SqlException;
+import dev.shunter.core.error.SqlState;
+import dev.shunter.server.catalog.CatalogSnapshot;
+import dev.shunter.sql.RelationName;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One session's temporary views and uncommitted changes of the cluster's views. Only {@link
+ * #getCatalog} is thread-safe.
+ */
 public final class SessionViews {
   private static final int ENTRY_BYTE_COUNT = 512;
 
   /**
    * What a transaction or savepoint restores. An empty value means that the view does not exist.
    *
-   * @param expectedViews the cluster's views that {@code changes} replace or depend on, as the session saw them
+   * @param expectedViews the cluster's views that {@code changes} replace or depend on, as the
+   *     session saw them
    */
-  public record State(Map<RelationName, Optional<View>> changes, Map<RelationName, Optional<View>> expectedViews, long definitionByteCount, int visibleViewCount) {
-/** Estimates the memory of the views and of the session's own catalog. */
-public long estimateByteCount() { return changes.isEmpty() ? 0 : definitionByteCount + (long) ENTRY_BYTE_COUNT * (changes.size() + visibleViewCount); } }
+  public record State(
+      Map<RelationName, Optional<View>> changes,
+      Map<RelationName, Optional<View>> expectedViews,
+      long definitionByteCount,
+      int visibleViewCount) {
+    /** Estimates the memory of the views and of the session's own catalog. */
+    public long estimateByteCount() {
+      return changes.isEmpty()
+          ? 0
+          : definitionByteCount + (long) ENTRY_BYTE_COUNT * (changes.size() + visibleViewCount);
+    }
+  }
 
   private record CachedCatalog(CatalogSnapshot shared, State state, CatalogSnapshot catalog) {}
 
@@ -32,67 +46,112 @@ public long estimateByteCount() { return changes.isEmpty() ? 0 : definitionByteC
   private volatile State state = new State(Map.of(), Map.of(), 0, 0);
   private volatile @Nullable CachedCatalog cache;
 
-  public SessionViews(ViewStore store) { this.store = store; }
+  public SessionViews(ViewStore store) {
+    this.store = store;
+  }
 
   @SuppressWarnings("ReferenceEquality")
   public CatalogSnapshot getCatalog() {
     ViewStore.Snapshot shared = store.getSnapshot();
     State current = state;
-    if (current.changes().isEmpty()) { return shared.catalog(); }
+    if (current.changes().isEmpty()) {
+      return shared.catalog();
+    }
     CachedCatalog cached = cache;
     if (cached == null || cached.shared() != shared.catalog() || cached.state() != current) {
-      cached = new CachedCatalog(shared.catalog(), current, shared.base().withCreatedViews(applyChanges(shared.views()).values()));
+      cached =
+          new CachedCatalog(
+              shared.catalog(),
+              current,
+              shared.base().withCreatedViews(applyChanges(shared.views()).values()));
       cache = cached;
     }
     return cached.catalog();
   }
 
-  public State getState() { return state; }
+  public State getState() {
+    return state;
+  }
 
-  public void restoreState(State earlier) { state = earlier; cache = null; }
+  public void restoreState(State earlier) {
+    state = earlier;
+    cache = null;
+  }
 
-  
+  public void dropTemporaryViews() {
+    retainChanges(name -> !isTemporary(name), state.expectedViews());
+  }
 
-  public void dropTemporaryViews() { retainChanges(name -> !isTemporary(name), state.expectedViews()); }
-
-  /** Stores the changes of the cluster's views, or throws 40001 if they conflict with another session's. */
+  /**
+   * Stores the changes of the cluster's views, or throws 40001 if they conflict with another
+   * session's.
+   */
   public void commitChanges() {
     if (!state.expectedViews().isEmpty()) {
-      store.commitChanges(Maps.filterKeys(state.changes(), name -> !isTemporary(name)), this::checkConflicts);
+      store.commitChanges(
+          Maps.filterKeys(state.changes(), name -> !isTemporary(name)), this::checkConflicts);
       retainChanges(SessionViews::isTemporary, Map.of());
     }
   }
 
   /** Returns the created views that this session sees. */
-  Map<RelationName, View> listViews() { return applyChanges(store.getSnapshot().views()); }
+  Map<RelationName, View> listViews() {
+    return applyChanges(store.getSnapshot().views());
+  }
 
-  /** Creates, replaces or, if {@code view} is null, drops a view, as decided on {@code seenViews}. */
+  /**
+   * Creates, replaces or, if {@code view} is null, drops a view, as decided on {@code seenViews}.
+   */
   void changeView(RelationName name, @Nullable View view, Map<RelationName, View> seenViews) {
     Map<RelationName, Optional<View>> expectedViews = new HashMap<>(state.expectedViews());
     if (!isTemporary(name)) {
       store.requireWritable();
-      Stream.concat(Stream.of(name), Stream.ofNullable(view).flatMap(SessionViews::streamDependencies))
-          .forEach(seen -> expectedViews.putIfAbsent(seen, Optional.ofNullable(seenViews.get(seen))));
+      Stream.concat(
+              Stream.of(name), Stream.ofNullable(view).flatMap(SessionViews::streamDependencies))
+          .forEach(
+              seen -> expectedViews.putIfAbsent(seen, Optional.ofNullable(seenViews.get(seen))));
     }
     Map<RelationName, Optional<View>> changes = new HashMap<>(state.changes());
-    long byteCount = state.definitionByteCount() - countBytes(changes.getOrDefault(name, Optional.empty())) + countBytes(Optional.ofNullable(view));
-    if (view == null && isTemporary(name)) { changes.remove(name); } else { changes.put(name, Optional.ofNullable(view)); }
+    long byteCount =
+        state.definitionByteCount()
+            - countBytes(changes.getOrDefault(name, Optional.empty()))
+            + countBytes(Optional.ofNullable(view));
+    if (view == null && isTemporary(name)) {
+      changes.remove(name);
+    } else {
+      changes.put(name, Optional.ofNullable(view));
+    }
     restoreState(new State(changes, expectedViews, byteCount, seenViews.size()));
   }
 
-  static boolean isTemporary(RelationName name) { return name.schema().equals(View.TEMPORARY_SCHEMA); }
+  static boolean isTemporary(RelationName name) {
+    return name.schema().equals(View.TEMPORARY_SCHEMA);
+  }
 
   static Stream<RelationName> streamDependencies(View view) {
-    return Objects.requireNonNull(view.creation()).dependencies().stream().map(dependency -> new RelationName(dependency.schema(), dependency.name()));
+    return Objects.requireNonNull(view.creation()).dependencies().stream()
+        .map(dependency -> new RelationName(dependency.schema(), dependency.name()));
   }
 
   private void checkConflicts(Map<RelationName, View> sharedViews) {
-    Stream<RelationName> changedViews = state.expectedViews().entrySet().stream()
-        .filter(expected -> !expected.getValue().equals(Optional.ofNullable(sharedViews.get(expected.getKey())))).map(Map.Entry::getKey);
-    Stream<RelationName> droppedDependencies = applyChanges(sharedViews).values().stream().flatMap(SessionViews::streamDependencies)
-        .filter(name -> Optional.empty().equals(state.changes().get(name)));
-    if (Stream.concat(changedViews, droppedDependencies).findFirst().orElse(null) instanceof RelationName name) {
-      throw new SqlException(SqlState.SERIALIZATION_FAILURE, "view \"" + name + "\" or a view that depends on it was changed concurrently").withHint("Retry the transaction.");
+    Stream<RelationName> changedViews =
+        state.expectedViews().entrySet().stream()
+            .filter(
+                expected ->
+                    !expected
+                        .getValue()
+                        .equals(Optional.ofNullable(sharedViews.get(expected.getKey()))))
+            .map(Map.Entry::getKey);
+    Stream<RelationName> droppedDependencies =
+        applyChanges(sharedViews).values().stream()
+            .flatMap(SessionViews::streamDependencies)
+            .filter(name -> Optional.empty().equals(state.changes().get(name)));
+    if (Stream.concat(changedViews, droppedDependencies).findFirst().orElse(null)
+        instanceof RelationName name) {
+      throw new SqlException(
+              SqlState.SERIALIZATION_FAILURE,
+              "view \"" + name + "\" or a view that depends on it was changed concurrently")
+          .withHint("Retry the transaction.");
     }
   }
 
@@ -102,10 +161,19 @@ public long estimateByteCount() { return changes.isEmpty() ? 0 : definitionByteC
     return views;
   }
 
-  private void retainChanges(Predicate<RelationName> isRetained, Map<RelationName, Optional<View>> expectedViews) {
-    Map<RelationName, Optional<View>> changes = Map.copyOf(Maps.filterKeys(state.changes(), isRetained::test));
-    restoreState(new State(changes, expectedViews, changes.values().stream().mapToLong(SessionViews::countBytes).sum(), state.visibleViewCount()));
+  private void retainChanges(
+      Predicate<RelationName> isRetained, Map<RelationName, Optional<View>> expectedViews) {
+    Map<RelationName, Optional<View>> changes =
+        Map.copyOf(Maps.filterKeys(state.changes(), isRetained::test));
+    restoreState(
+        new State(
+            changes,
+            expectedViews,
+            changes.values().stream().mapToLong(SessionViews::countBytes).sum(),
+            state.visibleViewCount()));
   }
 
-  private static long countBytes(Optional<View> view) { return view.map(present -> 2L * present.toString().length()).orElse(0L); }
+  private static long countBytes(Optional<View> view) {
+    return view.map(present -> 2L * present.toString().length()).orElse(0L);
+  }
 }

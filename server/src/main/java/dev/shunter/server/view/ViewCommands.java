@@ -1,27 +1,31 @@
 package dev.shunter.server.view;
 
-import dev.shunter.sql.RelationName;
-import dev.shunter.sql.QueryTemplate;
 import dev.shunter.core.catalog.TableColumn;
-import dev.shunter.server.security.User;
-import java.util.LinkedHashSet;
-import dev.shunter.sql.RelationUse;
+import dev.shunter.core.catalog.View;
+import dev.shunter.core.error.SqlException;
+import dev.shunter.core.error.SqlState;
+import dev.shunter.core.function.EvaluationContext;
+import dev.shunter.server.catalog.Relation;
 import dev.shunter.server.catalog.ViewColumns;
 import dev.shunter.server.security.GrantCheck;
-import java.util.Set;
+import dev.shunter.server.security.User;
 import dev.shunter.server.security.UserDirectory;
-import java.util.List;
-import java.util.HashSet;
-import java.util.Map;
-import dev.shunter.core.function.EvaluationContext;
 import dev.shunter.server.system.SessionContext;
-import dev.shunter.core.error.SqlState;
-import org.jspecify.annotations.Nullable;
-import dev.shunter.core.error.SqlException;
-import dev.shunter.server.catalog.Relation;
+import dev.shunter.sql.QueryTemplate;
+import dev.shunter.sql.RelationName;
+import dev.shunter.sql.RelationUse;
 import dev.shunter.sql.Statement;
-import dev.shunter.core.catalog.View;
-/** Runs one CREATE VIEW or DROP VIEW. After an error, the caller restores the state of the session's views. */
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs one CREATE VIEW or DROP VIEW. After an error, the caller restores the state of the session's
+ * views.
+ */
 public final class ViewCommands {
   private final SessionContext session;
   private final SessionViews views;
@@ -34,27 +38,47 @@ public final class ViewCommands {
   }
 
   /** Creates the view of {@code command}, whose analyzed query is {@code template}. */
-  public void createView(Statement.CreateView command, QueryTemplate template, EvaluationContext context) {
-    List<RelationName> dependencies = template.getRelationUses().stream().filter(use -> use.viewOwner() == null).map(RelationUse::relation).distinct().toList();
-    RelationName name = new RelationName(chooseSchema(command, dependencies), command.name().name());
+  public void createView(
+      Statement.CreateView command, QueryTemplate template, EvaluationContext context) {
+    List<RelationName> dependencies =
+        template.getRelationUses().stream()
+            .filter(use -> use.viewOwner() == null)
+            .map(RelationUse::relation)
+            .distinct()
+            .toList();
+    RelationName name =
+        new RelationName(chooseSchema(command, dependencies), command.name().name());
     requireCreatePrivilege(name.schema());
     UserDirectory users = session.getServices().configuration().getUsers();
     GrantCheck.requireGrants(session.getUser(), template, session.getCatalog(), users);
     String owner = session.getUser().name();
     List<TableColumn> previousColumns = List.of();
-    if (session.getCatalog().findRelation(name.schema(), name.name()) instanceof Relation previous) {
+    if (session.getCatalog().findRelation(name.schema(), name.name())
+        instanceof Relation previous) {
       if (!command.isReplacing()) {
-        throw new SqlException(SqlState.DUPLICATE_TABLE, "relation \"" + name + "\" already exists");
+        throw new SqlException(
+            SqlState.DUPLICATE_TABLE, "relation \"" + name + "\" already exists");
       }
       String previousOwner = requireOwnership(name, previous.view());
       owner = users.findViewOwner(previousOwner) == null ? owner : previousOwner;
       previousColumns = session.listColumns(previous);
     }
-    View view = new View(name.schema(), name.name(), command.query().getText(),
-        new View.Creation(owner, nameColumns(command.columnNames(), template.getOutputNames()), session.getSearchPath(),
-            dependencies.stream().map(this::createDependency).toList(), context.timeZone().getId(), context.transactionTimestamp()));
+    View view =
+        new View(
+            name.schema(),
+            name.name(),
+            command.query().getText(),
+            new View.Creation(
+                owner,
+                nameColumns(command.columnNames(), template.getOutputNames()),
+                session.getSearchPath(),
+                dependencies.stream().map(this::createDependency).toList(),
+                context.timeZone().getId(),
+                context.transactionTimestamp()));
     views.changeView(name, view, seenViews);
-    requireSameColumns(previousColumns, ViewColumns.deriveColumns(session.getServices().analyzer(), session.getCatalog(), view));
+    requireSameColumns(
+        previousColumns,
+        ViewColumns.deriveColumns(session.getServices().analyzer(), session.getCatalog(), view));
   }
 
   public void dropViews(Statement.DropView command) {
@@ -70,9 +94,13 @@ public final class ViewCommands {
         throw new SqlException(SqlState.UNDEFINED_TABLE, "view \"" + written + "\" does not exist");
       }
     }
-    for (List<RelationName> dependents = findDependents(dropped); !dependents.isEmpty(); dependents = findDependents(dropped)) {
+    for (List<RelationName> dependents = findDependents(dropped);
+        !dependents.isEmpty();
+        dependents = findDependents(dropped)) {
       if (!command.isCascading()) {
-        throw new SqlException(SqlState.DEPENDENT_OBJECTS_STILL_EXIST, "cannot drop a view that view \"" + dependents.getFirst() + "\" depends on")
+        throw new SqlException(
+                SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
+                "cannot drop a view that view \"" + dependents.getFirst() + "\" depends on")
             .withHint("Use DROP ... CASCADE to drop the dependent objects too.");
       }
       dependents.forEach(name -> session.addWarning("drop cascades to view " + name));
@@ -83,42 +111,69 @@ public final class ViewCommands {
 
   private List<RelationName> findDependents(Set<RelationName> names) {
     return seenViews.entrySet().stream()
-        .filter(entry -> !names.contains(entry.getKey()) && SessionViews.streamDependencies(entry.getValue()).anyMatch(names::contains))
-        .map(Map.Entry::getKey).toList();
+        .filter(
+            entry ->
+                !names.contains(entry.getKey())
+                    && SessionViews.streamDependencies(entry.getValue()).anyMatch(names::contains))
+        .map(Map.Entry::getKey)
+        .toList();
   }
 
   private String chooseSchema(Statement.CreateView command, List<RelationName> dependencies) {
     String schema = command.name().schema();
     if (command.isTemporary() || dependencies.stream().anyMatch(SessionViews::isTemporary)) {
       if (schema != null && !schema.equals(View.TEMPORARY_SCHEMA)) {
-        throw new SqlException(SqlState.INVALID_TABLE_DEFINITION, "cannot create temporary relation in non-temporary schema");
+        throw new SqlException(
+            SqlState.INVALID_TABLE_DEFINITION,
+            "cannot create temporary relation in non-temporary schema");
       }
       return View.TEMPORARY_SCHEMA;
     }
     // A schema exists once it has a view, but that of "$user" is never created implicitly.
-    return schema != null ? schema : session.getSearchPath().stream()
-        .filter(listed -> session.getCatalog().hasSchema(listed) || !listed.equals(session.getUser().name())).findFirst()
-        .orElseThrow(() -> new SqlException(SqlState.INVALID_SCHEMA_NAME, "no schema has been selected to create in"));
+    return schema != null
+        ? schema
+        : session.getSearchPath().stream()
+            .filter(
+                listed ->
+                    session.getCatalog().hasSchema(listed)
+                        || !listed.equals(session.getUser().name()))
+            .findFirst()
+            .orElseThrow(
+                () ->
+                    new SqlException(
+                        SqlState.INVALID_SCHEMA_NAME, "no schema has been selected to create in"));
   }
 
   private void requireCreatePrivilege(String schema) {
     if (session.getCatalog().isReadOnlySchema(schema)) {
-      throw new SqlException(SqlState.READ_ONLY_SQL_TRANSACTION, "cannot create a view in schema \"" + schema + "\", which belongs to a backend or to the system")
+      throw new SqlException(
+              SqlState.READ_ONLY_SQL_TRANSACTION,
+              "cannot create a view in schema \""
+                  + schema
+                  + "\", which belongs to a backend or to the system")
           .withHint("Qualify the view's name with another schema, or create a temporary view.");
     }
     if (!session.getUser().canCreateIn(schema)) {
-      throw new SqlException(SqlState.INSUFFICIENT_PRIVILEGE, "permission denied for schema " + schema)
-          .withHint("It needs the grant \"" + schema + User.CREATE_GRANT_SUFFIX + "\". Everyone may create a temporary view.");
+      throw new SqlException(
+              SqlState.INSUFFICIENT_PRIVILEGE, "permission denied for schema " + schema)
+          .withHint(
+              "It needs the grant \""
+                  + schema
+                  + User.CREATE_GRANT_SUFFIX
+                  + "\". Everyone may create a temporary view.");
     }
   }
 
   /** Returns the owner of {@code view}, which is null if {@code name} is a table. */
   private String requireOwnership(RelationName name, @Nullable View view) {
     if (view == null) {
-      throw new SqlException(SqlState.WRONG_OBJECT_TYPE, "\"" + name + "\" is not a view of Shunter");
+      throw new SqlException(
+          SqlState.WRONG_OBJECT_TYPE, "\"" + name + "\" is not a view of Shunter");
     }
     if (view.creation() == null) {
-      throw new SqlException(SqlState.INSUFFICIENT_PRIVILEGE, "view \"" + name + "\" is defined in the configuration file");
+      throw new SqlException(
+          SqlState.INSUFFICIENT_PRIVILEGE,
+          "view \"" + name + "\" is defined in the configuration file");
     }
     String owner = view.creation().owner();
     if (!session.getUser().isAdministrator() && !session.getUser().name().equals(owner)) {
@@ -129,26 +184,38 @@ public final class ViewCommands {
 
   private View.Dependency createDependency(RelationName name) {
     Relation relation = session.findRelation(name.schema(), name.name());
-    return new View.Dependency(name.schema(), name.name(), relation == null ? List.of() : session.listColumns(relation).stream().map(TableColumn::name).toList());
+    return new View.Dependency(
+        name.schema(),
+        name.name(),
+        relation == null
+            ? List.of()
+            : session.listColumns(relation).stream().map(TableColumn::name).toList());
   }
 
   private static List<String> nameColumns(List<String> givenNames, List<String> outputNames) {
     if (givenNames.size() > outputNames.size()) {
-      throw new SqlException(SqlState.SYNTAX_ERROR, "CREATE VIEW specifies more column names than columns");
+      throw new SqlException(
+          SqlState.SYNTAX_ERROR, "CREATE VIEW specifies more column names than columns");
     }
     Set<String> names = new LinkedHashSet<>();
     for (int index = 0; index < outputNames.size(); index++) {
       String name = (index < givenNames.size() ? givenNames : outputNames).get(index);
-      if (!names.add(name)) { throw new SqlException(SqlState.DUPLICATE_COLUMN, "column \"" + name + "\" specified more than once"); }
+      if (!names.add(name)) {
+        throw new SqlException(
+            SqlState.DUPLICATE_COLUMN, "column \"" + name + "\" specified more than once");
+      }
     }
     return List.copyOf(names);
   }
 
-  private static void requireSameColumns(List<TableColumn> previousColumns, List<TableColumn> columns) {
+  private static void requireSameColumns(
+      List<TableColumn> previousColumns, List<TableColumn> columns) {
     for (int index = 0; index < previousColumns.size(); index++) {
       TableColumn previous = previousColumns.get(index);
       if (index >= columns.size() || !previous.equals(columns.get(index))) {
-        throw new SqlException(SqlState.INVALID_TABLE_DEFINITION, "cannot drop, rename or change the type of view column \"" + previous.name() + "\"")
+        throw new SqlException(
+                SqlState.INVALID_TABLE_DEFINITION,
+                "cannot drop, rename or change the type of view column \"" + previous.name() + "\"")
             .withHint("Drop the view and create it again.");
       }
     }

@@ -107,12 +107,14 @@ class AccessControlTest {
   }
 
   @Test
-void combinesAColumnGrantWithAViewOverOtherColumns() throws Exception {
-  applyRole("grants: [sales.salaries(id), reports]");
-  assertThat(runSql(analyst, "SELECT id, total FROM sales.salaries, reports.total_pay WHERE id = 1")).containsExactly("1|82.50");
-}
+  void combinesAColumnGrantWithAViewOverOtherColumns() throws Exception {
+    applyRole("grants: [sales.salaries(id), reports]");
+    assertThat(
+            runSql(analyst, "SELECT id, total FROM sales.salaries, reports.total_pay WHERE id = 1"))
+        .containsExactly("1|82.50");
+  }
 
-@Test
+  @Test
   void privilegeFunctionsReportColumnGrants() throws Exception {
     applyRole("grants: [sales.salaries(id)]");
     assertThat(

@@ -1,6 +1,5 @@
 package dev.shunter.server.security;
 
-import java.nio.file.Files;
 import static dev.shunter.server.TestNode.BASE_CONFIGURATION;
 import static dev.shunter.server.TestNode.PASSWORD;
 import static dev.shunter.server.TestNode.catchState;
@@ -17,6 +16,7 @@ import dev.shunter.server.MemoryBackend;
 import dev.shunter.server.TestNode;
 import dev.shunter.server.configuration.ServerConfiguration;
 import java.net.InetAddress;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
@@ -102,14 +102,20 @@ class LdapTest {
   }
 
   @Test
-void findsAViewOwnerWhoHasNotSignedInSinceARestart() throws Exception {
-  try (Connection administrator = node.connect("root")) { runSql(administrator, "CREATE VIEW reports.pay AS TABLE sales.salaries"); }
-  node.close();
-  node = new TestNode(directory, Files.readString(directory.resolve("shunter.yaml")), new MemoryBackend());
-  try (Connection analyst = node.connect("ana")) { assertThat(runSql(analyst, "TABLE reports.pay")).hasSize(10); }
-}
+  void findsAViewOwnerWhoHasNotSignedInSinceARestart() throws Exception {
+    try (Connection administrator = node.connect("root")) {
+      runSql(administrator, "CREATE VIEW reports.pay AS TABLE sales.salaries");
+    }
+    node.close();
+    node =
+        new TestNode(
+            directory, Files.readString(directory.resolve("shunter.yaml")), new MemoryBackend());
+    try (Connection analyst = node.connect("ana")) {
+      assertThat(runSql(analyst, "TABLE reports.pay")).hasSize(10);
+    }
+  }
 
-private String catchSignInState(String user, String password) {
+  private String catchSignInState(String user, String password) {
     String url = "jdbc:postgresql://127.0.0.1:" + node.node.getSqlPort() + "/shunter";
     return catchState(() -> DriverManager.getConnection(url, user, password).close());
   }

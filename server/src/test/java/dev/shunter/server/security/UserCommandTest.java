@@ -47,7 +47,9 @@ class UserCommandTest {
     runCommand("", "role", "set", "dashboards", "--queue-share", "20");
     runCommand("secret\n", "user", "add", "ana", "--role", "analysts", "--role", "dashboards");
     assertThat(runCommand("", "role", "set", "dashboards", "--queue-share", "0")).isNotZero();
-    assertThat(output.toString()).contains("--queue-share must be between 1 and 1000, but is 0").doesNotContain("Exception");
+    assertThat(output.toString())
+        .contains("--queue-share must be between 1 and 1000, but is 0")
+        .doesNotContain("Exception");
     assertThat(UserDirectory.load(getFile(), null).findUser("ana").limits().queueShare())
         .isEqualTo(20);
   }

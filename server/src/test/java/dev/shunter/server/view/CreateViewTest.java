@@ -1,29 +1,31 @@
 package dev.shunter.server.view;
 
-import org.junit.jupiter.api.io.TempDir;
-import java.nio.file.Path;
-import org.junit.jupiter.api.Test;
-import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.api.TestInstance;
-import java.util.concurrent.ExecutorService;
-import org.junit.jupiter.api.AfterAll;
-import java.sql.SQLException;
-import java.util.concurrent.Executors;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.BeforeAll;
-import java.net.ServerSocket;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.concurrent.Future;
-import java.sql.Connection;
-import dev.shunter.server.MemoryBackend;
-import dev.shunter.server.TestNode;
 import static dev.shunter.server.TestNode.catchState;
 import static dev.shunter.server.TestNode.runSql;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.shunter.server.MemoryBackend;
+import dev.shunter.server.TestNode;
+import java.net.ServerSocket;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
 /** Creates views on one planner of three, and reads them on the others. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 class CreateViewTest {
@@ -39,24 +41,42 @@ class CreateViewTest {
   @BeforeAll
   void startCluster(@TempDir Path temporaryDirectory) throws Exception {
     directory = temporaryDirectory;
-    try (var first = new ServerSocket(0); var second = new ServerSocket(0); var third = new ServerSocket(0)) {
-      configuration = TestNode.BASE_CONFIGURATION.replace("views:\n", "views:\n  reports.visible: SELECT s.* FROM sales.salaries s JOIN sales.orders o ON o.id = s.id + 8\n")
-          + "cluster: {members: [{name: p0, host: 127.0.0.1, port: %d}, {name: p1, host: 127.0.0.1, port: %d}, {name: p2, host: 127.0.0.1, port: %d}]}\n"
-              .formatted(first.getLocalPort(), second.getLocalPort(), third.getLocalPort());
+    try (var first = new ServerSocket(0);
+        var second = new ServerSocket(0);
+        var third = new ServerSocket(0)) {
+      configuration =
+          TestNode.BASE_CONFIGURATION.replace(
+                  "views:\n",
+                  "views:\n  reports.visible: SELECT s.* FROM sales.salaries s JOIN sales.orders o ON o.id = s.id + 8\n")
+              + "cluster: {members: [{name: p0, host: 127.0.0.1, port: %d}, {name: p1, host: 127.0.0.1, port: %d}, {name: p2, host: 127.0.0.1, port: %d}]}\n"
+                  .formatted(first.getLocalPort(), second.getLocalPort(), third.getLocalPort());
     }
     startNodes();
   }
 
   private void startNodes() throws Exception {
     try (ExecutorService threads = Executors.newCachedThreadPool()) {
-      List<Future<TestNode>> starts = Stream.of("p0", "p1", "p2")
-          .map(name -> threads.submit(() -> new TestNode(directory.resolve(name), configuration + "node: {name: " + name + "}\n", backend))).toList();
-      for (int index = 0; index < nodes.length; index++) { nodes[index] = starts.get(index).get(); }
+      List<Future<TestNode>> starts =
+          Stream.of("p0", "p1", "p2")
+              .map(
+                  name ->
+                      threads.submit(
+                          () ->
+                              new TestNode(
+                                  directory.resolve(name),
+                                  configuration + "node: {name: " + name + "}\n",
+                                  backend)))
+              .toList();
+      for (int index = 0; index < nodes.length; index++) {
+        nodes[index] = starts.get(index).get();
+      }
     }
   }
 
   @AfterAll
-  void stopNodes() { Stream.of(nodes).forEach(TestNode::close); }
+  void stopNodes() {
+    Stream.of(nodes).forEach(TestNode::close);
+  }
 
   @BeforeEach
   void openConnections() throws Exception {
@@ -72,12 +92,16 @@ class CreateViewTest {
     administrator.close();
   }
 
-  private void applyGrants(String grants) throws Exception { applyUsers(TestNode.BASE_USERS.replace("sales.orders, reports", grants)); }
+  private void applyGrants(String grants) throws Exception {
+    applyUsers(TestNode.BASE_USERS.replace("sales.orders, reports", grants));
+  }
 
   private void applyUsers(String text) throws Exception {
     for (TestNode node : nodes) {
       node.writeUsers(text);
-      try (Connection connection = node.connect("admin")) { runSql(connection, "SELECT pg_reload_conf()"); }
+      try (Connection connection = node.connect("admin")) {
+        runSql(connection, "SELECT pg_reload_conf()");
+      }
     }
   }
 
@@ -86,11 +110,24 @@ class CreateViewTest {
     runSql(analyst, "CREATE VIEW team.a AS SELECT 0 AS n");
     runSql(administrator, "PREPARE p AS SELECT n FROM team.a");
     for (int value = 1; value <= 5; value++) {
-      runSql(analyst, "CREATE OR REPLACE VIEW team.a (n) AS SELECT id, note FROM sales.orders WHERE id = " + value + " -- comment");
+      runSql(
+          analyst,
+          "CREATE OR REPLACE VIEW team.a (n) AS SELECT id, note FROM sales.orders WHERE id = "
+              + value
+              + " -- comment");
       assertThat(runSql(administrator, "EXECUTE p")).containsExactly("" + value);
     }
-    assertThat(runSql(administrator, "SELECT viewowner, definition FROM pg_views WHERE schemaname = 'team'")).containsExactly("ana|SELECT id, note FROM sales.orders WHERE id = 5");
-    assertThat(TestNode.readRows(analyst.getMetaData().getColumns(null, "team", "a", "%"), "COLUMN_NAME", "TYPE_NAME")).containsExactly("n|int4", "note|text");
+    assertThat(
+            runSql(
+                administrator,
+                "SELECT viewowner, definition FROM pg_views WHERE schemaname = 'team'"))
+        .containsExactly("ana|SELECT id, note FROM sales.orders WHERE id = 5");
+    assertThat(
+            TestNode.readRows(
+                analyst.getMetaData().getColumns(null, "team", "a", "%"),
+                "COLUMN_NAME",
+                "TYPE_NAME"))
+        .containsExactly("n|int4", "note|text");
     runSql(analyst, "DROP VIEW team.a");
     assertThat(catchState(administrator, "EXECUTE p")).isEqualTo("42P01");
   }
@@ -98,20 +135,32 @@ class CreateViewTest {
   @Test
   void repeatsAQueryWhoseViewWasReplacedBeforeItFinished() throws Exception {
     runSql(analyst, "CREATE VIEW team.a AS SELECT min(id) AS n FROM sales.orders");
-    try (Connection observer = nodes[1].connect("admin"); ExecutorService threads = Executors.newCachedThreadPool()) {
+    try (Connection observer = nodes[1].connect("admin");
+        ExecutorService threads = Executors.newCachedThreadPool()) {
       backend.statementStart = new CompletableFuture<>();
-      Future<List<String>> rows = threads.submit(() -> runSql(administrator, "SET shunter.policy = pull", "TABLE team.a"));
+      Future<List<String>> rows =
+          threads.submit(() -> runSql(administrator, "SET shunter.policy = pull", "TABLE team.a"));
       try {
-        TestNode.waitUntil(() -> assertThat(runSql(observer, "SELECT 1 FROM pg_stat_activity WHERE state = 'active' AND query = 'TABLE team.a'")).hasSize(1));
+        TestNode.waitUntil(
+            () ->
+                assertThat(
+                        runSql(
+                            observer,
+                            "SELECT 1 FROM pg_stat_activity WHERE state = 'active' AND query = 'TABLE team.a'"))
+                    .hasSize(1));
         runSql(observer, "CREATE OR REPLACE VIEW team.a AS SELECT 77 AS n");
-      } finally { backend.statementStart.complete(true); }
+      } finally {
+        backend.statementStart.complete(true);
+      }
       assertThat(rows.get()).containsExactly("77");
     }
   }
 
   @Test
   void keepsViewsAcrossARestartOfAllPlanners() throws Exception {
-    runSql(analyst, "CREATE RECURSIVE VIEW team.a (n) AS VALUES (1) UNION ALL SELECT n + 1 FROM a WHERE n < 3");
+    runSql(
+        analyst,
+        "CREATE RECURSIVE VIEW team.a (n) AS VALUES (1) UNION ALL SELECT n + 1 FROM a WHERE n < 3");
     analyst.close();
     administrator.close();
     stopNodes();
@@ -121,7 +170,10 @@ class CreateViewTest {
   }
 
   @ParameterizedTest
-  @CsvSource(delimiter = '|', textBlock = """
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
       CREATE VIEW team.a AS SELECT 1                            | 42P07
       CREATE VIEW reports.b AS SELECT 1                         | 42501
       CREATE VIEW b AS SELECT 1                                 | 42501
@@ -143,18 +195,20 @@ class CreateViewTest {
   void refusesAndChangesNothing(String text, String expectedState) throws SQLException {
     runSql(analyst, "CREATE VIEW team.a AS SELECT 1 AS n");
     assertThat(catchState(analyst, text)).isEqualTo(expectedState);
-    assertThat(runSql(analyst, "SELECT definition FROM pg_views WHERE viewname IN ('a', 'b')")).containsExactly("SELECT 1 AS n");
+    assertThat(runSql(analyst, "SELECT definition FROM pg_views WHERE viewname IN ('a', 'b')"))
+        .containsExactly("SELECT 1 AS n");
   }
 
   @Test
-void refusesViewsBeyondTheSizeLimitAtTheImplicitCommit() throws SQLException {
-  String definition = " AS SELECT /*" + "x".repeat(5 << 20) + "*/ 1";
-  runSql(analyst, "CREATE VIEW team.a" + definition);
-  assertThat(catchState(analyst, "CREATE VIEW team.b" + definition)).isEqualTo("54000");
-  assertThat(runSql(analyst, "SELECT viewname FROM pg_views WHERE schemaname = 'team'")).containsExactly("a");
-}
+  void refusesViewsBeyondTheSizeLimitAtTheImplicitCommit() throws SQLException {
+    String definition = " AS SELECT /*" + "x".repeat(5 << 20) + "*/ 1";
+    runSql(analyst, "CREATE VIEW team.a" + definition);
+    assertThat(catchState(analyst, "CREATE VIEW team.b" + definition)).isEqualTo("54000");
+    assertThat(runSql(analyst, "SELECT viewname FROM pg_views WHERE schemaname = 'team'"))
+        .containsExactly("a");
+  }
 
-@Test
+  @Test
   void dropsDependentViewsOnlyWithCascade() throws SQLException {
     runSql(analyst, "CREATE VIEW team.a AS SELECT 1 AS n");
     runSql(administrator, "CREATE VIEW team.b AS TABLE team.a");
@@ -167,16 +221,28 @@ void refusesViewsBeyondTheSizeLimitAtTheImplicitCommit() throws SQLException {
 
   @Test
   void followsTransactionsAndSavepoints() throws SQLException {
-    runSql(analyst, "BEGIN", "CREATE VIEW team.a AS SELECT 1 AS n", "SAVEPOINT s", "DROP VIEW team.a", "ROLLBACK TO s");
+    runSql(
+        analyst,
+        "BEGIN",
+        "CREATE VIEW team.a AS SELECT 1 AS n",
+        "SAVEPOINT s",
+        "DROP VIEW team.a",
+        "ROLLBACK TO s");
     assertThat(catchState(administrator, "TABLE team.a")).isEqualTo("42P01");
     runSql(analyst, "COMMIT", "BEGIN", "DROP VIEW team.a", "ROLLBACK");
-    assertThat(catchState(analyst, "DROP VIEW team.a; CREATE VIEW team.a AS SELECT absent")).isEqualTo("42703");
+    assertThat(catchState(analyst, "DROP VIEW team.a; CREATE VIEW team.a AS SELECT absent"))
+        .isEqualTo("42703");
     assertThat(runSql(administrator, "TABLE team.a")).containsExactly("1");
   }
 
   @ParameterizedTest
-  @CsvSource({"CREATE VIEW team.b AS SELECT 2, CREATE VIEW team.b AS SELECT 3", "DROP VIEW team.a, CREATE VIEW team.b AS TABLE team.a", "CREATE VIEW team.b AS TABLE team.a, DROP VIEW team.a"})
-  void refusesTheLaterOfConflictingCommits(String laterText, String earlierText) throws Exception { applyGrants(GRANTS + ", team");
+  @CsvSource({
+    "CREATE VIEW team.b AS SELECT 2, CREATE VIEW team.b AS SELECT 3",
+    "DROP VIEW team.a, CREATE VIEW team.b AS TABLE team.a",
+    "CREATE VIEW team.b AS TABLE team.a, DROP VIEW team.a"
+  })
+  void refusesTheLaterOfConflictingCommits(String laterText, String earlierText) throws Exception {
+    applyGrants(GRANTS + ", team");
     runSql(analyst, "CREATE VIEW team.a AS SELECT 1 AS n", "BEGIN", laterText);
     String listing = "SELECT viewname, definition FROM pg_views ORDER BY 1";
     List<String> expected = runSql(administrator, earlierText, listing);
@@ -187,10 +253,24 @@ void refusesViewsBeyondTheSizeLimitAtTheImplicitCommit() throws SQLException {
   @Test
   void keepsTemporaryViewsInTheirSession() throws SQLException {
     try (Connection other = nodes[0].connect("ana")) {
-      runSql(analyst, "SET search_path = sales", "CREATE TEMP VIEW orders AS SELECT 1", "CREATE VIEW derived AS TABLE orders");
-      assertThat(runSql(other, "SET search_path = sales", "CREATE TEMP VIEW orders AS SELECT 2", "TABLE orders")).containsExactly("2");
+      runSql(
+          analyst,
+          "SET search_path = sales",
+          "CREATE TEMP VIEW orders AS SELECT 1",
+          "CREATE VIEW derived AS TABLE orders");
+      assertThat(
+              runSql(
+                  other,
+                  "SET search_path = sales",
+                  "CREATE TEMP VIEW orders AS SELECT 2",
+                  "TABLE orders"))
+          .containsExactly("2");
       assertThat(runSql(analyst, "TABLE orders")).containsExactly("1");
-      assertThat(runSql(analyst, "SELECT relpersistence, relnamespace = pg_my_temp_schema() FROM pg_class WHERE oid = 'derived'::regclass")).containsExactly("t|t");
+      assertThat(
+              runSql(
+                  analyst,
+                  "SELECT relpersistence, relnamespace = pg_my_temp_schema() FROM pg_class WHERE oid = 'derived'::regclass"))
+          .containsExactly("t|t");
       assertThat(catchState(other, "TABLE derived")).isEqualTo("42P01");
       assertThat(runSql(analyst, "DISCARD TEMP", "TABLE orders")).hasSize(10);
     }
@@ -198,18 +278,33 @@ void refusesViewsBeyondTheSizeLimitAtTheImplicitCommit() throws SQLException {
 
   @Test
   void fixesNamesColumnsAndLiteralsAtCreation() throws SQLException {
-    runSql(analyst, "SET search_path = sales", "SET TIME ZONE 'Asia/Tokyo'", "CREATE VIEW team.a AS SELECT *, extract(epoch FROM timestamptz '1970-01-01 09:00')::int FROM orders WHERE id = 1");
+    runSql(
+        analyst,
+        "SET search_path = sales",
+        "SET TIME ZONE 'Asia/Tokyo'",
+        "CREATE VIEW team.a AS SELECT *, extract(epoch FROM timestamptz '1970-01-01 09:00')::int FROM orders WHERE id = 1");
     backend.hasAddedColumn = true;
     try {
-      assertThat(runSql(administrator, "SELECT added FROM sales.orders", "CREATE TEMP VIEW orders AS SELECT 1", "TABLE team.a")).containsExactly("1|n,1|1.50|0");
+      assertThat(
+              runSql(
+                  administrator,
+                  "SELECT added FROM sales.orders",
+                  "CREATE TEMP VIEW orders AS SELECT 1",
+                  "TABLE team.a"))
+          .containsExactly("1|n,1|1.50|0");
       runSql(administrator, "CREATE VIEW team.b AS TABLE sales.orders");
-    } finally { backend.hasAddedColumn = false; }
+    } finally {
+      backend.hasAddedColumn = false;
+    }
     assertThat(catchState(administrator, "TABLE team.b")).isEqualTo("42703");
   }
 
   @Test
   void readsWithTheCurrentGrantsOfTheOwner() throws Exception {
-    runSql(analyst, "CREATE VIEW team.a AS SELECT max(amount) FROM sales.orders", "CREATE TEMP VIEW t AS TABLE sales.orders");
+    runSql(
+        analyst,
+        "CREATE VIEW team.a AS SELECT max(amount) FROM sales.orders",
+        "CREATE TEMP VIEW t AS TABLE sales.orders");
     applyGrants("sales.orders(amount)");
     assertThat(runSql(administrator, "TABLE team.a")).containsExactly("15.00");
     assertThat(catchState(analyst, "TABLE t")).isEqualTo("42501");
@@ -217,13 +312,20 @@ void refusesViewsBeyondTheSizeLimitAtTheImplicitCommit() throws SQLException {
     assertThat(catchState(administrator, "TABLE team.a")).isEqualTo("42501");
     applyUsers(TestNode.BASE_USERS.replace("ana:", "bea:"));
     assertThat(catchState(administrator, "TABLE team.a")).isEqualTo("42501");
-    assertThat(runSql(administrator, "CREATE OR REPLACE VIEW team.a AS SELECT max(amount) FROM sales.orders", "TABLE team.a")).containsExactly("15.00");
+    assertThat(
+            runSql(
+                administrator,
+                "CREATE OR REPLACE VIEW team.a AS SELECT max(amount) FROM sales.orders",
+                "TABLE team.a"))
+        .containsExactly("15.00");
   }
 
   /** The granted view has the rows 1 and 2. A volatile query is not repeated after an error. */
   @Test
   void evaluatesNoDefinitionOnARowThatAnotherViewHides() throws SQLException {
-    runSql(analyst, "CREATE TEMP VIEW t AS SELECT * FROM reports.visible WHERE id::int * 1000000000 > 0");
+    runSql(
+        analyst,
+        "CREATE TEMP VIEW t AS SELECT * FROM reports.visible WHERE id::int * 1000000000 > 0");
     assertThat(runSql(analyst, "SELECT random() FROM t WHERE id = 5")).isEmpty();
   }
 }

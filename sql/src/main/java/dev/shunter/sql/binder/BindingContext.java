@@ -1,14 +1,13 @@
 package dev.shunter.sql.binder;
 
-import java.util.HashMap;
-import dev.shunter.core.expression.Column;
-import dev.shunter.sql.RelationUse;
-import dev.shunter.core.catalog.View.Creation;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.catalog.View;
+import dev.shunter.core.catalog.View.Creation;
+import dev.shunter.core.expression.Column;
 import dev.shunter.core.expression.Expression;
 import dev.shunter.sql.AnalysisContext;
 import dev.shunter.sql.RelationName;
+import dev.shunter.sql.RelationUse;
 import dev.shunter.sql.algebra.PlanFactory;
 import dev.shunter.sql.lexer.SqlLimit;
 import dev.shunter.sql.parameter.ParameterTable;
@@ -16,6 +15,7 @@ import dev.shunter.sql.syntax.Term;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -33,7 +33,7 @@ public final class BindingContext {
   private final boolean hasViewBarriers;
   private final Set<Table> tables = new LinkedHashSet<>();
   private final List<RelationUse> uses = new ArrayList<>();
-private final Map<Column, Runnable> useRecorders = new HashMap<>();
+  private final Map<Column, Runnable> useRecorders = new HashMap<>();
   private final Deque<View> openViews = new ArrayDeque<>();
   private final Map<Object, Integer> offsets = new IdentityHashMap<>();
   private final Map<Term, String> outputNames = new IdentityHashMap<>();
@@ -51,7 +51,9 @@ private final Map<Column, Runnable> useRecorders = new HashMap<>();
     return List.copyOf(tables);
   }
 
-  public List<RelationUse> getRelationUses() { return uses.stream().distinct().toList(); }
+  public List<RelationUse> getRelationUses() {
+    return uses.stream().distinct().toList();
+  }
 
   public List<View> getViews() {
     return List.copyOf(views);
@@ -72,15 +74,24 @@ private final Map<Column, Runnable> useRecorders = new HashMap<>();
   /** Returns the schemas for unqualified names. A view does not depend on its reader's setting. */
   List<String> getSearchPath() {
     Creation creation = findViewCreation();
-boolean isInConfiguredView = isInView() && creation == null;
-List<String> path = new ArrayList<>(isInConfiguredView ? List.of(openViews.getFirst().schema()) : creation != null ? creation.searchPath() : analysis.searchPath());
-if (!path.contains(SYSTEM_SCHEMA)) { path.addFirst(SYSTEM_SCHEMA); }
-if (!isInConfiguredView && !path.contains(View.TEMPORARY_SCHEMA)) { path.addFirst(View.TEMPORARY_SCHEMA); }
-return path;
-}
+    boolean isInConfiguredView = isInView() && creation == null;
+    List<String> path =
+        new ArrayList<>(
+            isInConfiguredView
+                ? List.of(openViews.getFirst().schema())
+                : creation != null ? creation.searchPath() : analysis.searchPath());
+    if (!path.contains(SYSTEM_SCHEMA)) {
+      path.addFirst(SYSTEM_SCHEMA);
+    }
+    if (!isInConfiguredView && !path.contains(View.TEMPORARY_SCHEMA)) {
+      path.addFirst(View.TEMPORARY_SCHEMA);
+    }
+    return path;
+  }
 
-/** Returns null unless the text being bound is the definition of a created view. */
-@Nullable Creation findViewCreation() { return isInView() ? openViews.getFirst().creation() : null;
+  /** Returns null unless the text being bound is the definition of a created view. */
+  @Nullable Creation findViewCreation() {
+    return isInView() ? openViews.getFirst().creation() : null;
   }
 
   /** Tests whether the text being bound is a view's definition, whose literals have no slots. */
@@ -89,7 +100,8 @@ return path;
   }
 
   /** A view inside a configured view needs no barrier, since that definition is trusted. */
-boolean needsViewBarrier() { return hasViewBarriers && (!isInView() || findViewCreation() != null);
+  boolean needsViewBarrier() {
+    return hasViewBarriers && (!isInView() || findViewCreation() != null);
   }
 
   boolean isViewOpen(View view) {
@@ -121,20 +133,21 @@ boolean needsViewBarrier() { return hasViewBarriers && (!isInView() || findViewC
   }
 
   /** Records that the text being bound names {@code relation}, which has {@code fields}. */
-void recordRelationUse(RelationName relation, List<Field> fields) {
-  Creation creation = findViewCreation();
-  if (!isInView() || creation != null) {
-    Set<String> columnNames = new LinkedHashSet<>();
-    uses.add(new RelationUse(creation == null ? null : creation.owner(), relation, columnNames));
-    fields.forEach(field -> useRecorders.put(field.column(), () -> columnNames.add(field.name())));
+  void recordRelationUse(RelationName relation, List<Field> fields) {
+    Creation creation = findViewCreation();
+    if (!isInView() || creation != null) {
+      Set<String> columnNames = new LinkedHashSet<>();
+      uses.add(new RelationUse(creation == null ? null : creation.owner(), relation, columnNames));
+      fields.forEach(
+          field -> useRecorders.put(field.column(), () -> columnNames.add(field.name())));
+    }
   }
-}
 
-/** Returns a reference to {@code field}, and records its use for the check of column grants. */
-Expression createReference(Field field) {
-  useRecorders.getOrDefault(field.column(), () -> {}).run();
-  return new Expression.ColumnReference(field.column());
-}
+  /** Returns a reference to {@code field}, and records its use for the check of column grants. */
+  Expression createReference(Field field) {
+    useRecorders.getOrDefault(field.column(), () -> {}).run();
+    return new Expression.ColumnReference(field.column());
+  }
 
   /** Remembers the fields of this instance of a whole-row value, under their aliases. */
   void recordRowFields(Expression row, List<NameResolver.NamedValue> fields) {

@@ -1,15 +1,11 @@
 package dev.shunter.sql.binder;
 
-import java.util.Set;
-import dev.shunter.core.type.Casts;
-import java.time.ZoneId;
-import dev.shunter.core.function.EvaluationContext;
-import dev.shunter.core.catalog.View.Creation;
 import static dev.shunter.sql.lexer.SqlErrors.createError;
 import static dev.shunter.sql.lexer.SqlErrors.locateErrors;
 import static dev.shunter.sql.lexer.SqlErrors.quote;
 
 import dev.shunter.core.catalog.Catalog;
+import dev.shunter.core.catalog.View.Creation;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
 import dev.shunter.core.expression.Expression;
@@ -17,6 +13,8 @@ import dev.shunter.core.expression.Expression.Cast;
 import dev.shunter.core.expression.Expression.Constructor;
 import dev.shunter.core.expression.Expression.Literal;
 import dev.shunter.core.expression.Expression.Parameter;
+import dev.shunter.core.function.EvaluationContext;
+import dev.shunter.core.type.Casts;
 import dev.shunter.core.type.CoercionContext;
 import dev.shunter.core.type.Type;
 import dev.shunter.core.type.TypeKind;
@@ -26,7 +24,9 @@ import dev.shunter.sql.algebra.PlanFactory;
 import dev.shunter.sql.lexer.SqlErrors;
 import dev.shunter.sql.parameter.Constants;
 import dev.shunter.sql.syntax.TypeName;
+import java.time.ZoneId;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -34,9 +34,10 @@ import org.jspecify.annotations.Nullable;
 public final class Coercer {
 
   /** The types whose input depends on the clock or the time zone. */
-private static final Set<TypeKind> TEMPORAL_KINDS = Set.of(TypeKind.DATE, TypeKind.TIME, TypeKind.TIMESTAMP, TypeKind.TIMESTAMPTZ);
+  private static final Set<TypeKind> TEMPORAL_KINDS =
+      Set.of(TypeKind.DATE, TypeKind.TIME, TypeKind.TIMESTAMP, TypeKind.TIMESTAMPTZ);
 
-private final BindingContext context;
+  private final BindingContext context;
 
   Coercer(BindingContext context) {
     this.context = context;
@@ -56,6 +57,11 @@ private final BindingContext context;
     }
     if (type == null) {
       UnsupportedBuiltIns.rejectBackendObject(catalog, "type", name.name());
+      if (context.getSearchPath().stream()
+          .anyMatch(schema -> catalog.findTable(schema, name.name()) != null)) {
+        throw SqlErrors.createUnsupported(
+            name.offset(), "a cast to the row type of table " + name.name());
+      }
     }
     return applyModifiers(type, name);
   }
@@ -95,9 +101,18 @@ private final BindingContext context;
     }
     return switch (expression) {
       case Parameter parameter -> context.getParameters().resolveUnknown(parameter, type);
-      case Literal(String text, _) when context.findViewCreation() instanceof Creation creation && TEMPORAL_KINDS.stream().anyMatch(type::containsKind) ->
- new Literal(Casts.cast(text, Type.TEXT, type, new EvaluationContext(List.of(), ZoneId.of(creation.timeZone()), creation.timeMicros(), null)), type);
-case Literal(String text, _) -> Constants.createFromText(text, type);
+      case Literal(String text, _)
+          when context.findViewCreation() instanceof Creation creation
+              && TEMPORAL_KINDS.stream().anyMatch(type::containsKind) ->
+          new Literal(
+              Casts.cast(
+                  text,
+                  Type.TEXT,
+                  type,
+                  new EvaluationContext(
+                      List.of(), ZoneId.of(creation.timeZone()), creation.timeMicros(), null)),
+              type);
+      case Literal(String text, _) -> Constants.createFromText(text, type);
       case Literal _ -> new Literal(null, type);
       case Expression.Call(CollateClause clause, var operands, _) ->
           clause.createCall(coerce(operands.getFirst(), type));

@@ -1,9 +1,5 @@
 package dev.shunter.sql.binder;
 
-import java.util.HashMap;
-import java.util.Map;
-import dev.shunter.core.catalog.View.Dependency;
-import dev.shunter.core.catalog.View.Creation;
 import static dev.shunter.sql.lexer.SqlErrors.createError;
 import static dev.shunter.sql.lexer.SqlErrors.locateErrors;
 import static dev.shunter.sql.lexer.SqlErrors.quote;
@@ -12,6 +8,8 @@ import dev.shunter.core.catalog.Catalog;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.catalog.TableColumn;
 import dev.shunter.core.catalog.View;
+import dev.shunter.core.catalog.View.Creation;
+import dev.shunter.core.catalog.View.Dependency;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
 import dev.shunter.core.expression.Column;
@@ -29,7 +27,9 @@ import dev.shunter.sql.lexer.Lexer;
 import dev.shunter.sql.parser.QueryParser;
 import dev.shunter.sql.syntax.FromItem;
 import dev.shunter.sql.syntax.FromItem.NamedRelation;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -157,10 +157,11 @@ final class FromBinder {
     for (String schema :
         relation.schema() == null ? context.getSearchPath() : List.of(relation.schema())) {
       Dependency dependency = creation == null ? null : creation.findDependency(schema, name);
-if ((creation == null || dependency != null) && bindCatalogRelation(schema, relation) instanceof Source source) {
-  context.recordRelationUse(new RelationName(schema, name), source.fields());
-  return dependency == null ? source : selectColumns(source, dependency);
-}
+      if ((creation == null || dependency != null)
+          && bindCatalogRelation(schema, relation) instanceof Source source) {
+        context.recordRelationUse(new RelationName(schema, name), source.fields());
+        return dependency == null ? source : selectColumns(source, dependency);
+      }
     }
     SqlException error =
         new SqlException(
@@ -174,27 +175,37 @@ if ((creation == null || dependency != null) && bindCatalogRelation(schema, rela
   }
 
   private @Nullable Source bindCatalogRelation(String schema, NamedRelation relation) {
-  Catalog catalog = context.getAnalysis().catalog();
-  if (catalog.findView(schema, relation.name()) instanceof View view) { return bindView(view, relation.offset()); }
-  if (catalog.findTable(schema, relation.name()) instanceof Table table) {
-    context.recordTable(table);
-    return bindTable(relation.isOnly() ? table.withoutChildren() : table);
+    Catalog catalog = context.getAnalysis().catalog();
+    if (catalog.findView(schema, relation.name()) instanceof View view) {
+      return bindView(view, relation.offset());
+    }
+    if (catalog.findTable(schema, relation.name()) instanceof Table table) {
+      context.recordTable(table);
+      return bindTable(relation.isOnly() ? table.withoutChildren() : table);
+    }
+    return null;
   }
-  return null;
-}
 
-/** Hides the columns that a relation gained after the creation of the view that names it. */
-private static Source selectColumns(Source source, Dependency dependency) {
-  Map<String, Column> columnsByName = new HashMap<>();
-  source.fields().forEach(field -> columnsByName.put(field.name(), field.column()));
-  if (columnsByName.size() < source.fields().size()) {
-    throw new SqlException(SqlState.DUPLICATE_COLUMN, "view " + quote(dependency.name()) + " has several columns with one name");
+  /** Hides the columns that a relation gained after the creation of the view that names it. */
+  private static Source selectColumns(Source source, Dependency dependency) {
+    Map<String, Column> columnsByName = new HashMap<>();
+    source.fields().forEach(field -> columnsByName.put(field.name(), field.column()));
+    if (columnsByName.size() < source.fields().size()) {
+      throw new SqlException(
+          SqlState.DUPLICATE_COLUMN,
+          "view " + quote(dependency.name()) + " has several columns with one name");
+    }
+    List<String> names =
+        dependency.columnNames().stream().filter(columnsByName::containsKey).toList();
+    return Source.createRelation(
+        dependency.schema(),
+        dependency.name(),
+        source.plan(),
+        names,
+        names.stream().map(columnsByName::get).toList());
   }
-  List<String> names = dependency.columnNames().stream().filter(columnsByName::containsKey).toList();
-  return Source.createRelation(dependency.schema(), dependency.name(), source.plan(), names, names.stream().map(columnsByName::get).toList());
-}
 
-private Source bindTable(Table table) {
+  private Source bindTable(Table table) {
     List<Column> columns =
         table.columns().stream()
             .map(column -> context.getFactory().createColumn(column.name(), column.type()))
@@ -218,7 +229,8 @@ private Source bindTable(Table table) {
     String text = view.definition();
     try {
       BoundQuery query =
-          context.bindInView(view,
+          context.bindInView(
+              view,
               () ->
                   new QueryBinder(context)
                       .bindQuery(
@@ -227,10 +239,12 @@ private Source bindTable(Table table) {
       PlanNode definition = query.projectOutputs(context);
       PlanNode plan = context.needsViewBarrier() ? ViewBarriers.addBarrier(definition) : definition;
       List<String> names = view.creation() == null ? query.names() : view.creation().columnNames();
-if (names.size() != query.names().size()) {
-  throw new SqlException(SqlState.UNDEFINED_COLUMN, "a column that view " + quote(name) + " selects with * no longer exists");
-}
-return Source.createRelation(view.schema(), view.name(), plan, names, plan.columns());
+      if (names.size() != query.names().size()) {
+        throw new SqlException(
+            SqlState.UNDEFINED_COLUMN,
+            "a column that view " + quote(name) + " selects with * no longer exists");
+      }
+      return Source.createRelation(view.schema(), view.name(), plan, names, plan.columns());
     } catch (SqlException error) {
       // A position within the definition means nothing in the client's text.
       throw error

@@ -108,7 +108,8 @@ final class JoinBinder {
     for (String name : names) {
       Field first = findUsingField(left, name, "left");
       Field second = findUsingField(right, name, "right");
-      List<Expression> pair = List.of(context.createReference(first), context.createReference(second));
+      List<Expression> pair =
+          List.of(context.createReference(first), context.createReference(second));
       Expression value = mergeValues(join.type(), pair, terms.coercer);
       equalities.add(
           new OperatorBinder(terms).createOperation("=", pair.getFirst(), pair.getLast()));

@@ -9,7 +9,6 @@ import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
 import dev.shunter.core.expression.Column;
 import dev.shunter.core.expression.Expression;
-import dev.shunter.core.expression.Expression.ColumnReference;
 import dev.shunter.core.expression.Expression.Constructor;
 import dev.shunter.core.plan.PlanNode.Scan;
 import dev.shunter.core.type.Type;

@@ -37,7 +37,9 @@ final class OperandParser {
       if (cursor.accept("::")) {
         operand = new Term.TypeCast(operand, types.parseTypeName(), offset);
       } else if (cursor.accept("[")) {
-        boolean isFurtherDimension = cursor.peek(-2).matches("]");
+        boolean isFurtherDimension =
+            cursor.peek(-2).matches("]")
+                && (operand instanceof Term.Subscript || operand instanceof Term.Slice);
         Term array = operand;
         operand = parseSubscript(array);
         if (isFurtherDimension && (array instanceof Term.Slice || operand instanceof Term.Slice)) {

@@ -39,7 +39,10 @@ public final class StatementParser {
   }
 
   /** Parses the tokens, which must form exactly one statement that is not a query. */
-  public Statement parseStatement() { if (new ViewCommandParser(source, cursor).parseCommand() instanceof Statement command) { return command; }
+  public Statement parseStatement() {
+    if (new ViewCommandParser(source, cursor).parseCommand() instanceof Statement command) {
+      return command;
+    }
     rejectWritingCommand(cursor);
     if (cursor.isAtAny(Keywords.UNSUPPORTED_COMMANDS)) {
       throw createUnsupported(cursor.getOffset(), cursor.peek().text().toUpperCase(Locale.ROOT));

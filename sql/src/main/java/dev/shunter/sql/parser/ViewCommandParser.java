@@ -1,17 +1,18 @@
 package dev.shunter.sql.parser;
 
-import dev.shunter.sql.syntax.FromItem;
-import dev.shunter.core.text.Quoting;
-import java.util.stream.Stream;
-import dev.shunter.sql.lexer.SqlErrors;
-import java.util.List;
 import dev.shunter.core.error.SqlState;
-import dev.shunter.sql.StatementText;
-import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
-import dev.shunter.sql.lexer.Token;
-import dev.shunter.sql.Statement.ViewName;
+import dev.shunter.core.text.Quoting;
 import dev.shunter.sql.Statement;
+import dev.shunter.sql.Statement.ViewName;
+import dev.shunter.sql.StatementText;
+import dev.shunter.sql.lexer.SqlErrors;
+import dev.shunter.sql.lexer.Token;
+import dev.shunter.sql.syntax.FromItem;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
 /** Parses CREATE VIEW and DROP VIEW. */
 record ViewCommandParser(String source, TokenCursor cursor) {
   /** Returns null, and consumes nothing, if the statement is neither. */
@@ -26,9 +27,13 @@ record ViewCommandParser(String source, TokenCursor cursor) {
     }
     if (cursor.accept("create")) {
       boolean isReplacing = cursor.accept("or", "replace");
-      boolean isTemporary = Stream.of("temp", "temporary").anyMatch(word -> cursor.accept(word) || cursor.accept("local", word));
+      boolean isTemporary =
+          Stream.of("temp", "temporary")
+              .anyMatch(word -> cursor.accept(word) || cursor.accept("local", word));
       boolean isRecursive = cursor.accept("recursive");
-      if (cursor.accept("view")) { return parseCreate(isReplacing, isTemporary, isRecursive); }
+      if (cursor.accept("view")) {
+        return parseCreate(isReplacing, isTemporary, isRecursive);
+      }
     }
     cursor.rewindTo(start);
     return null;
@@ -36,17 +41,29 @@ record ViewCommandParser(String source, TokenCursor cursor) {
 
   private Statement parseCreate(boolean isReplacing, boolean isTemporary, boolean isRecursive) {
     ViewName name = parseViewName();
-    List<String> columnNames = isRecursive ? cursor.parseParenthesizedList(cursor::parseName) : cursor.parseOptionalNames();
+    List<String> columnNames =
+        isRecursive
+            ? cursor.parseParenthesizedList(cursor::parseName)
+            : cursor.parseOptionalNames();
     // Every view is a security barrier.
     cursor.accept("with", "(", "security_barrier", ")");
     cursor.accept("with", "(", "security_barrier", "=", "true", ")");
     cursor.rejectUnsupported("a view option other than security_barrier", "with");
     cursor.expect("as");
-    if (!cursor.isAtQuery()) { throw cursor.createUnexpected(); }
+    if (!cursor.isAtQuery()) {
+      throw cursor.createUnexpected();
+    }
     StatementText query = skipQuery();
     if (isRecursive) {
-      query = new StatementText("WITH RECURSIVE %1$s (%2$s) AS (%3$s) SELECT %2$s FROM %1$s".formatted(Quoting.quoteIdentifier(name.name()),
-          columnNames.stream().map(Quoting::quoteIdentifier).collect(Collectors.joining(", ")), query.getText()));
+      query =
+          new StatementText(
+              "WITH RECURSIVE %1$s (%2$s) AS (%3$s) SELECT %2$s FROM %1$s"
+                  .formatted(
+                      Quoting.quoteIdentifier(name.name()),
+                      columnNames.stream()
+                          .map(Quoting::quoteIdentifier)
+                          .collect(Collectors.joining(", ")),
+                      query.getText()));
     }
     return new Statement.CreateView(name, columnNames, query, isReplacing, isTemporary);
   }
@@ -58,7 +75,8 @@ record ViewCommandParser(String source, TokenCursor cursor) {
       cursor.rejectUnsupported("WITH CHECK OPTION", "check", "option");
       Token token = cursor.advance();
       if (token.kind() == Token.Kind.PARAMETER) {
-        throw SqlErrors.createError(SqlState.UNDEFINED_PARAMETER, token.start(), "there is no parameter $" + token.text());
+        throw SqlErrors.createError(
+            SqlState.UNDEFINED_PARAMETER, token.start(), "there is no parameter $" + token.text());
       }
       end = token.end();
     }

@@ -84,18 +84,20 @@ final class PostgresCatalog {
       "SELECT ftrelid::int8 FROM pg_catalog.pg_foreign_table";
 
   /** The functions, operators and types that are not built in, except the row types of tables. */
-private static final String OBJECT_QUERY = """
+  private static final String OBJECT_QUERY =
+      """
       SELECT proname::text FROM pg_catalog.pg_proc WHERE oid >= 16384
       UNION SELECT oprname::text FROM pg_catalog.pg_operator WHERE oid >= 16384
       UNION SELECT typname::text FROM pg_catalog.pg_type t WHERE oid >= 16384 AND typelem = 0
         AND NOT EXISTS (SELECT FROM pg_catalog.pg_class c WHERE c.oid = t.typrelid AND c.relkind <> 'c')
       """;
 
-private final String backendName;
+  private final String backendName;
   private final @Nullable String schema;
   private final DatabaseProfile profile;
   private final TypeCatalog types;
-  private final List<Row> relations; private final Set<String> objectNames;
+  private final List<Row> relations;
+  private final Set<String> objectNames;
   private final Map<Long, List<Row>> columnsByRelation;
   private final Map<Long, List<Row>> indexesByRelation;
   private final Map<Long, List<Row>> sourcesByRelation;
@@ -142,13 +144,15 @@ private final String backendName;
                         Type.TEXT)),
                 createQuery(
                     INDEX_QUERY, List.of(Type.BIGINT, Type.BOOLEAN, Type.createArray(Type.TEXT))),
-                createQuery(SOURCE_QUERY, List.of(Type.BIGINT, Type.BIGINT)), createQuery(OBJECT_QUERY, List.of(Type.TEXT)),
+                createQuery(SOURCE_QUERY, List.of(Type.BIGINT, Type.BIGINT)),
+                createQuery(OBJECT_QUERY, List.of(Type.TEXT)),
                 createQuery(FOREIGN_TABLE_QUERY, List.of(Type.BIGINT))));
     types = new TypeCatalog(results.get(0), profile);
     relations = results.get(1);
     columnsByRelation = groupByRelation(results.get(2));
     indexesByRelation = groupByRelation(results.get(3));
-    sourcesByRelation = groupByRelation(results.get(4)); objectNames = results.get(5).stream().map(row -> row.getString(0)).collect(Collectors.toSet());
+    sourcesByRelation = groupByRelation(results.get(4));
+    objectNames = results.get(5).stream().map(row -> row.getString(0)).collect(Collectors.toSet());
     foreignTableOids = groupByRelation(results.get(6)).keySet();
   }
 

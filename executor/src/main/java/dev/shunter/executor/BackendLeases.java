@@ -133,12 +133,13 @@ final class BackendLeases {
       if (executed.isEmpty()) {
         lease.finishSession();
       } else {
+        boolean isMultiStatement = isRepeated || executed.size() > 1;
         if (!lease.canContinueSession()) {
-          offerCopies(lease.getBackend(), executed);
+          offerCopies(lease.getBackend(), executed, isMultiStatement);
         }
         lease.expectFragments(
             executed.stream().map(run -> run.getFragment().remote().fragment()).toList(),
-            isRepeated || executed.size() > 1,
+isMultiStatement,
             mayRunAgain);
         demands.add(new Demand(lease, executed, backendWork.concurrency()));
       }
@@ -147,13 +148,13 @@ final class BackendLeases {
     return demands;
   }
 
-  private void offerCopies(Backend backend, List<FragmentRun> fragments) {
+  private void offerCopies(Backend backend, List<FragmentRun> fragments, boolean isMultiStatement) {
     CopyRead read =
         backend
             .getCopies()
             .createRead(
                 fragments.stream().map(FragmentRun::getLocalFragment).toList(),
-                request.copyFilter(),
+isMultiStatement, request.copyFilter(),
                 startNanos);
     fragments.forEach(fragment -> fragment.setCopyRead(read));
   }

@@ -1,4 +1,6 @@
 package dev.shunter.executor;
+import dev.shunter.executor.copy.CopiedRows;
+import java.util.concurrent.atomic.AtomicReference;
 
 import dev.shunter.core.connector.FragmentArguments;
 import dev.shunter.core.plan.PlanNode.KeySet;
@@ -108,18 +110,17 @@ final class FragmentRun {
     if (read == null || hasEmptyPartitionableKeys(inputs)) {
       return false;
     }
-    scope.run().runIdle(() -> read.acquireCopies(scope.context().cancellation()));
-    if (!read.hasCopies()) {
+    Scope boundScope = bindKeys(inputs, scope);
+    AtomicReference<@Nullable CopiedRows> acquired = new AtomicReference<>();
+    scope.run().runIdle(() -> acquired.set(read.acquireCopies(boundScope.context())));
+    if (!(acquired.get() instanceof CopiedRows copies)) {
       return false;
     }
     enforceCap(
         counters.recordStart(inputs.keyLists(), inputs.tableRowCount(), true),
         control.inputCap(),
         scope);
-    read.produceRows(
-        localFragment,
-        inputs.tables(),
-        bindKeys(inputs, scope),
+localFragment.produceRows(copies, inputs.tables(), boundScope,
         batch -> {
           enforceCap(counters.addRows(batch.rowCount(), 0), control.rowCap(), scope);
           sink.accept(batch);

@@ -1,4 +1,5 @@
 package dev.shunter.sandbox;
+import java.nio.file.Files;
 
 import dev.shunter.sandbox.data.BackendKind;
 import dev.shunter.sandbox.data.Dataset;
@@ -172,20 +173,28 @@ final class SandboxLayout {
     return configurations;
   }
 
-  /** As {@link #createBackendConfigurations}, with the lake's copies within 1% of the dataset. */
+  /** As {@link #createBackendConfigurations}, with copies within 2% of the dataset: the lake gets 0.5% of its bytes, ClickHouse 1% of its values, and the small tables have less than 0.5%. */
   Map<String, Map<String, Object>> createPlannerBackends() {
     Dataset dataset = getDataset();
     long byteCount =
         dataset.getTables().stream()
             .mapToLong(table -> dataset.getFile(table).toFile().length())
             .sum();
-    long kilobyteCount = Math.clamp(byteCount / 100 / 1024, 1, MAXIMUM_COPY_KILOBYTE_COUNT);
+    long valueCount = dataset.getTables().stream().filter(table -> Files.exists(dataset.getFile(table))).mapToLong(table -> dataset.countRows(table) * table.columns().size()).sum();
     Map<String, Map<String, Object>> configurations = createBackendConfigurations();
     configurations.replaceAll((_, keys) -> new LinkedHashMap<>(keys));
-    configurations.values().stream()
-        .filter(keys -> "lake".equals(keys.get("type")))
-        .forEach(keys -> keys.put("copy_memory", kilobyteCount + "KB"));
+    for (Map<String, Object> keys : configurations.values()) {
+      if ("lake".equals(keys.get("type"))) {
+        keys.put("copy_memory", formatCopyMemory(byteCount / 200));
+      } else if ("clickhouse".equals(keys.get("type"))) {
+        keys.put("table_copy_memory", formatCopyMemory(valueCount * Long.BYTES / 100));
+      }
+    }
     return configurations;
+  }
+
+  private static String formatCopyMemory(long byteCount) {
+    return Math.clamp(byteCount / 1024, 1, MAXIMUM_COPY_KILOBYTE_COUNT) + "KB";
   }
 
   private ServerAddress createAddress(String name, String host, int port) {

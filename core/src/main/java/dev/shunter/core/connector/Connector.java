@@ -78,6 +78,11 @@ public interface Connector extends AutoCloseable {
     return false;
   }
 
+  /** Returns null unless the connector copies ranges of its tables. */
+  default @Nullable RangeCopies findRangeCopies() {
+    return null;
+  }
+
   /** Starts the work of one attempt of one query. Does no I/O. */
   BackendSession openSession(SessionOptions options);
 

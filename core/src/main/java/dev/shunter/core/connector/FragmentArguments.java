@@ -1,4 +1,5 @@
 package dev.shunter.core.connector;
+import java.time.ZoneOffset;
 
 import dev.shunter.core.function.EvaluationContext;
 import dev.shunter.core.vector.Batch;
@@ -12,4 +13,8 @@ import java.util.List;
  * @param splitCount how many concurrent ranges a splittable fragment should be read as
  */
 public record FragmentArguments(
-    EvaluationContext context, List<List<Batch>> tables, int splitCount) {}
+    EvaluationContext context, List<List<Batch>> tables, int splitCount) {
+  /** For a fragment that depends on no parameter, table or time zone. */
+  public static final FragmentArguments NONE =
+      new FragmentArguments(new EvaluationContext(List.of(), ZoneOffset.UTC, 0, null), List.of(), 1);
+}

@@ -1,4 +1,6 @@
 package dev.shunter.core.plan;
+import dev.shunter.core.catalog.Table;
+import dev.shunter.core.catalog.TableColumn;
 
 import dev.shunter.core.concurrent.PlanningBudget;
 import dev.shunter.core.expression.Column;
@@ -104,5 +106,15 @@ public final class Plans {
     return node.columns().equals(columns)
         ? node
         : new Project(node, columns.stream().map(Assignment::createIdentity).toList());
+  }
+
+  /** Creates a scan in which a column's id is its index in {@code table}. */
+  public static PlanNode.Scan createScan(Table table, List<Integer> columnIndexes) {
+    List<Column> columns = new ArrayList<>();
+    for (int index : columnIndexes) {
+      TableColumn column = table.columns().get(index);
+      columns.add(new Column(index, column.name(), column.type()));
+    }
+    return new PlanNode.Scan(table, columns, columnIndexes);
   }
 }

@@ -1,89 +1,13 @@
 package dev.shunter.executor.copy;
-
-import dev.shunter.core.catalog.Table;
-import dev.shunter.core.concurrent.CancellationToken;
-import dev.shunter.core.plan.PlanNode.Scan;
-import dev.shunter.core.vector.Batch;
-import dev.shunter.core.vector.BatchSink;
-import dev.shunter.executor.runtime.Scope;
-import java.util.List;
-import java.util.Map;
-import java.util.Objects;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.LongAdder;
+import dev.shunter.core.function.EvaluationContext;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Decides once, for all fragments of one run in one backend, between copies and statements. It does
- * so at the first fragment, when another execution's validation may already suffice. Thread-safe.
- */
-public final class CopyRead {
-  /** The share of the statements' time that may be spent on copies that have not paid off. */
-  private static final double TRIAL_SHARE = 0.05;
-
-  private final CopyGroup group;
-  private final List<LocalFragment> fragments;
-  private final List<Scan> scans;
-  private final long startNanos;
-  private final LongAdder readCount;
-  private boolean isDecided;
-  private volatile @Nullable Map<Table, TableCopy> copies;
-
-  CopyRead(
-      CopyGroup group,
-      List<LocalFragment> fragments,
-      List<Scan> scans,
-      long startNanos,
-      LongAdder readCount) {
-    this.group = group;
-    this.fragments = fragments;
-    this.scans = scans;
-    this.startNanos = startNanos;
-    this.readCount = readCount;
-  }
-
-  /** Makes the decision, which may wait for a validation until {@code cancellation}. */
-  public synchronized void acquireCopies(CancellationToken cancellation) {
-    if (!isDecided) {
-      isDecided = true;
-      long remoteNanos = 0;
-      for (LocalFragment fragment : fragments) {
-        remoteNanos += fragment.getRemoteDuration().getNanos();
-      }
-      copies = findOrValidateCopies(remoteNanos, cancellation);
-      group.addToBalance(copies == null ? (long) (TRIAL_SHARE * remoteNanos) : remoteNanos);
-      if (copies != null) {
-        readCount.increment();
-      } else if (!group.hasCandidates(scans)) {
-        group.requestLoad(scans);
-      }
-    }
-  }
-
-  public boolean hasCopies() {
-    return copies != null;
-  }
-
-  /** Evaluates a fragment, if {@link #hasCopies}. */
-  public void produceRows(
-      LocalFragment fragment, List<List<Batch>> sentTables, Scope scope, BatchSink sink) {
-    Map<Table, TableCopy> acquired = Objects.requireNonNull(copies);
-    fragment.produceRows(
-        table -> Objects.requireNonNull(acquired.get(table)), sentTables, scope, sink);
-  }
-
-  private @Nullable Map<Table, TableCopy> findOrValidateCopies(
-      long remoteNanos, CancellationToken cancellation) {
-    Map<Table, TableCopy> proven = group.findProvenCopies(scans, startNanos);
-    if (proven != null
-        || !group.hasCandidates(scans)
-        || !group.prefersValidation(remoteNanos)
-        || fragments.getFirst().getRemoteSamples().isSampleDue()) {
-      return proven;
-    }
-    CompletableFuture<Boolean> validation = group.requestValidation(startNanos);
-    cancellation.addListener(_ -> validation.complete(false));
-    validation.join();
-    return group.findProvenCopies(scans, startNanos);
-  }
+/** The access of one run to the copies of one backend. Thread-safe. */
+@FunctionalInterface
+public interface CopyRead {
+  /**
+   * Returns null if the fragment with the values of {@code context} must run in the backend. May
+   * wait for a validation until the context is cancelled.
+   */
+  @Nullable CopiedRows acquireCopies(EvaluationContext context);
 }

@@ -1,4 +1,5 @@
 package dev.shunter.executor.copy;
+import dev.shunter.core.plan.Plans;
 
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.catalog.TableColumn;
@@ -35,9 +36,6 @@ final class CopySessions {
   private static final Logger LOGGER = LoggerFactory.getLogger(CopySessions.class);
   private static final Duration TIMEOUT = Duration.ofSeconds(2);
   private static final SlotRequest SLOT_REQUEST = new SlotRequest("", 0, false, false);
-  private static final FragmentArguments NO_ARGUMENTS =
-      new FragmentArguments(
-          new EvaluationContext(List.of(), ZoneOffset.UTC, 0, null), List.of(), 1);
 
   private final Connector connector;
   private final SiteQueue queue;
@@ -91,17 +89,13 @@ final class CopySessions {
   /** Reads all rows, or throws 54000 if they are too many or exceed {@code byteLimit}. */
   Batch readTable(
       BackendSession session, Table table, List<Integer> columnIndexes, long byteLimit) {
-    List<Column> columns = new ArrayList<>();
-    for (int index : columnIndexes) {
-      TableColumn column = table.columns().get(index);
-      columns.add(new Column(index, column.name(), column.type()));
-    }
+    Scan scan = Plans.createScan(table, columnIndexes);
     List<Batch> batches = new ArrayList<>();
     AtomicLong rowCount = new AtomicLong();
     AtomicLong byteCount = new AtomicLong();
     session.executeFragment(
-        Objects.requireNonNull(connector.prepareFragment(new Scan(table, columns, columnIndexes))),
-        NO_ARGUMENTS,
+        Objects.requireNonNull(connector.prepareFragment(scan)),
+        FragmentArguments.NONE,
         batch -> {
           if (rowCount.addAndGet(batch.rowCount()) > BackendSession.MAXIMUM_VERSIONED_ROW_COUNT
               || byteCount.addAndGet(TableCopy.estimateByteCount(batch)) > byteLimit) {
@@ -111,7 +105,7 @@ final class CopySessions {
           batches.add(batch);
         });
     return batches.isEmpty()
-        ? Batches.createEmpty(columns.stream().map(Column::type).toList())
+        ? Batches.createEmpty(scan.columns().stream().map(Column::type).toList())
         : Batches.concatenate(batches);
   }
 }

@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 /** A fragment as Shunter evaluates it on copies of its tables. Thread-safe. */
 public final class LocalFragment {
   /** A condition that an index on the table column {@code columnIndex} can evaluate. */
-  private record IndexedTest(int columnIndex, KeyTest test) {}
+  public record IndexedTest(int columnIndex, KeyTest test) {}
 
   /** A scan or a sent table. */
   private record Leaf(PlanNode node, List<IndexedTest> tests) {}
@@ -65,11 +65,11 @@ public final class LocalFragment {
     return scans;
   }
 
-  void produceRows(
-      Function<Table, TableCopy> copies,
-      List<List<Batch>> sentTables,
-      Scope scope,
-      BatchSink sink) {
+  PlanNode getPlan() {
+    return remote.fragment();
+  }
+
+  public void produceRows(CopiedRows copies, List<List<Batch>> sentTables, Scope scope, BatchSink sink) {
     LocalPlan plan = getLocalPlan();
     Compilation compilation = plan.compilation;
     compilation
@@ -78,7 +78,7 @@ public final class LocalFragment {
             index -> {
               Leaf leaf = plan.leaves.get(compilation.fragments().get(index).remote().fragmentId());
               return leaf.node instanceof Scan scan
-                  ? readRows(copies.apply(scan.table()), scan, leaf.tests, scope.context())
+                  ? copies.readRows(scan, leaf.tests)
                   : sentTables.get(((SentTable) leaf.node).tableIndex());
             },
             scope,
@@ -89,7 +89,7 @@ public final class LocalFragment {
   /**
    * Returns at least the rows that satisfy {@code tests}, which the plan's filter evaluates again.
    */
-  private static List<Batch> readRows(
+  static List<Batch> readRows(
       TableCopy copy, Scan scan, List<IndexedTest> tests, EvaluationContext context) {
     Batch allRows = copy.selectColumns(scan.columnIndexes());
     Batch rows = allRows;

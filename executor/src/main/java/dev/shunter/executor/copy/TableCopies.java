@@ -1,4 +1,8 @@
 package dev.shunter.executor.copy;
+import java.util.Objects;
+import dev.shunter.core.connector.RangeCopies;
+import dev.shunter.core.vector.Batch;
+import java.util.Map;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
@@ -51,10 +55,13 @@ public final class TableCopies {
   public void setByteLimit(long newByteLimit) {
     byteLimit = newByteLimit;
     copies.policy().eviction().orElseThrow().setMaximum(newByteLimit);
+ if (connector.findRangeCopies() instanceof RangeCopies ranges) {
+ ranges.setByteLimit(newByteLimit);
+}
   }
 
   public long getByteCount() {
-    return copies.policy().eviction().orElseThrow().weightedSize().orElseThrow();
+    return copies.policy().eviction().orElseThrow().weightedSize().orElseThrow() + (connector.findRangeCopies() instanceof RangeCopies ranges ? ranges.getByteCount() : 0);
   }
 
   /** Returns how many executions have read copies instead of the backend. */
@@ -65,6 +72,9 @@ public final class TableCopies {
   /** Drops all copies, since versions can recur in a backend that is restored from a backup. */
   public void discardCopies() {
     copies.invalidateAll();
+ if (connector.findRangeCopies() instanceof RangeCopies ranges) {
+ ranges.discardCopies();
+}
   }
 
   /**
@@ -74,7 +84,10 @@ public final class TableCopies {
    * @param startNanos a {@link System#nanoTime} that is not before the start of the query
    */
   public @Nullable CopyRead createRead(
-      List<LocalFragment> fragments, Predicate<Table> copyFilter, long startNanos) {
+      List<LocalFragment> fragments, boolean isMultiStatement, Predicate<Table> copyFilter, long startNanos) {
+    if (byteLimit > 0 && connector.findRangeCopies() instanceof RangeCopies ranges) {
+      return createRangeRead(ranges, fragments, isMultiStatement, copyFilter, startNanos);
+    }
     if (byteLimit == 0 || !sessions.canBeAwaited()) {
       return null;
     }
@@ -91,12 +104,29 @@ public final class TableCopies {
     }
     return tables.isEmpty()
         ? null
-        : new CopyRead(
+        : new TableCopyRead(
             groups.get(
                 tables, _ -> new CopyGroup(List.copyOf(tables), copies, sessions, () -> byteLimit)),
             fragments,
             scans,
             startNanos,
             readCount);
+  }
+
+  /** A later statement's keys could miss the copies, and it could not join their snapshot. */
+  private @Nullable CopyRead createRangeRead(
+      RangeCopies ranges, List<LocalFragment> fragments, boolean isMultiStatement, Predicate<Table> copyFilter, long startNanos) {
+    LocalFragment fragment = fragments.getFirst();
+    if (isMultiStatement || !fragment.getScans().stream().map(Scan::table).allMatch(copyFilter)) {
+      return null;
+    }
+    return context -> {
+      Map<Scan, List<Batch>> rows = ranges.readScans(fragment.getPlan(), context, startNanos);
+      if (rows == null) {
+        return null;
+      }
+      readCount.increment();
+      return (scan, _) -> Objects.requireNonNull(rows.get(scan));
+    };
   }
 }

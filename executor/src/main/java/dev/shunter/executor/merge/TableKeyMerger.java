@@ -1,4 +1,5 @@
 package dev.shunter.executor.merge;
+import dev.shunter.core.plan.Plans;
 
 import static java.util.Objects.requireNonNull;
 
@@ -137,12 +138,7 @@ final class TableKeyMerger implements LookupMerger {
 
   /** A column's id is its index in the table. */
   static List<Column> createColumns(Table table, Collection<Integer> columnIndexes) {
-    return columnIndexes.stream()
-        .map(
-            index ->
-                new Column(
-                    index, table.columns().get(index).name(), table.columns().get(index).type()))
-        .toList();
+    return Plans.createScan(table, List.copyOf(columnIndexes)).columns();
   }
 
   private Column createColumn(int columnIndex) {

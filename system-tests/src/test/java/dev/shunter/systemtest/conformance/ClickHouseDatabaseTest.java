@@ -435,12 +435,13 @@ final class ClickHouseDatabaseTest extends ClickHouseFixture {
   @ParameterizedTest
   @ValueSource(strings = {"default", "filtered"})
   void neverMissesARowBecauseOfAZoneMap(String user) throws Exception {
+    // The negative ids are outliers in every run of rows.
     // With FINAL, the row policy would see only one published day per year.
     String publication =
         "INSERT INTO policy.published_days SETTINGS optimize_on_insert = 0 SELECT toDate('2024-01-01') + number FROM numbers";
     executeStatements(
         "CREATE DATABASE IF NOT EXISTS policy",
-        "CREATE OR REPLACE TABLE policy.t PARTITION BY toYear(day) ORDER BY day AS SELECT toDate('2024-01-01') + intDiv(number, 9000) AS day, toInt64(number) AS id FROM numbers(4000000)",
+        "CREATE OR REPLACE TABLE policy.t PARTITION BY toYear(day) ORDER BY day AS SELECT toDate('2024-01-01') + intDiv(number, 9000) AS day, toInt64(if(number % 500 = 250, -number, number)) AS id FROM numbers(4000000)",
         "CREATE OR REPLACE TABLE policy.published_days (day Date) ENGINE = ReplacingMergeTree ORDER BY toYear(day)",
         "SYSTEM STOP MERGES policy.published_days",
         "SYSTEM STOP MERGES policy.t",

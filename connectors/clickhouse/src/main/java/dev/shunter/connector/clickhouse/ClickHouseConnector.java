@@ -1,4 +1,6 @@
 package dev.shunter.connector.clickhouse;
+import dev.shunter.connector.clickhouse.copy.PartCopies;
+import dev.shunter.core.connector.RangeCopies;
 
 import dev.shunter.connector.clickhouse.catalog.ClickHouseCatalog;
 import dev.shunter.connector.clickhouse.dialect.ClickHouseDialect;
@@ -30,6 +32,7 @@ final class ClickHouseConnector implements Connector {
   private final ClickHouseCatalog catalog;
   private final TokenReader tokenReader = new TokenReader();
   private final ZoneMapCache zoneMaps;
+ private final PartCopies copies;
 
   ClickHouseConnector(
       String backendName, Endpoint endpoint, ClickHouseConfiguration configuration) {
@@ -42,6 +45,7 @@ final class ClickHouseConnector implements Connector {
             Objects.requireNonNullElse(configuration.password(), ""));
     catalog = new ClickHouseCatalog(client, configuration.getDeclarations());
     zoneMaps = new ZoneMapCache(client, tokenReader);
+ copies = new PartCopies(client, tokenReader, zoneMaps);
   }
 
   @Override
@@ -71,6 +75,11 @@ final class ClickHouseConnector implements Connector {
   public @Nullable PreparedFragment prepareSample(PlanNode.Scan scan, int rowCount) {
     return ProbeFragment.prepareSample(scan, rowCount);
   }
+
+  @Override
+ public RangeCopies findRangeCopies() {
+ return copies;
+}
 
   @Override
   public BackendSession openSession(SessionOptions options) {

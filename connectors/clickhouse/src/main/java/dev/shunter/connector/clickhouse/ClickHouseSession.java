@@ -213,26 +213,12 @@ final class ClickHouseSession implements BackendSession {
     if (probe.sampledScan() instanceof Scan scan) {
       ScanTranslator translator = new ScanTranslator(settings, Map.of());
       translator.setSampleCondition(probe.formatSampleCondition(rowCount.getLong(0)));
-      runPlan(scan, arguments, translator, sink);
+      ClickHouseDialect.runPlan(scan, arguments, translator, runner, sink);
     } else {
       sink.accept(rowCount.batch());
     }
   }
 
-  private void runPlan(
-      PlanNode plan, FragmentArguments arguments, ScanTranslator translator, BatchSink sink) {
-    ClickHouseDialect dialect = new ClickHouseDialect(arguments, translator);
-    SqlStatement statement =
-        StatementGenerator.generateOrReject(plan, dialect, client.getBackendName());
-    runner.runQuery(
-        new Query(
-            dialect.completeStatement(statement),
-            dialect.getExternalTables(),
-            statement.resultTypes(),
-            arguments.splitCount(),
-            !(plan instanceof Scan)),
-        statement.adaptSink(sink));
-  }
 
   private void runStatement(Request request, Map<Source, Pin> pins, BatchSink sink) {
 
@@ -254,7 +240,7 @@ final class ClickHouseSession implements BackendSession {
       }
     }
     long startNanos = System.nanoTime();
-    runPlan(request.plan, arguments, translator, sink);
+    ClickHouseDialect.runPlan(request.plan, arguments, translator, runner, sink);
     long elapsedNanos = System.nanoTime() - startNanos;
     unmappedLookups.forEach(lookup -> zoneMaps.recordScan(lookup, elapsedNanos));
   }

@@ -1,4 +1,5 @@
 package dev.shunter.server.query.execution;
+import dev.shunter.core.connector.RangeCopies;
 
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.concurrent.CancellationToken;
@@ -240,7 +241,7 @@ public final class Attempt {
   private boolean allowsCopy(Table table) {
     return policy.kind().readsCopies()
         && !plan.hasLateralJoin()
-        && subject.estimation().isSmallEnoughToCopy(table);
+        && (table.handle() instanceof RangeCopies.Handle || subject.estimation().isSmallEnoughToCopy(table));
   }
 
   private FragmentControl getControl(PlanRunner.CompiledPlan compiled, int fragmentId) {

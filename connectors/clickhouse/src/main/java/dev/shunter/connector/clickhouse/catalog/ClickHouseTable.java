@@ -1,4 +1,6 @@
 package dev.shunter.connector.clickhouse.catalog;
+import dev.shunter.core.connector.RangeCopies;
+import org.jspecify.annotations.Nullable;
 
 import static java.util.Objects.requireNonNull;
 
@@ -25,8 +27,8 @@ public record ClickHouseTable(
     boolean hasExactIndex,
     Set<String> computedColumns,
     List<SourceAccess> sources,
-    Source.Definition columnDefinition)
-    implements Table.UnenforcedKey, Table.DisjunctivePruning {
+    Source.Definition columnDefinition, boolean canListRowPolicies)
+    implements Table.UnenforcedKey, Table.DisjunctivePruning, RangeCopies.Handle {
   /** How the relation's engine combines the rows with one sort key. */
   public enum RowMerging {
     NONE,
@@ -37,6 +39,15 @@ public record ClickHouseTable(
      * reads.
      */
     FINAL_WITH_ALL_COLUMNS
+  }
+
+  /** Returns null unless the table's rows are those of its own parts in {@code system.parts}. */
+  public Source.@Nullable ListedParts findOwnParts() {
+    return !isFinal()
+            && sources.getFirst() instanceof SourceAccess(Source.ListedParts parts, var route, _)
+            && route == SourceAccess.Route.DIRECT
+        ? parts
+        : null;
   }
 
   public boolean isFinal() {

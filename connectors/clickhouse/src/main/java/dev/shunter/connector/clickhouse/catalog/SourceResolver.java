@@ -125,8 +125,12 @@ final class SourceResolver {
         query -> client.isAccepted(query, "ACCESS_DENIED"));
   }
 
+  boolean canListRowPolicies() {
+ return isGranted("row_policies");
+}
+
   private boolean hasUnlistedDependency(TableDefinition relation) {
-    return !isGranted("row_policies")
+    return !canListRowPolicies()
         && hasUnlistedDependencyByName.computeIfAbsent(
             relation.name(), _ -> UnlistedPolicies.mayReadTables(client, relation));
   }
@@ -137,7 +141,7 @@ final class SourceResolver {
     // Only the counts of scanned parts show the effect of a row policy that the user may not list.
     if (storage.isMergeTree()
         && isGranted("parts")
-        && (isGranted("row_policies") || !hasOnlyVisibleParts(storage))) {
+        && (canListRowPolicies() || !hasOnlyVisibleParts(storage))) {
       return new Source.ListedParts(
           name,
           storage.name(),
@@ -251,8 +255,10 @@ final class SourceResolver {
       } else {
         addStorage(relation, route);
       }
-      for (String condition : policiesByTable.getOrDefault(name, List.of())) {
-        addQuery("SELECT " + condition, Route.INDIRECT);
+      for (TableName target : List.of(name, new TableName(name.database(), ""))) {
+        for (String condition : policiesByTable.getOrDefault(target, List.of())) {
+          addQuery("SELECT " + condition, Route.INDIRECT);
+        }
       }
       if (relation != null && !isExternal && !wasBelowDefiner && hasUnlistedDependency(relation)) {
         addSource(new Source.Untracked(name), route);

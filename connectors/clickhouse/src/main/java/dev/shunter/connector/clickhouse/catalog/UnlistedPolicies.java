@@ -34,11 +34,11 @@ final class UnlistedPolicies {
       return false;
     }
     String query = "EXPLAIN actions = 1, optimize = 0 SELECT 1 FROM " + relation.name().formatSql();
-    String plan = readPlan(client, query + formatSettings(client, SHORT_SUBQUERIES));
+    String plan = readPlan(client, query + client.getSettings().formatSettingsClause(SHORT_SUBQUERIES));
     if (!(relation.engine().equals("View") ? VIEW_POLICY : TABLE_POLICY).matcher(plan).find()) {
       return false;
     }
-    String limit = formatSettings(client, FAILING_SUBQUERIES);
+    String limit = client.getSettings().formatSettingsClause(FAILING_SUBQUERIES);
     return plan.contains("CreatingSet")
         || limit.isEmpty()
         || !client.isAccepted(query + limit, "TOO_MANY_QUERY_PLAN_OPTIMIZATIONS");
@@ -51,11 +51,4 @@ final class UnlistedPolicies {
         .collect(joining("\n"));
   }
 
-  private static String formatSettings(ClickHouseClient client, Map<String, String> settings) {
-    return client.getSettings().canApply(settings)
-            && client.getSettings().listAssignments(settings) instanceof List<String> assignments
-            && !assignments.isEmpty()
-        ? " SETTINGS " + String.join(", ", assignments)
-        : "";
-  }
 }

@@ -1,4 +1,9 @@
 package dev.shunter.connector.clickhouse.dialect;
+import dev.shunter.core.vector.BatchSink;
+import dev.shunter.connector.sql.StatementGenerator;
+import dev.shunter.connector.clickhouse.http.Query;
+import dev.shunter.connector.clickhouse.http.QueryRunner;
+import dev.shunter.core.plan.PlanNode;
 
 import static dev.shunter.connector.clickhouse.format.Quoting.quoteName;
 import static dev.shunter.connector.sql.UnsupportedPushdownException.requireSupport;
@@ -55,6 +60,22 @@ public final class ClickHouseDialect extends CompensatingDialect {
   public ClickHouseDialect(@Nullable FragmentArguments arguments, ScanTranslator scans) {
     super(arguments, ClickHouseFunctions.TEMPLATES, CALENDAR);
     this.scans = scans;
+  }
+
+  /** Generates the statement of {@code plan}, and passes its rows to {@code sink}. */
+  public static void runPlan(
+      PlanNode plan, FragmentArguments arguments, ScanTranslator translator, QueryRunner runner, BatchSink sink) {
+    ClickHouseDialect dialect = new ClickHouseDialect(arguments, translator);
+    SqlStatement statement =
+        StatementGenerator.generateOrReject(plan, dialect, runner.getBackendName());
+    runner.runQuery(
+        new Query(
+            dialect.completeStatement(statement),
+            dialect.getExternalTables(),
+            statement.resultTypes(),
+            arguments.splitCount(),
+            !(plan instanceof PlanNode.Scan)),
+        statement.adaptSink(sink));
   }
 
   /** Returns the text to send for a statement that this dialect has generated. */

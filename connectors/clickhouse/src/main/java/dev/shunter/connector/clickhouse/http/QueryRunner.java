@@ -1,4 +1,5 @@
 package dev.shunter.connector.clickhouse.http;
+import java.util.concurrent.TimeUnit;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
@@ -35,6 +36,12 @@ public final class QueryRunner {
    * statement is large enough for all the threads that the user's profile allows.
    */
   private static final int UNLIMITED_THREAD_COUNT = 8;
+
+  /** A blocking call that returns false after its timeout. */
+  @FunctionalInterface
+  public interface TimedWait {
+    boolean tryWait(long timeout, TimeUnit unit) throws InterruptedException;
+  }
 
   private final ClickHouseClient client;
   private final int connectionCount;
@@ -97,10 +104,18 @@ public final class QueryRunner {
     return isCancelled;
   }
 
-  /** Acquires a lock that another session holds during a query, unless this one is cancelled. */
-  public void acquireLock(Lock lock) {
+  public String getBackendName() {
+return client.getBackendName();
+}
+
+  public ServerSettings getSettings() {
+    return client.getSettings();
+  }
+
+  /** Waits for another session's query, unless this session is cancelled. */
+  public void waitFor(TimedWait wait) {
     try {
-      while (!lock.tryLock(CANCELLATION_POLL_MILLIS, MILLISECONDS)) {
+      while (!wait.tryWait(CANCELLATION_POLL_MILLIS, MILLISECONDS)) {
         if (isCancelled) {
           throw createCancelled();
         }

@@ -98,6 +98,7 @@ public final class ServerSettings {
   private final String parameters;
   private final List<String> restoredNames;
   private final boolean allowsPushdown;
+  private final boolean allowsPartCopies;
 
   /** Throws if {@code profile} can give incomplete results. */
   ServerSettings(Map<String, Setting> profile) {
@@ -118,6 +119,10 @@ public final class ServerSettings {
             + formatParameters(SEMANTICS)
             + formatParameters(OPTIONAL);
     restoredNames = listDeviations(SEMANTICS);
+    allowsPartCopies =
+        allowsPushdown
+            && allowsTableFilters()
+            && listDeviations(Map.of("apply_mutations_on_fly", "0")).isEmpty();
   }
 
   static Map<String, Setting> parseProfile(List<Row> rows) {
@@ -170,8 +175,18 @@ public final class ServerSettings {
     return listAssignments(SMALL_SCAN);
   }
 
-  /** Formats those of {@code settings} that differ from the profile and may be changed. */
-  public List<String> listAssignments(Map<String, String> settings) {
+  /** Returns a clause that applies {@code settings}; empty if they are in effect or forbidden. */
+  public String formatSettingsClause(Map<String, String> settings) {
+    List<String> assignments = canApply(settings) ? listAssignments(settings) : List.of();
+    return assignments.isEmpty() ? "" : " SETTINGS " + String.join(", ", assignments);
+  }
+
+  /** Tests whether a statement can read single parts, whose rows depend only on their names. */
+  public boolean allowsPartCopies() {
+    return allowsPartCopies;
+  }
+
+  private List<String> listAssignments(Map<String, String> settings) {
     return listDeviations(settings).stream()
         .filter(this::isChangeable)
         .map(name -> name + " = " + settings.get(name))
@@ -222,7 +237,7 @@ public final class ServerSettings {
         .collect(joining());
   }
 
-  public boolean canApply(Map<String, String> settings) {
+  private boolean canApply(Map<String, String> settings) {
     return listDeviations(settings).stream().allMatch(this::isChangeable);
   }
 

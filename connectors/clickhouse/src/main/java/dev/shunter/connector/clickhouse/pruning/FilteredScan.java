@@ -115,7 +115,7 @@ public record FilteredScan(Scan scan, List<Expression> conjuncts) {
    * Returns disjoint, ascending ranges with all values of {@code column} that pass, or null if it
    * is unbounded.
    */
-  @Nullable List<KeyRange> findValueRanges(Column column, EvaluationContext context) {
+  public @Nullable List<KeyRange> findValueRanges(Column column, EvaluationContext context) {
     for (Expression conjunct : conjuncts) {
       if (conjunct
               instanceof

@@ -49,12 +49,11 @@ public record KeyLookup(Scan scan, int columnIndex, List<KeyRange> valueRanges) 
     return getKeyIndex(scan.table());
   }
 
-  private static boolean hasUsableSortKey(Table table) {
+  /** Tests whether the leading sort key is an integer or a time, and never NULL. */
+ public static boolean hasUsableSortKey(Table table) {
     ClickHouseTable handle = ClickHouseTable.getHandle(table);
     return !table.accessPaths().isEmpty()
-        && !handle.isFinal()
-        && handle.sources().getFirst() instanceof SourceAccess(Source.ListedParts _, var route, _)
-        && route == SourceAccess.Route.DIRECT
+&& handle.findOwnParts() != null
         && isStoredAsInteger(table, getKeyIndex(table))
         && !table.columns().get(getKeyIndex(table)).isNullable();
   }
@@ -69,7 +68,7 @@ public record KeyLookup(Scan scan, int columnIndex, List<KeyRange> valueRanges) 
                 > 0);
   }
 
-  private static int getKeyIndex(Table table) {
+  public static int getKeyIndex(Table table) {
     return table.accessPaths().getFirst().getFirst();
   }
 }

@@ -29,18 +29,21 @@ final class ZoneMap {
   private static final int MINIMUM_ZONE_ROW_COUNT = 1024;
   private static final Comparator<Zone> KEY_ORDER = Comparator.comparingLong(Zone::minimumKey);
 
-  static final ZoneMap EMPTY = new ZoneMap(new ChangeToken("", List.of()), Map.of());
+  static final ZoneMap EMPTY = new ZoneMap(new ChangeToken("", List.of()), Map.of(), Long.MAX_VALUE);
 
-  /** The inclusive bounds of one run of rows. */
+  /**
+   * The inclusive bounds of those rows of a run whose values are in one bucket. An outlier is thus
+   * a zone of its own, and does not widen the bounds of its run.
+   */
   record Zone(
-      long minimumKey, long maximumKey, long minimumValue, long maximumValue, long rowCount) {
+      long minimumKey, long maximumKey, long minimumValue, long maximumValue, long rowCount, long bucket) {
     Zone mergeWith(Zone other) {
       return new Zone(
           Math.min(minimumKey, other.minimumKey),
           Math.max(maximumKey, other.maximumKey),
           Math.min(minimumValue, other.minimumValue),
           Math.max(maximumValue, other.maximumValue),
-          rowCount + other.rowCount);
+          rowCount + other.rowCount, bucket);
     }
   }
 
@@ -48,11 +51,22 @@ final class ZoneMap {
   private final Map<String, List<Zone>> zonesByPart;
   private final List<Zone> zones;
 
-  private ZoneMap(ChangeToken token, Map<String, List<Zone>> zonesByPart) {
+  private final long bucketWidth;
+
+  private ZoneMap(ChangeToken token, Map<String, List<Zone>> zonesByPart, long bucketWidth) {
+ this.bucketWidth = bucketWidth;
     this.token = token;
     this.zonesByPart = zonesByPart;
     zones = zonesByPart.values().stream().flatMap(List::stream).sorted(KEY_ORDER).toList();
   }
+
+  static ZoneMap createEmpty(long bucketWidth) {
+ return new ZoneMap(EMPTY.token, Map.of(), bucketWidth);
+}
+
+ long getBucketWidth() {
+ return bucketWidth;
+}
 
   static long getZoneRowCount(ChangeToken token) {
     return Math.max(MINIMUM_ZONE_ROW_COUNT, Part.countRows(token.parts()) / TARGET_ZONE_COUNT);
@@ -87,7 +101,7 @@ final class ZoneMap {
     }
     List<Part> parts =
         laterToken.parts().stream().filter(part -> laterZones.containsKey(part.name())).toList();
-    return new ZoneMap(new ChangeToken(laterToken.revision(), parts), laterZones);
+    return new ZoneMap(new ChangeToken(laterToken.revision(), parts), laterZones, bucketWidth);
   }
 
   /**
@@ -122,18 +136,21 @@ final class ZoneMap {
     return token.revision().equals(laterToken.revision()) ? token.findMergeInputs(part) : null;
   }
 
-  /** Combines small zones, so that inserts do not make the map grow. */
+  /** Combines the zones of small parts, so that inserts do not make the map grow. */
   private List<Zone> mergeZones(List<Part> inputs, long zoneRowCount) {
     List<Zone> merged = new ArrayList<>();
     inputs.stream()
+        .filter(input -> input.rowCount() < zoneRowCount)
         .flatMap(input -> requireNonNull(zonesByPart.get(input.name())).stream())
-        .sorted(KEY_ORDER)
-        .forEachOrdered(
+        .sorted(Comparator.comparingLong(Zone::bucket).thenComparing(KEY_ORDER)).forEachOrdered(
             zone ->
                 merged.add(
-                    !merged.isEmpty() && merged.getLast().rowCount + zone.rowCount <= zoneRowCount
+                    !merged.isEmpty() && merged.getLast().bucket == zone.bucket && merged.getLast().rowCount + zone.rowCount <= zoneRowCount
                         ? merged.removeLast().mergeWith(zone)
                         : zone));
+    inputs.stream()
+        .filter(input -> input.rowCount() >= zoneRowCount)
+        .forEach(input -> merged.addAll(requireNonNull(zonesByPart.get(input.name()))));
     return merged;
   }
 

@@ -1,4 +1,7 @@
 package dev.shunter.connector.clickhouse.pruning;
+import java.util.Collections;
+import static dev.shunter.connector.clickhouse.format.Quoting.quoteText;
+import java.util.Comparator;
 
 import static dev.shunter.connector.clickhouse.format.Quoting.quoteName;
 import static dev.shunter.connector.clickhouse.format.Quoting.quoteTexts;
@@ -47,9 +50,22 @@ public final class ZoneMapCache {
 
   private static final String ZONE_QUERY =
       """
-      SELECT _part, min(%2$s), max(%2$s), min(%3$s), max(%3$s), toInt64(count()), toInt64(count(%3$s))
-      FROM %1$s WHERE _part IN (%4$s) GROUP BY _part, intDiv(_part_offset, %5$d)
+      SELECT _part, min(%2$s), max(%2$s), min(%3$s), max(%3$s), toInt64(count()), toInt64(count(%3$s)),
+        ifNull(intDiv(toInt64(%3$s), toInt64(%6$d)), 0) AS _bucket
+      FROM %1$s WHERE _part IN (%4$s) GROUP BY _part, intDiv(_part_offset, %5$d), _bucket LIMIT %7$d
       """;
+
+  /** The spread of the values in one run of rows, without outliers. */
+  private static final String SPREAD_QUERY =
+      """
+      SELECT ifNull(ifNotFinite(quantile(0.9)(toInt64(%2$s)) - quantile(0.1)(toInt64(%2$s)), 0), 0)
+      FROM %1$s WHERE _part = %3$s AND _part_offset BETWEEN %4$d AND %5$d
+      """;
+
+  /** With this many spreads per bucket, most runs lie in one bucket. */
+  private static final int BUCKET_SPREAD_COUNT = 8;
+
+  private static final int MAXIMUM_ZONE_COUNT = 32_768;
 
   private record ColumnKey(Table table, int columnIndex) {}
 
@@ -74,7 +90,12 @@ public final class ZoneMapCache {
 
   /** Tests, without I/O, whether the last map of its column narrows {@code lookup}. */
   public boolean isNarrowed(KeyLookup lookup) {
-    return getEntry(lookup).map.findKeyRanges(lookup.valueRanges()) != null;
+    return predictKeyRanges(lookup) != null;
+  }
+
+  /** As {@link #findKeyRanges}, but without I/O, and for parts that may be outdated. */
+  public @Nullable List<KeyRange> predictKeyRanges(KeyLookup lookup) {
+    return getEntry(lookup).map.findKeyRanges(lookup.valueRanges());
   }
 
   /**
@@ -86,7 +107,7 @@ public final class ZoneMapCache {
     Entry entry = getEntry(lookup);
     ZoneMap map = entry.map;
     if (!map.getToken().equals(token)) {
-      runner.acquireLock(entry.extensionLock);
+      runner.waitFor(entry.extensionLock::tryLock);
       try {
         map =
             extendMap(
@@ -135,7 +156,10 @@ public final class ZoneMapCache {
           requireNonNull(
               tokenReader.readTokens(List.of(lookup.getSource()), runner).get(lookup.getSource()));
       if (Part.countRows(token.parts()) >= ZoneMap.MINIMUM_SKIPPED_ROW_COUNT) {
-        entry.map = extendMap(entry.map, lookup, token, Long.MAX_VALUE, runner);
+        ZoneMap map = entry.map.getToken().parts().isEmpty() ? ZoneMap.createEmpty(measureBucketWidth(lookup, token, runner)) : entry.map;
+        map = extendMap(map, lookup, token, Long.MAX_VALUE, runner);
+        // A column with too many outliers gets one bucket.
+        entry.map = 2 * Part.countRows(map.getToken().parts()) < Part.countRows(token.parts()) ? extendMap(ZoneMap.EMPTY, lookup, token, Long.MAX_VALUE, runner) : map;
       }
       if (entry.map.getToken().equals(token) && isNarrowed(lookup)) {
         synchronized (entry) {
@@ -150,6 +174,20 @@ public final class ZoneMapCache {
     }
   }
 
+  private static long measureBucketWidth(KeyLookup lookup, ChangeToken token, QueryRunner runner) {
+    Table table = lookup.scan().table();
+    Part part = Collections.max(token.parts(), Comparator.comparingLong(Part::rowCount));
+    String query =
+        SPREAD_QUERY.formatted(
+            ClickHouseTable.getSqlTable(table).sqlName(),
+            quoteName(table.columns().get(lookup.columnIndex()).name()),
+            quoteText(part.name()),
+            part.rowCount() / 2,
+            part.rowCount() / 2 + ZoneMap.getZoneRowCount(token));
+    double spread = (Double) requireNonNull(runner.queryRows(query, Type.DOUBLE).getFirst().batch().getColumn(0).getValue(0));
+    return Math.max(1, (long) (BUCKET_SPREAD_COUNT * spread));
+  }
+
   /** Returns {@code map} itself if more than {@code maximumRowCount} rows would have to be read. */
   private static ZoneMap extendMap(
       ZoneMap map, KeyLookup lookup, ChangeToken token, long maximumRowCount, QueryRunner runner) {
@@ -161,11 +199,11 @@ public final class ZoneMapCache {
         token,
         parts.isEmpty()
             ? Map.of()
-            : readZones(lookup, parts, ZoneMap.getZoneRowCount(token), runner));
+            : readZones(lookup, parts, ZoneMap.getZoneRowCount(token), map.getBucketWidth(), runner));
   }
 
   private static Map<String, List<Zone>> readZones(
-      KeyLookup lookup, List<Part> parts, long zoneRowCount, QueryRunner runner) {
+      KeyLookup lookup, List<Part> parts, long zoneRowCount, long bucketWidth, QueryRunner runner) {
     Table table = lookup.scan().table();
     TableColumn key = table.columns().get(lookup.getKeyIndex());
     TableColumn column = table.columns().get(lookup.columnIndex());
@@ -175,7 +213,7 @@ public final class ZoneMapCache {
             quoteName(key.name()),
             quoteName(column.name()),
             quoteTexts(parts.stream().map(Part::name)),
-            zoneRowCount);
+zoneRowCount, bucketWidth, MAXIMUM_ZONE_COUNT);
     Map<String, List<Zone>> zonesByPart = new HashMap<>();
     for (Row row :
         runner.queryRows(
@@ -186,7 +224,7 @@ public final class ZoneMapCache {
             column.type(),
             column.type(),
             Type.BIGINT,
-            Type.BIGINT)) {
+Type.BIGINT, Type.BIGINT)) {
       boolean hasValues = row.getLong(6) > 0;
       zonesByPart
           .computeIfAbsent(row.getString(0), _ -> new ArrayList<>())
@@ -196,7 +234,7 @@ public final class ZoneMapCache {
                   row.getLong(2),
                   hasValues ? row.getLong(3) : Long.MAX_VALUE,
                   hasValues ? row.getLong(4) : Long.MIN_VALUE,
-                  row.getLong(5)));
+                  row.getLong(5), row.getLong(7)));
     }
     return zonesByPart;
   }

@@ -39,7 +39,7 @@ public record Part(
   }
 
   /** Tests whether this part holds a lightweight update, which applies to every read. */
-  boolean isPatch() {
+  public boolean isPatch() {
     return partition.startsWith("patch-");
   }
 }

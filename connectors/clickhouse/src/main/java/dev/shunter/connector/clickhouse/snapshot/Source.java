@@ -27,7 +27,7 @@ public sealed interface Source {
 
   /** A source with a {@link ChangeToken}. */
   sealed interface Tracked extends Source {
-    /** Returns a value that is equal for the sources whose tokens one statement can read. */
+    /** Returns a value that is equal for the sources whose tokens one SELECT can read. */
     default Object getBatchKey() {
       return this;
     }
@@ -37,9 +37,12 @@ public sealed interface Source {
       return "";
     }
 
-    /** Formats a query of the row key, the revision, and a part's name and row count, or 0. */
+    /** Formats, without the leading SELECT, a query of the row key, the revision, and a part's name and row count, or 0. */
     String formatTokenQuery(Stream<String> rowKeys);
   }
+
+  /** A source whose token is in a system table, so that reading it is always short. */
+  sealed interface Listed extends Tracked {}
 
   /**
    * A MergeTree table in {@code system.parts}.
@@ -48,7 +51,7 @@ public sealed interface Source {
    * @param isPlain whether one counter numbers the blocks of all partitions, and merges keep every
    *     row
    */
-  record ListedParts(TableName name, TableName storage, boolean isPlain) implements Tracked {
+  record ListedParts(TableName name, TableName storage, boolean isPlain) implements Listed {
     @Override
     public Object getBatchKey() {
       return List.of(getClass(), storage.database());
@@ -61,7 +64,7 @@ public sealed interface Source {
 
     @Override
     public String formatTokenQuery(Stream<String> rowKeys) {
-      return "SELECT table, path, name, toInt64(rows) FROM system.parts WHERE database = %s AND table IN (%s) AND active"
+      return "table, path, name, toInt64(rows) FROM system.parts WHERE database = %s AND table IN (%s) AND active"
           .formatted(quoteText(storage.database()), quoteTexts(rowKeys));
     }
   }
@@ -85,7 +88,7 @@ public sealed interface Source {
 
     @Override
     public String formatTokenQuery(Stream<String> rowKeys) {
-      return "SELECT '', '', %1$s, toInt64(count()) FROM %2$s GROUP BY %1$s SETTINGS final = 0"
+      return "'', '', %1$s, toInt64(count()) FROM %2$s GROUP BY %1$s SETTINGS final = 0"
           .formatted(partExpression, name.formatSql());
     }
   }
@@ -95,7 +98,7 @@ public sealed interface Source {
     /** The revision is the highest version, and empty without rows. */
     @Override
     public String formatTokenQuery(Stream<String> rowKeys) {
-      return "SELECT '', toString(max(%s)), '', toInt64(0) FROM %s HAVING count() > 0"
+      return "'', toString(max(%s)), '', toInt64(0) FROM %s HAVING count() > 0"
           .formatted(formatVersion(), name.formatSql());
     }
 
@@ -113,7 +116,7 @@ public sealed interface Source {
     @Override
     public String formatTokenQuery(Stream<String> rowKeys) {
       return """
-          SELECT '', toString((
+          '', toString((
               (SELECT max(rand64()) FROM system.processes WHERE query_kind <> 'Select' AND position(query, %2$s)),
               (SELECT sum(value) FROM system.events WHERE event = 'OtherQueryTimeMicroseconds'),
               uuid, total_rows, total_bytes)), '', toInt64(0)
@@ -123,13 +126,32 @@ public sealed interface Source {
     }
   }
 
+  /** The row policies of a table, or of a database if the table's name is empty. */
+  record RowPolicies(TableName name) implements Listed {
+    @Override
+    public Object getBatchKey() {
+      return List.of(getClass(), name.database());
+    }
+
+    @Override
+    public String getRowKey() {
+      return name.table();
+    }
+
+    /** The revision is empty if there are none. */
+    @Override
+    public String formatTokenQuery(Stream<String> rowKeys) {
+      return "table, name, '', toInt64(0) FROM system.row_policies WHERE database = "
+          + quoteText(name.database());
+    }
+  }
+
   /**
    * A property of a relation that plans rely on.
    *
    * @param fingerprint the value of the aspect's expression at the discovery
    */
-  record Definition(TableName name, String uuid, Aspect aspect, String fingerprint)
-      implements Tracked {
+  record Definition(TableName name, String uuid, Aspect aspect, String fingerprint) implements Listed {
     /** A part of a row of {@code system.tables}. A change of another part disturbs no query. */
     public enum Aspect {
       ENGINE("engine"),
@@ -161,7 +183,7 @@ public sealed interface Source {
 
     @Override
     public String formatTokenQuery(Stream<String> rowKeys) {
-      return "SELECT name, %s, '', toInt64(0) FROM system.tables WHERE database = %s AND name IN (%s)"
+      return "name, %s, '', toInt64(0) FROM system.tables WHERE database = %s AND name IN (%s)"
           .formatted(aspect.expression, quoteText(name.database()), quoteTexts(rowKeys));
     }
   }

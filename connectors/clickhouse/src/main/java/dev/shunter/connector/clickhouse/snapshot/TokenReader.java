@@ -1,4 +1,10 @@
 package dev.shunter.connector.clickhouse.snapshot;
+import java.util.StringJoiner;
+import java.util.concurrent.CountDownLatch;
+import dev.shunter.core.connector.SharingPacer;
+import org.jspecify.annotations.Nullable;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
@@ -24,14 +30,17 @@ import java.util.stream.Collectors;
 public final class TokenReader {
   private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(10);
 
+  /** The older analyzer plans a query of system tables in a fifth less time. */
+  private static final Map<String, String> SYSTEM_TABLE_SETTINGS = Map.of("enable_analyzer", "0");
+
   private record Reading(ChangeToken token, long startNanos, boolean equalsPrevious) {}
 
-  /** The sources that wait for the next statement of one batch key. */
+  /** The sources that wait for the next statement. One waiting thread runs it for all. */
   private static final class ReadQueue {
-    /** Fair, so that the sessions that a statement has served leave before the next one starts. */
-    final ReentrantLock lock = new ReentrantLock(true);
-
     final Set<Tracked> sources = ConcurrentHashMap.newKeySet();
+    final AtomicInteger requestCount = new AtomicInteger();
+    final AtomicReference<@Nullable CountDownLatch> runningRound = new AtomicReference<>();
+    final SharingPacer pacer = new SharingPacer();
   }
 
   private final Cache<Object, ReadQueue> queues =
@@ -57,29 +66,51 @@ public final class TokenReader {
 
   /** Returns tokens that were read after the start of this call. */
   public Map<Tracked, ChangeToken> readTokens(Collection<Tracked> sources, QueryRunner runner) {
-    long startNanos = System.nanoTime();
+    return readTokensSince(sources, System.nanoTime(), runner);
+  }
+
+  /** Returns tokens that were read after {@code earliestNanos}. */
+  public Map<Tracked, ChangeToken> readTokensSince(
+      Collection<Tracked> sources, long earliestNanos, QueryRunner runner) {
     sources.stream()
-        .collect(Collectors.groupingBy(Tracked::getBatchKey))
+        .filter(source -> !isReadSince(source, earliestNanos))
+        .collect(Collectors.<Tracked, Object>groupingBy(source -> source instanceof Source.Listed ? Source.Listed.class : source))
         .forEach(
             (key, batch) ->
-                readBatch(queues.get(key, _ -> new ReadQueue()), batch, startNanos, runner));
+                awaitReading(queues.get(key, _ -> new ReadQueue()), batch, earliestNanos, runner));
     return getLatestTokens(sources);
   }
 
-  private void readBatch(
+  private void awaitReading(
       ReadQueue queue, List<Tracked> sources, long earliestNanos, QueryRunner runner) {
-    queue.sources.addAll(sources);
-    runner.acquireLock(queue.lock);
-    try {
-      if (!sources.stream().allMatch(source -> isReadSince(source, earliestNanos))) {
-        Set<Tracked> batch = new HashSet<>(sources);
-        batch.addAll(queue.sources);
-        queue.sources.removeAll(batch);
-        queryTokens(batch, runner);
+    queue.requestCount.incrementAndGet();
+    while (!sources.stream().allMatch(source -> isReadSince(source, earliestNanos))) {
+      queue.sources.addAll(sources);
+      CountDownLatch round = new CountDownLatch(1);
+      if (queue.runningRound.compareAndExchange(null, round) instanceof CountDownLatch running) {
+        runner.waitFor(running::await);
+        continue;
       }
-    } finally {
-      queue.lock.unlock();
+      try {
+        if (!sources.stream().allMatch(source -> isReadSince(source, earliestNanos))) {
+          runRound(queue, sources, runner);
+        }
+      } finally {
+        queue.runningRound.set(null);
+        round.countDown();
+      }
     }
+  }
+
+  private void runRound(ReadQueue queue, List<Tracked> ownSources, QueryRunner runner) {
+    queue.pacer.waitForTurn();
+    Set<Tracked> sources = new HashSet<>(ownSources);
+    sources.addAll(queue.sources);
+    queue.sources.removeAll(sources);
+    int requestCount = queue.requestCount.getAndSet(0);
+    long startNanos = System.nanoTime();
+    queryTokens(sources, startNanos, runner);
+    queue.pacer.recordRound(startNanos, System.nanoTime(), requestCount);
   }
 
   private boolean isReadSince(Tracked source, long earliestNanos) {
@@ -87,27 +118,39 @@ public final class TokenReader {
         && reading.startNanos - earliestNanos > 0;
   }
 
-  private void queryTokens(Set<Tracked> batch, QueryRunner runner) {
-    long startNanos = System.nanoTime();
-    String query = batch.iterator().next().formatTokenQuery(batch.stream().map(Tracked::getRowKey));
-    Map<String, List<Row>> rowsByKey =
-        runner.queryRows(query, Type.TEXT, Type.TEXT, Type.TEXT, Type.BIGINT).stream()
-            .collect(Collectors.groupingBy(row -> row.getString(0)));
-    for (Tracked source : batch) {
-      ChangeToken token =
-          createToken(source, rowsByKey.getOrDefault(source.getRowKey(), List.of()));
-      readings.put(
-          source,
-          new Reading(
-              token,
-              startNanos,
-              readings.getIfPresent(source) instanceof Reading previous
-                  && previous.token.equals(token)));
+  private void queryTokens(Set<Tracked> sources, long startNanos, QueryRunner runner) {
+    List<List<Tracked>> batches =
+        List.copyOf(sources.stream().collect(Collectors.groupingBy(Tracked::getBatchKey)).values());
+    StringJoiner query =
+        new StringJoiner(
+            " UNION ALL ",
+            "",
+            batches.getFirst().getFirst() instanceof Source.Listed
+                ? runner.getSettings().formatSettingsClause(SYSTEM_TABLE_SETTINGS)
+                : "");
+    for (int index = 0; index < batches.size(); index++) {
+      List<Tracked> batch = batches.get(index);
+      query.add("SELECT toInt64(" + index + "), " + batch.getFirst().formatTokenQuery(batch.stream().map(Tracked::getRowKey)));
+    }
+    Map<List<Object>, List<Row>> rowsByKey =
+        runner.queryRows(query.toString(), Type.BIGINT, Type.TEXT, Type.TEXT, Type.TEXT, Type.BIGINT).stream()
+            .collect(Collectors.groupingBy(row -> List.of(row.getLong(0), row.getString(1))));
+    for (int index = 0; index < batches.size(); index++) {
+      for (Tracked source : batches.get(index)) {
+        ChangeToken token =
+            createToken(source, rowsByKey.getOrDefault(List.of((long) index, source.getRowKey()), List.of()));
+        // Equal tokens share an instance, which makes later comparisons fast.
+        readings.put(
+            source,
+            readings.getIfPresent(source) instanceof Reading previous && previous.token.equals(token)
+                ? new Reading(previous.token, startNanos, true)
+                : new Reading(token, startNanos, false));
+      }
     }
   }
 
   private static ChangeToken createToken(Tracked source, List<Row> rows) {
-    String revision = rows.isEmpty() ? "" : rows.getFirst().getString(1);
+    String revision = rows.isEmpty() ? "" : rows.getFirst().getString(2);
     // The directory above a part is named after the UUID of its table, on every disk.
     if (source instanceof Source.ListedParts
         && Path.of(revision).getParent() instanceof Path directory) {
@@ -116,8 +159,8 @@ public final class TokenReader {
     return new ChangeToken(
         revision,
         rows.stream()
-            .filter(row -> row.getLong(3) > 0)
-            .map(row -> Part.parse(row.getString(2), row.getLong(3)))
+            .filter(row -> row.getLong(4) > 0)
+            .map(row -> Part.parse(row.getString(3), row.getLong(4)))
             .toList());
   }
 }

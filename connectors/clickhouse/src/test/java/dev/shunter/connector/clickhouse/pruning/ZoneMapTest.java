@@ -22,7 +22,7 @@ final class ZoneMapTest {
           Map.of(
               LARGE_PART.name(),
               LongStream.range(0, 100)
-                  .mapToObj(key -> new Zone(key, key, 10 * key, 10 * key + 9, 10_000))
+                  .mapToObj(key -> new Zone(key, key, 10 * key, 10 * key + 9, 10_000, 0))
                   .toList()));
 
   @Test
@@ -48,7 +48,7 @@ final class ZoneMapTest {
     assertThat(MAP.listUnmappedParts(inserted)).containsExactly(SMALL_PART);
     assertThat(MAP.extendTo(inserted, Map.of()).getToken()).isEqualTo(MAP.getToken());
     ZoneMap extended =
-        MAP.extendTo(inserted, Map.of(SMALL_PART.name(), List.of(new Zone(70, 70, 15, 15, 1))));
+        MAP.extendTo(inserted, Map.of(SMALL_PART.name(), List.of(new Zone(70, 70, 15, 15, 1, 0))));
     ChangeToken merged =
         new ChangeToken("", List.of(new Part("all_1_2_1", "all", 1, 2, 0, 1_000_001)));
     assertThat(extended.extendTo(merged, Map.of()).findKeyRanges(List.of(new KeyRange(15, 15))))

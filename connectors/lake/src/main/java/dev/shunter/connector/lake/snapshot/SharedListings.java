@@ -1,4 +1,6 @@
 package dev.shunter.connector.lake.snapshot;
+import dev.shunter.core.connector.SharingPacer;
+import static java.util.Objects.requireNonNull;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
@@ -18,6 +20,13 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SharedListings {
   private static final int MAXIMUM_OBJECT_COUNT = 500_000;
+ private static final int MAXIMUM_PACER_COUNT = 4096;
+
+  /** A listing that has not started, so that further queries can join it. */
+  private static final class Request {
+    final CompletableFuture<Listing> result = new CompletableFuture<>();
+    int queryCount;
+  }
 
   private final ObjectStore store;
   private final long originNanos = System.nanoTime();
@@ -25,7 +34,9 @@ public final class SharedListings {
   /** The keys that have a running listing loop. */
   private final Set<ListingKey> runningKeys = new HashSet<>();
 
-  private final Map<ListingKey, CompletableFuture<Listing>> unstartedListings = new HashMap<>();
+  private final Map<ListingKey, Request> unstartedListings = new HashMap<>();
+  private final Cache<ListingKey, SharingPacer> pacers =
+      Caffeine.newBuilder().maximumSize(MAXIMUM_PACER_COUNT).executor(Runnable::run).build();
   private final Cache<ListingKey, Listing> previousListings =
       Caffeine.newBuilder()
           .maximumWeight(MAXIMUM_OBJECT_COUNT)
@@ -43,7 +54,9 @@ public final class SharedListings {
     if (runningKeys.add(key)) {
       Thread.startVirtualThread(() -> runListings(key));
     }
-    return unstartedListings.computeIfAbsent(key, _ -> new CompletableFuture<>());
+    Request request = unstartedListings.computeIfAbsent(key, _ -> new Request());
+ request.queryCount++;
+ return request.result;
   }
 
   /** Tests whether a request for {@code key} would join another query's, and so cost nothing. */
@@ -64,15 +77,20 @@ public final class SharedListings {
   }
 
   private void runListings(ListingKey key) {
-    for (var request = takeRequest(key); request != null; request = takeRequest(key)) {
+    SharingPacer pacer = pacers.get(key, _ -> new SharingPacer());
+    do {
+      pacer.waitForTurn();
+      Request request = takeRequest(key);
       try {
+        long startNanos = System.nanoTime();
         Listing listing = listObjects(key);
+        pacer.recordRound(startNanos, System.nanoTime(), request.queryCount);
         previousListings.put(key, listing);
-        request.complete(listing);
+        request.result.complete(listing);
       } catch (RuntimeException | Error e) {
-        request.completeExceptionally(e);
+        request.result.completeExceptionally(e);
       }
-    }
+    } while (!stopIfIdle(key));
   }
 
   private Listing listObjects(ListingKey key) {
@@ -85,11 +103,11 @@ public final class SharedListings {
         : previous.createNext(objects, startNanos, endNanos, store.hasDirectoryVersions());
   }
 
-  private synchronized @Nullable CompletableFuture<Listing> takeRequest(ListingKey key) {
-    CompletableFuture<Listing> request = unstartedListings.remove(key);
-    if (request == null) {
-      runningKeys.remove(key);
-    }
-    return request;
+  private synchronized Request takeRequest(ListingKey key) {
+    return requireNonNull(unstartedListings.remove(key));
+  }
+
+  private synchronized boolean stopIfIdle(ListingKey key) {
+    return !isRequested(key) && runningKeys.remove(key);
   }
 }

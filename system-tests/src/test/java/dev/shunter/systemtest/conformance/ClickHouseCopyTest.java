@@ -1,0 +1,105 @@
+package dev.shunter.systemtest.conformance;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import static org.assertj.core.api.Assertions.assertThat;
+
+/** Copies of the chunks of MergeTree parts, beside every kind of change. */
+final class ClickHouseCopyTest extends ClickHouseFixture {
+  private static final String QUERY = "SELECT count(*), sum(v), max(e::text) FROM t WHERE k BETWEEN -5 AND 2999";
+  private static final String DEFINITION =
+      " (k Int32, v Nullable(Int64), e Enum8('a' = 1)) PARTITION BY k % 2 = 0 ORDER BY k"
+          + " SETTINGS enable_block_number_column = 1, enable_block_offset_column = 1";
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '#',
+      quoteCharacter = '"',
+      value = {
+        "INSERT INTO @.t VALUES (7, 10, 'a'), (90000, 10, 'a') # 3006|3015|a",
+        "INSERT INTO @.t VALUES (7, 10, 'a'); OPTIMIZE TABLE @.t FINAL # 3006|3015|a",
+        "ALTER TABLE @.t UPDATE v = NULL WHERE k = 7 SETTINGS mutations_sync = 1 # 3005|3004|a",
+        "UPDATE @.t SET v = 2 WHERE k = 7 # 3005|3006|a",
+        "DELETE FROM @.t WHERE k < 0 # 3000|3000|a",
+        "ALTER TABLE @.t DROP PARTITION 1 # 1503|1503|a",
+        "EXCHANGE TABLES @.t AND @.twin # 3005|6010|a"
+      })
+  void showsEveryChangeToTheNextQuery(String change, String expected) throws Exception {
+    try (ConnectorHarness own = createCopiedTable()) {
+      executeStatements(change.split(";"));
+      assertThat(own.readRows(QUERY)).containsExactly(expected);
+    }
+  }
+
+  @Test
+  void noticesAChangeThatRewritesNoPart() throws Exception {
+    try (ConnectorHarness own = createCopiedTable()) {
+      executeStatement("ALTER TABLE @.t MODIFY COLUMN e Enum8('b' = 1)");
+      assertThatThrownBy(() -> own.readRows(QUERY)).hasMessageContaining("has changed");
+      assertThat(own.discoverTables().readRowsFromCopies(QUERY)).containsExactly("3005|3005|b");
+    }
+  }
+
+  @Test
+  void copiesNoTableWithARowPolicy() throws Exception {
+    executeStatements(
+        "CREATE DATABASE policy ENGINE = Atomic",
+        "CREATE TABLE policy.t ORDER BY day AS SELECT toInt32(number) AS day FROM numbers(30)",
+        "CREATE TABLE policy.published_days ORDER BY day AS SELECT toInt32(0) AS day");
+    try (ConnectorHarness own = createHarness(Map.of("user", "filtered", "database", "policy"))) {
+      assertThat(own.readRowsFromCopies("SELECT day FROM published_days")).containsExactly("0");
+      for (int day = 1; day < 20; day++) {
+        executeStatement("INSERT INTO policy.published_days SELECT " + day);
+        assertThat(own.readRows("SELECT max(day) FROM t")).containsExactly(Integer.toString(day));
+      }
+    }
+  }
+
+  @Test
+  void readsOnlyTheNewPartAfterAnInsert() throws Exception {
+    String markQuery = "SELECT value FROM system.events WHERE event = 'SelectedMarks'";
+    try (ConnectorHarness own = createCopiedTable()) {
+      executeStatements("SYSTEM STOP MERGES @.t", "INSERT INTO @.t VALUES (7, 10, 'a')");
+      long earlierCount = Long.parseLong(executeStatement(markQuery).strip());
+      for (int index = 0; index < 10; index++) {
+        assertThat(own.readRows(QUERY)).containsExactly("3006|3015|a");
+      }
+      assertThat(Long.parseLong(executeStatement(markQuery).strip()) - earlierCount).isBetween(1L, 2L);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '#',
+      quoteCharacter = '"',
+      value = {
+        "toInt64(cityHash64(number)) # k # k > -4000000000000000000",
+        "toDate32('1960-01-01') + number # k # k BETWEEN '1969-02-03' AND '1975-01-01'",
+        "toDateTime64(number / 7 - 600, 9, 'UTC') # k # k < '1970-01-01 00:00:10+00'",
+        "toDateTime(number * 999, 'Asia/Tokyo') # k # k::date = '1970-02-02'",
+        "toUInt32(number) # k # k IN (0, 1023, 1024, 2047, 2048, 9999, 10000)",
+        "toString(number) # k # k LIKE '12%'",
+        "toInt32(number) # () # k < 77"
+      })
+  void returnsTheRowsOfAStatementForEveryKindOfKey(String key, String order, String filter) throws Exception {
+    createDatabase(
+        "CREATE TABLE @.t ORDER BY %s AS SELECT %s AS k, toInt32(number) AS v FROM numbers(10000)".formatted(order, key));
+    String query = "SELECT k, v FROM t WHERE " + filter + " ORDER BY v";
+    try (ConnectorHarness own = createHarness(Map.of())) {
+      List<String> expected = own.readRows(query);
+      assertThat(own.readRowsFromCopies(query)).isNotEmpty().isEqualTo(expected);
+    }
+  }
+
+  private ConnectorHarness createCopiedTable() throws Exception {
+    createDatabase(
+        "CREATE TABLE @.t" + DEFINITION + " AS SELECT number - 100, 1, 'a' FROM numbers(50000)",
+        "CREATE TABLE @.twin" + DEFINITION + " AS SELECT number - 100, 2, 'a' FROM numbers(50000)");
+    ConnectorHarness own = createHarness(Map.of());
+    assertThat(own.readRowsFromCopies(QUERY)).containsExactly("3005|3005|a");
+    return own;
+  }
+}

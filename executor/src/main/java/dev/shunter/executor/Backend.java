@@ -35,7 +35,7 @@ public final class Backend {
     this.connector = connector;
     queue =
         new SiteQueue(name, SlotLimits.createUnshared(DEFAULT_CONNECTION_LIMIT), System::nanoTime);
-    merger = new StatementMerger(connector, queue);
+    merger = new StatementMerger(connector, queue, System::nanoTime);
     copies = new TableCopies(connector, queue);
   }
 

@@ -182,6 +182,7 @@ final class BackendLease {
             context,
             request.deadlineNanos(),
             slotRequest,
+            fragment.getSplitCount(),
             () -> isMultiStatement || acquireSlots(slotRequest, fragment.getSplitCount(), null),
             result);
     if (hasJoined) {

@@ -139,7 +139,7 @@ final class BackendLeases {
         }
         lease.expectFragments(
             executed.stream().map(run -> run.getFragment().remote().fragment()).toList(),
-isMultiStatement,
+            isMultiStatement,
             mayRunAgain);
         demands.add(new Demand(lease, executed, backendWork.concurrency()));
       }
@@ -154,7 +154,8 @@ isMultiStatement,
             .getCopies()
             .createRead(
                 fragments.stream().map(FragmentRun::getLocalFragment).toList(),
-isMultiStatement, request.copyFilter(),
+                isMultiStatement,
+                request.copyFilter(),
                 startNanos);
     fragments.forEach(fragment -> fragment.setCopyRead(read));
   }

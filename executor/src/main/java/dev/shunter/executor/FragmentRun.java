@@ -1,12 +1,11 @@
 package dev.shunter.executor;
-import dev.shunter.executor.copy.CopiedRows;
-import java.util.concurrent.atomic.AtomicReference;
 
 import dev.shunter.core.connector.FragmentArguments;
 import dev.shunter.core.plan.PlanNode.KeySet;
 import dev.shunter.core.vector.Batch;
 import dev.shunter.core.vector.BatchSink;
 import dev.shunter.executor.compiler.CompiledFragment;
+import dev.shunter.executor.copy.CopiedRows;
 import dev.shunter.executor.copy.CopyRead;
 import dev.shunter.executor.copy.LocalFragment;
 import dev.shunter.executor.merge.StatementShape;
@@ -17,6 +16,7 @@ import dev.shunter.executor.runtime.StopSignal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -120,7 +120,10 @@ final class FragmentRun {
         counters.recordStart(inputs.keyLists(), inputs.tableRowCount(), true),
         control.inputCap(),
         scope);
-localFragment.produceRows(copies, inputs.tables(), boundScope,
+    localFragment.produceRows(
+        copies,
+        inputs.tables(),
+        boundScope,
         batch -> {
           enforceCap(counters.addRows(batch.rowCount(), 0), control.rowCap(), scope);
           sink.accept(batch);

@@ -53,7 +53,11 @@ final class Statement implements BatchSink {
     if (argumentLists.size() > 1
         || !lease.shareStatement(fragment, context, sharedResult)
         || !awaitSharedRows(context)) {
-      executeAlone(argumentLists);
+      try {
+        executeAlone(argumentLists);
+      } finally {
+        sharedResult.complete(null);
+      }
     }
     fragment.getCounters().recordCompletion();
     if (retainedBatches != null) {

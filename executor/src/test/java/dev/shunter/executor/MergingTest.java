@@ -38,6 +38,10 @@ import dev.shunter.core.plan.SortKey;
 import dev.shunter.core.type.Type;
 import dev.shunter.core.vector.BatchSource;
 import dev.shunter.executor.FakeConnector.Fragment;
+import dev.shunter.executor.merge.SharedResult;
+import dev.shunter.executor.merge.StatementMerger;
+import dev.shunter.executor.merge.StatementShape;
+import dev.shunter.executor.queue.SlotRequest;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -124,6 +128,40 @@ class MergingTest {
     }
     assertThat(statementCount).hasValue(2);
     assertThat(node.getBackend("a").getSavedStatementCount()).isEqualTo(contexts.size() - 1L);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, 1", "false, 0"})
+  void runsEqualLongStatementsOneAtATimeOnlyUnderLoad(
+      boolean isLoaded, int expectedStatementCount) {
+    long nowNanos = System.nanoTime();
+    StatementMerger merger =
+        new StatementMerger(
+            node.getConnector("a"), node.getBackend("a").getQueue(), () -> nowNanos);
+    StatementShape shape = compileFragment(lookup).getShape(0);
+    for (int count = 0; count < 10; count++) {
+      shape.recordStatement(isLoaded && count > 0 ? 100_000_000 : 1_000_000, 1);
+    }
+    List<CompletableFuture<SharedResult>> results = new ArrayList<>();
+    for (int index = 0; index < 4; index++) {
+      results.add(new CompletableFuture<>());
+      boolean hasJoined =
+          merger.joinStatement(
+              shape,
+              createContext(1L, 0),
+              nowNanos + TestNode.LONG_TIMEOUT.toNanos(),
+              new SlotRequest("", 0, true, false),
+              1,
+              () -> true,
+              results.getLast());
+      assertThat(hasJoined).isEqualTo(isLoaded && index > 0);
+    }
+    assertThat(statementCount).hasValue(0);
+    results.removeFirst().complete(null);
+    if (isLoaded) {
+      assertThat(results).allMatch(result -> result.join().getMemberCount() == 3);
+    }
+    assertThat(statementCount).hasValue(expectedStatementCount);
   }
 
   @Test

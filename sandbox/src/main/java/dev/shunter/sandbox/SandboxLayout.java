@@ -1,5 +1,4 @@
 package dev.shunter.sandbox;
-import java.nio.file.Files;
 
 import dev.shunter.sandbox.data.BackendKind;
 import dev.shunter.sandbox.data.Dataset;
@@ -15,6 +14,7 @@ import dev.shunter.sandbox.engine.S3StandinServer;
 import dev.shunter.sandbox.engine.SeaweedFsServer;
 import dev.shunter.sandbox.engine.ServerAddress;
 import dev.shunter.sandbox.network.ProxyServer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -173,14 +173,21 @@ final class SandboxLayout {
     return configurations;
   }
 
-  /** As {@link #createBackendConfigurations}, with copies within 2% of the dataset: the lake gets 0.5% of its bytes, ClickHouse 1% of its values, and the small tables have less than 0.5%. */
+  /**
+   * As {@link #createBackendConfigurations}, with copies within 2% of the dataset: the lake gets
+   * 0.5% of its bytes, ClickHouse 1% of its values, and the small tables have less than 0.5%.
+   */
   Map<String, Map<String, Object>> createPlannerBackends() {
     Dataset dataset = getDataset();
     long byteCount =
         dataset.getTables().stream()
             .mapToLong(table -> dataset.getFile(table).toFile().length())
             .sum();
-    long valueCount = dataset.getTables().stream().filter(table -> Files.exists(dataset.getFile(table))).mapToLong(table -> dataset.countRows(table) * table.columns().size()).sum();
+    long valueCount =
+        dataset.getTables().stream()
+            .filter(table -> Files.exists(dataset.getFile(table)))
+            .mapToLong(table -> dataset.countRows(table) * table.columns().size())
+            .sum();
     Map<String, Map<String, Object>> configurations = createBackendConfigurations();
     configurations.replaceAll((_, keys) -> new LinkedHashMap<>(keys));
     for (Map<String, Object> keys : configurations.values()) {

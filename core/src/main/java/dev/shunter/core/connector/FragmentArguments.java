@@ -1,8 +1,8 @@
 package dev.shunter.core.connector;
-import java.time.ZoneOffset;
 
 import dev.shunter.core.function.EvaluationContext;
 import dev.shunter.core.vector.Batch;
+import java.time.ZoneOffset;
 import java.util.List;
 
 /**
@@ -16,5 +16,6 @@ public record FragmentArguments(
     EvaluationContext context, List<List<Batch>> tables, int splitCount) {
   /** For a fragment that depends on no parameter, table or time zone. */
   public static final FragmentArguments NONE =
-      new FragmentArguments(new EvaluationContext(List.of(), ZoneOffset.UTC, 0, null), List.of(), 1);
+      new FragmentArguments(
+          new EvaluationContext(List.of(), ZoneOffset.UTC, 0, null), List.of(), 1);
 }

@@ -1,7 +1,8 @@
 package dev.shunter.core.connector;
-import dev.shunter.core.vector.Batch;
+
 import dev.shunter.core.function.EvaluationContext;
 import dev.shunter.core.plan.PlanNode;
+import dev.shunter.core.vector.Batch;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;

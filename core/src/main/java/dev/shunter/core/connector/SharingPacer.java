@@ -1,6 +1,7 @@
 package dev.shunter.core.connector;
-import java.util.concurrent.locks.LockSupport;
+
 import java.time.Duration;
+import java.util.concurrent.locks.LockSupport;
 
 /**
  * Spaces the rounds of a request that waiting queries share, as in a group commit. A round is
@@ -36,6 +37,7 @@ public final class SharingPacer {
     previousExcessNanos = excessNanos;
     endNanos = roundEndNanos;
     delayNanos =
-        Math.clamp((long) (loadNanos * Math.log(requestCount) / Math.log(2)), 0, LONGEST_DELAY_NANOS);
+        Math.clamp(
+            (long) (loadNanos * Math.log(requestCount) / Math.log(2)), 0, LONGEST_DELAY_NANOS);
   }
 }

@@ -1,7 +1,7 @@
 package dev.shunter.core.plan;
+
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.catalog.TableColumn;
-
 import dev.shunter.core.concurrent.PlanningBudget;
 import dev.shunter.core.expression.Column;
 import dev.shunter.core.plan.PlanNode.Aggregate;

@@ -1,5 +1,7 @@
 package dev.shunter.core.connector;
+
 import static org.assertj.core.api.Assertions.assertThat;
+
 import org.junit.jupiter.api.Test;
 
 final class SharingPacerTest {

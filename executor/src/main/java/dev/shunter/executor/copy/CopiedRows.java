@@ -1,6 +1,7 @@
 package dev.shunter.executor.copy;
-import dev.shunter.core.vector.Batch;
+
 import dev.shunter.core.plan.PlanNode;
+import dev.shunter.core.vector.Batch;
 import java.util.List;
 
 /** Validated copies of what the scans of one fragment read. */

@@ -1,4 +1,5 @@
 package dev.shunter.executor.copy;
+
 import dev.shunter.core.function.EvaluationContext;
 import org.jspecify.annotations.Nullable;
 

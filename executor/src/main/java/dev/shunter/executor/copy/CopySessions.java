@@ -1,8 +1,6 @@
 package dev.shunter.executor.copy;
-import dev.shunter.core.plan.Plans;
 
 import dev.shunter.core.catalog.Table;
-import dev.shunter.core.catalog.TableColumn;
 import dev.shunter.core.connector.BackendSession;
 import dev.shunter.core.connector.Connector;
 import dev.shunter.core.connector.FragmentArguments;
@@ -11,8 +9,8 @@ import dev.shunter.core.connector.UnloadedDuration;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
 import dev.shunter.core.expression.Column;
-import dev.shunter.core.function.EvaluationContext;
 import dev.shunter.core.plan.PlanNode.Scan;
+import dev.shunter.core.plan.Plans;
 import dev.shunter.core.vector.Batch;
 import dev.shunter.executor.batch.Batches;
 import dev.shunter.executor.queue.SiteQueue;
@@ -20,7 +18,6 @@ import dev.shunter.executor.queue.Slot;
 import dev.shunter.executor.queue.SlotLender;
 import dev.shunter.executor.queue.SlotRequest;
 import java.time.Duration;
-import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;

@@ -1,6 +1,5 @@
 package dev.shunter.executor.copy;
 
-import dev.shunter.core.catalog.Table;
 import dev.shunter.core.connector.UnloadedDuration;
 import dev.shunter.core.expression.Column;
 import dev.shunter.core.expression.Expression;
@@ -22,7 +21,6 @@ import dev.shunter.executor.merge.KeyTest;
 import dev.shunter.executor.runtime.Scope;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** A fragment as Shunter evaluates it on copies of its tables. Thread-safe. */
@@ -69,7 +67,8 @@ public final class LocalFragment {
     return remote.fragment();
   }
 
-  public void produceRows(CopiedRows copies, List<List<Batch>> sentTables, Scope scope, BatchSink sink) {
+  public void produceRows(
+      CopiedRows copies, List<List<Batch>> sentTables, Scope scope, BatchSink sink) {
     LocalPlan plan = getLocalPlan();
     Compilation compilation = plan.compilation;
     compilation

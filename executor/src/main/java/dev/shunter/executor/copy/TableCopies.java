@@ -1,19 +1,19 @@
 package dev.shunter.executor.copy;
-import java.util.Objects;
-import dev.shunter.core.connector.RangeCopies;
-import dev.shunter.core.vector.Batch;
-import java.util.Map;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.connector.Connector;
+import dev.shunter.core.connector.RangeCopies;
 import dev.shunter.core.plan.PlanNode.Scan;
+import dev.shunter.core.vector.Batch;
 import dev.shunter.executor.queue.SiteQueue;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Predicate;
@@ -55,13 +55,14 @@ public final class TableCopies {
   public void setByteLimit(long newByteLimit) {
     byteLimit = newByteLimit;
     copies.policy().eviction().orElseThrow().setMaximum(newByteLimit);
- if (connector.findRangeCopies() instanceof RangeCopies ranges) {
- ranges.setByteLimit(newByteLimit);
-}
+    if (connector.findRangeCopies() instanceof RangeCopies ranges) {
+      ranges.setByteLimit(newByteLimit);
+    }
   }
 
   public long getByteCount() {
-    return copies.policy().eviction().orElseThrow().weightedSize().orElseThrow() + (connector.findRangeCopies() instanceof RangeCopies ranges ? ranges.getByteCount() : 0);
+    return copies.policy().eviction().orElseThrow().weightedSize().orElseThrow()
+        + (connector.findRangeCopies() instanceof RangeCopies ranges ? ranges.getByteCount() : 0);
   }
 
   /** Returns how many executions have read copies instead of the backend. */
@@ -72,9 +73,9 @@ public final class TableCopies {
   /** Drops all copies, since versions can recur in a backend that is restored from a backup. */
   public void discardCopies() {
     copies.invalidateAll();
- if (connector.findRangeCopies() instanceof RangeCopies ranges) {
- ranges.discardCopies();
-}
+    if (connector.findRangeCopies() instanceof RangeCopies ranges) {
+      ranges.discardCopies();
+    }
   }
 
   /**
@@ -84,7 +85,10 @@ public final class TableCopies {
    * @param startNanos a {@link System#nanoTime} that is not before the start of the query
    */
   public @Nullable CopyRead createRead(
-      List<LocalFragment> fragments, boolean isMultiStatement, Predicate<Table> copyFilter, long startNanos) {
+      List<LocalFragment> fragments,
+      boolean isMultiStatement,
+      Predicate<Table> copyFilter,
+      long startNanos) {
     if (byteLimit > 0 && connector.findRangeCopies() instanceof RangeCopies ranges) {
       return createRangeRead(ranges, fragments, isMultiStatement, copyFilter, startNanos);
     }
@@ -115,7 +119,11 @@ public final class TableCopies {
 
   /** A later statement's keys could miss the copies, and it could not join their snapshot. */
   private @Nullable CopyRead createRangeRead(
-      RangeCopies ranges, List<LocalFragment> fragments, boolean isMultiStatement, Predicate<Table> copyFilter, long startNanos) {
+      RangeCopies ranges,
+      List<LocalFragment> fragments,
+      boolean isMultiStatement,
+      Predicate<Table> copyFilter,
+      long startNanos) {
     LocalFragment fragment = fragments.getFirst();
     if (isMultiStatement || !fragment.getScans().stream().map(Scan::table).allMatch(copyFilter)) {
       return null;

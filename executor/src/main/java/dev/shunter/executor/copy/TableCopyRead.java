@@ -1,12 +1,9 @@
 package dev.shunter.executor.copy;
-import dev.shunter.core.function.EvaluationContext;
 
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.concurrent.CancellationToken;
+import dev.shunter.core.function.EvaluationContext;
 import dev.shunter.core.plan.PlanNode.Scan;
-import dev.shunter.core.vector.Batch;
-import dev.shunter.core.vector.BatchSink;
-import dev.shunter.executor.runtime.Scope;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -63,7 +60,8 @@ final class TableCopyRead implements CopyRead {
     return acquired == null
         ? null
         : (scan, tests) ->
-            LocalFragment.readRows(Objects.requireNonNull(acquired.get(scan.table())), scan, tests, context);
+            LocalFragment.readRows(
+                Objects.requireNonNull(acquired.get(scan.table())), scan, tests, context);
   }
 
   private @Nullable Map<Table, TableCopy> findOrValidateCopies(

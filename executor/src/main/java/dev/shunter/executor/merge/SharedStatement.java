@@ -9,6 +9,7 @@ import dev.shunter.core.connector.Connector;
 import dev.shunter.core.connector.FragmentArguments;
 import dev.shunter.core.connector.SessionOptions;
 import dev.shunter.core.connector.SnapshotChangedException;
+import dev.shunter.core.connector.SpareConnections;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
 import dev.shunter.core.function.EvaluationContext;
@@ -89,7 +90,7 @@ final class SharedStatement {
   }
 
   /** Runs the statement, which holds a slot and which no member can join any more. */
-  @Nullable SharedResult execute() {
+  @Nullable SharedResult execute(int connectionCount, SpareConnections spareConnections) {
     Map<StatementShape.Key, Lookup> distinctLookups = new LinkedHashMap<>();
     long deadlineNanos = System.nanoTime();
     for (Member member : copyMembers()) {
@@ -111,7 +112,12 @@ final class SharedStatement {
                 shape.getRemote().prepared(), lookups.getFirst().context(), List.of());
     List<Batch> batches = new ArrayList<>();
     long startNanos = System.nanoTime();
-    boolean isComplete = statement != null && readRows(statement, deadlineNanos, batches);
+    boolean isComplete =
+        statement != null
+            && readRows(
+                statement,
+                new SessionOptions(false, connectionCount, deadlineNanos, spareConnections),
+                batches);
     long nanos = System.nanoTime() - startNanos;
     boolean hasLargeLookup =
         isMerged
@@ -145,8 +151,8 @@ final class SharedStatement {
   }
 
   /** Returns false after an error that may concern only one member, such as a bad value. */
-  private boolean readRows(MergedStatement statement, long deadlineNanos, List<Batch> batches) {
-    BackendSession openSession = connector.openSession(new SessionOptions(false, 1, deadlineNanos));
+  private boolean readRows(MergedStatement statement, SessionOptions options, List<Batch> batches) {
+    BackendSession openSession = connector.openSession(options);
     try {
       synchronized (this) {
         if (isAbandoned) {
@@ -157,7 +163,7 @@ final class SharedStatement {
       EvaluationContext context = statement.context().withCancellation(new CancellationToken());
       openSession.executeFragment(
           statement.prepared(),
-          new FragmentArguments(context, List.of(), 1),
+          new FragmentArguments(context, List.of(), options.connectionCount()),
           batch -> {
             batches.add(batch);
             byteCount += batch.estimateByteCount();

@@ -9,6 +9,7 @@ import dev.shunter.executor.merge.LookupMerger.Lookup;
 import dev.shunter.executor.merge.SharedStatement.Member;
 import dev.shunter.executor.queue.SiteQueue;
 import dev.shunter.executor.queue.Slot;
+import dev.shunter.executor.queue.SlotLender;
 import dev.shunter.executor.queue.SlotRequest;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
@@ -17,6 +18,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -27,7 +29,8 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Executions gather while a statement waits for a slot, which delays nobody. When load delays
  * statements, they also gather for a multiple of that delay, if others are likely to arrive in that
- * time. Otherwise an execution runs by itself at once. Thread-safe.
+ * time. Equal long statements then run one at a time, each for all who waited. Otherwise an
+ * execution runs by itself at once. Thread-safe.
  */
 public final class StatementMerger {
   private static final Logger LOGGER = LoggerFactory.getLogger(StatementMerger.class);
@@ -48,6 +51,9 @@ public final class StatementMerger {
     private double meanGapNanos = LONGEST_GAP_NANOS;
     private @Nullable SharedStatement gathering;
 
+    /** Completes when the lane's latest statement has ended. */
+    private CompletableFuture<?> latestEnd = CompletableFuture.completedFuture(true);
+
     Lane(long nowNanos) {
       lastArrivalNanos = nowNanos - LONGEST_GAP_NANOS;
     }
@@ -61,6 +67,7 @@ public final class StatementMerger {
 
   private final Connector connector;
   private final SiteQueue queue;
+  private final LongSupplier clock;
 
   /** In the order of their last use. */
   private final SequencedMap<LaneKey, Lane> lanes = new LinkedHashMap<>(16, 0.75f, true);
@@ -68,7 +75,8 @@ public final class StatementMerger {
   private final AtomicInteger gatheringCount = new AtomicInteger();
   private final LongAdder savedStatementCount = new LongAdder();
 
-  public StatementMerger(Connector connector, SiteQueue queue) {
+  public StatementMerger(Connector connector, SiteQueue queue, LongSupplier nanoClock) {
+    clock = nanoClock;
     this.connector = connector;
     this.queue = queue;
   }
@@ -83,29 +91,31 @@ public final class StatementMerger {
    *
    * @param tryRunAlone returns whether the execution can start its own statement without waiting
    * @param result receives the result if the execution joins; null means to go on by itself, and
-   *     completing it with null leaves the statement
+   *     completing it with null leaves the statement. An execution that runs its own statement
+   *     completes it afterwards
    */
   public boolean joinStatement(
       StatementShape shape,
       EvaluationContext context,
       long deadlineNanos,
       SlotRequest slotRequest,
+      int splitCount,
       BooleanSupplier tryRunAlone,
       CompletableFuture<@Nullable SharedResult> result) {
     boolean isHeavy = slotRequest.isLong();
-    long nowNanos = System.nanoTime();
-    long gatherNanos = isHeavy ? 0 : shape.getTimes().getGatherNanos(nowNanos);
+    long nowNanos = clock.getAsLong();
+    long gatherNanos = shape.getTimes().getGatherNanos(nowNanos);
     if (gatherNanos == 0 && gatheringCount.get() == 0 && tryRunAlone.getAsBoolean()) {
       return false;
     }
-    StatementShape.Key key = shape.createKey(context, nowNanos);
+    StatementShape.Key key = shape.createKey(context, !isHeavy, nowNanos);
     if (key == null) {
       return false;
     }
     Member member = new Member(new Lookup(shape, context), deadlineNanos, result);
     SharedStatement statement;
     Lane lane;
-    long waitNanos;
+    Runnable gathering;
     synchronized (this) {
       lane = lanes.computeIfAbsent(new LaneKey(key, isHeavy), _ -> new Lane(nowNanos));
       if (lanes.size() > MAXIMUM_LANE_COUNT) {
@@ -115,34 +125,55 @@ public final class StatementMerger {
       if (lane.gathering != null && lane.gathering.addMember(member)) {
         return true;
       }
-      waitNanos = gatherNanos >= MINIMUM_EXPECTED_ARRIVALS * lane.meanGapNanos ? gatherNanos : 0;
-      if (waitNanos == 0 && tryRunAlone.getAsBoolean()) {
+      CompletableFuture<?> previousEnd = lane.latestEnd;
+      boolean isGathering;
+      if (isHeavy) {
+        lane.latestEnd = result.handle((_, _) -> true);
+        isGathering = gatherNanos > 0 && !previousEnd.isDone();
+      } else {
+        isGathering =
+            gatherNanos >= MINIMUM_EXPECTED_ARRIVALS * lane.meanGapNanos && gatherNanos > 0;
+      }
+      if (!isGathering && tryRunAlone.getAsBoolean()) {
         return false;
       }
+      gathering =
+          !isGathering
+              ? () -> {}
+              : isHeavy ? previousEnd::join : () -> LockSupport.parkNanos(gatherNanos);
       statement = new SharedStatement(connector);
       statement.addMember(member);
       lane.gathering = statement;
       gatheringCount.incrementAndGet();
     }
-    Thread.startVirtualThread(() -> runStatement(lane, statement, waitNanos, slotRequest));
+    Thread.startVirtualThread(
+        () -> runStatement(lane, statement, gathering, slotRequest, isHeavy ? splitCount : 1));
     return true;
   }
 
   private void runStatement(
-      Lane lane, SharedStatement statement, long waitNanos, SlotRequest slotRequest) {
+      Lane lane,
+      SharedStatement statement,
+      Runnable gathering,
+      SlotRequest slotRequest,
+      int splitCount) {
     SharedResult result = null;
     SqlException error = null;
     Slot slot = null;
     try {
       try {
-        LockSupport.parkNanos(waitNanos);
+        gathering.run();
         slot = queue.acquire(slotRequest, statement.getSlotGrant());
       } finally {
         endGathering(lane, statement);
       }
       if (slot != null) {
         queue.startStatement(slot, () -> statement.completeMembers(null));
-        result = statement.execute();
+        int addedCount =
+            splitCount > 1 && connector.allowsConcurrentStatements()
+                ? queue.widenSlot(slot, splitCount - 1)
+                : 0;
+        result = statement.execute(1 + addedCount, new SlotLender(queue, slot));
         queue.finishStatement(slot, statement.getKind());
       }
     } catch (BackendUnavailableException | SnapshotChangedException exception) {

@@ -143,7 +143,7 @@ public final class StatementShape {
   }
 
   /** Returns null if this execution should run by itself. */
-  @Nullable Key createKey(EvaluationContext context, long nowNanos) {
+  @Nullable Key createKey(EvaluationContext context, boolean allowsOtherValues, long nowNanos) {
     if (meanRowCount > Batch.TARGET_ROW_COUNT) {
       return null;
     }
@@ -153,7 +153,10 @@ public final class StatementShape {
         return null;
       }
     }
-    return merger != null && unmergedStatementCount == 0 && times.isMergingAllowed(nowNanos)
+    return allowsOtherValues
+            && merger != null
+            && unmergedStatementCount == 0
+            && times.isMergingAllowed(nowNanos)
         ? new Key(merger, selectValues(context, merger.getSharedParameterIndexes()))
         : createExactKey(context);
   }

@@ -1,5 +1,4 @@
 package dev.shunter.executor.merge;
-import dev.shunter.core.plan.Plans;
 
 import static java.util.Objects.requireNonNull;
 
@@ -18,6 +17,7 @@ import dev.shunter.core.number.Integers;
 import dev.shunter.core.plan.PlanNode;
 import dev.shunter.core.plan.PlanNode.Filter;
 import dev.shunter.core.plan.PlanNode.Scan;
+import dev.shunter.core.plan.Plans;
 import dev.shunter.core.type.Type;
 import dev.shunter.core.type.TypeKind;
 import dev.shunter.core.type.Types;

@@ -1,15 +1,18 @@
 package dev.shunter.systemtest.conformance;
-import org.junit.jupiter.api.Test;
+
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /** Copies of the chunks of MergeTree parts, beside every kind of change. */
 final class ClickHouseCopyTest extends ClickHouseFixture {
-  private static final String QUERY = "SELECT count(*), sum(v), max(e::text) FROM t WHERE k BETWEEN -5 AND 2999";
+  private static final String QUERY =
+      "SELECT count(*), sum(v), max(e::text) FROM t WHERE k BETWEEN -5 AND 2999";
   private static final String DEFINITION =
       " (k Int32, v Nullable(Int64), e Enum8('a' = 1)) PARTITION BY k % 2 = 0 ORDER BY k"
           + " SETTINGS enable_block_number_column = 1, enable_block_offset_column = 1";
@@ -67,7 +70,8 @@ final class ClickHouseCopyTest extends ClickHouseFixture {
       for (int index = 0; index < 10; index++) {
         assertThat(own.readRows(QUERY)).containsExactly("3006|3015|a");
       }
-      assertThat(Long.parseLong(executeStatement(markQuery).strip()) - earlierCount).isBetween(1L, 2L);
+      assertThat(Long.parseLong(executeStatement(markQuery).strip()) - earlierCount)
+          .isBetween(1L, 2L);
     }
   }
 
@@ -84,9 +88,11 @@ final class ClickHouseCopyTest extends ClickHouseFixture {
         "toString(number) # k # k LIKE '12%'",
         "toInt32(number) # () # k < 77"
       })
-  void returnsTheRowsOfAStatementForEveryKindOfKey(String key, String order, String filter) throws Exception {
+  void returnsTheRowsOfAStatementForEveryKindOfKey(String key, String order, String filter)
+      throws Exception {
     createDatabase(
-        "CREATE TABLE @.t ORDER BY %s AS SELECT %s AS k, toInt32(number) AS v FROM numbers(10000)".formatted(order, key));
+        "CREATE TABLE @.t ORDER BY %s AS SELECT %s AS k, toInt32(number) AS v FROM numbers(10000)"
+            .formatted(order, key));
     String query = "SELECT k, v FROM t WHERE " + filter + " ORDER BY v";
     try (ConnectorHarness own = createHarness(Map.of())) {
       List<String> expected = own.readRows(query);

@@ -1,8 +1,7 @@
 package dev.shunter.connector.clickhouse;
-import dev.shunter.connector.clickhouse.copy.PartCopies;
-import dev.shunter.core.connector.RangeCopies;
 
 import dev.shunter.connector.clickhouse.catalog.ClickHouseCatalog;
+import dev.shunter.connector.clickhouse.copy.PartCopies;
 import dev.shunter.connector.clickhouse.dialect.ClickHouseDialect;
 import dev.shunter.connector.clickhouse.dialect.ScanTranslator;
 import dev.shunter.connector.clickhouse.http.ClickHouseClient;
@@ -18,6 +17,7 @@ import dev.shunter.core.connector.Connector;
 import dev.shunter.core.connector.Discovery;
 import dev.shunter.core.connector.MaintenanceTask;
 import dev.shunter.core.connector.PreparedFragment;
+import dev.shunter.core.connector.RangeCopies;
 import dev.shunter.core.connector.RelationFilter;
 import dev.shunter.core.connector.SessionOptions;
 import dev.shunter.core.plan.PlanNode;
@@ -32,7 +32,7 @@ final class ClickHouseConnector implements Connector {
   private final ClickHouseCatalog catalog;
   private final TokenReader tokenReader = new TokenReader();
   private final ZoneMapCache zoneMaps;
- private final PartCopies copies;
+  private final PartCopies copies;
 
   ClickHouseConnector(
       String backendName, Endpoint endpoint, ClickHouseConfiguration configuration) {
@@ -45,7 +45,7 @@ final class ClickHouseConnector implements Connector {
             Objects.requireNonNullElse(configuration.password(), ""));
     catalog = new ClickHouseCatalog(client, configuration.getDeclarations());
     zoneMaps = new ZoneMapCache(client, tokenReader);
- copies = new PartCopies(client, tokenReader, zoneMaps);
+    copies = new PartCopies(client, tokenReader, zoneMaps);
   }
 
   @Override
@@ -77,9 +77,9 @@ final class ClickHouseConnector implements Connector {
   }
 
   @Override
- public RangeCopies findRangeCopies() {
- return copies;
-}
+  public RangeCopies findRangeCopies() {
+    return copies;
+  }
 
   @Override
   public BackendSession openSession(SessionOptions options) {

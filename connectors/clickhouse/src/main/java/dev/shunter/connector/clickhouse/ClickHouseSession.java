@@ -8,7 +8,6 @@ import dev.shunter.connector.clickhouse.dialect.KeyRange;
 import dev.shunter.connector.clickhouse.dialect.ScanTranslator;
 import dev.shunter.connector.clickhouse.http.ClickHouseClient;
 import dev.shunter.connector.clickhouse.http.PartReplacedException;
-import dev.shunter.connector.clickhouse.http.Query;
 import dev.shunter.connector.clickhouse.http.QueryRunner;
 import dev.shunter.connector.clickhouse.http.ServerSettings;
 import dev.shunter.connector.clickhouse.pruning.FilteredScan;
@@ -218,7 +217,6 @@ final class ClickHouseSession implements BackendSession {
       sink.accept(rowCount.batch());
     }
   }
-
 
   private void runStatement(Request request, Map<Source, Pin> pins, BatchSink sink) {
 

@@ -1,9 +1,9 @@
 package dev.shunter.server.query.execution;
-import dev.shunter.core.connector.RangeCopies;
 
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.concurrent.CancellationToken;
 import dev.shunter.core.connector.PushdownRejectedException;
+import dev.shunter.core.connector.RangeCopies;
 import dev.shunter.core.connector.RetainedSnapshot;
 import dev.shunter.core.connector.SnapshotChangedException;
 import dev.shunter.core.error.SqlException;
@@ -241,7 +241,8 @@ public final class Attempt {
   private boolean allowsCopy(Table table) {
     return policy.kind().readsCopies()
         && !plan.hasLateralJoin()
-        && (table.handle() instanceof RangeCopies.Handle || subject.estimation().isSmallEnoughToCopy(table));
+        && (table.handle() instanceof RangeCopies.Handle
+            || subject.estimation().isSmallEnoughToCopy(table));
   }
 
   private FragmentControl getControl(PlanRunner.CompiledPlan compiled, int fragmentId) {

@@ -144,7 +144,8 @@ public final class ClickHouseCatalog {
                     .map(row -> row.getString(1))
                     .collect(Collectors.toSet()),
                 resolver.findSources(definition),
-                definition.createSource(Aspect.COLUMNS), resolver.canListRowPolicies()));
+                definition.createSource(Aspect.COLUMNS),
+                resolver.canListRowPolicies()));
   }
 
   /** A key part such as {@code toYYYYMM(day)} counts as its column, which it prunes by. */

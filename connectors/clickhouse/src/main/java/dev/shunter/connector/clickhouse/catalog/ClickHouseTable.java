@@ -1,6 +1,4 @@
 package dev.shunter.connector.clickhouse.catalog;
-import dev.shunter.core.connector.RangeCopies;
-import org.jspecify.annotations.Nullable;
 
 import static java.util.Objects.requireNonNull;
 
@@ -8,8 +6,10 @@ import dev.shunter.connector.clickhouse.snapshot.Source;
 import dev.shunter.connector.clickhouse.snapshot.SourceAccess;
 import dev.shunter.connector.sql.SqlTable;
 import dev.shunter.core.catalog.Table;
+import dev.shunter.core.connector.RangeCopies;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The handle of a table or view.
@@ -27,7 +27,8 @@ public record ClickHouseTable(
     boolean hasExactIndex,
     Set<String> computedColumns,
     List<SourceAccess> sources,
-    Source.Definition columnDefinition, boolean canListRowPolicies)
+    Source.Definition columnDefinition,
+    boolean canListRowPolicies)
     implements Table.UnenforcedKey, Table.DisjunctivePruning, RangeCopies.Handle {
   /** How the relation's engine combines the rows with one sort key. */
   public enum RowMerging {

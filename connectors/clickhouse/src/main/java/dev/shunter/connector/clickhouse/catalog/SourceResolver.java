@@ -126,8 +126,8 @@ final class SourceResolver {
   }
 
   boolean canListRowPolicies() {
- return isGranted("row_policies");
-}
+    return isGranted("row_policies");
+  }
 
   private boolean hasUnlistedDependency(TableDefinition relation) {
     return !canListRowPolicies()

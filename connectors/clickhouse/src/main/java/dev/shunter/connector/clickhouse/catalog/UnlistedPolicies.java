@@ -3,7 +3,6 @@ package dev.shunter.connector.clickhouse.catalog;
 import static java.util.stream.Collectors.joining;
 
 import dev.shunter.connector.clickhouse.http.ClickHouseClient;
-import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
 
@@ -34,7 +33,8 @@ final class UnlistedPolicies {
       return false;
     }
     String query = "EXPLAIN actions = 1, optimize = 0 SELECT 1 FROM " + relation.name().formatSql();
-    String plan = readPlan(client, query + client.getSettings().formatSettingsClause(SHORT_SUBQUERIES));
+    String plan =
+        readPlan(client, query + client.getSettings().formatSettingsClause(SHORT_SUBQUERIES));
     if (!(relation.engine().equals("View") ? VIEW_POLICY : TABLE_POLICY).matcher(plan).find()) {
       return false;
     }
@@ -50,5 +50,4 @@ final class UnlistedPolicies {
         .map(row -> row.getString(0))
         .collect(joining("\n"));
   }
-
 }

@@ -1,16 +1,17 @@
 package dev.shunter.connector.clickhouse.copy;
-import java.util.List;
-import java.util.HashMap;
+
 import static java.util.Objects.requireNonNull;
-import dev.shunter.core.vector.Vector;
-import dev.shunter.core.vector.Batch;
-import java.util.Map;
-import java.util.Comparator;
-import java.util.ArrayList;
-import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 
 import dev.shunter.connector.clickhouse.copy.PartLayout.Chunk;
+import dev.shunter.core.vector.Batch;
+import dev.shunter.core.vector.Vector;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The columns of chunks that save the most statements per byte. A load costs a statement too, so
@@ -63,8 +64,8 @@ final class ChunkCache {
   }
 
   synchronized long getByteLimit() {
- return byteLimit;
-}
+    return byteLimit;
+  }
 
   private long getFragmentByteLimit() {
     return byteLimit / FRAGMENT_SHARE_DIVISOR;
@@ -87,7 +88,9 @@ final class ChunkCache {
     if (readCount >= AGING_READ_COUNT) {
       readCount = 0;
       lowestDemand /= 2;
-      entries.values().forEach(entry -> entry.columns.values().forEach(column -> column.demand /= 2));
+      entries
+          .values()
+          .forEach(entry -> entry.columns.values().forEach(column -> column.demand /= 2));
       entries.values().forEach(entry -> entry.columns.values().removeIf(this::isNegligible));
       entries.values().removeIf(entry -> entry.columns.isEmpty());
     }
@@ -128,7 +131,8 @@ final class ChunkCache {
       }
     }
     double displaceableDemand = demand / DISPLACEMENT_RATIO;
-    return displaceableDemand * fragmentByteCount > 1 && canFreeBytes(excessByteCount, displaceableDemand);
+    return displaceableDemand * fragmentByteCount > 1
+        && canFreeBytes(excessByteCount, displaceableDemand);
   }
 
   /** Returns null unless all columns of {@code read} are loaded. */
@@ -136,7 +140,8 @@ final class ChunkCache {
     Entry entry = entries.get(read.chunk());
     List<Vector> vectors = new ArrayList<>(read.columnIndexes().size());
     for (int index : read.columnIndexes()) {
-      if (entry == null || !(entry.columns.get(index) instanceof CachedColumn column && column.values != null)) {
+      if (entry == null
+          || !(entry.columns.get(index) instanceof CachedColumn column && column.values != null)) {
         return null;
       }
       vectors.add(column.values);
@@ -187,9 +192,12 @@ final class ChunkCache {
     loadedColumns.removeIf(column -> column.values == null);
   }
 
-  /** Tests whether {@code column} is absent, and has less demand than the largest fragment gives. */
+  /**
+   * Tests whether {@code column} is absent, and has less demand than the largest fragment gives.
+   */
   private boolean isNegligible(CachedColumn column) {
-    return column.values == null && column.demand < Math.max(lowestDemand / 2, 1.0 / getFragmentByteLimit());
+    return column.values == null
+        && column.demand < Math.max(lowestDemand / 2, 1.0 / getFragmentByteLimit());
   }
 
   private boolean canFreeBytes(long neededByteCount, double maximumDemand) {

@@ -1,23 +1,24 @@
 package dev.shunter.connector.clickhouse.copy;
-import java.util.Set;
-import java.util.Objects;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.List;
-import dev.shunter.connector.clickhouse.catalog.ClickHouseTable;
-import static java.util.Objects.requireNonNull;
-import dev.shunter.connector.clickhouse.snapshot.TableName;
-import dev.shunter.connector.clickhouse.pruning.KeyLookup;
-import dev.shunter.core.catalog.Table;
-import dev.shunter.connector.clickhouse.snapshot.Source;
-import java.util.HashSet;
-import dev.shunter.core.plan.PlanNode;
-import java.util.stream.Stream;
-import java.util.Map;
-import dev.shunter.connector.clickhouse.snapshot.ChangeToken;
-import org.jspecify.annotations.Nullable;
-import dev.shunter.connector.clickhouse.snapshot.Part;
 
+import static java.util.Objects.requireNonNull;
+
+import dev.shunter.connector.clickhouse.catalog.ClickHouseTable;
+import dev.shunter.connector.clickhouse.pruning.KeyLookup;
+import dev.shunter.connector.clickhouse.snapshot.ChangeToken;
+import dev.shunter.connector.clickhouse.snapshot.Part;
+import dev.shunter.connector.clickhouse.snapshot.Source;
 import dev.shunter.connector.clickhouse.snapshot.Source.Tracked;
+import dev.shunter.connector.clickhouse.snapshot.TableName;
+import dev.shunter.core.catalog.Table;
+import dev.shunter.core.plan.PlanNode;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** A table whose chunks can be copied, and the layouts of its parts. Thread-safe. */
 final class CopiedTable {
@@ -53,7 +54,9 @@ final class CopiedTable {
         && handle.canListRowPolicies()
         && !scan.columnIndexes().isEmpty()
         && scan.columnIndexes().stream()
-            .noneMatch(index -> handle.computedColumns().contains(scan.table().columns().get(index).name()));
+            .noneMatch(
+                index ->
+                    handle.computedColumns().contains(scan.table().columns().get(index).name()));
   }
 
   Table getTable() {
@@ -77,7 +80,8 @@ final class CopiedTable {
         token.revision().equals(definition.uuid())
             && token.parts().stream().noneMatch(Part::isPatch)
             && requireNonNull(tokens.get(definition)).revision().equals(definition.fingerprint())
-            && policies.stream().allMatch(source -> requireNonNull(tokens.get(source)).revision().isEmpty());
+            && policies.stream()
+                .allMatch(source -> requireNonNull(tokens.get(source)).revision().isEmpty());
     return isValid ? token : null;
   }
 
@@ -88,7 +92,8 @@ final class CopiedTable {
 
   /** Replaces the layouts, and removes the chunks of all former ones from {@code cache}. */
   synchronized void setLayouts(@Nullable Map<String, PartLayout> newLayouts, ChunkCache cache) {
-    Set<PartLayout> removed = new HashSet<>(Objects.requireNonNullElse(layouts, Map.<String, PartLayout>of()).values());
+    Set<PartLayout> removed =
+        new HashSet<>(Objects.requireNonNullElse(layouts, Map.<String, PartLayout>of()).values());
     layouts = newLayouts;
     if (newLayouts != null) {
       newLayouts.values().forEach(removed::remove);
@@ -98,7 +103,9 @@ final class CopiedTable {
     }
   }
 
-  /** Counts a fragment that the known layouts cannot serve, and tests whether to read them again. */
+  /**
+   * Counts a fragment that the known layouts cannot serve, and tests whether to read them again.
+   */
   boolean isRefreshDue() {
     long count = missCount.incrementAndGet();
     return (count >= FIRST_REFRESH_MISS_COUNT && Long.bitCount(count) == 1)

@@ -1,42 +1,41 @@
 package dev.shunter.connector.clickhouse.copy;
-import java.util.function.Function;
-import dev.shunter.connector.clickhouse.pruning.FilteredScan;
-import dev.shunter.connector.clickhouse.snapshot.TokenReader;
-import java.util.List;
-import dev.shunter.connector.clickhouse.http.ClickHouseClient;
-import dev.shunter.core.error.SqlState;
+
 import com.github.benmanes.caffeine.cache.Cache;
-import dev.shunter.connector.clickhouse.pruning.KeyLookup;
-import java.util.Collection;
-import org.slf4j.Logger;
-import dev.shunter.connector.clickhouse.snapshot.ChangeToken;
-import org.jspecify.annotations.Nullable;
-import java.util.concurrent.atomic.AtomicReference;
-import java.time.Duration;
-import dev.shunter.core.function.EvaluationContext;
-import org.slf4j.LoggerFactory;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import java.util.stream.Collectors;
-import java.util.Set;
+import dev.shunter.connector.clickhouse.copy.PartLayout.Chunk;
+import dev.shunter.connector.clickhouse.dialect.KeyRange;
+import dev.shunter.connector.clickhouse.http.ClickHouseClient;
+import dev.shunter.connector.clickhouse.http.QueryRunner;
+import dev.shunter.connector.clickhouse.pruning.FilteredScan;
+import dev.shunter.connector.clickhouse.pruning.KeyLookup;
+import dev.shunter.connector.clickhouse.pruning.ZoneMapCache;
+import dev.shunter.connector.clickhouse.snapshot.ChangeToken;
+import dev.shunter.connector.clickhouse.snapshot.Part;
+import dev.shunter.connector.clickhouse.snapshot.TokenReader;
+import dev.shunter.core.catalog.Table;
+import dev.shunter.core.connector.BackendUnavailableException;
 import dev.shunter.core.connector.RangeCopies;
 import dev.shunter.core.error.SqlException;
-import dev.shunter.connector.clickhouse.dialect.KeyRange;
-import java.util.HashMap;
-import dev.shunter.core.catalog.Table;
-import java.util.concurrent.CountDownLatch;
-import dev.shunter.core.vector.Batch;
-import java.util.HashSet;
-import dev.shunter.connector.clickhouse.pruning.ZoneMapCache;
-import dev.shunter.connector.clickhouse.http.QueryRunner;
+import dev.shunter.core.error.SqlState;
+import dev.shunter.core.function.EvaluationContext;
 import dev.shunter.core.plan.PlanNode;
-import dev.shunter.core.connector.BackendUnavailableException;
-import java.util.Map;
+import dev.shunter.core.vector.Batch;
+import java.time.Duration;
 import java.util.ArrayList;
-import dev.shunter.connector.clickhouse.snapshot.Part;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
-
-import dev.shunter.connector.clickhouse.copy.PartLayout.Chunk;
-import dev.shunter.connector.clickhouse.snapshot.Source.Tracked;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Copies of the most read chunks of MergeTree parts. A part is immutable, so a fragment that finds
@@ -89,7 +88,8 @@ public final class PartCopies implements RangeCopies {
       if (!client.getSettings().allowsPartCopies() || !CopiedTable.isCopyable(scan.scan())) {
         return null;
       }
-      scans.add(CopiedScan.create(scan, tables.get(scan.scan().table(), CopiedTable::new), context));
+      scans.add(
+          CopiedScan.create(scan, tables.get(scan.scan().table(), CopiedTable::new), context));
     }
     // One reading lists the parts of several tables at different moments.
     if (scans.stream().map(CopiedScan::table).distinct().count() != 1) {
@@ -99,7 +99,8 @@ public final class PartCopies implements RangeCopies {
     if (!predictHit(table, scans) && !table.isRefreshDue()) {
       return null;
     }
-    QueryRunner runner = QueryRunner.createUnattended(client, System.nanoTime() + TIMEOUT.toNanos());
+    QueryRunner runner =
+        QueryRunner.createUnattended(client, System.nanoTime() + TIMEOUT.toNanos());
     context.cancellation().addListener(_ -> runner.cancel());
     try {
       return readVerifiedRows(table, scans, startNanos, runner);
@@ -166,12 +167,15 @@ public final class PartCopies implements RangeCopies {
       throw exception;
     }
     var reads = findReads(scans, layouts, token, runner);
-    Map<ChunkRead, Batch> chunks = reads == null ? Map.of() : loadChunks(table, flattenReads(reads), reader);
+    Map<ChunkRead, Batch> chunks =
+        reads == null ? Map.of() : loadChunks(table, flattenReads(reads), reader);
     ChangeToken laterToken = readToken(table, System.nanoTime(), runner);
     if (laterToken == null) {
       return null;
     }
-    layouts.keySet().retainAll(laterToken.parts().stream().map(Part::name).collect(Collectors.toSet()));
+    layouts
+        .keySet()
+        .retainAll(laterToken.parts().stream().map(Part::name).collect(Collectors.toSet()));
     chunks.forEach(
         (read, rows) -> {
           if (layouts.containsKey(read.chunk().part().getName())) {
@@ -183,7 +187,8 @@ public final class PartCopies implements RangeCopies {
     return rows;
   }
 
-  private Map<ChunkRead, Batch> loadChunks(CopiedTable table, List<ChunkRead> reads, PartReader reader) {
+  private Map<ChunkRead, Batch> loadChunks(
+      CopiedTable table, List<ChunkRead> reads, PartReader reader) {
     cache.inheritDemand(reads);
     if (!cache.admitsReads(reads)) {
       return Map.of();
@@ -201,7 +206,10 @@ public final class PartCopies implements RangeCopies {
         columnsByChunk.entrySet().stream()
             .map(entry -> new ChunkRead(entry.getKey(), List.copyOf(entry.getValue())))
             .collect(Collectors.groupingBy(read -> read.chunk().part()))
-            .values().stream().limit(MAXIMUM_LOADED_PART_COUNT).toList()) {
+            .values()
+            .stream()
+            .limit(MAXIMUM_LOADED_PART_COUNT)
+            .toList()) {
       try {
         chunks.putAll(reader.readChunks(table, partReads, cache.getByteLimit()));
       } catch (SqlException exception) {
@@ -220,9 +228,11 @@ public final class PartCopies implements RangeCopies {
         && exception.getState() != SqlState.INSUFFICIENT_RESOURCES;
   }
 
-  private @Nullable ChangeToken readToken(CopiedTable table, long earliestNanos, QueryRunner runner) {
+  private @Nullable ChangeToken readToken(
+      CopiedTable table, long earliestNanos, QueryRunner runner) {
     ChangeToken token =
-        table.findValidToken(tokenReader.readTokensSince(table.streamSources().toList(), earliestNanos, runner));
+        table.findValidToken(
+            tokenReader.readTokensSince(table.streamSources().toList(), earliestNanos, runner));
     if (token == null) {
       table.setLayouts(null, cache);
     }
@@ -231,7 +241,10 @@ public final class PartCopies implements RangeCopies {
 
   /** Returns null unless {@code layouts} has every part of {@code token}. */
   private @Nullable Map<PlanNode.Scan, List<ChunkRead>> findReads(
-      List<CopiedScan> scans, @Nullable Map<String, PartLayout> layouts, ChangeToken token, QueryRunner runner) {
+      List<CopiedScan> scans,
+      @Nullable Map<String, PartLayout> layouts,
+      ChangeToken token,
+      QueryRunner runner) {
     List<PartLayout> parts = new ArrayList<>();
     for (Part part : token.parts()) {
       if (layouts == null || !(layouts.get(part.name()) instanceof PartLayout layout)) {
@@ -239,11 +252,17 @@ public final class PartCopies implements RangeCopies {
       }
       parts.add(layout);
     }
-    return findReads(scans, parts, lookup -> zoneMaps.isNarrowed(lookup) ? zoneMaps.findKeyRanges(lookup, token, runner) : null);
+    return findReads(
+        scans,
+        parts,
+        lookup ->
+            zoneMaps.isNarrowed(lookup) ? zoneMaps.findKeyRanges(lookup, token, runner) : null);
   }
 
   private static @Nullable Map<PlanNode.Scan, List<ChunkRead>> findReads(
-      List<CopiedScan> scans, Collection<PartLayout> parts, Function<KeyLookup, @Nullable List<KeyRange>> keyRanges) {
+      List<CopiedScan> scans,
+      Collection<PartLayout> parts,
+      Function<KeyLookup, @Nullable List<KeyRange>> keyRanges) {
     Map<PlanNode.Scan, List<ChunkRead>> readsByScan = new HashMap<>(2);
     for (CopiedScan scan : scans) {
       List<ChunkRead> reads = scan.findReads(parts, keyRanges);
@@ -255,7 +274,8 @@ public final class PartCopies implements RangeCopies {
     return readsByScan;
   }
 
-  private @Nullable Map<PlanNode.Scan, List<Batch>> findRows(@Nullable Map<PlanNode.Scan, List<ChunkRead>> readsByScan) {
+  private @Nullable Map<PlanNode.Scan, List<Batch>> findRows(
+      @Nullable Map<PlanNode.Scan, List<ChunkRead>> readsByScan) {
     if (readsByScan == null) {
       return null;
     }

@@ -1,7 +1,8 @@
 package dev.shunter.connector.clickhouse.copy;
-import java.util.Set;
-import java.util.List;
+
 import dev.shunter.connector.clickhouse.dialect.KeyRange;
+import java.util.List;
+import java.util.Set;
 
 /**
  * The division of one part into chunks: ranges of the leading sort key that have equal widths.
@@ -32,7 +33,9 @@ final class PartLayout {
     this.keys = keys;
     this.isNew = isNew;
     double keyCount = (double) keys.maximumKey() - keys.minimumKey() + 1;
-    shift = Math.clamp(Math.getExponent(keyCount * MINIMUM_CHUNK_ROW_COUNT / rowCount) + 1L, 0, Long.SIZE - 2);
+    shift =
+        Math.clamp(
+            Math.getExponent(keyCount * MINIMUM_CHUNK_ROW_COUNT / rowCount) + 1L, 0, Long.SIZE - 2);
     meanChunkRowCount =
         Math.ceilDiv(rowCount, (keys.maximumKey() >> shift) - (keys.minimumKey() >> shift) + 1);
   }

@@ -1,39 +1,40 @@
 package dev.shunter.connector.clickhouse.copy;
-import dev.shunter.core.connector.FragmentArguments;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.List;
-import dev.shunter.connector.clickhouse.http.ClickHouseClient;
-import dev.shunter.core.error.SqlState;
-import static java.util.Objects.requireNonNull;
-import dev.shunter.connector.clickhouse.dialect.ClickHouseDialect;
-import java.util.stream.Stream;
-import dev.shunter.connector.clickhouse.snapshot.ChangeToken;
-import dev.shunter.core.plan.Plans;
-import dev.shunter.connector.clickhouse.dialect.ScanTranslator;
-import dev.shunter.core.vector.LongVector;
-import java.util.stream.IntStream;
-import java.util.stream.Collectors;
-import dev.shunter.core.vector.VectorBuilder;
-import java.util.Set;
-import static dev.shunter.connector.clickhouse.format.Quoting.quoteName;
-import dev.shunter.core.error.SqlException;
-import dev.shunter.connector.clickhouse.dialect.KeyRange;
-import static dev.shunter.connector.clickhouse.format.Quoting.quoteTexts;
-import java.util.HashMap;
-import dev.shunter.connector.clickhouse.catalog.ClickHouseTable;
-import dev.shunter.core.vector.Vector;
-import dev.shunter.core.vector.Batch;
-import dev.shunter.connector.clickhouse.http.QueryRunner;
-import dev.shunter.core.plan.PlanNode;
-import dev.shunter.core.type.Type;
-import java.util.Map;
-import java.util.Arrays;
-import dev.shunter.core.catalog.TableColumn;
-import static dev.shunter.connector.clickhouse.format.Quoting.quoteText;
-import dev.shunter.connector.clickhouse.snapshot.Part;
 
+import static dev.shunter.connector.clickhouse.format.Quoting.quoteName;
+import static dev.shunter.connector.clickhouse.format.Quoting.quoteText;
+import static dev.shunter.connector.clickhouse.format.Quoting.quoteTexts;
+import static java.util.Objects.requireNonNull;
+
+import dev.shunter.connector.clickhouse.catalog.ClickHouseTable;
 import dev.shunter.connector.clickhouse.copy.PartLayout.Chunk;
+import dev.shunter.connector.clickhouse.dialect.ClickHouseDialect;
+import dev.shunter.connector.clickhouse.dialect.KeyRange;
+import dev.shunter.connector.clickhouse.dialect.ScanTranslator;
+import dev.shunter.connector.clickhouse.http.ClickHouseClient;
+import dev.shunter.connector.clickhouse.http.QueryRunner;
+import dev.shunter.connector.clickhouse.snapshot.ChangeToken;
+import dev.shunter.connector.clickhouse.snapshot.Part;
 import dev.shunter.connector.sql.RowCollector.Row;
+import dev.shunter.core.catalog.TableColumn;
+import dev.shunter.core.connector.FragmentArguments;
+import dev.shunter.core.error.SqlException;
+import dev.shunter.core.error.SqlState;
+import dev.shunter.core.plan.PlanNode;
+import dev.shunter.core.plan.Plans;
+import dev.shunter.core.type.Type;
+import dev.shunter.core.vector.Batch;
+import dev.shunter.core.vector.LongVector;
+import dev.shunter.core.vector.Vector;
+import dev.shunter.core.vector.VectorBuilder;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Reads layouts and chunks. A result is valid only for a part that a later token still lists, since
@@ -61,7 +62,10 @@ record PartReader(ClickHouseClient client, QueryRunner runner) {
     readKeyBounds(table, newRowCounts.keySet())
         .forEach(
             (name, keys) ->
-                layouts.put(name, new PartLayout(name, requireNonNull(newRowCounts.get(name)), keys, knownLayouts != null)));
+                layouts.put(
+                    name,
+                    new PartLayout(
+                        name, requireNonNull(newRowCounts.get(name)), keys, knownLayouts != null)));
     return layouts;
   }
 
@@ -79,12 +83,18 @@ record PartReader(ClickHouseClient client, QueryRunner runner) {
     translator.setSampleCondition("_part = " + quoteText(part.getName()));
     boolean hasKey = table.getKeyIndex() != null;
     if (hasKey) {
-      translator.addKeyRanges(scan, columnIndexes.getFirst(), reads.stream().map(read -> read.chunk().getKeyRange()).toList());
+      translator.addKeyRanges(
+          scan,
+          columnIndexes.getFirst(),
+          reads.stream().map(read -> read.chunk().getKeyRange()).toList());
     }
     Map<Chunk, ChunkBuilder> builders = new HashMap<>();
     reads.forEach(read -> builders.put(read.chunk(), new ChunkBuilder(read, scan)));
     AtomicLong byteCount = new AtomicLong();
-    ClickHouseDialect.runPlan(scan, FragmentArguments.NONE, translator,
+    ClickHouseDialect.runPlan(
+        scan,
+        FragmentArguments.NONE,
+        translator,
         runner,
         batch -> {
           if (byteCount.addAndGet(batch.estimateByteCount()) > byteLimit) {
@@ -100,7 +110,8 @@ record PartReader(ClickHouseClient client, QueryRunner runner) {
             }
           }
         });
-    return builders.values().stream().collect(Collectors.toMap(builder -> builder.read, ChunkBuilder::buildRows));
+    return builders.values().stream()
+        .collect(Collectors.toMap(builder -> builder.read, ChunkBuilder::buildRows));
   }
 
   private Map<String, KeyRange> readKeyBounds(CopiedTable table, Set<String> partNames) {

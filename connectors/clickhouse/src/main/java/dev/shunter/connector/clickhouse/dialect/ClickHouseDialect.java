@@ -1,9 +1,4 @@
 package dev.shunter.connector.clickhouse.dialect;
-import dev.shunter.core.vector.BatchSink;
-import dev.shunter.connector.sql.StatementGenerator;
-import dev.shunter.connector.clickhouse.http.Query;
-import dev.shunter.connector.clickhouse.http.QueryRunner;
-import dev.shunter.core.plan.PlanNode;
 
 import static dev.shunter.connector.clickhouse.format.Quoting.quoteName;
 import static dev.shunter.connector.sql.UnsupportedPushdownException.requireSupport;
@@ -11,24 +6,29 @@ import static java.util.stream.Collectors.joining;
 
 import dev.shunter.connector.clickhouse.catalog.ClickHouseTable;
 import dev.shunter.connector.clickhouse.format.ExternalTable;
+import dev.shunter.connector.clickhouse.http.Query;
+import dev.shunter.connector.clickhouse.http.QueryRunner;
 import dev.shunter.connector.sql.Aggregation;
 import dev.shunter.connector.sql.SqlDialect.Relation;
 import dev.shunter.connector.sql.SqlExpression;
 import dev.shunter.connector.sql.SqlExpression.Constant;
 import dev.shunter.connector.sql.SqlStatement;
 import dev.shunter.connector.sql.SqlTable;
+import dev.shunter.connector.sql.StatementGenerator;
 import dev.shunter.connector.sql.compensation.CalendarSyntax;
 import dev.shunter.connector.sql.compensation.CompensatingDialect;
 import dev.shunter.connector.sql.compensation.OffsetTable;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.connector.FragmentArguments;
 import dev.shunter.core.expression.ComparisonOperator;
+import dev.shunter.core.plan.PlanNode;
 import dev.shunter.core.plan.PlanNode.Scan;
 import dev.shunter.core.plan.PlanNode.SentTable;
 import dev.shunter.core.plan.WindowCall;
 import dev.shunter.core.type.Type;
 import dev.shunter.core.type.TypeKind;
 import dev.shunter.core.type.Types;
+import dev.shunter.core.vector.BatchSink;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -64,7 +64,11 @@ public final class ClickHouseDialect extends CompensatingDialect {
 
   /** Generates the statement of {@code plan}, and passes its rows to {@code sink}. */
   public static void runPlan(
-      PlanNode plan, FragmentArguments arguments, ScanTranslator translator, QueryRunner runner, BatchSink sink) {
+      PlanNode plan,
+      FragmentArguments arguments,
+      ScanTranslator translator,
+      QueryRunner runner,
+      BatchSink sink) {
     ClickHouseDialect dialect = new ClickHouseDialect(arguments, translator);
     SqlStatement statement =
         StatementGenerator.generateOrReject(plan, dialect, runner.getBackendName());

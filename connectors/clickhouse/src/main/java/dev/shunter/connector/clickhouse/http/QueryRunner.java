@@ -1,5 +1,4 @@
 package dev.shunter.connector.clickhouse.http;
-import java.util.concurrent.TimeUnit;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
@@ -23,7 +22,7 @@ import java.net.SocketTimeoutException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.locks.Lock;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Runs the queries of one session on a bounded number of connections, and cancels them. */
@@ -105,8 +104,8 @@ public final class QueryRunner {
   }
 
   public String getBackendName() {
-return client.getBackendName();
-}
+    return client.getBackendName();
+  }
 
   public ServerSettings getSettings() {
     return client.getSettings();

@@ -4,7 +4,6 @@ import dev.shunter.connector.clickhouse.catalog.ClickHouseTable;
 import dev.shunter.connector.clickhouse.dialect.KeyRange;
 import dev.shunter.connector.clickhouse.format.NativeType;
 import dev.shunter.connector.clickhouse.snapshot.Source;
-import dev.shunter.connector.clickhouse.snapshot.SourceAccess;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.catalog.TableColumn;
 import dev.shunter.core.function.EvaluationContext;
@@ -50,10 +49,10 @@ public record KeyLookup(Scan scan, int columnIndex, List<KeyRange> valueRanges) 
   }
 
   /** Tests whether the leading sort key is an integer or a time, and never NULL. */
- public static boolean hasUsableSortKey(Table table) {
+  public static boolean hasUsableSortKey(Table table) {
     ClickHouseTable handle = ClickHouseTable.getHandle(table);
     return !table.accessPaths().isEmpty()
-&& handle.findOwnParts() != null
+        && handle.findOwnParts() != null
         && isStoredAsInteger(table, getKeyIndex(table))
         && !table.columns().get(getKeyIndex(table)).isNullable();
   }

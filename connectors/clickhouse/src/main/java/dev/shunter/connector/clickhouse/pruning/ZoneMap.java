@@ -29,21 +29,28 @@ final class ZoneMap {
   private static final int MINIMUM_ZONE_ROW_COUNT = 1024;
   private static final Comparator<Zone> KEY_ORDER = Comparator.comparingLong(Zone::minimumKey);
 
-  static final ZoneMap EMPTY = new ZoneMap(new ChangeToken("", List.of()), Map.of(), Long.MAX_VALUE);
+  static final ZoneMap EMPTY =
+      new ZoneMap(new ChangeToken("", List.of()), Map.of(), Long.MAX_VALUE);
 
   /**
    * The inclusive bounds of those rows of a run whose values are in one bucket. An outlier is thus
    * a zone of its own, and does not widen the bounds of its run.
    */
   record Zone(
-      long minimumKey, long maximumKey, long minimumValue, long maximumValue, long rowCount, long bucket) {
+      long minimumKey,
+      long maximumKey,
+      long minimumValue,
+      long maximumValue,
+      long rowCount,
+      long bucket) {
     Zone mergeWith(Zone other) {
       return new Zone(
           Math.min(minimumKey, other.minimumKey),
           Math.max(maximumKey, other.maximumKey),
           Math.min(minimumValue, other.minimumValue),
           Math.max(maximumValue, other.maximumValue),
-          rowCount + other.rowCount, bucket);
+          rowCount + other.rowCount,
+          bucket);
     }
   }
 
@@ -54,19 +61,19 @@ final class ZoneMap {
   private final long bucketWidth;
 
   private ZoneMap(ChangeToken token, Map<String, List<Zone>> zonesByPart, long bucketWidth) {
- this.bucketWidth = bucketWidth;
+    this.bucketWidth = bucketWidth;
     this.token = token;
     this.zonesByPart = zonesByPart;
     zones = zonesByPart.values().stream().flatMap(List::stream).sorted(KEY_ORDER).toList();
   }
 
   static ZoneMap createEmpty(long bucketWidth) {
- return new ZoneMap(EMPTY.token, Map.of(), bucketWidth);
-}
+    return new ZoneMap(EMPTY.token, Map.of(), bucketWidth);
+  }
 
- long getBucketWidth() {
- return bucketWidth;
-}
+  long getBucketWidth() {
+    return bucketWidth;
+  }
 
   static long getZoneRowCount(ChangeToken token) {
     return Math.max(MINIMUM_ZONE_ROW_COUNT, Part.countRows(token.parts()) / TARGET_ZONE_COUNT);
@@ -142,10 +149,13 @@ final class ZoneMap {
     inputs.stream()
         .filter(input -> input.rowCount() < zoneRowCount)
         .flatMap(input -> requireNonNull(zonesByPart.get(input.name())).stream())
-        .sorted(Comparator.comparingLong(Zone::bucket).thenComparing(KEY_ORDER)).forEachOrdered(
+        .sorted(Comparator.comparingLong(Zone::bucket).thenComparing(KEY_ORDER))
+        .forEachOrdered(
             zone ->
                 merged.add(
-                    !merged.isEmpty() && merged.getLast().bucket == zone.bucket && merged.getLast().rowCount + zone.rowCount <= zoneRowCount
+                    !merged.isEmpty()
+                            && merged.getLast().bucket == zone.bucket
+                            && merged.getLast().rowCount + zone.rowCount <= zoneRowCount
                         ? merged.removeLast().mergeWith(zone)
                         : zone));
     inputs.stream()

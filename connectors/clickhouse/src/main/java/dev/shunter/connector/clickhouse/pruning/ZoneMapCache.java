@@ -1,9 +1,7 @@
 package dev.shunter.connector.clickhouse.pruning;
-import java.util.Collections;
-import static dev.shunter.connector.clickhouse.format.Quoting.quoteText;
-import java.util.Comparator;
 
 import static dev.shunter.connector.clickhouse.format.Quoting.quoteName;
+import static dev.shunter.connector.clickhouse.format.Quoting.quoteText;
 import static dev.shunter.connector.clickhouse.format.Quoting.quoteTexts;
 import static java.util.Objects.requireNonNull;
 
@@ -24,6 +22,8 @@ import dev.shunter.core.connector.MaintenanceTask;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.type.Type;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -156,10 +156,16 @@ public final class ZoneMapCache {
           requireNonNull(
               tokenReader.readTokens(List.of(lookup.getSource()), runner).get(lookup.getSource()));
       if (Part.countRows(token.parts()) >= ZoneMap.MINIMUM_SKIPPED_ROW_COUNT) {
-        ZoneMap map = entry.map.getToken().parts().isEmpty() ? ZoneMap.createEmpty(measureBucketWidth(lookup, token, runner)) : entry.map;
+        ZoneMap map =
+            entry.map.getToken().parts().isEmpty()
+                ? ZoneMap.createEmpty(measureBucketWidth(lookup, token, runner))
+                : entry.map;
         map = extendMap(map, lookup, token, Long.MAX_VALUE, runner);
         // A column with too many outliers gets one bucket.
-        entry.map = 2 * Part.countRows(map.getToken().parts()) < Part.countRows(token.parts()) ? extendMap(ZoneMap.EMPTY, lookup, token, Long.MAX_VALUE, runner) : map;
+        entry.map =
+            2 * Part.countRows(map.getToken().parts()) < Part.countRows(token.parts())
+                ? extendMap(ZoneMap.EMPTY, lookup, token, Long.MAX_VALUE, runner)
+                : map;
       }
       if (entry.map.getToken().equals(token) && isNarrowed(lookup)) {
         synchronized (entry) {
@@ -184,7 +190,10 @@ public final class ZoneMapCache {
             quoteText(part.name()),
             part.rowCount() / 2,
             part.rowCount() / 2 + ZoneMap.getZoneRowCount(token));
-    double spread = (Double) requireNonNull(runner.queryRows(query, Type.DOUBLE).getFirst().batch().getColumn(0).getValue(0));
+    double spread =
+        (Double)
+            requireNonNull(
+                runner.queryRows(query, Type.DOUBLE).getFirst().batch().getColumn(0).getValue(0));
     return Math.max(1, (long) (BUCKET_SPREAD_COUNT * spread));
   }
 
@@ -199,7 +208,8 @@ public final class ZoneMapCache {
         token,
         parts.isEmpty()
             ? Map.of()
-            : readZones(lookup, parts, ZoneMap.getZoneRowCount(token), map.getBucketWidth(), runner));
+            : readZones(
+                lookup, parts, ZoneMap.getZoneRowCount(token), map.getBucketWidth(), runner));
   }
 
   private static Map<String, List<Zone>> readZones(
@@ -213,7 +223,9 @@ public final class ZoneMapCache {
             quoteName(key.name()),
             quoteName(column.name()),
             quoteTexts(parts.stream().map(Part::name)),
-zoneRowCount, bucketWidth, MAXIMUM_ZONE_COUNT);
+            zoneRowCount,
+            bucketWidth,
+            MAXIMUM_ZONE_COUNT);
     Map<String, List<Zone>> zonesByPart = new HashMap<>();
     for (Row row :
         runner.queryRows(
@@ -224,7 +236,8 @@ zoneRowCount, bucketWidth, MAXIMUM_ZONE_COUNT);
             column.type(),
             column.type(),
             Type.BIGINT,
-Type.BIGINT, Type.BIGINT)) {
+            Type.BIGINT,
+            Type.BIGINT)) {
       boolean hasValues = row.getLong(6) > 0;
       zonesByPart
           .computeIfAbsent(row.getString(0), _ -> new ArrayList<>())
@@ -234,7 +247,8 @@ Type.BIGINT, Type.BIGINT)) {
                   row.getLong(2),
                   hasValues ? row.getLong(3) : Long.MAX_VALUE,
                   hasValues ? row.getLong(4) : Long.MIN_VALUE,
-                  row.getLong(5), row.getLong(7)));
+                  row.getLong(5),
+                  row.getLong(7)));
     }
     return zonesByPart;
   }

@@ -37,7 +37,10 @@ public sealed interface Source {
       return "";
     }
 
-    /** Formats, without the leading SELECT, a query of the row key, the revision, and a part's name and row count, or 0. */
+    /**
+     * Formats, without the leading SELECT, a query of the row key, the revision, and a part's name
+     * and row count, or 0.
+     */
     String formatTokenQuery(Stream<String> rowKeys);
   }
 
@@ -151,7 +154,8 @@ public sealed interface Source {
    *
    * @param fingerprint the value of the aspect's expression at the discovery
    */
-  record Definition(TableName name, String uuid, Aspect aspect, String fingerprint) implements Listed {
+  record Definition(TableName name, String uuid, Aspect aspect, String fingerprint)
+      implements Listed {
     /** A part of a row of {@code system.tables}. A change of another part disturbs no query. */
     public enum Aspect {
       ENGINE("engine"),

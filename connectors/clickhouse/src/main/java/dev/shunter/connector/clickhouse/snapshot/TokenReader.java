@@ -1,16 +1,11 @@
 package dev.shunter.connector.clickhouse.snapshot;
-import java.util.StringJoiner;
-import java.util.concurrent.CountDownLatch;
-import dev.shunter.core.connector.SharingPacer;
-import org.jspecify.annotations.Nullable;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicReference;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.shunter.connector.clickhouse.http.QueryRunner;
 import dev.shunter.connector.clickhouse.snapshot.Source.Tracked;
 import dev.shunter.connector.sql.RowCollector.Row;
+import dev.shunter.core.connector.SharingPacer;
 import dev.shunter.core.type.Type;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -20,9 +15,13 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.StringJoiner;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.locks.ReentrantLock;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads change tokens, with one statement for all the sessions that wait at a time. Thread-safe.
@@ -74,7 +73,9 @@ public final class TokenReader {
       Collection<Tracked> sources, long earliestNanos, QueryRunner runner) {
     sources.stream()
         .filter(source -> !isReadSince(source, earliestNanos))
-        .collect(Collectors.<Tracked, Object>groupingBy(source -> source instanceof Source.Listed ? Source.Listed.class : source))
+        .collect(
+            Collectors.<Tracked, Object>groupingBy(
+                source -> source instanceof Source.Listed ? Source.Listed.class : source))
         .forEach(
             (key, batch) ->
                 awaitReading(queues.get(key, _ -> new ReadQueue()), batch, earliestNanos, runner));
@@ -130,19 +131,28 @@ public final class TokenReader {
                 : "");
     for (int index = 0; index < batches.size(); index++) {
       List<Tracked> batch = batches.get(index);
-      query.add("SELECT toInt64(" + index + "), " + batch.getFirst().formatTokenQuery(batch.stream().map(Tracked::getRowKey)));
+      query.add(
+          "SELECT toInt64("
+              + index
+              + "), "
+              + batch.getFirst().formatTokenQuery(batch.stream().map(Tracked::getRowKey)));
     }
     Map<List<Object>, List<Row>> rowsByKey =
-        runner.queryRows(query.toString(), Type.BIGINT, Type.TEXT, Type.TEXT, Type.TEXT, Type.BIGINT).stream()
+        runner
+            .queryRows(query.toString(), Type.BIGINT, Type.TEXT, Type.TEXT, Type.TEXT, Type.BIGINT)
+            .stream()
             .collect(Collectors.groupingBy(row -> List.of(row.getLong(0), row.getString(1))));
     for (int index = 0; index < batches.size(); index++) {
       for (Tracked source : batches.get(index)) {
         ChangeToken token =
-            createToken(source, rowsByKey.getOrDefault(List.of((long) index, source.getRowKey()), List.of()));
+            createToken(
+                source,
+                rowsByKey.getOrDefault(List.of((long) index, source.getRowKey()), List.of()));
         // Equal tokens share an instance, which makes later comparisons fast.
         readings.put(
             source,
-            readings.getIfPresent(source) instanceof Reading previous && previous.token.equals(token)
+            readings.getIfPresent(source) instanceof Reading previous
+                    && previous.token.equals(token)
                 ? new Reading(previous.token, startNanos, true)
                 : new Reading(token, startNanos, false));
       }

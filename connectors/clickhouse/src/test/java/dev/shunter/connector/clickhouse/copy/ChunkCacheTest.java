@@ -1,17 +1,20 @@
 package dev.shunter.connector.clickhouse.copy;
-import java.util.List;
-import dev.shunter.core.vector.LongVector;
-import org.junit.jupiter.api.BeforeEach;
-import java.util.stream.IntStream;
-import java.util.Random;
-import dev.shunter.core.vector.Batch;
+
 import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.shunter.connector.clickhouse.dialect.KeyRange;
+import dev.shunter.core.vector.Batch;
+import dev.shunter.core.vector.LongVector;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 final class ChunkCacheTest {
   private static final int ROW_COUNT = 2048;
-  private static final PartLayout PART = new PartLayout("all_1_1_0", 100 * ROW_COUNT, new KeyRange(0, 99), false);
+  private static final PartLayout PART =
+      new PartLayout("all_1_1_0", 100 * ROW_COUNT, new KeyRange(0, 99), false);
   private static final Batch ROWS =
       new Batch(List.of(new LongVector(new long[ROW_COUNT], null, ROW_COUNT, false)), ROW_COUNT);
 

@@ -1,11 +1,12 @@
 package dev.shunter.connector.lake.snapshot;
-import dev.shunter.core.connector.SharingPacer;
+
 import static java.util.Objects.requireNonNull;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.shunter.connector.lake.store.ObjectStore;
 import dev.shunter.connector.lake.store.StoredObject;
+import dev.shunter.core.connector.SharingPacer;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -20,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SharedListings {
   private static final int MAXIMUM_OBJECT_COUNT = 500_000;
- private static final int MAXIMUM_PACER_COUNT = 4096;
+  private static final int MAXIMUM_PACER_COUNT = 4096;
 
   /** A listing that has not started, so that further queries can join it. */
   private static final class Request {
@@ -55,8 +56,8 @@ public final class SharedListings {
       Thread.startVirtualThread(() -> runListings(key));
     }
     Request request = unstartedListings.computeIfAbsent(key, _ -> new Request());
- request.queryCount++;
- return request.result;
+    request.queryCount++;
+    return request.result;
   }
 
   /** Tests whether a request for {@code key} would join another query's, and so cost nothing. */

@@ -52,7 +52,6 @@ import picocli.CommandLine.Option;
         "Checks cold starts, a step in load, fairness against heavy queries, and goodput at twice the sustainable rate.")
 public final class OverloadCommand implements Callable<Integer> {
   private static final double IDLE_SHARE = 0.01;
-  private static final int ANALYST_COUNT = 4;
   private static final double FAIRNESS_LIMIT = 1.5;
   private static final int LONG_QUERY_COUNT = 30;
   private static final Duration LONG_QUERY_DURATION = Duration.ofSeconds(12);
@@ -113,6 +112,9 @@ public final class OverloadCommand implements Callable<Integer> {
       description = "The backend that is paused and restarted.")
   private String failingBackend = "routes";
 
+  @Option(names = "--analysts", paramLabel = "COUNT", description = "The closed-loop analysts.")
+  private int analystCount = 4;
+
   @Option(names = "--no-writers", description = "Static data, which stand-ins always have.")
   private boolean isStatic;
 
@@ -126,7 +128,7 @@ public final class OverloadCommand implements Callable<Integer> {
   @Override
   public Integer call() throws SQLException {
     loadOptions.validateOptions(
-        warmUpSeconds, phaseSeconds, overloadSeconds, Collections.min(overloadConnectionCounts));
+        warmUpSeconds, phaseSeconds, overloadSeconds, analystCount, Collections.min(overloadConnectionCounts));
     try (BenchEnvironment environment = new BenchEnvironment(environmentOptions)) {
       PeakWorkload workload = environment.createWorkload();
       Sandbox sandbox = environment.getSandbox();
@@ -230,7 +232,7 @@ public final class OverloadCommand implements Callable<Integer> {
     AtomicInteger nextIndex = new AtomicInteger();
     LatencySummary alone = runPhase("dashboards alone", driver, dashboards, loadOptions.rate);
     try (ClosedLoop analysts =
-        new ClosedLoop(environment.listPlanners(PolicyRunner.LEARNED), ANALYST_COUNT)) {
+        new ClosedLoop(environment.listPlanners(PolicyRunner.LEARNED), analystCount)) {
       CompletableFuture<List<QueryRecord>> heavyRecords =
           CompletableFuture.supplyAsync(
               () ->
@@ -244,7 +246,7 @@ public final class OverloadCommand implements Callable<Integer> {
       table.printRow(
           "those analysts", LatencySummary.summarizeRecords(heavyRecords.join()).getCells());
       checks.requireAtMost(
-          "dashboards' p99 beside " + ANALYST_COUNT + " analysts / alone",
+          "dashboards' p99 beside " + analystCount + " analysts / alone",
           shared.p99Millis() / alone.p99Millis(),
           FAIRNESS_LIMIT);
       // The same number of heavy queries then arrives through the dashboards' connections.

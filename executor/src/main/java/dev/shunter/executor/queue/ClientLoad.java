@@ -1,5 +1,6 @@
 package dev.shunter.executor.queue;
 
+import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -9,8 +10,14 @@ import java.util.concurrent.atomic.AtomicInteger;
  * whether the node is recovering, so that a backlog is likely to drain by itself. Thread-safe.
  */
 public final class ClientLoad {
-  /** A JVM, be it a planner's or a backend's, optimizes a method after about this many calls. */
-  static final int RECOVERY_QUERY_COUNT = 10_000;
+  /** The queries without a backlog that end a recovery; a JVM optimizes after as many calls. */
+  private static final int RECOVERY_QUERY_COUNT = 5000;
+
+  /** Bounds a recovery that cannot end, because the load also exceeds a warm site's capacity. */
+  private static final Duration RECOVERY_PERSISTENCE = Duration.ofMinutes(1);
+
+  /** Refusals clear a backlog in the client at once, so they need not begin early. */
+  private static final Duration POOL_PERSISTENCE = Duration.ofSeconds(5);
 
   /** The connections of one user. */
   public final class Pool {
@@ -18,16 +25,20 @@ public final class ClientLoad {
     private final AtomicInteger finishedCount = new AtomicInteger();
     private final AtomicInteger connectionCount = new AtomicInteger();
     private volatile int share = 1;
+    private volatile int exhaustedSeconds;
 
     /** Returns the number of running queries, the new one included. */
     public int startQuery() {
+      if (!hasReceivedQuery) {
+ hasReceivedQuery = true;
+ }
       return runningCount.incrementAndGet();
     }
 
     public void finishQuery() {
       runningCount.decrementAndGet();
       finishedCount.incrementAndGet();
-      if (isRecovering()) {
+      if (exhaustedSeconds == 0 && isRecovering()) {
         remainingRecoveryCount.decrementAndGet();
       }
     }
@@ -41,6 +52,11 @@ public final class ClientLoad {
   private final Map<String, Pool> pools = new ConcurrentHashMap<>();
   private final Pool emptyPool = new Pool();
   private final AtomicInteger remainingRecoveryCount = new AtomicInteger(RECOVERY_QUERY_COUNT);
+  private volatile boolean hasReceivedQuery;
+
+  public boolean hasReceivedQuery() {
+    return hasReceivedQuery;
+  }
 
   public void addConnection(String user) {
     pools.compute(
@@ -82,9 +98,12 @@ public final class ClientLoad {
    * Starts a recovery if under a tenth of an exhausted pool's queries have ended since the last
    * call, as while a backend or a majority is paused. To be called once per second.
    */
-  public void detectStall() {
+  public void samplePools() {
     for (Pool pool : pools.values()) {
-      if (pool.finishedCount.getAndSet(0) < pool.runningCount.get() / 10 && pool.isExhausted()) {
+      boolean isExhausted = pool.isExhausted();
+      int seconds = isExhausted ? pool.exhaustedSeconds + 1 : 0;
+      pool.exhaustedSeconds = seconds;
+      if (pool.finishedCount.getAndSet(0) < pool.runningCount.get() / 10 && isExhausted) {
         startRecovery();
       }
     }
@@ -94,13 +113,18 @@ public final class ClientLoad {
     return remainingRecoveryCount.get() > 0;
   }
 
+  /** Tests whether a backlog is too old to drain by itself; a recovery extends {@code limit}. */
+  boolean hasPersisted(Duration age, Duration limit) {
+    return age.compareTo(isRecovering() ? RECOVERY_PERSISTENCE : limit) >= 0;
+  }
+
   int getShare(String user) {
     return getPool(user).share;
   }
 
-  /** Returns the running queries of {@code user} if more may wait in its client, or else 0. */
-  int getExhaustedPoolSize(String user) {
+  /** Returns the running queries of {@code user} if a lasting backlog may wait in its client, or else 0. */
+  int getOverloadedPoolSize(String user) {
     Pool pool = getPool(user);
-    return pool.isExhausted() ? pool.runningCount.get() : 0;
+    return hasPersisted(Duration.ofSeconds(pool.exhaustedSeconds), POOL_PERSISTENCE) ? pool.runningCount.get() : 0;
   }
 }

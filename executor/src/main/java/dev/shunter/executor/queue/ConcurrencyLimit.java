@@ -1,25 +1,22 @@
 package dev.shunter.executor.queue;
 
 /**
- * The number of short statements that may run at once. It settles where half of them take twice as
- * long as their kind does at low concurrency, so that a backlog waits in the queue, where it is
- * ordered and shared, and not in the backend. Not thread-safe.
+ * The number of short statements that may run at once. It settles where half of them take twice the
+ * median time at low concurrency, so that a backlog waits in the queue, where it is ordered and
+ * shared, and not in the backend. Not thread-safe.
  */
 final class ConcurrencyLimit {
-  /** The lowest limit, and the concurrency up to which a statement sets its kind's baseline. */
+  /** The lowest limit, and the concurrency up to which a statement updates the baseline. */
   static final int MINIMUM = 4;
 
   private static final double TOLERATED_SLOWDOWN = 2;
 
-  /** The change per statement of the limit, and the relative change of a baseline. */
+  /** The change per statement of the limit, and the relative change of a quantile. */
   private static final double STEP = 0.1;
 
-  private static final int KIND_CAPACITY = 2048;
-
-  private final int[] kinds = new int[KIND_CAPACITY];
-  private final double[] medianNanos = new double[KIND_CAPACITY];
+  private double baselineNanos = 1e7;
   private double lowerQuartileNanos = 1e7;
-  private double limit = Double.MAX_VALUE;
+  private double limit = 2 * MINIMUM;
 
   /** Returns the duration within which a quarter of the recent short-lane requests ended. */
   double getLowerQuartileNanos() {
@@ -34,25 +31,19 @@ final class ConcurrencyLimit {
     return runningCount < limit;
   }
 
-  /**
-   * Records a completed statement.
-   *
-   * @param kind equal for statements that do about the same work
-   * @param maximum the limit above which it would have no effect
-   */
-  void recordStatement(int kind, long nanos, boolean isUncontended, int maximum) {
-    int index = Math.floorMod(kind, KIND_CAPACITY);
-    if (kinds[index] != kind || medianNanos[index] == 0) {
-      kinds[index] = kind;
-      medianNanos[index] = (double) nanos;
-      return;
+  /** Records a completed statement that was one of {@code runningCount} when it started. */
+  void recordStatement(long nanos, int runningCount) {
+    if (nanos > TOLERATED_SLOWDOWN * baselineNanos) {
+      limit = Math.max(MINIMUM, limit - STEP);
+    } else if (limit < 2 * (runningCount + MINIMUM)) {
+      // A limit far above the concurrency in use is untested, and would take long to come down.
+      limit += STEP;
     }
-    double change = nanos > TOLERATED_SLOWDOWN * medianNanos[index] ? -STEP : STEP;
-    limit = Math.max(MINIMUM, Math.min(limit, maximum) + change);
-    if (nanos < medianNanos[index]) {
-      medianNanos[index] /= 1 + (isUncontended ? STEP : STEP * STEP);
+    boolean isUncontended = runningCount <= MINIMUM;
+    if (nanos + 1 < baselineNanos) {
+      baselineNanos /= 1 + (isUncontended ? STEP : STEP * STEP);
     } else if (isUncontended) {
-      medianNanos[index] *= 1 + STEP;
+      baselineNanos *= 1 + STEP;
     }
   }
 }

@@ -1,5 +1,6 @@
 package dev.shunter.executor.queue;
 
+import java.util.function.Consumer;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -24,6 +25,10 @@ final class Lane {
     private int waitingCount;
     private int grantedCount;
     private long turnNanos;
+    private long turnIndex;
+
+    /** The slots that a flow may have regardless of the lease. */
+    private int allowance;
 
     private Group(@Nullable Group parent, Object key) {
       this.parent = parent;
@@ -34,6 +39,14 @@ final class Lane {
       return grantedCount;
     }
 
+    boolean hasAllowance() {
+      return grantedCount < allowance;
+    }
+
+    void raiseAllowance(int slotCount) {
+      allowance = waitingCount == 0 ? 0 : Math.max(allowance, slotCount);
+    }
+
     boolean hasUserSlots() {
       return parent != null && parent.grantedCount > 0;
     }
@@ -42,22 +55,34 @@ final class Lane {
       return children.computeIfAbsent(childKey, _ -> new Group(this, childKey));
     }
 
-    private boolean precedes(Group other, long nowNanos) {
+    private boolean precedes(Group other, long turnCount) {
       int difference = grantedCount / share - other.grantedCount / other.share;
       return difference != 0
           ? difference < 0
-          : (nowNanos - turnNanos) * share > (nowNanos - other.turnNanos) * other.share;
+          : (turnCount - turnIndex) * share > (turnCount - other.turnIndex) * other.share;
     }
   }
 
   private final Group root = new Group(null, "");
   private final SequencedSet<Slot> waiters = new LinkedHashSet<>();
+  private long turnCount;
 
   /** Returns the group of a request, to which a waiter must then be added. */
   Group getFlow(SlotRequest request, int userShare) {
     Group user = root.getChild(request.user());
     user.share = userShare;
     return user.getChild(request);
+  }
+
+  /** Visits the held and the other requests with the user and flow of {@code request}. */
+  void forEachWaitingFlow(SlotRequest request, Consumer<Group> action) {
+    if (!waiters.isEmpty() && root.children.get(request.user()) instanceof Group user) {
+      for (Group flow : user.children.values()) {
+        if (flow.waiters.peek() instanceof Slot oldest && oldest.request.flow() == request.flow()) {
+          action.accept(flow);
+        }
+      }
+    }
   }
 
   int getWaitingCount() {
@@ -102,7 +127,7 @@ final class Lane {
     slot.flow.waiters.add(slot);
     for (Group group = slot.flow; group != null; group = group.parent) {
       if (group.waitingCount++ == 0) {
-        group.turnNanos = slot.arrivalNanos;
+        startTurn(group, slot.arrivalNanos);
       }
     }
   }
@@ -111,7 +136,7 @@ final class Lane {
   void recordGrant(Slot slot, long nowNanos) {
     for (Group group = slot.flow; group != null; group = group.parent) {
       group.grantedCount++;
-      group.turnNanos = nowNanos;
+      startTurn(group, nowNanos);
     }
   }
 
@@ -126,11 +151,11 @@ final class Lane {
     subtractCounts(slot, 0, 1);
   }
 
-  @Nullable Slot findNext(Predicate<Slot> isEligible, long nowNanos) {
-    return findNext(root, isEligible, nowNanos);
+  @Nullable Slot findNext(Predicate<Slot> isEligible) {
+    return findNext(root, isEligible);
   }
 
-  private static @Nullable Slot findNext(Group group, Predicate<Slot> isEligible, long nowNanos) {
+  private @Nullable Slot findNext(Group group, Predicate<Slot> isEligible) {
     Slot next = group.waiters.peek();
     if (next != null) {
       return isEligible.test(next) ? next : null;
@@ -138,13 +163,18 @@ final class Lane {
     Group chosen = null;
     for (Group child : group.children.values()) {
       if (child.waitingCount > 0
-          && (chosen == null || child.precedes(chosen, nowNanos))
-          && findNext(child, isEligible, nowNanos) instanceof Slot slot) {
+          && (chosen == null || child.precedes(chosen, turnCount))
+          && findNext(child, isEligible) instanceof Slot slot) {
         chosen = child;
         next = slot;
       }
     }
     return next;
+  }
+
+  private void startTurn(Group group, long nowNanos) {
+    group.turnNanos = nowNanos;
+    group.turnIndex = turnCount++;
   }
 
   private static void subtractCounts(Slot slot, int waitingCount, int grantedCount) {

@@ -1,5 +1,8 @@
 package dev.shunter.executor.queue;
 
+import java.util.Arrays;
+import java.util.Set;
+import java.util.HashSet;
 import dev.shunter.core.connector.BackendOverloadedException;
 import dev.shunter.core.error.SqlException;
 import java.time.Duration;
@@ -17,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A slot is either used for one statement, whose owner waits for nothing else, or held while its
  * owner waits for other sites. Held slots are acquired in the order of the sites' names, and leave
- * a slot for short statements, so no cycle of waits can form. An owner of held slots must also hold
+ * a quarter of the slots for short statements, so no cycle of waits can form. An owner of held slots must also hold
  * its long slots, and its slots at a site without {@link #hasReserve}.
  */
 public final class SiteQueue {
@@ -38,10 +41,13 @@ public final class SiteQueue {
   private final ConcurrencyLimit concurrencyLimit = new ConcurrencyLimit();
   private ClientLoad clients = new ClientLoad();
   private final OverloadDetector overloadDetector =
-      new OverloadDetector(() -> clients.isRecovering());
+      new OverloadDetector();
 
   /** The short lane's slots that are running a statement, oldest first. */
   private final SequencedSet<Slot> runningSlots = new LinkedHashSet<>();
+
+  /** The flows that have had a short statement since the last outage, direct-mapped. */
+  private final int[] warmFlows = new int[1024];
 
   private volatile SlotLimits limits;
   private int activeCount;
@@ -49,8 +55,8 @@ public final class SiteQueue {
   private int longCount;
   private int beyondLeaseCount;
 
-  /** The long requests that may start beyond the lease, because earlier ones proved short. */
-  private int creditCount;
+  /** Whether a statement has run for half the quantum, and no later one has completed. */
+  private boolean isSilent;
 
   private int longWidth;
   private int peakDesiredCount;
@@ -73,6 +79,7 @@ public final class SiteQueue {
   /** Records that the site has returned from an outage, possibly with cold caches. */
   public synchronized void startRecovery() {
     clients.startRecovery();
+    Arrays.fill(warmFlows, 0);
   }
 
   /** Returns a number that is equal for similar executions of one prepared statement. */
@@ -123,10 +130,6 @@ public final class SiteQueue {
     return longLane.findOldestWaiter();
   }
 
-  private long getLongWaitNanos() {
-    return longLane.getLongestWaitNanos(clock.getAsLong());
-  }
-
   /**
    * Decides on a query before it has caused work anywhere. Its requests are never refused later.
    *
@@ -138,10 +141,7 @@ public final class SiteQueue {
     }
     if (request.isLong()
         && longLane.getWaitingCount(request.user()) >= MAXIMUM_LONG_WAITER_COUNT
-        && getLongWaitNanos()
-            > (clients.isRecovering()
-                ? OverloadDetector.RECOVERY_PERSISTENCE_NANOS
-                : LONGEST_QUANTUM_NANOS)) {
+        && clients.hasPersisted(Duration.ofNanos(longLane.getLongestWaitNanos(clock.getAsLong())), Duration.ofNanos(LONGEST_QUANTUM_NANOS))) {
       throw createOverloadError(
           MAXIMUM_LONG_WAITER_COUNT + " long statements of this user are already waiting");
     }
@@ -254,13 +254,15 @@ public final class SiteQueue {
     }
     if (kind != null) {
       long nowNanos = clock.getAsLong();
-      concurrencyLimit.recordStatement(
-          kind, nowNanos - slot.startNanos, slot.hasStartedUncontended, 2 * limits.slotCount());
+      concurrencyLimit.recordStatement(nowNanos - slot.startNanos, slot.concurrencyAtStart);
       overloadDetector.recordCompletion(
           nowNanos,
           shortLane.getLongestWaitNanos(nowNanos),
           shortLane.getWaitingCount(),
-          isPoolExhausted());
+          clients);
+      if (isPoolOverloaded()) {
+ overloadDetector.startShedding(nowNanos);
+ }
       if (slot.startNanos - newestCompletedStartNanos > 0) {
         newestCompletedStartNanos = slot.startNanos;
       }
@@ -294,11 +296,15 @@ public final class SiteQueue {
     List<Runnable> requeueActions = new ArrayList<>();
     synchronized (this) {
       long nowNanos = clock.getAsLong();
+      isSilent =
+          runningSlots.stream()
+              .anyMatch(slot -> slot.startNanos - newestCompletedStartNanos > 0 && nowNanos - slot.startNanos > QUANTUM.toNanos() / 2);
+      grantWaiters();
       for (Slot slot : List.copyOf(runningSlots)) {
         boolean isOvertaken = newestCompletedStartNanos - slot.startNanos > 0;
         boolean mayBlockOthers =
             shortLane.getWaitingCount() > 0 && nowNanos - lastRequeueNanos > QUANTUM.toNanos();
-        if (nowNanos - slot.startNanos < getQuantumNanos()
+        if (nowNanos - slot.startNanos < (slot.isFirstRun ? LONGEST_QUANTUM_NANOS : getQuantumNanos())
             || slot.statementCount == 0
             || !(isOvertaken || mayBlockOthers)) {
           continue;
@@ -306,13 +312,7 @@ public final class SiteQueue {
         runningSlots.remove(slot);
         lastRequeueNanos = nowNanos;
         // Others overtook it at first and now wait too, so slow statements have taken all workers.
-        boolean isBlocking =
-            isOvertaken
-                && runningSlots.stream()
-                    .anyMatch(
-                        other ->
-                            other.startNanos - newestCompletedStartNanos > 0
-                                && nowNanos - other.startNanos > QUANTUM.toNanos() / 2);
+        boolean isBlocking = isOvertaken && isSilent;
         if (slot.requeueAction == null
             || (!isBlocking && hasLongCapacity(0) && longLane.getWaitingCount() == 0)) {
           slot.isLong = true;
@@ -331,9 +331,9 @@ public final class SiteQueue {
    * Tests the pool of the user who has waited longest. One of a few times the slots is itself
    * admission control, and may be a closed loop, to which refusals bring nothing.
    */
-  private boolean isPoolExhausted() {
+  private boolean isPoolOverloaded() {
     return shortLane.findOldestWaiter() instanceof Slot oldest
-        && clients.getExhaustedPoolSize(oldest.request.user()) > 4 * limits.slotCount();
+        && clients.getOverloadedPoolSize(oldest.request.user()) > 4 * limits.slotCount();
   }
 
   /** A long statement counts twice, since it must leave a slot for short ones. */
@@ -342,7 +342,6 @@ public final class SiteQueue {
         + shortLane.getWaitingCount()
         - longCount
         + beyondLeaseCount
-        + creditCount
         + 2 * Math.clamp(limits.longCount(), 0, longCount + longLane.getWaitingCount());
   }
 
@@ -357,17 +356,28 @@ public final class SiteQueue {
   }
 
   /**
-   * A delayed long lane widens for as long as over half of its statements prove as fast as short
-   * ones.
+   * A statement that proves short shows that its flow's requests may be in the long lane only
+   * because the site was slow. One of them may then start beyond the lease, and one more for each
+   * of those that proves short too.
    */
   private void recordDuration(Slot slot) {
     long nanos = clock.getAsLong() - slot.startNanos;
-    if (!slot.request.isLong()) {
-      concurrencyLimit.recordDuration(nanos);
-    } else if (nanos < Math.min(getQuantumNanos(), 3 * concurrencyLimit.getLowerQuartileNanos())
-        && getLongWaitNanos() > QUANTUM.toNanos()) {
-      creditCount += 2;
+    boolean isShort = nanos < getQuantumNanos() / 2;
+    if (slot.request.isLong()) {
+      if (isShort) {
+        slot.flow.raiseAllowance(slot.flow.getGrantedCount() + 1);
+      }
+      return;
     }
+    concurrencyLimit.recordDuration(nanos);
+    if (isShort) {
+      longLane.forEachWaitingFlow(slot.request, flow -> flow.raiseAllowance(1));
+      warmFlows[getFlowIndex(slot)] = slot.request.flow();
+    }
+  }
+
+  private int getFlowIndex(Slot slot) {
+    return Math.floorMod(slot.request.flow(), warmFlows.length);
   }
 
   private Lane getLane(SlotRequest request) {
@@ -376,13 +386,12 @@ public final class SiteQueue {
 
   private void grantWaiters() {
     grantWaiters(longLane);
-    creditCount = Math.min(creditCount, longLane.getWaitingCount());
     grantWaiters(shortLane);
   }
 
   private void grantWaiters(Lane lane) {
     while (lane.getWaitingCount() > 0
-        && lane.findNext(this::hasCapacity, clock.getAsLong()) instanceof Slot slot) {
+        && lane.findNext(this::hasCapacity) instanceof Slot slot) {
       if (slot.grant.complete(true)) {
         lane.recordGrant(slot, clock.getAsLong());
         addWidth(slot, 1);
@@ -390,7 +399,6 @@ public final class SiteQueue {
           slot.startNanos = clock.getAsLong();
           slot.isBeyondLease = longCount - beyondLeaseCount >= limits.longCount();
           beyondLeaseCount += slot.isBeyondLease ? 1 : 0;
-          creditCount = Math.max(0, creditCount - 1);
           longCount++;
         } else if (!slot.request.isHeld()) {
           startRunning(slot);
@@ -403,7 +411,9 @@ public final class SiteQueue {
   private void startRunning(Slot slot) {
     slot.startNanos = clock.getAsLong();
     runningSlots.add(slot);
-    slot.hasStartedUncontended = runningSlots.size() <= ConcurrencyLimit.MINIMUM;
+    // A cold backend compiles a text for up to seconds, and a cancellation would discard that work.
+    slot.isFirstRun = clients.isRecovering() && warmFlows[getFlowIndex(slot)] != slot.request.flow();
+    slot.concurrencyAtStart = runningSlots.size();
   }
 
   private boolean hasCapacity(Slot slot) {
@@ -411,32 +421,40 @@ public final class SiteQueue {
     // The reserve also holds while slots from a larger lease are still held.
     boolean hasSlot =
         slot.request.isHeld()
-            ? activeCount < limits.slotCount() && heldCount < limits.slotCount() - reserve
+            ? activeCount < limits.slotCount() && heldCount < getLongCapacity()
             : activeCount < Math.max(limits.slotCount(), heldCount + reserve);
     if (!slot.isLong) {
-      // A flow's own slots count twice, so a saturating one leaves the others room to start at
-      // once.
-      return hasSlot
-          && concurrencyLimit.allowsAnother(
-              runningSlots.size() + Math.min(runningSlots.size(), slot.flow.getGrantedCount()));
+      return hasSlot && isWithinConcurrencyLimit(slot);
     }
     if (slot.request.isHedge() && !slot.flow.hasUserSlots()) {
       // Stalled incumbents may hold every long slot, and release them only when their hedges
       // finish.
       return hasSlot;
     }
-    if (creditCount > 0 && longWidth < getLongCapacity()) {
+    if (slot.flow.hasAllowance() && longWidth < getLongCapacity()) {
       return hasSlot;
     }
     // The last long slot is left for a user who has none.
     return hasSlot && hasLongCapacity(slot.flow.hasUserSlots() ? 1 : 0);
   }
 
+  /**
+   * A flow's own slots count twice, so a saturating one leaves the others room to start at once. A
+   * cold or silent site is slow at any concurrency, so there a limit would only idle its cores.
+   */
+  private boolean isWithinConcurrencyLimit(Slot slot) {
+    int runningCount = runningSlots.size();
+    return concurrencyLimit.allowsAnother(
+            runningCount + Math.min(runningCount, slot.flow.getGrantedCount()))
+        || isSilent
+        || clients.isRecovering();
+  }
+
   private boolean hasLongCapacity(int reserve) {
     return longCount + reserve < limits.longCount() && longWidth < getLongCapacity();
   }
 
-  /** Returns the slots that long statements and parallel ranges may fill. */
+  /** Returns the slots that long statements with their ranges, or else held requests, may fill. */
   private int getLongCapacity() {
     return Math.max(1, limits.slotCount() - Math.ceilDiv(limits.slotCount(), 4));
   }

@@ -11,10 +11,11 @@ public final class Slot {
   final Lane.Group flow;
   boolean isLong;
   boolean isBeyondLease;
+  boolean isFirstRun;
   int width;
   int statementCount;
   long startNanos;
-  boolean hasStartedUncontended;
+  int concurrencyAtStart;
   @Nullable Runnable requeueAction;
 
   Slot(SlotRequest request, long arrivalNanos, CompletableFuture<Boolean> grant, Lane.Group flow) {

@@ -122,7 +122,7 @@ final class SimulatedSite {
         queue.enforceQuantum();
       }
       if (nowMillis % 1000 == 0) {
-        clients.detectStall();
+        clients.samplePools();
       }
     }
   }

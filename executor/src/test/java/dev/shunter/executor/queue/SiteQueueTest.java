@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.averagingInt;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import java.util.concurrent.CompletableFuture;
 import dev.shunter.executor.queue.SimulatedSite.Query;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -91,7 +92,7 @@ class SiteQueueTest {
   @Test
   void recoveryDoesNotPreventSheddingForever() {
     site.clients.startRecovery();
-    site.runSeconds(40, () -> site.addArrivals("pool", site.queries.size() % 20, 200, 80));
+    site.runSeconds(70, () -> site.addArrivals("pool", site.queries.size() % 20, 200, 80));
     assertThat(site.queries).anyMatch(query -> query.isRefused);
   }
 
@@ -180,6 +181,39 @@ class SiteQueueTest {
     site.runSeconds(5, () -> {});
     // The three leased slots alone would need 2,700 ms.
     assertThat(site.getP99Millis(_ -> true)).isLessThan(1500);
+  }
+
+  @Test
+  void requeuedLookupsDoNotWaitBehindLongStatements() {
+    for (int index = 0; index < 10; index++) {
+      site.addQuery("analyst" + index, OTHER_FLOW, 1e6);
+    }
+    runLookups(2, 0.1);
+    for (int index = 0; index < 200; index++) {
+      site.addQuery(new SlotRequest("pool", index % 2, true, false), LOOKUP_MILLIS);
+    }
+    runLookups(3, 0.3);
+    assertThat(site.getP99Millis(query -> isLookup(query) && query.request.isLong()))
+        .isLessThan(1000);
+  }
+
+  @Test
+  void firstRunsAfterARestartAreNotRequeued() {
+    site.clients.startRecovery();
+    for (int flow = OTHER_FLOW; flow < OTHER_FLOW + 6; flow++) {
+      site.addQuery("pool", flow, 1000);
+    }
+    runLookups(3, 0.1);
+    assertThat(site.queries).noneMatch(query -> query.requeueCount > 0);
+  }
+
+  @Test
+  void sessionsThatWaitForAnotherSiteLeaveAQuarterOfTheSlots() {
+    SiteQueue queue = new SiteQueue("site", SlotLimits.createUnshared(16), () -> 0);
+    for (int flow = 0; flow < 100; flow++) {
+      queue.enqueue(new SlotRequest("pool", flow, false, true), new CompletableFuture<>());
+    }
+    assertThat(queue.getActiveCount()).isEqualTo(12);
   }
 
   @Test

@@ -49,7 +49,7 @@ public final class LeaseExchange implements AutoCloseable {
   private void runTick() {
     boolean isNewPeriod = ++tickCount % PERIOD_TICK_COUNT == 0;
     if (isNewPeriod) {
-      clients.detectStall();
+      clients.samplePools();
     }
     Map<Backend, Integer> connectionLimits = registry.getConnectionLimits();
     List<LeaseProtocol.Site> sites = new ArrayList<>();

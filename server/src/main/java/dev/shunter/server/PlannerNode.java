@@ -96,10 +96,9 @@ public final class PlannerNode implements AutoCloseable {
                 "console",
                 consoleAddress,
                 () -> new ConsoleServer(consoleAddress, tlsContext, services, metrics)));
-    try (WarmUp warmUp = new WarmUp(services.backends(), services.executor())) {
-      warmUp.runQueries(services.cluster(), Duration.between(Instant.now(), warmUpDeadline));
-      services.cluster().waitUntilReady(READINESS_TIMEOUT);
-    }
+    own(new WarmUp(services.backends(), services.executor(), services.cluster()))
+        .runQueries(Duration.between(Instant.now(), warmUpDeadline));
+    services.cluster().waitUntilReady(READINESS_TIMEOUT);
     services.backends().loadInferredSchemas();
     PgServerOptions options = createSqlOptions(root.listen(), tlsContext);
     sqlServer = own(bindPort("listen", options.address(), () -> PgServer.start(options, sessions)));

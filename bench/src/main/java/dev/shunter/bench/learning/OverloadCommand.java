@@ -128,7 +128,11 @@ public final class OverloadCommand implements Callable<Integer> {
   @Override
   public Integer call() throws SQLException {
     loadOptions.validateOptions(
-        warmUpSeconds, phaseSeconds, overloadSeconds, analystCount, Collections.min(overloadConnectionCounts));
+        warmUpSeconds,
+        phaseSeconds,
+        overloadSeconds,
+        analystCount,
+        Collections.min(overloadConnectionCounts));
     try (BenchEnvironment environment = new BenchEnvironment(environmentOptions)) {
       PeakWorkload workload = environment.createWorkload();
       Sandbox sandbox = environment.getSandbox();

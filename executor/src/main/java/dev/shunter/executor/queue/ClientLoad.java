@@ -30,8 +30,8 @@ public final class ClientLoad {
     /** Returns the number of running queries, the new one included. */
     public int startQuery() {
       if (!hasReceivedQuery) {
- hasReceivedQuery = true;
- }
+        hasReceivedQuery = true;
+      }
       return runningCount.incrementAndGet();
     }
 
@@ -122,9 +122,14 @@ public final class ClientLoad {
     return getPool(user).share;
   }
 
-  /** Returns the running queries of {@code user} if a lasting backlog may wait in its client, or else 0. */
+  /**
+   * Returns the running queries of {@code user} if a lasting backlog may wait in its client, or
+   * else 0.
+   */
   int getOverloadedPoolSize(String user) {
     Pool pool = getPool(user);
-    return hasPersisted(Duration.ofSeconds(pool.exhaustedSeconds), POOL_PERSISTENCE) ? pool.runningCount.get() : 0;
+    return hasPersisted(Duration.ofSeconds(pool.exhaustedSeconds), POOL_PERSISTENCE)
+        ? pool.runningCount.get()
+        : 0;
   }
 }

@@ -1,7 +1,6 @@
 package dev.shunter.executor.queue;
 
 import java.time.Duration;
-import java.util.function.BooleanSupplier;
 
 /**
  * Tells lasting overload from a busy site, a burst and a cold start. Shedding starts when a backlog

@@ -1,12 +1,10 @@
 package dev.shunter.executor.queue;
 
-import java.util.Arrays;
-import java.util.Set;
-import java.util.HashSet;
 import dev.shunter.core.connector.BackendOverloadedException;
 import dev.shunter.core.error.SqlException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
@@ -20,8 +18,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A slot is either used for one statement, whose owner waits for nothing else, or held while its
  * owner waits for other sites. Held slots are acquired in the order of the sites' names, and leave
- * a quarter of the slots for short statements, so no cycle of waits can form. An owner of held slots must also hold
- * its long slots, and its slots at a site without {@link #hasReserve}.
+ * a quarter of the slots for short statements, so no cycle of waits can form. An owner of held
+ * slots must also hold its long slots, and its slots at a site without {@link #hasReserve}.
  */
 public final class SiteQueue {
   /** The time after which a statement must leave the short lane. */
@@ -40,8 +38,7 @@ public final class SiteQueue {
   private final Lane longLane = new Lane();
   private final ConcurrencyLimit concurrencyLimit = new ConcurrencyLimit();
   private ClientLoad clients = new ClientLoad();
-  private final OverloadDetector overloadDetector =
-      new OverloadDetector();
+  private final OverloadDetector overloadDetector = new OverloadDetector();
 
   /** The short lane's slots that are running a statement, oldest first. */
   private final SequencedSet<Slot> runningSlots = new LinkedHashSet<>();
@@ -141,7 +138,9 @@ public final class SiteQueue {
     }
     if (request.isLong()
         && longLane.getWaitingCount(request.user()) >= MAXIMUM_LONG_WAITER_COUNT
-        && clients.hasPersisted(Duration.ofNanos(longLane.getLongestWaitNanos(clock.getAsLong())), Duration.ofNanos(LONGEST_QUANTUM_NANOS))) {
+        && clients.hasPersisted(
+            Duration.ofNanos(longLane.getLongestWaitNanos(clock.getAsLong())),
+            Duration.ofNanos(LONGEST_QUANTUM_NANOS))) {
       throw createOverloadError(
           MAXIMUM_LONG_WAITER_COUNT + " long statements of this user are already waiting");
     }
@@ -256,13 +255,10 @@ public final class SiteQueue {
       long nowNanos = clock.getAsLong();
       concurrencyLimit.recordStatement(nowNanos - slot.startNanos, slot.concurrencyAtStart);
       overloadDetector.recordCompletion(
-          nowNanos,
-          shortLane.getLongestWaitNanos(nowNanos),
-          shortLane.getWaitingCount(),
-          clients);
+          nowNanos, shortLane.getLongestWaitNanos(nowNanos), shortLane.getWaitingCount(), clients);
       if (isPoolOverloaded()) {
- overloadDetector.startShedding(nowNanos);
- }
+        overloadDetector.startShedding(nowNanos);
+      }
       if (slot.startNanos - newestCompletedStartNanos > 0) {
         newestCompletedStartNanos = slot.startNanos;
       }
@@ -298,13 +294,17 @@ public final class SiteQueue {
       long nowNanos = clock.getAsLong();
       isSilent =
           runningSlots.stream()
-              .anyMatch(slot -> slot.startNanos - newestCompletedStartNanos > 0 && nowNanos - slot.startNanos > QUANTUM.toNanos() / 2);
+              .anyMatch(
+                  slot ->
+                      slot.startNanos - newestCompletedStartNanos > 0
+                          && nowNanos - slot.startNanos > QUANTUM.toNanos() / 2);
       grantWaiters();
       for (Slot slot : List.copyOf(runningSlots)) {
         boolean isOvertaken = newestCompletedStartNanos - slot.startNanos > 0;
         boolean mayBlockOthers =
             shortLane.getWaitingCount() > 0 && nowNanos - lastRequeueNanos > QUANTUM.toNanos();
-        if (nowNanos - slot.startNanos < (slot.isFirstRun ? LONGEST_QUANTUM_NANOS : getQuantumNanos())
+        if (nowNanos - slot.startNanos
+                < (slot.isFirstRun ? LONGEST_QUANTUM_NANOS : getQuantumNanos())
             || slot.statementCount == 0
             || !(isOvertaken || mayBlockOthers)) {
           continue;
@@ -390,8 +390,7 @@ public final class SiteQueue {
   }
 
   private void grantWaiters(Lane lane) {
-    while (lane.getWaitingCount() > 0
-        && lane.findNext(this::hasCapacity) instanceof Slot slot) {
+    while (lane.getWaitingCount() > 0 && lane.findNext(this::hasCapacity) instanceof Slot slot) {
       if (slot.grant.complete(true)) {
         lane.recordGrant(slot, clock.getAsLong());
         addWidth(slot, 1);
@@ -412,7 +411,8 @@ public final class SiteQueue {
     slot.startNanos = clock.getAsLong();
     runningSlots.add(slot);
     // A cold backend compiles a text for up to seconds, and a cancellation would discard that work.
-    slot.isFirstRun = clients.isRecovering() && warmFlows[getFlowIndex(slot)] != slot.request.flow();
+    slot.isFirstRun =
+        clients.isRecovering() && warmFlows[getFlowIndex(slot)] != slot.request.flow();
     slot.concurrencyAtStart = runningSlots.size();
   }
 

@@ -14,12 +14,18 @@ import dev.shunter.core.vector.Batch;
 import dev.shunter.core.vector.BatchSource;
 import dev.shunter.executor.CapExceededException;
 import dev.shunter.executor.QueryExecutor;
+import dev.shunter.model.BoundedTable;
+import dev.shunter.model.Formats;
 import dev.shunter.model.Model;
+import dev.shunter.model.Observation;
+import dev.shunter.model.PlanHistory;
+import dev.shunter.model.codec.ObservationCodec;
 import dev.shunter.planner.Decision;
 import dev.shunter.planner.Planner;
 import dev.shunter.planner.Policy;
 import dev.shunter.planner.estimation.ValueHasher;
 import dev.shunter.server.backend.BackendRegistry;
+import dev.shunter.server.query.ModelAdapter;
 import dev.shunter.server.query.execution.Attempt;
 import dev.shunter.server.query.execution.PlanRunner;
 import dev.shunter.server.system.SystemFunctions;
@@ -42,25 +48,26 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Plans and runs generated queries before a node accepts clients, so that the JVM loads and
- * compiles their code. It has its own caches and an empty model, and records no observation.
+ * Plans and runs generated queries until clients send theirs, so that this JVM and the backends
+ * load and compile their code. It has its own caches and model, and records no observation.
  * Backends receive only look-ups with a LIMIT, under the limits of an experiment. See
  * journal/cold-start.md.
  */
 public final class WarmUp implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(WarmUp.class);
   private static final int TABLES_PER_BACKEND = 3;
-  private static final int ROUND_COUNT = 200;
-  private static final int THREAD_COUNT = 4;
-  private static final int BARRIER_COUNT = 1000;
+  private static final int ROUND_COUNT = 1000;
+  private static final Duration MAXIMUM_DURATION = Duration.ofSeconds(45);
+  private static final int RECORDS_PER_TRAINING = 20;
   private static final int JOIN_INPUT_COUNT = 3;
   private static final long ROW_CAP = 10_000;
   private static final long RESULT_BYTE_LIMIT = 16 << 20;
-  private static final long QUERY_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
+  private static final long QUERY_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
   private static final EvaluationContext CONTEXT =
       new EvaluationContext(List.of(), ZoneOffset.UTC, 0, null);
 
@@ -75,48 +82,71 @@ public final class WarmUp implements AutoCloseable {
   private final Map<Table, List<String>> keyLiterals = new ConcurrentHashMap<>();
   private final AtomicInteger completedCount = new AtomicInteger();
   private final AtomicInteger failedCount = new AtomicInteger();
+  private final ModelAdapter trainer = new ModelAdapter();
+  private final List<byte[]> records = new ArrayList<>();
   private final long startNanos = System.nanoTime();
-  private final ExecutorService threads =
-      Executors.newFixedThreadPool(THREAD_COUNT, Thread.ofVirtual().name("warm-up").factory());
+  private final ClusterNode<Model> cluster;
+  private volatile Model model = Model.EMPTY;
+
+  /** The cluster's measured plans when the node became ready; any query changes them. */
+  private volatile @Nullable BoundedTable<PlanHistory> initialHistories;
+
   private volatile boolean isClosed;
 
-  public WarmUp(BackendRegistry backends, QueryExecutor executor) {
+  public WarmUp(BackendRegistry backends, QueryExecutor executor, ClusterNode<Model> cluster) {
     this.backends = backends;
+    this.cluster = cluster;
     runner = new PlanRunner(executor, backends, RESULT_BYTE_LIMIT);
     planner = new Planner(name -> backends.getBackend(name).getConnector(), Runnable::run);
   }
 
-  /** Returns after a fixed number of queries. After {@code timeout}, they go on until the close. */
-  public void runQueries(ClusterNode<?> cluster, Duration timeout) throws InterruptedException {
+  /** Returns after {@code timeout} at the latest. The queries go on while the cluster is idle. */
+  public void runQueries(Duration timeout) throws InterruptedException {
     List<Table> tables = selectTables(backends.listTables());
-    if (!timeout.isPositive() || tables.isEmpty()) {
-      return;
+    if (timeout.isPositive() && !tables.isEmpty()) {
+      Thread.ofVirtual().name("warm-up").start(() -> runThreads(tables)).join(timeout);
+      initialHistories = cluster.getCurrentModel().model().histories();
     }
-    Thread.startVirtualThread(() -> runBarriers(cluster));
-    for (Table table : tables) {
-      if (!table.accessPaths().isEmpty()) {
-        submitTask(() -> sampleKeys(table));
-      }
-    }
-    for (int round = 0; round < ROUND_COUNT; round++) {
-      submitTask(() -> planJoin(tables));
-      submitTask(this::runLookups);
-    }
-    threads.shutdown();
-    var _ = threads.awaitTermination(timeout.toNanos(), TimeUnit.NANOSECONDS);
   }
 
   /** Starts no further query. */
   @Override
   public void close() {
     isClosed = true;
-    if (threads.isShutdown()) {
-      LOGGER.info(
-          "Warmed up in {} ms: {} queries ran, and {} failed",
-          TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos),
-          completedCount,
-          failedCount);
+  }
+
+  /** Each backend has its own thread, since a cold one would otherwise occupy all. */
+  private void runThreads(List<Table> tables) {
+    try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      threads.execute(() -> repeatTask(this::runBarrier));
+      threads.execute(() -> repeatTask(() -> planJoin(tables)));
+      for (List<Table> backendTables :
+          tables.stream().collect(Collectors.groupingBy(Table::backend)).values()) {
+        threads.execute(() -> warmBackend(backendTables));
+      }
     }
+    LOGGER.info(
+        "Warmed up in {} ms: {} queries ran, and {} failed",
+        TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos),
+        completedCount,
+        failedCount);
+  }
+
+  private void warmBackend(List<Table> tables) {
+    for (Table table : tables) {
+      if (!table.accessPaths().isEmpty()) {
+        runTask(() -> sampleKeys(table));
+      }
+    }
+    repeatTask(() -> runLookups(chooseElement(tables), chooseElement(tables)));
+  }
+
+  private boolean isOver() {
+    BoundedTable<PlanHistory> histories = initialHistories;
+    return isClosed
+        || System.nanoTime() - startNanos > MAXIMUM_DURATION.toNanos()
+        || runner.getExecutor().getClientLoad().hasReceivedQuery()
+        || (histories != null && !histories.equals(cluster.getCurrentModel().model().histories()));
   }
 
   /** Prefers tables with an access path; the others may be views, and are never read. */
@@ -131,30 +161,34 @@ public final class WarmUp implements AutoCloseable {
   }
 
   /** A read barrier takes the replication path of an observation, and stores nothing. */
-  private void runBarriers(ClusterNode<?> cluster) {
+  private void runBarrier() {
     try {
-      for (int count = 0; count < BARRIER_COUNT && !isClosed; count++) {
-        if (cluster.waitUntilReady(Duration.ofSeconds(1))) {
-          cluster.beginStatement().finish();
-        }
+      if (cluster.waitUntilReady(Duration.ofSeconds(1))) {
+        cluster.beginStatement().finish();
       }
     } catch (NoQuorumException | InterruptedException failure) {
       LOGGER.debug("A warm-up barrier failed", failure);
     }
   }
 
-  private void submitTask(Runnable task) {
-    threads.execute(
-        () -> {
-          try {
-            if (!isClosed) {
-              task.run();
-            }
-          } catch (CapExceededException | SqlException failure) {
-            failedCount.incrementAndGet();
-            LOGGER.debug("A warm-up query failed", failure);
-          }
-        });
+  private void repeatTask(Runnable task) {
+    for (int round = 0; round < ROUND_COUNT; round++) {
+      runTask(task);
+    }
+  }
+
+  @SuppressWarnings("ThreadPriorityCheck")
+  private void runTask(Runnable task) {
+    try {
+      if (!isOver()) {
+        task.run();
+      }
+    } catch (CapExceededException | SqlException failure) {
+      failedCount.incrementAndGet();
+      LOGGER.debug("A warm-up query failed", failure);
+    }
+    // Planning never blocks, and would keep its carrier from the first clients.
+    Thread.yield();
   }
 
   private void sampleKeys(Table table) {
@@ -175,19 +209,20 @@ public final class WarmUp implements AutoCloseable {
     runner.compilePlan(planQuery(text).decision().plan());
   }
 
-  /** After a failure, the tables of the query are not read again. */
-  private void runLookups() {
+  /** Reads a table alone, and joined with others. After a failure, none of them is read again. */
+  private void runLookups(Table first, Table second) {
     Map<Table, List<String>> literals = Map.copyOf(keyLiterals);
-    if (literals.isEmpty()) {
+    if (!literals.containsKey(first)) {
       return;
     }
-    List<Table> tables = chooseInputs(List.copyOf(literals.keySet()));
     Function<Table, String> createLookup =
-        table ->
-            WarmUpQueries.createLookup(
-                table, chooseElement(literals.getOrDefault(table, List.of())));
+        table -> WarmUpQueries.createLookup(table, literals.getOrDefault(table, List.of()));
+    List<Table> tables = List.of(first);
     try {
-      tables.forEach(table -> runQuery(createLookup.apply(table)));
+      runQuery(createLookup.apply(first));
+      runQuery(
+          WarmUpQueries.createSummary(WarmUpQueries.createInput(first, createLookup.apply(first))));
+      tables = List.of(first, literals.containsKey(second) ? second : first, first);
       runQuery(createJoin(tables, createLookup));
     } catch (CapExceededException | SqlException failure) {
       tables.forEach(keyLiterals::remove);
@@ -215,7 +250,7 @@ public final class WarmUp implements AutoCloseable {
         planner.choosePlan(
             query.getTemplate(),
             context.parameters(),
-            Model.EMPTY,
+            model,
             hasher,
             Policy.LEARNED,
             System.nanoTime()),
@@ -237,7 +272,16 @@ public final class WarmUp implements AutoCloseable {
             runner, decision.subject(), decision.plan(), query.context(), Policy.LEARNED, limits);
     try (BatchSource rows = attempt.run()) {
       completedCount.incrementAndGet();
+      trainModel(attempt.getTrace().createObservation(false, List.of()));
       return ImmutableList.copyOf(rows.readBatches());
+    }
+  }
+
+  private synchronized void trainModel(Observation observation) {
+    records.add(ObservationCodec.encodeObservation(observation, Formats.NEWEST));
+    if (records.size() == RECORDS_PER_TRAINING) {
+      model = trainer.applyDelta(model, 0, trainer.train(model, records, Formats.NEWEST));
+      records.clear();
     }
   }
 }

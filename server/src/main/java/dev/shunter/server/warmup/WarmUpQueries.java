@@ -10,6 +10,8 @@ import java.util.List;
 import java.util.Set;
 import java.util.StringJoiner;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Generates random queries from table definitions. Each table appears as a derived table with the
@@ -23,6 +25,14 @@ final class WarmUpQueries {
   private static final Set<TypeKind> TEXTS = EnumSet.of(TypeKind.TEXT, TypeKind.VARCHAR);
   private static final Set<TypeKind> TIMES =
       EnumSet.of(TypeKind.DATE, TypeKind.TIMESTAMP, TypeKind.TIMESTAMPTZ);
+
+  private static final List<Integer> KEY_COUNTS = List.of(1, 10);
+
+  private static final List<String> SUMMARY_FORMATS =
+      List.of(
+          "SELECT label, count(*), sum(id), max(day) FROM %s a WHERE amount > 0 GROUP BY 1",
+          "SELECT count(*), min(amount) FROM %s a WHERE day >= DATE '2000-01-01'",
+          "SELECT id, label FROM %s a WHERE label <> '' ORDER BY amount DESC, id LIMIT 5");
 
   private static final List<String> JOIN_FORMATS =
       List.of(
@@ -61,10 +71,19 @@ final class WarmUpQueries {
         .formatted(quoteIdentifier(getKeyColumn(table).name()), quoteName(table), ROW_LIMIT);
   }
 
-  static String createLookup(Table table, String keyLiteral) {
-    return "SELECT * FROM %s WHERE %s = %s LIMIT %d"
-        .formatted(
-            quoteName(table), quoteIdentifier(getKeyColumn(table).name()), keyLiteral, ROW_LIMIT);
+  /** Selects one or several of {@code keyLiterals}. */
+  static String createLookup(Table table, List<String> keyLiterals) {
+    String keys =
+        Stream.generate(() -> chooseElement(keyLiterals))
+            .limit(chooseElement(KEY_COUNTS))
+            .collect(Collectors.joining(", "));
+    return "SELECT * FROM %s WHERE %s IN (%s) LIMIT %d"
+        .formatted(quoteName(table), quoteIdentifier(getKeyColumn(table).name()), keys, ROW_LIMIT);
+  }
+
+  /** Reduces {@code input}, which comes from {@link #createInput}, with operators of a backend. */
+  static String createSummary(String input) {
+    return chooseElement(SUMMARY_FORMATS).formatted(input);
   }
 
   static String createScan(Table table) {

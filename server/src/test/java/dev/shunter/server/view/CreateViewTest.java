@@ -292,7 +292,9 @@ class CreateViewTest {
                   "CREATE TEMP VIEW orders AS SELECT 1",
                   "TABLE team.a"))
           .containsExactly("1|n,1|1.50|0");
-      runSql(administrator, "CREATE VIEW team.b AS TABLE sales.orders");
+      runSql(
+          administrator,
+          "CREATE VIEW team.b AS SELECT count(*) FROM sales.orders NATURAL JOIN sales.salaries");
     } finally {
       backend.hasAddedColumn = false;
     }

@@ -3,12 +3,16 @@ package dev.shunter.sql.binder;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.catalog.View;
 import dev.shunter.core.catalog.View.Creation;
+import dev.shunter.core.error.SqlException;
+import dev.shunter.core.error.SqlState;
 import dev.shunter.core.expression.Column;
 import dev.shunter.core.expression.Expression;
+import dev.shunter.core.type.Type;
 import dev.shunter.sql.AnalysisContext;
 import dev.shunter.sql.RelationName;
 import dev.shunter.sql.RelationUse;
 import dev.shunter.sql.algebra.PlanFactory;
+import dev.shunter.sql.lexer.SqlErrors;
 import dev.shunter.sql.lexer.SqlLimit;
 import dev.shunter.sql.parameter.ParameterTable;
 import dev.shunter.sql.syntax.Term;
@@ -141,6 +145,18 @@ public final class BindingContext {
       fields.forEach(
           field -> useRecorders.put(field.column(), () -> columnNames.add(field.name())));
     }
+  }
+
+  /** Creates a column whose use fails, so that its absence cannot change the meaning of a view. */
+  Column createDroppedColumn(String name) {
+    Column column = factory.createColumn(name, Type.TEXT);
+    useRecorders.put(
+        column,
+        () -> {
+          throw new SqlException(
+              SqlState.UNDEFINED_COLUMN, "column " + SqlErrors.quote(name) + " no longer exists");
+        });
+    return column;
   }
 
   /** Returns a reference to {@code field}, and records its use for the check of column grants. */

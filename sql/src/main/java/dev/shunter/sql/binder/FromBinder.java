@@ -187,7 +187,7 @@ final class FromBinder {
   }
 
   /** Hides the columns that a relation gained after the creation of the view that names it. */
-  private static Source selectColumns(Source source, Dependency dependency) {
+  private Source selectColumns(Source source, Dependency dependency) {
     Map<String, Column> columnsByName = new HashMap<>();
     source.fields().forEach(field -> columnsByName.put(field.name(), field.column()));
     if (columnsByName.size() < source.fields().size()) {
@@ -195,14 +195,12 @@ final class FromBinder {
           SqlState.DUPLICATE_COLUMN,
           "view " + quote(dependency.name()) + " has several columns with one name");
     }
-    List<String> names =
-        dependency.columnNames().stream().filter(columnsByName::containsKey).toList();
+    List<Column> columns =
+        dependency.columnNames().stream()
+            .map(name -> columnsByName.computeIfAbsent(name, context::createDroppedColumn))
+            .toList();
     return Source.createRelation(
-        dependency.schema(),
-        dependency.name(),
-        source.plan(),
-        names,
-        names.stream().map(columnsByName::get).toList());
+        dependency.schema(), dependency.name(), source.plan(), dependency.columnNames(), columns);
   }
 
   private Source bindTable(Table table) {
@@ -242,7 +240,7 @@ final class FromBinder {
       if (names.size() != query.names().size()) {
         throw new SqlException(
             SqlState.UNDEFINED_COLUMN,
-            "a column that view " + quote(name) + " selects with * no longer exists");
+            "the columns of view " + quote(name) + " changed during its creation");
       }
       return Source.createRelation(view.schema(), view.name(), plan, names, plan.columns());
     } catch (SqlException error) {

@@ -37,6 +37,18 @@ final class SourceResolver {
       Pattern.compile(
           ".*MergeTree|Distributed|Merge|Buffer|Join|EmbeddedRocksDB|KeeperMap|Alias|.*View");
 
+  /** An error on one shard resets any open connection to another, which can end ClickHouse 26.7. */
+  private static final Map<String, String> SEQUENTIAL_SHARDS =
+      Map.of(
+          "max_distributed_connections",
+          "1",
+          "max_threads",
+          "1",
+          "async_socket_for_remote",
+          "0",
+          "async_query_sending_for_remote",
+          "0");
+
   private final ClickHouseClient client;
   private final Declarations declarations;
   private final Function<String, QueryReferences> parser;
@@ -99,10 +111,15 @@ final class SourceResolver {
     if (findTarget(relation) instanceof TableDefinition target && target.isMergeTree()) {
       return target.getRowMerging();
     }
-    return client.isAccepted(
+    return isAcceptedByShards(
             "SELECT '' FROM " + relation.name().formatSql() + " FINAL WHERE 0", "ILLEGAL_FINAL")
         ? RowMerging.FINAL_WITH_ALL_COLUMNS
         : RowMerging.NONE;
+  }
+
+  private boolean isAcceptedByShards(String query, String errorName) {
+    return client.isAccepted(
+        query + client.getSettings().formatSettingsClause(SEQUENTIAL_SHARDS), errorName);
   }
 
   /** Returns the table below a materialized view, or this server's shard of a Distributed table. */
@@ -174,7 +191,7 @@ final class SourceResolver {
         boolean hasParts =
             findTarget(table) instanceof TableDefinition shard
                 ? hasOnlyVisibleParts(shard)
-                : client.isAccepted(
+                : isAcceptedByShards(
                     "SELECT _part FROM " + table.name().formatSql() + " WHERE 0",
                     "UNKNOWN_IDENTIFIER");
         yield hasParts ? Source.ScannedParts.DISTRIBUTED : null;

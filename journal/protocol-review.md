@@ -42,6 +42,19 @@ table names as a parameter PostgreSQL planned it at every execution, for 0.17 ms
 | `pgwire` | SSL and GSS requests, `NegotiateProtocolVersion`, skipping to Sync, empty queries, `PortalSuspended`, stray COPY messages. Not offered: direct TLS, protocol 3.2 and function calls; clients fall back or get an error |
 | Ratis | Flushes stay synchronous; the write buffer holds the largest entry; a model is staged in chunks; `WARN_AND_RETURN` is safe only because a restarted node distrusts its log; purging up to the snapshot |
 
+## S3, table formats and LDAP
+
+A later reading covered the S3 client, the Iceberg and Delta Lake adapters, failover and LDAP. The sources that were
+opened are the trackers of Unity Catalog, PyIceberg and iceberg-go; the rest is recalled documentation.
+
+One mismatch: a REST catalog may refuse to list a namespace. It answers 403 for a restricted user, and some catalogs
+answer 400 for the tables of a namespace that is not a leaf, or for the children of a flat one. Any of these
+failed the discovery of the whole lake. Now the namespace is reported as unserved. The test uses a mock catalog.
+
+No mismatch was found in S3's continuation tokens, empty pages, URL-encoded keys, `SlowDown`, cut bodies and ignored
+`If-Match`; in Iceberg's bounds, name mappings and three kinds of deletes; in Delta's escaped paths and rounded
+statistics; or in LDAP's anonymous bind with an empty password. Nested LDAP groups are not followed.
+
 ## Isolation levels of clients
 
 A second query of a backend under REPEATABLE READ is refused. The clients of `ClientTest` never set that

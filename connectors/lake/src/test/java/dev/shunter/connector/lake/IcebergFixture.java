@@ -30,23 +30,33 @@ final class IcebergFixture extends BaseMetastoreTableOperations implements FileI
                 boolean isAuthorized =
                     ("Bearer " + token)
                         .equals(exchange.getRequestHeaders().getFirst("Authorization"));
-                exchange.sendResponseHeaders(isAuthorized ? 200 : 401, 0);
-                exchange
-                    .getResponseBody()
-                    .write(formatResponse(exchange.getRequestURI()).getBytes(UTF_8));
+                URI uri = exchange.getRequestURI();
+                int status = isAuthorized ? getStatus(uri) : 401;
+                String body =
+                    status == 200
+                        ? formatResponse(uri)
+                        : "{\"error\":{\"message\":\"refused\",\"type\":\"Error\",\"code\":%d}}"
+                            .formatted(status);
+                exchange.sendResponseHeaders(status, 0);
+                exchange.getResponseBody().write(body.getBytes(UTF_8));
               }
             });
     server.start();
     return server;
   }
 
+  /** The namespace {@code payroll} is forbidden, and namespaces cannot be nested. */
+  private static int getStatus(URI uri) {
+    if (uri.getPath().contains("payroll")) {
+      return 403;
+    }
+    return uri.toString().contains("parent=") ? 400 : 200;
+  }
+
   private String formatResponse(URI uri) {
     return switch (uri.getPath()) {
       case "/v1/config" -> "{\"defaults\":{},\"overrides\":{\"io-impl\":\"absent.FileIO\"}}";
-      case "/v1/namespaces" ->
-          uri.toString().contains("parent=")
-              ? "{\"namespaces\":[]}"
-              : "{\"namespaces\":[[\"sales\"]]}";
+      case "/v1/namespaces" -> "{\"namespaces\":[[\"payroll\"],[\"sales\"]]}";
       case "/v1/namespaces/sales/tables" ->
           "{\"identifiers\":[{\"namespace\":[\"sales\"],\"name\":\"rates\"}]}";
       default ->

@@ -164,6 +164,7 @@ final class IcebergTest {
     try (Connector cataloged =
         LakeFixture.openLake(Map.of("location", directory.toUri(), "icebergCatalog", options))) {
       assertThat(cataloged.discoverTables()).hasSize(1);
+      assertThat(findReasons(cataloged).get("payroll_*")).contains("Forbidden: refused");
       Scan scan = createScan(cataloged, "sales_rates");
       appendRows(2, 3);
       assertThat(readRows(cataloged, scan)).hasSize(2);

@@ -10,8 +10,6 @@ import dev.shunter.core.connector.BackendUnavailableException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URI;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -20,7 +18,9 @@ import java.util.function.Function;
 import org.apache.iceberg.HasTableOperations;
 import org.apache.iceberg.catalog.Namespace;
 import org.apache.iceberg.catalog.TableIdentifier;
+import org.apache.iceberg.exceptions.BadRequestException;
 import org.apache.iceberg.exceptions.ForbiddenException;
+import org.apache.iceberg.exceptions.NoSuchNamespaceException;
 import org.apache.iceberg.exceptions.NoSuchTableException;
 import org.apache.iceberg.inmemory.InMemoryFileIO;
 import org.apache.iceberg.rest.RESTCatalog;
@@ -77,6 +77,18 @@ public final class IcebergCatalog implements AutoCloseable {
     }
   }
 
+  private record RefusedLog(String reason) implements TableLog {
+    @Override
+    public List<StoredObject> listObjects(ObjectStore store) {
+      throw new UnservedTableException(reason);
+    }
+
+    @Override
+    public TableVersion readVersion(List<StoredObject> objects, MetadataFiles files) {
+      throw new UnservedTableException(reason);
+    }
+  }
+
   private final String backendName;
   private final Map<String, String> properties = new HashMap<>();
   private @Nullable RESTCatalog client;
@@ -94,20 +106,41 @@ public final class IcebergCatalog implements AutoCloseable {
     properties.put("rest.client.max-retries", "1");
   }
 
-  /** Returns every table by its path: the levels of its namespace and its name, with slashes. */
+  /**
+   * Returns every table by its path: the levels of its namespace and its name, with slashes. A
+   * namespace that the catalog refuses to list has one unserved table named {@code *}.
+   */
   public Map<String, TableLog> listTables() {
-    Map<String, TableLog> logs = new TreeMap<>();
-    Deque<Namespace> namespaces = new ArrayDeque<>(sendRequest(RESTCatalog::listNamespaces));
-    while (namespaces.poll() instanceof Namespace namespace) {
-      for (TableIdentifier table : sendRequest(client -> client.listTables(namespace))) {
-        logs.put(
-            String.join("/", namespace.levels()) + "/" + table.name(), new CatalogLog(this, table));
+    return sendRequest(
+        client -> {
+          Map<String, TableLog> logs = new TreeMap<>();
+          client.listNamespaces().forEach(namespace -> addTables(client, namespace, logs));
+          return logs;
+        });
+  }
+
+  private void addTables(RESTCatalog client, Namespace namespace, Map<String, TableLog> logs) {
+    String prefix = String.join("/", namespace.levels()) + "/";
+    try {
+      for (TableIdentifier table : client.listTables(namespace)) {
+        logs.put(prefix + table.name(), new CatalogLog(this, table));
       }
-      sendRequest(client -> client.listNamespaces(namespace)).stream()
-          .filter(child -> child.length() > namespace.length())
-          .forEach(namespaces::add);
+    } catch (ForbiddenException | BadRequestException | NoSuchNamespaceException e) {
+      logs.put(prefix + "*", new RefusedLog(describeRefusal(e)));
     }
-    return logs;
+    try {
+      client.listNamespaces(namespace).stream()
+          .filter(child -> child.length() > namespace.length())
+          .forEach(child -> addTables(client, child, logs));
+    } catch (ForbiddenException e) {
+      logs.put(prefix + "*", new RefusedLog(describeRefusal(e)));
+    } catch (BadRequestException | IllegalArgumentException | NoSuchNamespaceException _) {
+      // A catalog without nested namespaces rejects the request.
+    }
+  }
+
+  private static String describeRefusal(RuntimeException refusal) {
+    return "the Iceberg catalog reports: " + refusal.getMessage();
   }
 
   @Override
@@ -123,7 +156,7 @@ public final class IcebergCatalog implements AutoCloseable {
     try {
       return request.apply(getClient());
     } catch (NoSuchTableException | ForbiddenException e) {
-      throw new UnservedTableException("the Iceberg catalog reports: " + e.getMessage());
+      throw new UnservedTableException(describeRefusal(e));
     } catch (RuntimeException e) {
       throw new BackendUnavailableException(
           backendName, "its Iceberg catalog failed: " + e.getMessage(), e);

@@ -318,6 +318,7 @@ public final class ExplorationCommand implements Callable<Integer> {
                 Run.matchExecutions(records, observationIds::remove, executions),
                 executions,
                 replay);
+        unloggedEndNanos.addAll(replay.getAnswerNanos());
         report.printSummary();
         checks.requireAtMost(
             name + ": runs above 3x due to the plan, race or queue",

@@ -1,5 +1,6 @@
 package dev.shunter.bench.slowdown;
 
+import java.util.List;
 import static java.util.Objects.requireNonNull;
 
 import dev.shunter.bench.answer.Answer;
@@ -59,6 +60,11 @@ public final class PlanReplay implements PlanTimer, AutoCloseable {
           String policy = requireNonNull(candidates.get(query)).get(planId);
           return policy == null ? Double.NaN : repeatPlan(query, policy, timeoutMillis);
         });
+  }
+
+  /** Returns the {@link System#nanoTime} at which each replayed query was answered. */
+  public List<Long> getAnswerNanos() {
+    return runner.getAnswerNanos();
   }
 
   @Override

@@ -1,5 +1,7 @@
 package dev.shunter.planner.race;
 
+import java.util.Optional;
+import java.util.Comparator;
 import dev.shunter.planner.search.BackendOperator;
 import dev.shunter.planner.search.PhysicalPlan;
 import dev.shunter.planner.search.PlanAnnotation.Statement;
@@ -23,16 +25,16 @@ public final class HedgeLimiter {
     final DecayingValue netLossCount = new DecayingValue();
   }
 
-  // Plain reads that wait behind stalled operators must not delay the hedges that would free them.
-  private final Account operatorAccount = new Account();
-  private final Account readAccount = new Account();
+  // Statements that wait behind a stalled operator must not delay the hedges that would free them.
+  private final Map<Optional<BackendOperator.Kind>, Account> accounts = new ConcurrentHashMap<>();
   private final Map<BackendOperator, DecayingValue> netWinCounts = new ConcurrentHashMap<>();
 
-  /** Returns the factor on the delay, which doubles with each further {@link #BURST_COUNT}. */
+  /** Returns the factor on the delay, which doubles with every two further hedges. */
   double getDelayFactor(List<BackendOperator> lateOperators, long nowNanos) {
     Account account = getAccount(lateOperators);
-    double count = account.runningCount.get() + account.netLossCount.getValue(nowNanos);
-    return Math.pow(2, Math.max(0, count / BURST_COUNT - 1));
+    boolean isStalling = lateOperators.stream().anyMatch(netWinCounts::containsKey);
+    double count = (isStalling ? 0 : account.runningCount.get()) + account.netLossCount.getValue(nowNanos);
+    return Math.pow(2, Math.clamp((count - BURST_COUNT) / 2, 0, Long.SIZE));
   }
 
   /** Lists the statements of {@code plan} with an operator against which hedges are winning. */
@@ -57,15 +59,22 @@ public final class HedgeLimiter {
     Account account = getAccount(lateOperators);
     account.runningCount.decrementAndGet();
     account.netLossCount.addValue(hasWon ? -1 : 1, nowNanos);
+    if (hasWon) {
+      lateOperators.forEach(operator -> netWinCounts.computeIfAbsent(operator, _ -> new DecayingValue()).addValue(1, nowNanos));
+    }
+  }
+
+  /** Records that a late or hedged incumbent has completed, so that its operators did not stall. */
+  void recordCompletion(List<BackendOperator> lateOperators, long nowNanos) {
     for (BackendOperator operator : lateOperators) {
-      // A statement with few rows completes at any slowdown, so a loss says less than a win.
-      netWinCounts
-          .computeIfAbsent(operator, _ -> new DecayingValue())
-          .addValue(hasWon ? 1 : -1.0 / BURST_COUNT, nowNanos);
+      if (netWinCounts.get(operator) instanceof DecayingValue count) {
+        // A statement with few rows completes at any slowdown, so it says less than a win.
+        count.addValue(-0.5, nowNanos);
+      }
     }
   }
 
   private Account getAccount(List<BackendOperator> lateOperators) {
-    return lateOperators.isEmpty() ? readAccount : operatorAccount;
+    return accounts.computeIfAbsent(lateOperators.stream().map(BackendOperator::kind).min(Comparator.naturalOrder()), _ -> new Account());
   }
 }

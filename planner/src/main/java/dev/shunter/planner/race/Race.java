@@ -184,6 +184,8 @@ public final class Race {
     boolean hasWon = finisher == null && result.status() == Status.COMPLETED;
     if (run.getRole() != Role.INCUMBENT) {
       challenger = null;
+    } else if (result.status() == Status.COMPLETED && !lateOperators.isEmpty()) {
+      limits.hedges().recordCompletion(lateOperators, driver.getNanoTime());
     }
     if (run.getRole() == Role.HEDGE && !hasWon) {
       limits.hedges().recordEnd(lateOperators, false, driver.getNanoTime());

@@ -86,6 +86,19 @@ class RaceTest {
   }
 
   @Test
+  void lateIncumbentAnswersIfItsHedgeStallsToo() throws Exception {
+    startNode(16, 2);
+    backend.shouldStall = _ -> true;
+    try (ExecutorService client = Executors.newVirtualThreadPerTaskExecutor()) {
+      Future<List<String>> result = client.submit(() -> runQuery(AGGREGATE));
+      waitUntil(() -> assertThat(backend.getBusyWorkerCount()).isEqualTo(2));
+      backend.resumeStatementsUnless(fragment -> !containsNode(fragment, PlanNode.Aggregate.class));
+      assertThat(result.get()).isEqualTo(EXPECTED);
+    }
+    assertThat(getLastReason()).isEqualTo("predicted");
+  }
+
+  @Test
   void cancellationEndsEveryRun() throws Exception {
     startNode(16, 32);
     backend.shouldStall = _ -> true;

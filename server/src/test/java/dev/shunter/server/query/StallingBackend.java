@@ -36,7 +36,7 @@ import java.util.stream.Stream;
 /**
  * A backend of the type {@code stalling}, whose tables {@code a} and {@code b} have the rows 1 to
  * 100 in the columns {@code id} and {@code parent}. It evaluates any fragment without a sent table.
- * A statement that a test selects keeps one of the workers until it is cancelled.
+ * A statement that a test selects keeps one of the workers until it is cancelled or resumed.
  */
 final class StallingBackend implements ConnectorFactory<MemoryBackend.Keys>, Connector {
   private record Fragment(PlanNode root) implements PreparedFragment {
@@ -62,6 +62,11 @@ final class StallingBackend implements ConnectorFactory<MemoryBackend.Keys>, Con
     List<PlanNode> nodes = new ArrayList<>();
     Plans.visitAll(fragment, nodes::add);
     return nodes.stream().anyMatch(kind::isInstance);
+  }
+
+  synchronized void resumeStatementsUnless(Predicate<PlanNode> keepsStalling) {
+    shouldStall = keepsStalling;
+    notifyAll();
   }
 
   synchronized int getBusyWorkerCount() {
@@ -141,7 +146,7 @@ final class StallingBackend implements ConnectorFactory<MemoryBackend.Keys>, Con
         try {
           if (shouldStall.test(root)) {
             stallCount.incrementAndGet();
-            while (true) {
+            while (shouldStall.test(root)) {
               awaitChange();
             }
           }

@@ -7,7 +7,7 @@
     <version>0.1.0</version>
   </parent>
   <artifactId>shunter-planner</artifactId>
-  <description>Placement search, plan cache, guard and exploration policy</description>
+  <description>Placement search, plan cache, race and exploration policy</description>
 
   <dependencies>
     <dependency>
@@ -24,6 +24,12 @@
       <groupId>dev.shunter</groupId>
       <artifactId>shunter-model</artifactId>
       <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>dev.shunter</groupId>
+      <artifactId>shunter-executor</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
     </dependency>
     <dependency>
       <groupId>com.github.ben-manes.caffeine</groupId>

@@ -79,7 +79,13 @@ public record PlanComparison(
   public boolean isAccepted() {
     // The score assumes RUN_DEVIATION, but under overload equal plans differ by any factor.
     boolean isSignificant = score + pairCount * HYSTERESIS > 3 * Math.sqrt(squaredDeviation);
-    return score >= PROMOTION_SCORE && isSignificant && unpairedMean < 0;
+    // The two runs of a pair compete, so both take longer than the incumbent does alone.
+    return score >= PROMOTION_SCORE && isSignificant && unpairedMean < 2 * HYSTERESIS;
+  }
+
+  /** Tests whether the challenger leads, after five pairs by a margin. */
+  public boolean isWinning() {
+    return score > (pairCount < PlanHistory.SUFFICIENT_PAIR_COUNT ? 0 : pairCount * HYSTERESIS / 2);
   }
 
   public boolean isRejected() {

@@ -2,7 +2,9 @@ package dev.shunter.model;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -71,6 +73,23 @@ class PlanVerificationTest {
           new PlanSample(1, CLASS_KEY, FIRST, new byte[0], 200_000, 200_000, 3, false, 0, 0, 0));
     }
     assertThat(getHistory().driftCount()).isZero();
+  }
+
+  @Test
+  void slowdownOfMostClassesIsDriftOnlyIfItIsLarge() {
+    for (long nanos : new long[] {10_000, 40_000, 10_000, 100_000}) {
+      List<PlanSample> samples =
+          LongStream.range(0, 10)
+              .mapToObj(
+                  classKey ->
+                      new PlanSample(
+                          1, classKey, FIRST, new byte[0], nanos, nanos, 0, false, 0, 0, 0))
+              .toList();
+      for (int round = 0; round < 100; round++) {
+        fixture.trainPlans(samples.toArray(PlanSample[]::new));
+      }
+      assertThat(getHistory().driftCount()).isEqualTo(nanos == 100_000 ? 1 : 0);
+    }
   }
 
   @Test

@@ -1,6 +1,5 @@
 package dev.shunter.bench.slowdown;
 
-import java.util.List;
 import static java.util.Objects.requireNonNull;
 
 import dev.shunter.bench.answer.Answer;
@@ -14,6 +13,7 @@ import dev.shunter.sandbox.support.Tasks;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 

@@ -56,14 +56,19 @@ final class PlanHistoryUpdate {
     }
   }
 
-  /** Returns a history that satisfies the promotion invariant. {@code samples} is not empty. */
-  static PlanHistory applyRound(@Nullable PlanHistory known, List<PlanSample> samples, long time) {
+  /**
+   * Returns a history that satisfies the promotion invariant. {@code samples} is not empty.
+   *
+   * @param commonLogRatio the slowdown that most classes share, which is no drift
+   */
+  static PlanHistory applyRound(
+      @Nullable PlanHistory known, double commonLogRatio, List<PlanSample> samples, long time) {
     PlanHistory history = known == null ? createHistory(samples, time) : known;
     long incumbentId = history.getBestPlan().planId();
     List<PlanSample> incumbentRuns =
         samples.stream().filter(sample -> sample.planId() == incumbentId).toList();
     PlanHistoryUpdate update = new PlanHistoryUpdate(history, time);
-    update.addIncumbentRuns(incumbentRuns);
+    update.addIncumbentRuns(incumbentRuns, commonLogRatio);
     update.expireDelayedComparisons();
     for (PlanSample sample : samples) {
       if (sample.planId() != incumbentId) {
@@ -85,7 +90,7 @@ final class PlanHistoryUpdate {
         best.templateId(), List.of(record), Baseline.create(record.logCost()), 0, 0, 0, 0, time);
   }
 
-  private void addIncumbentRuns(List<PlanSample> samples) {
+  private void addIncumbentRuns(List<PlanSample> samples, double commonLogRatio) {
     PlanRecordBuilder incumbent = plans.getFirst();
     lossCount -= samples.size() / RUNS_PER_LOSS;
     long previousRunCount = incumbent.runCount;
@@ -124,7 +129,8 @@ final class PlanHistoryUpdate {
         Math.max(1, 2 * lowerBoundCount - count) * driftLogRatio / (DRIFT_ROUND_COUNT - 0.5);
     gain = gain * costError > stepLimit ? stepLimit / costError : gain;
     double shift = incumbent.logCost + gain * costError - baselineLogCost;
-    if (isRestart || shift > driftLogRatio) {
+    double ownLogRatio = incumbent.logCost + costError - baselineLogCost - commonLogRatio;
+    if (isRestart || Math.min(shift, ownLogRatio) > driftLogRatio) {
       if (!isRestart) {
         recordDrift();
       }
@@ -240,7 +246,8 @@ final class PlanHistoryUpdate {
 
   /**
    * An incumbent that has never completed yields to any plan that has. A class with more runs needs
-   * more pairs: it gets them sooner, and a wrong promotion would affect more queries.
+   * more pairs: it gets them sooner, and a wrong promotion would affect more queries. So does a
+   * class whose plan has changed before.
    */
   private void promoteAcceptedChallenger() {
     boolean hasCompleted = plans.getFirst().runCount > 0;
@@ -251,11 +258,13 @@ final class PlanHistoryUpdate {
         .ifPresent(this::promoteChallenger);
   }
 
-  private static boolean isAccepted(PlanRecordBuilder plan, double classRunCount) {
+  private boolean isAccepted(PlanRecordBuilder plan, double classRunCount) {
     return plan.comparison.isAccepted()
         && !plan.isStale()
         && plan.comparison.pairCount()
-            >= Math.min(PlanHistory.SUFFICIENT_PAIR_COUNT, Math.log(classRunCount / plan.runCount));
+            >= Math.min(
+                PlanHistory.SUFFICIENT_PAIR_COUNT,
+                Math.log(classRunCount / plan.runCount) + changeCount);
   }
 
   private void promoteChallenger(PlanRecordBuilder winner) {

@@ -74,7 +74,7 @@ final class ExperimentSelector {
       double deviation = CORRELATED_DEVIATION / Math.sqrt(comparison.pairCount());
       // The test of a plan that is winning always continues, and goes before mere predictions.
       double share =
-          comparison.pairedMean() < -2 * PlanComparison.HYSTERESIS
+          comparison.isWinning()
               ? 2 * computeSavedShare(comparison.pairedMean(), deviation)
               : applyMinimum(decision, comparison.pairedMean(), deviation);
       if (share > 0) {

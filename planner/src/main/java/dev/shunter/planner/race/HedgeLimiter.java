@@ -1,12 +1,12 @@
 package dev.shunter.planner.race;
 
-import java.util.Optional;
-import java.util.Comparator;
 import dev.shunter.planner.search.BackendOperator;
 import dev.shunter.planner.search.PhysicalPlan;
 import dev.shunter.planner.search.PlanAnnotation.Statement;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 
@@ -33,7 +33,8 @@ public final class HedgeLimiter {
   double getDelayFactor(List<BackendOperator> lateOperators, long nowNanos) {
     Account account = getAccount(lateOperators);
     boolean isStalling = lateOperators.stream().anyMatch(netWinCounts::containsKey);
-    double count = (isStalling ? 0 : account.runningCount.get()) + account.netLossCount.getValue(nowNanos);
+    double count =
+        (isStalling ? 0 : account.runningCount.get()) + account.netLossCount.getValue(nowNanos);
     return Math.pow(2, Math.clamp((count - BURST_COUNT) / 2, 0, Long.SIZE));
   }
 
@@ -60,7 +61,11 @@ public final class HedgeLimiter {
     account.runningCount.decrementAndGet();
     account.netLossCount.addValue(hasWon ? -1 : 1, nowNanos);
     if (hasWon) {
-      lateOperators.forEach(operator -> netWinCounts.computeIfAbsent(operator, _ -> new DecayingValue()).addValue(1, nowNanos));
+      lateOperators.forEach(
+          operator ->
+              netWinCounts
+                  .computeIfAbsent(operator, _ -> new DecayingValue())
+                  .addValue(1, nowNanos));
     }
   }
 
@@ -75,6 +80,8 @@ public final class HedgeLimiter {
   }
 
   private Account getAccount(List<BackendOperator> lateOperators) {
-    return accounts.computeIfAbsent(lateOperators.stream().map(BackendOperator::kind).min(Comparator.naturalOrder()), _ -> new Account());
+    return accounts.computeIfAbsent(
+        lateOperators.stream().map(BackendOperator::kind).min(Comparator.naturalOrder()),
+        _ -> new Account());
   }
 }

@@ -1,5 +1,8 @@
 package dev.shunter.planner.race;
 
+import dev.shunter.executor.queue.SiteQueue;
+import dev.shunter.executor.queue.Slot;
+import dev.shunter.executor.queue.SlotRequest;
 import dev.shunter.model.WorkSample;
 import dev.shunter.planner.estimation.EstimationContext;
 import dev.shunter.planner.estimation.Work;
@@ -9,10 +12,17 @@ import dev.shunter.planner.search.PhysicalPlan;
 import dev.shunter.planner.search.PlanAnnotation.Statement;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
-/** Runs the statements of a plan one after another, and then its central operators. */
+/**
+ * Runs the statements of a plan one after another, and then its central operators. Each waits in
+ * its node's queue of the site, and then for a worker.
+ */
 final class SimulatedAttempt {
+  private static final double HEAVY_NANOS = 100e6;
+
   final List<WorkSample> workSamples = new ArrayList<>();
   private final Simulation simulation;
   private final PhysicalPlan plan;
@@ -20,20 +30,29 @@ final class SimulatedAttempt {
   private final Consumer<Result> endListener;
   private final List<Work> works;
   private final Runnable waiter = this::startWork;
+  private final Function<String, SiteQueue> queues;
+  private final String user;
+  private Slot slot;
   private long workStartNanos = -1;
+  private long discardedNanos;
+  private boolean hasStatement;
   private boolean hasEnded;
 
   SimulatedAttempt(
       Simulation simulation,
       PhysicalPlan plan,
       EstimationContext estimation,
+      Function<String, SiteQueue> queues,
+      String user,
       Consumer<Result> endListener) {
+    this.queues = queues;
+    this.user = user;
     this.simulation = simulation;
     this.plan = plan;
     this.estimation = estimation;
     this.endListener = endListener;
     works = listWorks(plan);
-    getBackend().acquireWorker(waiter);
+    enqueueWork(false);
   }
 
   static List<Work> listWorks(PhysicalPlan plan) {
@@ -53,26 +72,73 @@ final class SimulatedAttempt {
     }
   }
 
+  private void enqueueWork(boolean isRequeued) {
+    int index = workSamples.size();
+    if (index == plan.getStatements().size()) {
+      slot = null;
+      getBackend().acquireWorker(waiter);
+      return;
+    }
+    boolean isLong = isRequeued || plan.getStatements().get(index).nanos() > HEAVY_NANOS;
+    CompletableFuture<Boolean> grant = new CompletableFuture<>();
+    slot = getQueue().enqueue(new SlotRequest(user, getKind(), isLong, false), grant);
+    Runnable requeue = isLong ? null : bindToSlot(this::requeueWork);
+    Runnable start =
+        bindToSlot(
+            () -> {
+              getQueue().startStatement(slot, requeue);
+              hasStatement = true;
+              getBackend().acquireWorker(waiter);
+            });
+    grant.thenRun(() -> simulation.loop.scheduleTask(0, start));
+    simulation.scheduleQueueTick();
+  }
+
+  /** Returns a task that does nothing once the present slot has been released. */
+  private Runnable bindToSlot(Runnable task) {
+    Slot boundSlot = slot;
+    return () -> {
+      if (!hasEnded && slot == boundSlot) {
+        task.run();
+      }
+    };
+  }
+
+  private void requeueWork() {
+    int sampleCount = workSamples.size();
+    endWork(true);
+    if (workSamples.size() > sampleCount) {
+      discardedNanos += workSamples.removeLast().nanos();
+    }
+    enqueueWork(true);
+  }
+
   private void startWork() {
     workStartNanos = simulation.loop.getNanoTime();
     double nanos = getBackend().computeNanos(works.get(workSamples.size()), estimation);
-    simulation.loop.scheduleTask(simulation.addNoise(nanos), this::completeWork);
+    simulation.loop.scheduleTask(simulation.addNoise(nanos), bindToSlot(this::completeWork));
   }
 
   private void completeWork() {
-    if (hasEnded) {
-      return;
-    }
     endWork(false);
     if (workSamples.size() == works.size()) {
       endAttempt(Status.COMPLETED);
     } else {
-      getBackend().acquireWorker(waiter);
+      enqueueWork(false);
     }
   }
 
   private void endWork(boolean isCancelled) {
-    getBackend().releaseWorker(waiter);
+    if (slot == null || hasStatement) {
+      getBackend().releaseWorker(waiter);
+    }
+    if (hasStatement) {
+      getQueue().finishStatement(slot, isCancelled ? null : getKind());
+      hasStatement = false;
+    }
+    if (slot != null) {
+      getQueue().release(slot);
+    }
     if (workStartNanos >= 0) {
       long nanos = simulation.loop.getNanoTime() - workStartNanos;
       workSamples.add(works.get(workSamples.size()).createSample(estimation, nanos, isCancelled));
@@ -82,7 +148,7 @@ final class SimulatedAttempt {
 
   private void endAttempt(Status status) {
     hasEnded = true;
-    long nanos = 1;
+    long nanos = 1 + discardedNanos;
     double weightedLogLoad = 0;
     for (WorkSample sample : workSamples) {
       nanos += sample.nanos();
@@ -93,5 +159,13 @@ final class SimulatedAttempt {
 
   private SimulatedBackend getBackend() {
     return simulation.getBackend(works.get(workSamples.size()).site());
+  }
+
+  private SiteQueue getQueue() {
+    return queues.apply(works.get(workSamples.size()).site());
+  }
+
+  private Integer getKind() {
+    return Long.hashCode(works.get(workSamples.size()).shape());
   }
 }

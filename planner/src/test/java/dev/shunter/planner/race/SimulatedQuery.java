@@ -2,6 +2,8 @@ package dev.shunter.planner.race;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.shunter.executor.queue.SiteQueue;
+import dev.shunter.executor.queue.SlotRequest;
 import dev.shunter.model.PlanSample;
 import dev.shunter.planner.Decision;
 import dev.shunter.planner.race.Run.Result;
@@ -12,6 +14,7 @@ import dev.shunter.planner.search.PlanAnnotation.Statement;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 
 /** Drives one race on the simulated clock, and asserts the race's invariants. */
 final class SimulatedQuery implements RaceDriver {
@@ -24,12 +27,19 @@ final class SimulatedQuery implements RaceDriver {
   long latencyNanos;
   private final Simulation simulation;
   private final Race race;
+  private final Function<String, SiteQueue> queues;
   private final Map<Run, SimulatedAttempt> attempts = new HashMap<>();
   private final Map<Run, Result> results = new HashMap<>();
   private long permitTimeoutNanos;
   private double scheduledTimerNanos = Double.NaN;
 
-  SimulatedQuery(Simulation simulation, String text, Decision decision, RaceLimits limits) {
+  SimulatedQuery(
+      Simulation simulation,
+      String text,
+      Decision decision,
+      RaceLimits limits,
+      Function<String, SiteQueue> queues) {
+    this.queues = queues;
     this.simulation = simulation;
     this.text = text;
     this.decision = decision;
@@ -123,6 +133,12 @@ final class SimulatedQuery implements RaceDriver {
             simulation,
             run.getPlan(),
             decision.subject().estimation(),
+            queues,
+            switch (run.getRole()) {
+              case INCUMBENT -> "client";
+              case EXPERIMENT -> "";
+              case HEDGE -> SlotRequest.HEDGE_USER;
+            },
             result ->
                 scheduleEvent(
                     0,

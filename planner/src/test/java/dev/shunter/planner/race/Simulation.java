@@ -2,6 +2,8 @@ package dev.shunter.planner.race;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.shunter.executor.queue.SiteQueue;
+import dev.shunter.executor.queue.SlotLimits;
 import dev.shunter.model.Formats;
 import dev.shunter.model.Hashes;
 import dev.shunter.model.Model;
@@ -21,11 +23,16 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 
-/** Runs the planners, races and trainer of a cluster over simulated backends, from one seed. */
+/**
+ * Runs the planners, races, queues and trainer of a cluster over simulated backends, from one seed.
+ */
 final class Simulation {
   private static final int PLANNER_COUNT = 3;
   private static final int WORKER_COUNT = 64;
+  private static final SlotLimits SLOT_LIMITS = new SlotLimits(32, 16, 16, true);
+  private static final double QUEUE_TICK_NANOS = 25e6;
   private static final double TRAINING_NANOS = 500e6;
   private static final double SEARCH_NANOS = 10e6;
   private static final double QUERY_SHARE = 0.05;
@@ -35,7 +42,7 @@ final class Simulation {
   /** A query that arrives {@code rate} times per second on average. */
   record Traffic(String text, double rate) {}
 
-  private record Node(Planner planner, RaceLimits limits) {}
+  private record Node(Planner planner, RaceLimits limits, Map<String, SiteQueue> queues) {}
 
   final EventLoop loop = new EventLoop();
   private final PlannerFixture fixture;
@@ -45,6 +52,7 @@ final class Simulation {
   private final Map<String, SimulatedBackend> backends = new HashMap<>();
   private final List<Observation> untrained = new ArrayList<>();
   private Model model;
+  private boolean isQueueTickScheduled;
   private double permitTokens = QUERY_BURST;
 
   Simulation(PlannerFixture fixture, long seed) {
@@ -58,7 +66,8 @@ final class Simulation {
       nodes.add(
           new Node(
               new Planner(_ -> fixture, task -> loop.scheduleTask(SEARCH_NANOS, task)),
-              new RaceLimits(new HedgeLimiter(), sampler, 2_000_000)));
+              new RaceLimits(new HedgeLimiter(), sampler, 2_000_000),
+              new TreeMap<>()));
     }
   }
 
@@ -90,7 +99,14 @@ final class Simulation {
     Decision decision =
         fixture.choosePlan(node.planner(), model, text, Policy.LEARNED, loop.getNanoTime());
     permitTokens = Math.min(QUERY_BURST, permitTokens + QUERY_SHARE);
-    return new SimulatedQuery(this, text, decision, node.limits());
+    return new SimulatedQuery(
+        this,
+        text,
+        decision,
+        node.limits(),
+        site ->
+            node.queues()
+                .computeIfAbsent(site, _ -> new SiteQueue(site, SLOT_LIMITS, loop::getNanoTime)));
   }
 
   /** Returns a plan's present time on idle backends, without noise. */
@@ -105,6 +121,26 @@ final class Simulation {
   double addNoise(double nanos) {
     double delayNanos = random.nextInt(200) == 0 ? random.nextDouble(200e6) : 0;
     return nanos * Math.exp(0.3 * random.nextGaussian()) + delayNanos;
+  }
+
+  /** Enforces the queues' quantum for as long as any slot is in use. */
+  void scheduleQueueTick() {
+    if (!isQueueTickScheduled) {
+      isQueueTickScheduled = true;
+      loop.scheduleTask(QUEUE_TICK_NANOS, this::tickQueues);
+    }
+  }
+
+  private void tickQueues() {
+    isQueueTickScheduled = false;
+    for (Node node : nodes) {
+      for (SiteQueue queue : node.queues().values()) {
+        queue.enforceQuantum();
+        if (queue.getActiveCount() > 0) {
+          scheduleQueueTick();
+        }
+      }
+    }
   }
 
   /** Returns the granted timeout, or 0. */

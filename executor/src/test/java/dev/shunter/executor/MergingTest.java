@@ -1,4 +1,6 @@
 package dev.shunter.executor;
+import dev.shunter.core.expression.Expressions;
+import dev.shunter.core.plan.PlanNode.Join;
 
 import static dev.shunter.executor.PlanBuilder.createJoin;
 import static dev.shunter.executor.PlanBuilder.createLiteral;
@@ -426,12 +428,22 @@ class MergingTest {
             ? createKeyEquality()
             : new ArrayComparison(ComparisonOperator.EQUAL, false, referTo(events, 0), KEYS);
     Expression range = new Comparison(ComparisonOperator.GREATER, referTo(events, 1), BOUND);
-    PlanNode fragment =
-        Plans.selectColumns(
-            new Filter(
-                events.fragment(),
-                random.nextBoolean() ? keyTest : new And(List.of(range, keyTest))),
-            events.columns().subList(1, 2));
+    PlanNode filtered =
+        new Filter(events.fragment(), random.nextBoolean() ? keyTest : new And(List.of(range, keyTest)));
+    List<Column> columns = new ArrayList<>(events.columns().subList(1, 2));
+    if (random.nextBoolean()) {
+      Scan other = createScan(getTable(events), 0);
+      Expression impliedTest =
+          Expressions.mapChildren(keyTest, operand -> operand instanceof Parameter ? operand : referTo(other, 0));
+      filtered =
+          new Join(
+              random.nextBoolean() ? JoinKind.INNER : JoinKind.LEFT,
+              filtered,
+              new Aggregate(new Filter(other, impliedTest), other.columns(), List.of(builder.createCall("count"))),
+              new Comparison(ComparisonOperator.EQUAL, referTo(events, 0), referTo(other, 0)));
+      columns.add(filtered.columns().getLast());
+    }
+    PlanNode fragment = Plans.selectColumns(filtered, columns);
     if (random.nextBoolean()) {
       JoinKind kind = List.of(JoinKind.INNER, JoinKind.LEFT, JoinKind.ANTI).get(random.nextInt(3));
       fragment = createJoin(kind, fragment, names.fragment());

@@ -1,4 +1,6 @@
 package dev.shunter.executor.merge;
+import static java.util.Objects.requireNonNull;
+import java.util.function.UnaryOperator;
 
 import dev.shunter.core.connector.Connector;
 import dev.shunter.core.connector.PreparedFragment;
@@ -46,7 +48,7 @@ final class FragmentMerger implements LookupMerger {
     this.split = split;
     conjuncts = Expressions.splitConjuncts(split.predicate());
     firstFreeIndex = PlanProperties.collectParameterIndexes(fragment).last() + 1;
-    PlanNode unfiltered = split.lowerPart().apply(Literal.TRUE);
+    PlanNode unfiltered = replaceImpliedTests(split.lowerPart().apply(Literal.TRUE), conjuncts, _ -> Literal.TRUE);
     sharedParameterIndexes = List.copyOf(PlanProperties.collectParameterIndexes(unfiltered));
     columns = unfiltered.columns();
   }
@@ -96,26 +98,45 @@ final class FragmentMerger implements LookupMerger {
             _ ->
                 Optional.ofNullable(
                     connector.prepareFragment(
-                        split.lowerPart().apply(createPredicate(variant, keyTest)))))
+                        createFragment(variant))))
         .map(prepared -> new MergedStatement(prepared, first.withParameters(parameters), columns))
         .orElse(null);
   }
 
-  private Expression createPredicate(Variant variant, @Nullable KeyTest keyTest) {
+  private PlanNode createFragment(Variant variant) {
     List<Expression> merged = new ArrayList<>(conjuncts);
-    merged.removeAll(variant.varyingConjuncts);
-    if (keyTest != null) {
-      Parameter keys = new Parameter(firstFreeIndex, Type.createArray(keyTest.getKeyType()));
-      merged.addFirst(new ArrayComparison(ComparisonOperator.EQUAL, false, keyTest.value(), keys));
-    } else if (variant.copyCount > 0) {
-      Expression original = Expressions.combineConjuncts(variant.varyingConjuncts);
-      List<Expression> copies = new ArrayList<>();
-      for (int copy = 1; copy <= variant.copyCount; copy++) {
-        copies.add(shiftParameters(original, copy * firstFreeIndex));
-      }
-      merged.addFirst(new Or(copies));
+    if (merged.removeAll(variant.varyingConjuncts)) {
+      merged.addFirst(widenCondition(Expressions.combineConjuncts(variant.varyingConjuncts), variant));
     }
-    return Expressions.combineConjuncts(merged);
+    return replaceImpliedTests(
+        split.lowerPart().apply(Expressions.combineConjuncts(merged)),
+        variant.varyingConjuncts,
+        test -> widenCondition(test, variant));
+  }
+
+  /** Returns a condition that holds where {@code condition} does for any of the executions. */
+  private Expression widenCondition(Expression condition, Variant variant) {
+    if (variant.copyCount == 0) {
+      KeyTest test = requireNonNull(KeyTest.findTest(condition));
+      Parameter keys = new Parameter(firstFreeIndex, Type.createArray(test.getKeyType()));
+      return new ArrayComparison(ComparisonOperator.EQUAL, false, test.value(), keys);
+    }
+    List<Expression> copies = new ArrayList<>();
+    for (int copy = 1; copy <= variant.copyCount; copy++) {
+      copies.add(shiftParameters(condition, copy * firstFreeIndex));
+    }
+    return new Or(copies);
+  }
+
+  private static PlanNode replaceImpliedTests(
+      PlanNode lowerPart, List<Expression> ownConjuncts, UnaryOperator<Expression> replacement) {
+    PlanNode result = lowerPart;
+    for (Expression conjunct : ownConjuncts) {
+      if (KeyTest.findTest(conjunct) instanceof KeyTest(Expression.ColumnReference(Column key), Parameter keys, _)) {
+        result = new ImpliedKeyTests(keys, replacement).replaceTests(result, key);
+      }
+    }
+    return result;
   }
 
   private static Expression shiftParameters(Expression expression, int distance) {

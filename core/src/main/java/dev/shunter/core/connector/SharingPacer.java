@@ -1,43 +1,84 @@
 package dev.shunter.core.connector;
-
 import java.time.Duration;
 import java.util.concurrent.locks.LockSupport;
+import java.util.Arrays;
 
 /**
- * Spaces the rounds of a request that waiting queries share, as in a group commit. A round is
- * delayed only if the previous one was shared and load had slowed it, so the work per query falls
- * when the backend is short of capacity, and otherwise no latency is added. Not thread-safe.
+ * Decides how long queries gather for a statement or request that they can share, as in a group
+ * commit. They gather only while load slows it, so the work per query falls when the backend is
+ * short of capacity, and otherwise no latency is added. Thread-safe.
  */
 public final class SharingPacer {
-  private static final long LONGEST_DELAY_NANOS = Duration.ofMillis(50).toNanos();
+  /** Up to this multiple of its lowest duration, a statement is taken to have met no queue. */
+  private static final double UNCONTENDED_RATIO = 3;
 
-  private final UnloadedDuration unloadedDuration = new UnloadedDuration();
-  private long previousExcessNanos;
-  private long endNanos;
-  private long delayNanos;
+  /** Executions gather for this multiple of the queueing delay. */
+  private static final double GATHER_RATIO = 5;
 
-  /** Blocks until the next round should start. */
+  /** Gathering for this multiple of a statement's duration keeps a query within the 3x bound. */
+  private static final double LONGEST_GATHER_RATIO = 1.5;
+
+  /** A queueing delay that was measured longer ago says nothing about the present load. */
+  private static final long DELAY_LIFETIME_NANOS = Duration.ofSeconds(1).toNanos();
+
+  public static final long LONGEST_GATHER_NANOS = Duration.ofMillis(50).toNanos();
+
+  private static final double SMOOTHING = 0.1;
+
+  /** One pause, such as a garbage collection, counts as at most this multiple of the usual time. */
+  private static final double OUTLIER_RATIO = 3;
+
+  /** Lets the lowest duration follow a lasting change within some thousand statements. */
+  private static final double FLOOR_GROWTH = 1.0005;
+
+  private static final int SIZE_CLASS_COUNT = 8;
+
+
+  private final double[] floorNanos = new double[SIZE_CLASS_COUNT];
+  private double meanExcessNanos;
+  private volatile long gatherNanos;
+  private volatile long lastStatementNanos;
+  private volatile boolean wasShared;
+
+  public SharingPacer() {
+    Arrays.fill(floorNanos, Double.POSITIVE_INFINITY);
+  }
+
+  /** Returns how long executions should gather: 0 unless statements are delayed by load. */
+  public long getGatherNanos(long nowNanos) {
+    return nowNanos - lastStatementNanos < DELAY_LIFETIME_NANOS ? gatherNanos : 0;
+  }
+
+
+  /** Tests whether the last statement served several queries. */
+  public boolean wasShared() {
+    return wasShared;
+  }
+
+  /** For statements that run one at a time: blocks for the gathering time after a shared one. */
   public void waitForTurn() {
-    while (getDelayNanos(System.nanoTime()) > 0) {
-      LockSupport.parkNanos(getDelayNanos(System.nanoTime()));
+    long endNanos = lastStatementNanos + gatherNanos;
+    while (wasShared && endNanos - System.nanoTime() > 0) {
+      LockSupport.parkNanos(endNanos - System.nanoTime());
     }
   }
 
-  /** Returns how long a round that is requested at {@code nowNanos} should wait for others. */
-  long getDelayNanos(long nowNanos) {
-    return delayNanos == 0 ? 0 : Math.max(0, endNanos + delayNanos - nowNanos);
-  }
-
-  /** Records a round that served {@code requestCount} requests. */
-  public void recordRound(long startNanos, long roundEndNanos, int requestCount) {
-    unloadedDuration.addSample(roundEndNanos - startNanos);
-    long excessNanos = roundEndNanos - startNanos - unloadedDuration.getNanos();
-    // One slow round, as after a garbage collection, does not show load.
-    long loadNanos = Math.min(excessNanos, previousExcessNanos);
-    previousExcessNanos = excessNanos;
-    endNanos = roundEndNanos;
-    delayNanos =
+  /** Records a statement, whose duration is compared with those of the same {@code sizeIndex}. */
+  public synchronized void recordStatement(long nanos, int sizeIndex, int queryCount) {
+    int sizeClass = Math.min(sizeIndex, SIZE_CLASS_COUNT - 1);
+    double floor = Math.min(floorNanos[sizeClass] * FLOOR_GROWTH, nanos);
+    floorNanos[sizeClass] = floor;
+    double excessNanos =
+        Math.min(
+            nanos - UNCONTENDED_RATIO * floor,
+            OUTLIER_RATIO * (Math.max(0, meanExcessNanos) + floor));
+    meanExcessNanos += SMOOTHING * (excessNanos - meanExcessNanos);
+    gatherNanos =
         Math.clamp(
-            (long) (loadNanos * Math.log(requestCount) / Math.log(2)), 0, LONGEST_DELAY_NANOS);
-  }
+            (long) Math.min(GATHER_RATIO * meanExcessNanos, LONGEST_GATHER_RATIO * nanos),
+            0,
+            LONGEST_GATHER_NANOS);
+    lastStatementNanos = System.nanoTime();
+wasShared = queryCount > 1;
+}
 }

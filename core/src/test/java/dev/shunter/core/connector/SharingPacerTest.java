@@ -1,35 +1,58 @@
 package dev.shunter.core.connector;
-
+import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.junit.jupiter.api.Test;
-
 final class SharingPacerTest {
+  private static final long MILLISECOND = 1_000_000;
+
   private final SharingPacer pacer = new SharingPacer();
-  private long nowNanos;
+  private final long startNanos = System.nanoTime();
 
   @Test
-  void delaysOnlySharedRoundsThatLoadHasSlowed() {
-    assertThat(runRound(10, 8)).isZero();
-    assertThat(runRound(10, 8)).isZero();
-    assertThat(runRound(20, 8)).as("after one slow round").isZero();
-    assertThat(runRound(20, 8)).isBetween(25L, 30L);
-    assertThat(pacer.getDelayNanos(nowNanos + 30_000_000)).as("after an idle time").isZero();
-    assertThat(runRound(20, 1)).isZero();
+  void gathersOnlyWhileStatementsTakeFarLongerThanTheyCan() {
+    recordStatements(20, 1, 0);
+    recordStatements(50, 2, 0);
+    assertThat(pacer.getGatherNanos(startNanos)).isZero();
+    recordStatements(50, 6, 0);
+    assertThat(pacer.getGatherNanos(startNanos)).isEqualTo(9 * MILLISECOND);
+    recordStatements(50, 500, 0);
+    assertThat(pacer.getGatherNanos(startNanos)).isEqualTo(SharingPacer.LONGEST_GATHER_NANOS);
+    recordStatements(100, 1, 1);
+    assertThat(pacer.getGatherNanos(startNanos)).isZero();
   }
 
   @Test
-  void boundsTheDelay() {
-    runRound(1, 1);
-    runRound(5000, 1000);
-    assertThat(runRound(5000, 1000)).isEqualTo(50);
+  void gatheringEndsWithTheLoad() {
+    recordStatements(20, 2, 0);
+    recordStatements(50, 500, 0);
+    assertThat(pacer.getGatherNanos(System.nanoTime() + 1000 * MILLISECOND)).isZero();
+    recordStatements(1, 2, 0);
+    assertThat(pacer.getGatherNanos(startNanos)).isEqualTo(3 * MILLISECOND);
   }
 
-  /** Returns the delay of the next round, in milliseconds. */
-  private long runRound(long millis, int requestCount) {
-    long startNanos = nowNanos;
-    nowNanos += millis * 1_000_000;
-    pacer.recordRound(startNanos, nowNanos, requestCount);
-    return pacer.getDelayNanos(nowNanos) / 1_000_000;
+  @Test
+  void takesNeitherOnePauseNorLargerResultsForLoad() {
+    recordStatements(20, 1, 0);
+    recordStatements(1, 1000, 0);
+    assertThat(pacer.getGatherNanos(startNanos)).isZero();
+    recordStatements(50, 20, 5);
+    assertThat(pacer.getGatherNanos(startNanos)).isZero();
+  }
+
+
+  @Test
+  void waitsAfterASharedStatementUnderLoad() {
+    recordStatements(20, 1, 0);
+    recordStatements(50, 500, 0);
+    long lastStartNanos = System.nanoTime();
+    pacer.recordStatement(500 * MILLISECOND, 0, 2);
+    pacer.waitForTurn();
+    assertThat(System.nanoTime() - lastStartNanos).isGreaterThanOrEqualTo(SharingPacer.LONGEST_GATHER_NANOS);
+  }
+
+  private void recordStatements(int count, long millis, int sizeIndex) {
+    for (int index = 0; index < count; index++) {
+      pacer.recordStatement(millis * MILLISECOND, sizeIndex, 1);
+    }
   }
 }

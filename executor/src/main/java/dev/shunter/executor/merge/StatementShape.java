@@ -34,6 +34,7 @@ public final class StatementShape {
   /** Larger key sets gain little from sharing a statement's fixed cost. */
   private static final int MAXIMUM_KEY_COUNT = 256;
 
+  private static final int MAXIMUM_HEAVY_ROW_COUNT = 50_000;
   private static final int INITIAL_UNMERGED_STATEMENT_COUNT = 3;
   private static final int LARGE_UNMERGED_STATEMENT_COUNT = 1000;
   private static final double SMOOTHING = 0.1;
@@ -49,6 +50,8 @@ public final class StatementShape {
 
   /** A lost update merely drops one sample. */
   private volatile double meanRowCount;
+
+  private volatile long lastRowCount;
 
   /** The rows that this fragment last needed from a merged scan. */
   private volatile long mergedRowCount;
@@ -98,6 +101,7 @@ public final class StatementShape {
   }
 
   void recordRowCount(long rowCount) {
+    lastRowCount = rowCount;
     double mean = meanRowCount;
     meanRowCount = mean + SMOOTHING * (Math.min(rowCount, 4L * Batch.TARGET_ROW_COUNT) - mean);
   }
@@ -142,9 +146,9 @@ public final class StatementShape {
     return times;
   }
 
-  /** Returns null if this execution should run by itself. */
-  @Nullable Key createKey(EvaluationContext context, boolean allowsOtherValues, long nowNanos) {
-    if (meanRowCount > Batch.TARGET_ROW_COUNT) {
+  /** Returns null if this execution should run by itself. Heavy ones share only equal values. */
+  @Nullable Key createKey(EvaluationContext context, boolean isShort, long nowNanos) {
+    if (isShort ? meanRowCount > Batch.TARGET_ROW_COUNT : lastRowCount > MAXIMUM_HEAVY_ROW_COUNT) {
       return null;
     }
     for (int index : parameterIndexes) {
@@ -153,7 +157,7 @@ public final class StatementShape {
         return null;
       }
     }
-    return allowsOtherValues
+    return isShort
             && merger != null
             && unmergedStatementCount == 0
             && times.isMergingAllowed(nowNanos)

@@ -11,37 +11,6 @@ class StatementTimesTest {
   private final long startNanos = System.nanoTime();
 
   @Test
-  void gathersOnlyWhileStatementsTakeFarLongerThanTheyCan() {
-    recordStatements(20, 1, 1, 1);
-    recordStatements(50, 2, 1, 1);
-    assertThat(times.getGatherNanos(startNanos)).isZero();
-    recordStatements(50, 6, 1, 1);
-    assertThat(times.getGatherNanos(startNanos)).isEqualTo(9 * MILLISECOND);
-    recordStatements(50, 500, 1, 1);
-    assertThat(times.getGatherNanos(startNanos)).isEqualTo(StatementTimes.LONGEST_GATHER_NANOS);
-    recordStatements(100, 1, 8, 8);
-    assertThat(times.getGatherNanos(startNanos)).isZero();
-  }
-
-  @Test
-  void gatheringEndsWithTheLoad() {
-    recordStatements(20, 2, 1, 1);
-    recordStatements(50, 500, 1, 1);
-    assertThat(times.getGatherNanos(System.nanoTime() + 1000 * MILLISECOND)).isZero();
-    recordStatements(1, 2, 1, 1);
-    assertThat(times.getGatherNanos(startNanos)).isEqualTo(3 * MILLISECOND);
-  }
-
-  @Test
-  void takesNeitherOnePauseNorLargerResultsForLoad() {
-    recordStatements(20, 1, 1, 1);
-    recordStatements(1, 1000, 1, 1);
-    assertThat(times.getGatherNanos(startNanos)).isZero();
-    recordStatements(50, 20, 2000, 1);
-    assertThat(times.getGatherNanos(startNanos)).isZero();
-  }
-
-  @Test
   void suspendsMergingOnlyIfNoMergedStatementBeatsItsParts() {
     recordStatements(20, 1, 1, 1);
     recordStatements(15, 10, 4, 4);

@@ -110,8 +110,10 @@ public final class TokenReader {
     queue.sources.removeAll(sources);
     int requestCount = queue.requestCount.getAndSet(0);
     long startNanos = System.nanoTime();
-    queryTokens(sources, startNanos, runner);
-    queue.pacer.recordRound(startNanos, System.nanoTime(), requestCount);
+    List<List<Tracked>> batches =
+        List.copyOf(sources.stream().collect(Collectors.groupingBy(Tracked::getBatchKey)).values());
+    queryTokens(batches, startNanos, runner);
+    queue.pacer.recordStatement(System.nanoTime() - startNanos, batches.size(), requestCount);
   }
 
   private boolean isReadSince(Tracked source, long earliestNanos) {
@@ -119,9 +121,7 @@ public final class TokenReader {
         && reading.startNanos - earliestNanos > 0;
   }
 
-  private void queryTokens(Set<Tracked> sources, long startNanos, QueryRunner runner) {
-    List<List<Tracked>> batches =
-        List.copyOf(sources.stream().collect(Collectors.groupingBy(Tracked::getBatchKey)).values());
+  private void queryTokens(List<List<Tracked>> batches, long startNanos, QueryRunner runner) {
     StringJoiner query =
         new StringJoiner(
             " UNION ALL ",

@@ -63,7 +63,7 @@ public final class LakeSnapshot {
   public boolean isFree(ListingKey key) {
     return pinnedListings.containsKey(key)
         || expectedKeys.contains(key)
-        || (pinnedListings.isEmpty() && expectedKeys.isEmpty() && listings.isRequested(key));
+        || (pinnedListings.isEmpty() && expectedKeys.isEmpty() && listings.isListedSoon(key));
   }
 
   /** Returns the entries of an earlier listing. They may be outdated, so they are only a hint. */

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SharedListings {
   private static final int MAXIMUM_OBJECT_COUNT = 500_000;
+  private static final int PAGE_OBJECT_COUNT = 1000;
   private static final int MAXIMUM_PACER_COUNT = 4096;
 
   /** A listing that has not started, so that further queries can join it. */
@@ -60,9 +61,19 @@ public final class SharedListings {
     return request.result;
   }
 
-  /** Tests whether a request for {@code key} would join another query's, and so cost nothing. */
-  synchronized boolean isRequested(ListingKey key) {
-    return unstartedListings.containsKey(key);
+  /**
+   * Tests whether other queries are about to list {@code key} anyway, in a single request. Under
+   * load, that is expected after each listing that several of them shared.
+   */
+  synchronized boolean isListedSoon(ListingKey key) {
+    boolean isExpected =
+        unstartedListings.containsKey(key)
+            || (pacers.getIfPresent(key) instanceof SharingPacer pacer
+                && pacer.wasShared()
+                && pacer.getGatherNanos(System.nanoTime()) > 0);
+    return isExpected
+        && findPreviousObjects(key) instanceof ListedObjects previous
+        && previous.getObjects().size() <= PAGE_OBJECT_COUNT;
   }
 
   /** Tests whether the next listing of {@code key} can confirm the previous one. */
@@ -85,7 +96,7 @@ public final class SharedListings {
       try {
         long startNanos = System.nanoTime();
         Listing listing = listObjects(key);
-        pacer.recordRound(startNanos, System.nanoTime(), request.queryCount);
+        pacer.recordStatement(System.nanoTime() - startNanos, 0, request.queryCount);
         previousListings.put(key, listing);
         request.result.complete(listing);
       } catch (RuntimeException | Error e) {
@@ -109,6 +120,6 @@ public final class SharedListings {
   }
 
   private synchronized boolean stopIfIdle(ListingKey key) {
-    return !isRequested(key) && runningKeys.remove(key);
+    return !unstartedListings.containsKey(key) && runningKeys.remove(key);
   }
 }

@@ -1,6 +1,4 @@
 package dev.shunter.executor;
-import dev.shunter.core.expression.Expressions;
-import dev.shunter.core.plan.PlanNode.Join;
 
 import static dev.shunter.executor.PlanBuilder.createJoin;
 import static dev.shunter.executor.PlanBuilder.createLiteral;
@@ -23,12 +21,14 @@ import dev.shunter.core.expression.Expression.And;
 import dev.shunter.core.expression.Expression.ArrayComparison;
 import dev.shunter.core.expression.Expression.Comparison;
 import dev.shunter.core.expression.Expression.Parameter;
+import dev.shunter.core.expression.Expressions;
 import dev.shunter.core.function.EvaluationContext;
 import dev.shunter.core.plan.Assignment;
 import dev.shunter.core.plan.JoinKind;
 import dev.shunter.core.plan.PlanNode;
 import dev.shunter.core.plan.PlanNode.Aggregate;
 import dev.shunter.core.plan.PlanNode.Filter;
+import dev.shunter.core.plan.PlanNode.Join;
 import dev.shunter.core.plan.PlanNode.KeySet;
 import dev.shunter.core.plan.PlanNode.Limit;
 import dev.shunter.core.plan.PlanNode.Project;
@@ -429,17 +429,22 @@ class MergingTest {
             : new ArrayComparison(ComparisonOperator.EQUAL, false, referTo(events, 0), KEYS);
     Expression range = new Comparison(ComparisonOperator.GREATER, referTo(events, 1), BOUND);
     PlanNode filtered =
-        new Filter(events.fragment(), random.nextBoolean() ? keyTest : new And(List.of(range, keyTest)));
+        new Filter(
+            events.fragment(), random.nextBoolean() ? keyTest : new And(List.of(range, keyTest)));
     List<Column> columns = new ArrayList<>(events.columns().subList(1, 2));
     if (random.nextBoolean()) {
       Scan other = createScan(getTable(events), 0);
       Expression impliedTest =
-          Expressions.mapChildren(keyTest, operand -> operand instanceof Parameter ? operand : referTo(other, 0));
+          Expressions.mapChildren(
+              keyTest, operand -> operand instanceof Parameter ? operand : referTo(other, 0));
       filtered =
           new Join(
               random.nextBoolean() ? JoinKind.INNER : JoinKind.LEFT,
               filtered,
-              new Aggregate(new Filter(other, impliedTest), other.columns(), List.of(builder.createCall("count"))),
+              new Aggregate(
+                  new Filter(other, impliedTest),
+                  other.columns(),
+                  List.of(builder.createCall("count"))),
               new Comparison(ComparisonOperator.EQUAL, referTo(events, 0), referTo(other, 0)));
       columns.add(filtered.columns().getLast());
     }

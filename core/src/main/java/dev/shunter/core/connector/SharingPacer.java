@@ -1,7 +1,8 @@
 package dev.shunter.core.connector;
+
 import java.time.Duration;
-import java.util.concurrent.locks.LockSupport;
 import java.util.Arrays;
+import java.util.concurrent.locks.LockSupport;
 
 /**
  * Decides how long queries gather for a statement or request that they can share, as in a group
@@ -33,7 +34,6 @@ public final class SharingPacer {
 
   private static final int SIZE_CLASS_COUNT = 8;
 
-
   private final double[] floorNanos = new double[SIZE_CLASS_COUNT];
   private double meanExcessNanos;
   private volatile long gatherNanos;
@@ -48,7 +48,6 @@ public final class SharingPacer {
   public long getGatherNanos(long nowNanos) {
     return nowNanos - lastStatementNanos < DELAY_LIFETIME_NANOS ? gatherNanos : 0;
   }
-
 
   /** Tests whether the last statement served several queries. */
   public boolean wasShared() {
@@ -79,6 +78,6 @@ public final class SharingPacer {
             0,
             LONGEST_GATHER_NANOS);
     lastStatementNanos = System.nanoTime();
-wasShared = queryCount > 1;
-}
+    wasShared = queryCount > 1;
+  }
 }

@@ -1,6 +1,8 @@
 package dev.shunter.core.connector;
-import org.junit.jupiter.api.Test;
+
 import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
 
 final class SharingPacerTest {
   private static final long MILLISECOND = 1_000_000;
@@ -39,7 +41,6 @@ final class SharingPacerTest {
     assertThat(pacer.getGatherNanos(startNanos)).isZero();
   }
 
-
   @Test
   void waitsAfterASharedStatementUnderLoad() {
     recordStatements(20, 1, 0);
@@ -47,7 +48,8 @@ final class SharingPacerTest {
     long lastStartNanos = System.nanoTime();
     pacer.recordStatement(500 * MILLISECOND, 0, 2);
     pacer.waitForTurn();
-    assertThat(System.nanoTime() - lastStartNanos).isGreaterThanOrEqualTo(SharingPacer.LONGEST_GATHER_NANOS);
+    assertThat(System.nanoTime() - lastStartNanos)
+        .isGreaterThanOrEqualTo(SharingPacer.LONGEST_GATHER_NANOS);
   }
 
   private void recordStatements(int count, long millis, int sizeIndex) {

@@ -1,6 +1,6 @@
 package dev.shunter.executor.merge;
+
 import static java.util.Objects.requireNonNull;
-import java.util.function.UnaryOperator;
 
 import dev.shunter.core.connector.Connector;
 import dev.shunter.core.connector.PreparedFragment;
@@ -26,6 +26,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.SortedSet;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,7 +49,8 @@ final class FragmentMerger implements LookupMerger {
     this.split = split;
     conjuncts = Expressions.splitConjuncts(split.predicate());
     firstFreeIndex = PlanProperties.collectParameterIndexes(fragment).last() + 1;
-    PlanNode unfiltered = replaceImpliedTests(split.lowerPart().apply(Literal.TRUE), conjuncts, _ -> Literal.TRUE);
+    PlanNode unfiltered =
+        replaceImpliedTests(split.lowerPart().apply(Literal.TRUE), conjuncts, _ -> Literal.TRUE);
     sharedParameterIndexes = List.copyOf(PlanProperties.collectParameterIndexes(unfiltered));
     columns = unfiltered.columns();
   }
@@ -94,11 +96,7 @@ final class FragmentMerger implements LookupMerger {
     }
     return variants
         .computeIfAbsent(
-            variant,
-            _ ->
-                Optional.ofNullable(
-                    connector.prepareFragment(
-                        createFragment(variant))))
+            variant, _ -> Optional.ofNullable(connector.prepareFragment(createFragment(variant))))
         .map(prepared -> new MergedStatement(prepared, first.withParameters(parameters), columns))
         .orElse(null);
   }
@@ -106,7 +104,8 @@ final class FragmentMerger implements LookupMerger {
   private PlanNode createFragment(Variant variant) {
     List<Expression> merged = new ArrayList<>(conjuncts);
     if (merged.removeAll(variant.varyingConjuncts)) {
-      merged.addFirst(widenCondition(Expressions.combineConjuncts(variant.varyingConjuncts), variant));
+      merged.addFirst(
+          widenCondition(Expressions.combineConjuncts(variant.varyingConjuncts), variant));
     }
     return replaceImpliedTests(
         split.lowerPart().apply(Expressions.combineConjuncts(merged)),
@@ -132,7 +131,8 @@ final class FragmentMerger implements LookupMerger {
       PlanNode lowerPart, List<Expression> ownConjuncts, UnaryOperator<Expression> replacement) {
     PlanNode result = lowerPart;
     for (Expression conjunct : ownConjuncts) {
-      if (KeyTest.findTest(conjunct) instanceof KeyTest(Expression.ColumnReference(Column key), Parameter keys, _)) {
+      if (KeyTest.findTest(conjunct)
+          instanceof KeyTest(Expression.ColumnReference(Column key), Parameter keys, _)) {
         result = new ImpliedKeyTests(keys, replacement).replaceTests(result, key);
       }
     }

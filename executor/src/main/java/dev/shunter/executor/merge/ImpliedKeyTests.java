@@ -1,19 +1,19 @@
 package dev.shunter.executor.merge;
+
+import dev.shunter.core.expression.Column;
+import dev.shunter.core.expression.ComparisonOperator;
 import dev.shunter.core.expression.Expression;
 import dev.shunter.core.expression.Expression.ColumnReference;
 import dev.shunter.core.expression.Expression.Comparison;
-import java.util.List;
-import dev.shunter.core.expression.Column;
-import java.util.function.UnaryOperator;
 import dev.shunter.core.expression.Expressions;
-import dev.shunter.core.expression.ComparisonOperator;
-import dev.shunter.core.plan.Plans;
 import dev.shunter.core.plan.PlanNode;
-
 import dev.shunter.core.plan.PlanNode.Aggregate;
 import dev.shunter.core.plan.PlanNode.Filter;
 import dev.shunter.core.plan.PlanNode.Join;
 import dev.shunter.core.plan.PlanNode.Project;
+import dev.shunter.core.plan.Plans;
+import java.util.List;
+import java.util.function.UnaryOperator;
 
 /**
  * Replaces the repetitions of a look-up's key test on the other inputs of its joins. The join
@@ -22,7 +22,9 @@ import dev.shunter.core.plan.PlanNode.Project;
  * @param keys the parameter of the key test
  */
 record ImpliedKeyTests(Expression.Parameter keys, UnaryOperator<Expression> replacement) {
-  /** Follows the joins of {@code node} on {@code key}, a column of a {@link LookupSplit}'s filter. */
+  /**
+   * Follows the joins of {@code node} on {@code key}, a column of a {@link LookupSplit}'s filter.
+   */
   PlanNode replaceTests(PlanNode node, Column key) {
     if (!node.columns().contains(key)) {
       return node;
@@ -49,10 +51,13 @@ record ImpliedKeyTests(Expression.Parameter keys, UnaryOperator<Expression> repl
               replaceTestsOf(input, column),
               Expressions.combineConjuncts(
                   Expressions.splitConjuncts(predicate).stream()
-                      .map(conjunct -> isKeyTest(conjunct, column) ? replacement.apply(conjunct) : conjunct)
+                      .map(
+                          conjunct ->
+                              isKeyTest(conjunct, column) ? replacement.apply(conjunct) : conjunct)
                       .toList()));
       case Project(var input, var assignments)
-          when assignments.get(node.columns().indexOf(column)).expression() instanceof ColumnReference(var source) ->
+          when assignments.get(node.columns().indexOf(column)).expression()
+              instanceof ColumnReference(var source) ->
           new Project(replaceTestsOf(input, source), assignments);
       case Aggregate(var input, var groupKeys, var calls) when groupKeys.contains(column) ->
           new Aggregate(replaceTestsOf(input, column), groupKeys, calls);

@@ -1,8 +1,7 @@
 package dev.shunter.executor.merge;
-import dev.shunter.core.connector.SharingPacer;
 
+import dev.shunter.core.connector.SharingPacer;
 import java.time.Duration;
-import java.util.Arrays;
 
 /**
  * The durations of the statements that one merger could combine. They decide how long executions
@@ -10,7 +9,7 @@ import java.util.Arrays;
  */
 final class StatementTimes {
   static final long LONGEST_GATHER_NANOS = SharingPacer.LONGEST_GATHER_NANOS;
- private static final double SMOOTHING = 0.1;
+  private static final double SMOOTHING = 0.1;
 
   /** Merging is judged after this many statements, or once they have taken this long in total. */
   private static final int TRIAL_STATEMENT_COUNT = 16;
@@ -28,8 +27,8 @@ final class StatementTimes {
   private volatile long resumptionNanos = System.nanoTime();
 
   long getGatherNanos(long nowNanos) {
- return pacer.getGatherNanos(nowNanos);
-}
+    return pacer.getGatherNanos(nowNanos);
+  }
 
   /** Tests whether executions with different values may be merged at present. */
   boolean isMergingAllowed(long nowNanos) {
@@ -39,8 +38,9 @@ final class StatementTimes {
   /** Records a statement that served {@code lookupCount} distinct executions. */
   synchronized void recordStatement(long nanos, long rowCount, int lookupCount) {
     // Statements are compared with those whose size has the same logarithm to the base 4.
- int sizeClass = (Long.SIZE - 1 - Long.numberOfLeadingZeros(Math.max(rowCount, lookupCount))) / 2;
-pacer.recordStatement(nanos, sizeClass, lookupCount);
+    int sizeClass =
+        (Long.SIZE - 1 - Long.numberOfLeadingZeros(Math.max(rowCount, lookupCount))) / 2;
+    pacer.recordStatement(nanos, sizeClass, lookupCount);
     if (lookupCount == 1) {
       meanSingleNanos += meanSingleNanos == 0 ? nanos : SMOOTHING * (nanos - meanSingleNanos);
     } else if (meanSingleNanos > 0) {

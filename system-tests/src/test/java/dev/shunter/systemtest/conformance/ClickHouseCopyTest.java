@@ -3,8 +3,14 @@ package dev.shunter.systemtest.conformance;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -85,6 +91,8 @@ final class ClickHouseCopyTest extends ClickHouseFixture {
         "toDateTime64(number / 7 - 600, 9, 'UTC') # k # k < '1970-01-01 00:00:10+00'",
         "toDateTime(number * 999, 'Asia/Tokyo') # k # k::date = '1970-02-02'",
         "toUInt32(number) # k # k IN (0, 1023, 1024, 2047, 2048, 9999, 10000)",
+        "toDateTime64((number - 5000) * 86400, 3, 'UTC') # toDate(k) # k > '1958-01-01 00:00+00'",
+        "toInt32(number) # k DESC SETTINGS allow_experimental_reverse_key = 1 # k BETWEEN 9 AND 5000",
         "toString(number) # k # k LIKE '12%'",
         "toInt32(number) # () # k < 77"
       })
@@ -97,6 +105,40 @@ final class ClickHouseCopyTest extends ClickHouseFixture {
     try (ConnectorHarness own = createHarness(Map.of())) {
       List<String> expected = own.readRows(query);
       assertThat(own.readRowsFromCopies(query)).isNotEmpty().isEqualTo(expected);
+    }
+  }
+
+  /** Each insert adds two rows that sum to zero. */
+  @Test
+  void readsOneCurrentStateBesideInsertsAndMerges() throws Exception {
+    try (ConnectorHarness own = createCopiedTable();
+        ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      AtomicInteger rowCount = new AtomicInteger(3005);
+      Future<?> writer =
+          threads.submit(
+              () -> {
+                for (int index = 0; index < 40; index++) {
+                  executeStatement("INSERT INTO @.t VALUES (2, 9, 'a'), (2998, -9, 'a')");
+                  rowCount.addAndGet(2);
+                  own.readRowsFromCopies(QUERY);
+                }
+                return null;
+              });
+      Callable<Object> reader =
+          () -> {
+            do {
+              int earlierCount = rowCount.get();
+              String[] row = own.readRows(QUERY).getFirst().split("\\|");
+              assertThat(Integer.parseInt(row[0]))
+                  .isGreaterThanOrEqualTo(earlierCount)
+                  .isLessThanOrEqualTo(rowCount.get() + 2);
+              assertThat(row[1]).isEqualTo("3005");
+            } while (!writer.isDone());
+            return writer.get();
+          };
+      for (Future<?> result : threads.invokeAll(Collections.nCopies(3, reader))) {
+        result.get();
+      }
     }
   }
 

@@ -230,8 +230,9 @@ final class ClickHouseSession implements BackendSession {
         new ArrayList<>(request.mappedLookups.isEmpty() ? request.unmappedLookups : List.of());
     for (KeyLookup lookup : request.mappedLookups) {
       if (zoneMaps.findKeyRanges(
-              lookup, requireNonNull(pins.get(lookup.getSource())).token(), runner)
-          instanceof List<KeyRange> ranges) {
+                  lookup, requireNonNull(pins.get(lookup.getSource())).token(), runner)
+              instanceof List<KeyRange> ranges
+          && FilteredScan.canPrune(lookup.scan().table(), lookup.getKeyIndex(), ranges)) {
         translator.addKeyRanges(lookup.scan(), lookup.getKeyIndex(), ranges);
       } else {
         unmappedLookups.add(lookup);

@@ -12,6 +12,7 @@ import dev.shunter.connector.clickhouse.dialect.KeyRange;
 import dev.shunter.connector.clickhouse.dialect.ScanTranslator;
 import dev.shunter.connector.clickhouse.http.ClickHouseClient;
 import dev.shunter.connector.clickhouse.http.QueryRunner;
+import dev.shunter.connector.clickhouse.pruning.FilteredScan;
 import dev.shunter.connector.clickhouse.snapshot.ChangeToken;
 import dev.shunter.connector.clickhouse.snapshot.Part;
 import dev.shunter.connector.sql.RowCollector.Row;
@@ -82,11 +83,9 @@ record PartReader(ClickHouseClient client, QueryRunner runner) {
     ScanTranslator translator = new ScanTranslator(client.getSettings(), Map.of());
     translator.setSampleCondition("_part = " + quoteText(part.getName()));
     boolean hasKey = table.getKeyIndex() != null;
-    if (hasKey) {
-      translator.addKeyRanges(
-          scan,
-          columnIndexes.getFirst(),
-          reads.stream().map(read -> read.chunk().getKeyRange()).toList());
+    List<KeyRange> ranges = reads.stream().map(read -> read.chunk().getKeyRange()).toList();
+    if (hasKey && FilteredScan.canPrune(table.getTable(), columnIndexes.getFirst(), ranges)) {
+      translator.addKeyRanges(scan, columnIndexes.getFirst(), ranges);
     }
     Map<Chunk, ChunkBuilder> builders = new HashMap<>();
     reads.forEach(read -> builders.put(read.chunk(), new ChunkBuilder(read, scan)));

@@ -7,6 +7,7 @@ import dev.shunter.connector.clickhouse.dialect.KeyRange;
 import dev.shunter.connector.clickhouse.dialect.ScanTranslator;
 import dev.shunter.connector.clickhouse.format.NativeType;
 import dev.shunter.connector.sql.compensation.Calendars;
+import dev.shunter.core.catalog.Table;
 import dev.shunter.core.expression.Column;
 import dev.shunter.core.expression.ComparisonOperator;
 import dev.shunter.core.expression.Expression;
@@ -82,23 +83,32 @@ public record FilteredScan(Scan scan, List<Expression> conjuncts) {
       String typeName = NativeType.parse(storageType).name();
       if (typeName.startsWith("Date")) {
         Column column = scan.columns().get(position);
-        long dayLength = getDayLength(column.type());
         KeyRange range = findRange(column, context);
-        boolean canWrap =
-            range.minimumKey() < ClickHouseCalendar.FIRST_ORDERED_DAY * dayLength
-                || (range.maximumKey() > ClickHouseCalendar.LAST_ORDERED_DAY * dayLength
-                    && !typeName.equals("DateTime"));
         boolean isConverted =
             conjuncts.stream()
                 .flatMap(conjunct -> Expressions.getChildren(conjunct).stream())
                 .anyMatch(operand -> countConversions(operand, column) > 0);
         if (NativeType.isKeyOperand(storageType)
-            ? !canWrap
+            ? canPrune(scan.table(), columnIndex, List.of(range))
             : isConverted && range.minimumKey() > Long.MIN_VALUE) {
           translator.addKeyRanges(scan, columnIndex, List.of(range));
         }
       }
     }
+  }
+
+  /** Tests whether no key such as {@code toDate(column)} wraps around within {@code ranges}. */
+  public static boolean canPrune(Table table, int columnIndex, List<KeyRange> ranges) {
+    String storageType = ClickHouseTable.getSqlTable(table).storageTypes().get(columnIndex);
+    String typeName = NativeType.parse(storageType).name();
+    long dayLength = getDayLength(table.columns().get(columnIndex).type());
+    return !(NativeType.isKeyOperand(storageType) && typeName.startsWith("Date"))
+        || ranges.stream()
+            .allMatch(
+                range ->
+                    range.minimumKey() >= ClickHouseCalendar.FIRST_ORDERED_DAY * dayLength
+                        && (range.maximumKey() <= ClickHouseCalendar.LAST_ORDERED_DAY * dayLength
+                            || typeName.equals("DateTime")));
   }
 
   /** Tests whether a filter reads the table's column with {@code columnIndex}. */

@@ -1,5 +1,6 @@
 package dev.shunter.systemtest.conformance;
 
+import dev.shunter.core.concurrent.ParallelTasks;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
@@ -104,6 +105,19 @@ final class Neo4jSnapshotTest extends Neo4jFixture {
                 .isZero();
           }
         });
+  }
+
+  /** The sessions' repeats overlap commits, so they queue and take each other's sums. */
+  @Test
+  void keepsAnInvariantInManyConcurrentSessions() {
+    BoundFragment others = harness.prepareQuery("SELECT sum(balance) FROM account WHERE id <> 1");
+    Function<BackendSession, Long> total =
+        session -> Long.parseLong(others.readRows(session).getFirst()) + readBalance(session, 1);
+    runBesideWriter(
+        _ -> formatTransfer(1),
+        () ->
+            ParallelTasks.runTasks(
+                128, 32, () -> {}, _ -> assertThat(runWithRetry(harness, total)).isZero()));
   }
 
   /** Neo4j's own reads are not repeatable even within a statement, so a sum could be torn. */

@@ -14,24 +14,25 @@ final class BookmarkCache {
   /** For this long after a commit, further commits are likely. */
   private static final long WRITE_ACTIVITY_NANOS = Duration.ofSeconds(10).toNanos();
 
-  /**
-   * At 50 commits/s, the expected cost of a repeat equals that of reading the bookmark (0.4 ms)
-   * when the bookmark's age times the statement's duration is 8 square milliseconds.
-   */
-  private static final double MAXIMUM_SQUARE_NANOS = 8e12;
+  /** The assumed time between the commits of a graph that is written. */
+  private static final long COMMIT_INTERVAL_NANOS = Duration.ofMillis(20).toNanos();
 
-  private record Reading(String bookmark, long readNanos, long changeNanos) {}
+  private record Reading(String bookmark, String previousBookmark, long readNanos, long changeNanos) {}
 
   private volatile @Nullable Reading latestReading;
 
-  void recordBookmark(String bookmark) {
-    Reading previous = latestReading;
+  synchronized void recordBookmark(String bookmark) {
+    Reading last = latestReading;
     long nowNanos = System.nanoTime();
-    long changeNanos =
-        previous == null
-            ? nowNanos - WRITE_ACTIVITY_NANOS
-            : previous.bookmark.equals(bookmark) ? previous.changeNanos : nowNanos;
-    latestReading = new Reading(bookmark, nowNanos, changeNanos);
+    if (last == null) {
+      latestReading = new Reading(bookmark, "", nowNanos, nowNanos - WRITE_ACTIVITY_NANOS);
+    } else if (bookmark.equals(last.bookmark)) {
+      latestReading = new Reading(bookmark, last.previousBookmark, nowNanos, last.changeNanos);
+    } else if (!bookmark.equals(last.previousBookmark)
+        || nowNanos - last.readNanos > MAXIMUM_AGE_NANOS) {
+      // A response that another one has overtaken does not restore the previous bookmark.
+      latestReading = new Reading(bookmark, last.bookmark, nowNanos, nowNanos);
+    }
   }
 
   boolean hasRecentCommit() {
@@ -39,15 +40,18 @@ final class BookmarkCache {
     return reading != null && System.nanoTime() - reading.changeNanos < WRITE_ACTIVITY_NANOS;
   }
 
-  /** Returns null if a statement of {@code durationNanos} should first read the bookmark. */
-  @Nullable String findRecentBookmark(long durationNanos) {
+  /**
+   * Returns null if reading the bookmark in {@code readNanos} costs less than the risk of repeating
+   * a statement of {@code durationNanos}.
+   */
+  @Nullable String findRecentBookmark(long durationNanos, long readNanos) {
     Reading reading = latestReading;
     if (reading == null) {
       return null;
     }
     long ageNanos = System.nanoTime() - reading.readNanos;
     return ageNanos < MAXIMUM_AGE_NANOS
-            && (!hasRecentCommit() || (double) ageNanos * durationNanos < MAXIMUM_SQUARE_NANOS)
+            && (!hasRecentCommit() || (double) ageNanos / COMMIT_INTERVAL_NANOS * durationNanos < readNanos)
         ? reading.bookmark
         : null;
   }

@@ -15,8 +15,7 @@ final class FragmentHistory {
   /** Bounds the list's memory, in Neo4j and here, together with its row limit. */
   private static final int MAXIMUM_BYTE_COUNT_PER_ROW = 256;
 
-  /** Ten times the fixed cost of a statement. */
-  private static final long NANOS_PER_PART = 5_000_000;
+  
 
   private record Size(long rowCount, long byteCount) {}
 
@@ -32,13 +31,7 @@ final class FragmentHistory {
     return duration == null ? Long.MAX_VALUE : duration.getNanos();
   }
 
-  /** Returns a power of two, so that a retry usually has the parts of its retained results. */
-  int choosePartCount(Neo4jFragment fragment) {
-    UnloadedDuration duration = durations.getIfPresent(fragment.text());
-    return duration == null
-        ? Integer.MAX_VALUE
-        : Integer.highestOneBit((int) (duration.getNanos() / NANOS_PER_PART));
-  }
+  
 
   void recordDuration(Neo4jFragment fragment, long durationNanos) {
     durations.get(fragment.text(), _ -> new UnloadedDuration()).addSample(durationNanos);

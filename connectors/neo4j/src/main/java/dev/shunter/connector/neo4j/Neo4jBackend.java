@@ -31,7 +31,11 @@ final class Neo4jBackend {
   private final SchemaCheck schemaCheck = new SchemaCheck();
   private final FragmentHistory fragmentHistory = new FragmentHistory();
   private final PropertySampler sampler = new PropertySampler(this::queryRows);
-  private final BookmarkCache bookmarks = new BookmarkCache();
+  private final RepeatQueue shortRepeats = new RepeatQueue();
+ private final RepeatQueue longRepeats = new RepeatQueue();
+ private final TrivialLatency trivialLatency = new TrivialLatency();
+ private final TableSizes tableSizes = new TableSizes();
+ private final BookmarkCache bookmarks = new BookmarkCache();
 
   Neo4jBackend(String name, Endpoint endpoint, Neo4jConfiguration configuration) {
     this.name = name;
@@ -69,7 +73,18 @@ final class Neo4jBackend {
     return bookmarks;
   }
 
-  PropertySampler getSampler() {
+  /** A running repeat is never interrupted, so short ones do not queue behind long ones. */
+ RepeatQueue getRepeatQueue(long durationNanos) { return RepeatBudget.isShort(durationNanos) ? shortRepeats : longRepeats;
+ }
+
+ TrivialLatency getTrivialLatency() { return trivialLatency;
+ }
+
+ TableSizes getTableSizes() {
+ return tableSizes;
+ }
+
+ PropertySampler getSampler() {
     return sampler;
   }
 

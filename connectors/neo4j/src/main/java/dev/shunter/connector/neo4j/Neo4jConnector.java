@@ -36,8 +36,9 @@ final class Neo4jConnector implements Connector {
   @Override
   public Discovery discoverRelations(RelationFilter filter) {
     checkHealth();
-    return new SchemaReader(backend.getName(), backend::queryRows, backend.getSampler())
-        .readRelations(declarations, filter);
+    Discovery discovery = new SchemaReader(backend.getName(), backend::queryRows, backend.getSampler()).readRelations(declarations, filter);
+ backend.getTableSizes().countElements(discovery.tables().stream().map(GraphTable::getDeclaration).toList(), backend::queryRows);
+ return discovery;
   }
 
   @Override
@@ -59,7 +60,7 @@ final class Neo4jConnector implements Connector {
   @Override
   public @Nullable PreparedFragment prepareRowEstimate(Table table) {
     TableDeclaration declaration =
-        ((GraphTable) Objects.requireNonNull(table.handle())).declaration();
+        GraphTable.getDeclaration(table);
     return declaration.excludedLabel() == null
         ? new Neo4jSession.StoreCount(
             declaration.listCountedPatterns().stream()
@@ -93,7 +94,7 @@ final class Neo4jConnector implements Connector {
   @Override
   public void checkHealth() {
     try {
-      backend.queryRows(Neo4jBackend.TRIVIAL_QUERY, Map.of(), HEALTH_TIMEOUT);
+      new StatementRunner(backend, System.nanoTime() + HEALTH_TIMEOUT.toNanos()).readBookmark();
     } catch (BackendUnavailableException exception) {
       throw exception;
     } catch (SqlException exception) {

@@ -1,5 +1,6 @@
 package dev.shunter.connector.neo4j;
 
+import dev.shunter.core.concurrent.ParallelTasks;
 import dev.shunter.connector.neo4j.SessionSnapshot.ReadKey;
 import dev.shunter.connector.neo4j.SnapshotProof.State;
 import dev.shunter.connector.neo4j.cypher.CypherGenerator;
@@ -139,7 +140,7 @@ final class Neo4jSession implements BackendSession {
     verifySnapshot();
     List<TableDeclaration> declarations =
         tables.stream()
-            .map(table -> ((GraphTable) Objects.requireNonNull(table.handle())).declaration())
+            .map(GraphTable::getDeclaration)
             .toList();
     if (declarations.stream().anyMatch(TableDeclaration::isVersioned)) {
       TableVersions declared = getVersions();
@@ -196,7 +197,7 @@ final class Neo4jSession implements BackendSession {
               fragment.plan(),
               arguments,
               prefersRowList,
-              backend.getFragmentHistory().choosePartCount(fragment))
+              backend.getTableSizes()::choosePartCount)
           : List.of(CypherGenerator.generateStatement(fragment.plan(), arguments, prefersRowList));
     } catch (UnsupportedPushdownException exception) {
       throw new PushdownRejectedException(
@@ -213,12 +214,8 @@ final class Neo4jSession implements BackendSession {
             ? runner.chooseBookmark(history.estimateDurationNanos(fragment))
             : startVersions.getBookmark();
     SnapshotProof proof = new SnapshotProof(runner, options);
-    proof.runConcurrently(
-        reads,
-        reads.size(),
-        1,
-        RepeatBudget.isShort(history.estimateDurationNanos(fragment)),
-        read -> read.runStatement(runner, bookmark, startVersions, rowConsumer));
+    proof.borrowConnections(reads.size(), 1, RepeatBudget.isShort(history.estimateDurationNanos(fragment)),
+ connectionCount -> ParallelTasks.runTasks(reads.size(), connectionCount, () -> {}, index -> reads.get(index).runStatement(runner, bookmark, startVersions, rowConsumer)));
     // No other fragment depends on the state of a session's only one, so any state will do.
     if (!options.isMultiStatement() && reads.stream().noneMatch(StatementRead::isDelivered)) {
       proof.proveReads(reads);

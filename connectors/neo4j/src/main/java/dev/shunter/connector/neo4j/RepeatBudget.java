@@ -9,12 +9,16 @@ import java.util.function.BooleanSupplier;
 final class RepeatBudget {
   private static final long SHORT_READ_NANOS = Duration.ofMillis(150).toNanos();
   private static final long SHORT_REPEAT_TIMEOUT_NANOS = Duration.ofSeconds(1).toNanos();
-  private static final int MINIMUM_SHORT_REPEAT_COUNT = 10;
+  private static final int MINIMUM_SHORT_REPEAT_COUNT = 30;
   private static final int MAXIMUM_LONG_REPEAT_COUNT = 4;
   private static final int POLL_COUNT = 8;
 
+  /** Outlasts the warm-up of a restarted server. */
+  private static final long TOTAL_TIMEOUT_NANOS = Duration.ofSeconds(30).toNanos();
+
   private final String backendName;
-  private int shortRepeatCount;
+  private final long startNanos = System.nanoTime();
+ private int shortRepeatCount;
   private long firstShortRepeatNanos;
   private int longRepeatCount;
 
@@ -24,6 +28,13 @@ final class RepeatBudget {
 
   static boolean isShort(long durationNanos) {
     return durationNanos <= SHORT_READ_NANOS;
+  }
+
+  /** The only bound on the repeats of reads that are slow because the server is. */
+  void checkTotalTime() {
+    if (System.nanoTime() - startNanos > TOTAL_TIMEOUT_NANOS) {
+      throw createFailure(backendName);
+    }
   }
 
   /** Throws if consecutive short repeats have used up both their count and their time. */

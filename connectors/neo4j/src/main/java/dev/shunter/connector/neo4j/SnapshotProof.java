@@ -1,5 +1,10 @@
 package dev.shunter.connector.neo4j;
 
+import java.util.function.IntConsumer;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.stream.Stream;
+import java.util.stream.Gatherers;
 import dev.shunter.core.concurrent.ParallelTasks;
 import dev.shunter.core.connector.SessionOptions;
 import dev.shunter.core.connector.SpareConnections;
@@ -18,10 +23,18 @@ import org.jspecify.annotations.Nullable;
  */
 final class SnapshotProof {
   /** Less work does not repay another thread and connection. */
-  private static final long MINIMUM_NANOS_PER_CONNECTION = Duration.ofMillis(2).toNanos();
+  private static final int ROUND_TRIP_COUNT_PER_CONNECTION = 4;
+
+  /** Neo4j stops reading a connection with 100 queued messages, which could block both sides. */
+  private static final int MAXIMUM_PIPELINE_LENGTH = 16;
 
   private static final int EXPECTED_CONNECTION_COUNT = 4;
-  private static final int QUEUEING_FACTOR = 10;
+  
+  /** A read of 150 ms does the work of several hundred trivial statements. */
+  private static final int SERVER_DELAY_FACTOR = 200;
+
+  /** The repeats that do not wait for the {@link RepeatQueue}. */
+  private static final int IMMEDIATE_REPEAT_COUNT = 2;
 
   /**
    * A committed state.
@@ -37,6 +50,7 @@ final class SnapshotProof {
   private final StatementRunner runner;
   private final SessionOptions options;
   private final RepeatBudget budget;
+ private @Nullable RepeatQueue queue;
 
   SnapshotProof(StatementRunner runner, SessionOptions options) {
     this.runner = runner;
@@ -50,13 +64,33 @@ final class SnapshotProof {
    */
   State proveReads(List<StatementRead> reads) {
     reads.forEach(read -> read.proveAbortedResult(runner));
-    Set<String> commonBookmarks = new HashSet<>(reads.getFirst().getProvenBookmarks());
-    reads.forEach(read -> commonBookmarks.retainAll(read.getProvenBookmarks()));
-    if (!commonBookmarks.isEmpty()) {
-      return new State(commonBookmarks.iterator().next(), null);
+    if (findCommonState(reads) instanceof State state) {
+ return state;
+ }
+    try {
+      return repeatUntilProven(reads);
+    } finally {
+      leaveQueue();
     }
-    while (true) {
+  }
+
+  private static @Nullable State findCommonState(List<StatementRead> reads) {
+    Set<String> bookmarks = new HashSet<>(reads.getFirst().getProvenBookmarks());
+    reads.forEach(read -> bookmarks.retainAll(read.getProvenBookmarks()));
+    return bookmarks.isEmpty() ? null : new State(bookmarks.iterator().next(), null);
+  }
+
+  private State repeatUntilProven(List<StatementRead> reads) {
+    
+    for (int repeatCount = 0; ; repeatCount++) {
+      if (repeatCount >= IMMEDIATE_REPEAT_COUNT) {
+        waitForQueue(reads);
+        if (findCommonState(reads) instanceof State state) {
+          return state;
+        }
+      }
       State state = readState(reads);
+      long startNanos = System.nanoTime();
       List<StatementRead> pendingReads =
           reads.stream()
               .filter(read -> needsRepeat(read, state))
@@ -69,39 +103,54 @@ final class SnapshotProof {
         repeatReads(pendingReads, state);
       }
       if (pendingReads.stream().allMatch(state::proves)) {
+ if (queue != null) {
+ queue.shareResults(pendingReads, startNanos); 
+}
         return state;
       }
     }
   }
 
   /**
-   * Uses {@code ownCount} connections of the session, and borrows up to {@code desiredCount} in
-   * all.
+   * Calls {@code action} with the number of connections that it may use: {@code ownCount} of the
+   * session, and borrowed ones up to {@code desiredCount} in all.
    */
-  void runConcurrently(
-      List<StatementRead> reads,
-      int desiredCount,
-      int ownCount,
-      boolean isShort,
-      Consumer<StatementRead> action) {
-    if (desiredCount == 1) {
-      reads.forEach(action);
+  void borrowConnections(int desiredCount, int ownCount, boolean isShort, IntConsumer action) {
+    if (desiredCount == ownCount) {
+      action.accept(ownCount);
       return;
     }
     SpareConnections lender =
         isShort ? options.spareConnections()::borrowWithPriority : options.spareConnections();
-    lender.borrowConnections(
-        desiredCount - ownCount,
-        borrowedCount ->
-            ParallelTasks.runTasks(
-                reads.size(),
-                ownCount + borrowedCount,
-                () -> {},
-                index -> action.accept(reads.get(index))));
+    lender.borrowConnections(desiredCount - ownCount, count -> action.accept(ownCount + count));
   }
 
   static long sumDurations(List<StatementRead> reads) {
     return reads.stream().mapToLong(StatementRead::getDurationNanos).sum();
+  }
+
+  private void waitForQueue(List<StatementRead> reads) {
+    RepeatQueue nextQueue = runner.getBackend().getRepeatQueue(sumDurations(reads));
+    if (!nextQueue.equals(queue)) {
+      leaveQueue();
+    }
+    queue = nextQueue;
+    nextQueue.acquire(reads, this::checkAbort);
+  }
+
+  private void leaveQueue() {
+    if (queue != null) {
+      queue.release();
+      queue = null;
+    }
+  }
+
+  private void checkAbort() {
+    runner.throwIfCancelled();
+    if (System.nanoTime() - options.deadlineNanos() > 0) {
+      throw StatementRunner.createTimeout();
+    }
+    budget.checkTotalTime();
   }
 
   private State readState(List<StatementRead> reads) {
@@ -120,42 +169,50 @@ final class SnapshotProof {
         && (!isCertainToDiffer || RepeatBudget.isShort(read.getDurationNanos()));
   }
 
-  /** Stops at the first read that overlaps a commit. */
+  
   private void repeatReads(List<StatementRead> reads, State state) {
     long totalNanos = sumDurations(reads);
     long longestNanos = reads.stream().mapToLong(StatementRead::getDurationNanos).max().orElse(0);
-    int desiredCount =
+    
+    long nanosPerConnection = Math.max(longestNanos, ROUND_TRIP_COUNT_PER_CONNECTION * runner.getBackend().getTrivialLatency().getMeanNanos());
+ int desiredCount =
         Math.clamp(
-            Math.round((double) totalNanos / Math.max(longestNanos, MINIMUM_NANOS_PER_CONNECTION)),
+            Math.round((double) totalNanos / nanosPerConnection),
             1,
             reads.size());
     long expectedNanos = totalNanos / Math.min(desiredCount, EXPECTED_CONNECTION_COUNT);
-    boolean isShort = RepeatBudget.isShort(expectedNanos) || isDominatedByQueueing(expectedNanos);
-    if (isShort) {
+    boolean isDelayed =
+        expectedNanos < SERVER_DELAY_FACTOR * runner.getBackend().getTrivialLatency().getDelayNanos();
+    boolean isShort = isDelayed || RepeatBudget.isShort(expectedNanos);
+    if (isDelayed) {
+      budget.checkTotalTime();
+    } else if (isShort) {
       budget.admitShortRepeat();
     } else {
       budget.admitLongRepeat(expectedNanos, () -> isUnchanged(reads, state));
     }
-    AtomicBoolean hasFailed = new AtomicBoolean();
-    runConcurrently(
-        reads,
-        desiredCount,
-        Math.min(desiredCount, options.connectionCount()),
-        isShort,
-        read -> {
-          if (!hasFailed.get()) {
-            read.runStatement(runner, state.bookmark, state.versions, null);
-            hasFailed.compareAndSet(false, !state.proves(read));
-          }
-        });
+    borrowConnections(desiredCount, Math.min(desiredCount, options.connectionCount()), isShort, connectionCount -> runPipelines(reads, state, connectionCount));
   }
 
-  /** Tests whether a trivial statement takes a similar time, as on a server that is warming up. */
-  private boolean isDominatedByQueueing(long durationNanos) {
-    long startNanos = System.nanoTime();
-    runner.readBookmark();
-    return durationNanos < QUEUEING_FACTOR * (System.nanoTime() - startNanos);
+  /** Starts no further pipeline after one has overlapped a commit. */
+  private void runPipelines(List<StatementRead> reads, State state, int connectionCount) {
+    
+    List<List<StatementRead>> readsByConnection = Stream.<List<StatementRead>>generate(ArrayList::new).limit(connectionCount).toList();
+    for (StatementRead read : reads) {
+      Collections.min(readsByConnection, Comparator.comparingLong(SnapshotProof::sumDurations)).add(read);
+    }
+    AtomicBoolean hasFailed = new AtomicBoolean();
+    ParallelTasks.runTasks(
+        connectionCount,
+        connectionCount,
+        () -> hasFailed.set(true),
+        index -> readsByConnection.get(index).stream().gather(Gatherers.windowFixed(MAXIMUM_PIPELINE_LENGTH)).takeWhile(_ -> !hasFailed.get()).forEach(pipeline -> {
+            StatementRead.repeatStatements(pipeline, runner, state);
+            hasFailed.compareAndSet(false, !pipeline.stream().allMatch(state::proves));
+        }));
   }
+
+  
 
   private boolean isUnchanged(List<StatementRead> reads, State state) {
     TableVersions earlier = state.versions;

@@ -1,5 +1,7 @@
 package dev.shunter.connector.neo4j;
 
+import dev.shunter.connector.neo4j.bolt.BoltConnection.Summary;
+import dev.shunter.connector.neo4j.bolt.BoltConnection.Request;
 import dev.shunter.connector.neo4j.cypher.CypherStatement;
 import dev.shunter.connector.neo4j.schema.TableDeclaration;
 import java.util.Arrays;
@@ -81,6 +83,56 @@ final class StatementRead {
       StatementRunner runner,
       String bookmark,
       @Nullable TableVersions versions,
+      Consumer<List<?>> streamConsumer) {
+    Request request = startRun(bookmark, versions, streamConsumer);
+    long startNanos = System.nanoTime();
+    Summary summary = null;
+    try {
+      summary = runner.runStatements(List.of(request), isRejectable).getFirst();
+    } finally {
+      durationNanos = System.nanoTime() - startNanos;
+      if (result.findRecords() == null) {
+        deliveredDigest = result.getDigest();
+        recordLimit = summary == null ? result.getRecordCount() : 0;
+        retainsRecords = summary != null;
+      }
+    }
+    proveResult(runner, summary.bookmark());
+  }
+
+  /** Runs {@code reads} again in one round trip, so that no network delay lies between them. */
+  static void repeatStatements(
+      List<StatementRead> reads, StatementRunner runner, SnapshotProof.State state) {
+    List<Summary> summaries =
+        runner.runStatements(
+            reads.stream().map(read -> read.startRun(state.bookmark(), state.versions(), null)).toList(),
+            reads.stream().anyMatch(read -> read.isRejectable));
+    for (int index = 0; index < reads.size(); index++) {
+      StatementRead read = reads.get(index);
+      read.durationNanos = Math.min(read.durationNanos, summaries.get(index).durationNanos());
+      read.proveResult(runner, summaries.get(index).bookmark());
+    }
+  }
+
+  /** Takes the result and the proof of {@code other} if it has run the same statement; returns whether it has. */
+ boolean adoptResult(StatementRead other) {
+    if (recordLimit == other.recordLimit
+        && !isVersioned()
+        && other.result.findRecords() != null
+        && statement.text().equals(other.statement.text())
+        && statement.parameters().equals(other.statement.parameters())) {
+      provenBookmarks.clear();
+      provenBookmarks.addAll(other.provenBookmarks);
+      result = other.result.copyBuffer();
+ if (!retainsRecords) { result.discardRecords(); }
+ return true;
+ }
+ return false;
+  }
+
+  private Request startRun(
+      String bookmark,
+      @Nullable TableVersions versions,
       @Nullable Consumer<List<?>> streamConsumer) {
     startBookmark = bookmark;
     startVersions = isVersioned() ? versions : null;
@@ -91,19 +143,7 @@ final class StatementRead {
       result.discardRecords();
     }
     String text = statement.text() + (isAborted() ? " LIMIT $recordLimit" : "");
-    long startNanos = System.nanoTime();
-    String finalBookmark = null;
-    try {
-      finalBookmark = runner.runStatement(text, bindParameters(), bookmark, isRejectable, result);
-    } finally {
-      durationNanos = Math.min(durationNanos, System.nanoTime() - startNanos);
-      if (streamConsumer != null && result.findRecords() == null) {
-        deliveredDigest = result.getDigest();
-        recordLimit = finalBookmark == null ? result.getRecordCount() : 0;
-        retainsRecords = finalBookmark != null;
-      }
-    }
-    proveResult(runner, finalBookmark);
+    return new Request(text, bindParameters(), bookmark, result);
   }
 
   /** Obtains the final bookmark that an aborted statement did not return. */

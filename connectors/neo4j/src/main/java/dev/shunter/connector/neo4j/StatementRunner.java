@@ -1,5 +1,6 @@
 package dev.shunter.connector.neo4j;
 
+import dev.shunter.connector.neo4j.bolt.BoltConnection.Summary;
 import dev.shunter.connector.neo4j.bolt.BoltConnection;
 import dev.shunter.connector.neo4j.bolt.BoltConnection.RecordConsumer;
 import dev.shunter.connector.neo4j.bolt.BoltConnection.Request;
@@ -60,12 +61,15 @@ final class StatementRunner {
 
   /** Returns the bookmark of the latest commit. */
   String readBookmark() {
-    return runStatement(Neo4jBackend.TRIVIAL_QUERY, Map.of(), null, false, (_, _) -> {});
+    long startNanos = System.nanoTime();
+ String bookmark = runStatement(Neo4jBackend.TRIVIAL_QUERY, Map.of(), null, false, (_, _) -> {});
+ backend.getTrivialLatency().addSample(System.nanoTime() - startNanos);
+ return bookmark;
   }
 
   /** Returns the bookmark with which to start work of about {@code durationNanos}. */
   String chooseBookmark(long durationNanos) {
-    String bookmark = backend.getBookmarks().findRecentBookmark(durationNanos);
+    String bookmark = backend.getBookmarks().findRecentBookmark(durationNanos, backend.getTrivialLatency().getMeanNanos());
     return bookmark == null ? readBookmark() : bookmark;
   }
 
@@ -81,6 +85,12 @@ final class StatementRunner {
       @Nullable String bookmark,
       boolean isRejectable,
       RecordConsumer consumer) {
+    Request request = new Request(text, parameters, bookmark, consumer);
+    return runStatements(List.of(request), isRejectable).getFirst().bookmark();
+  }
+
+  /** As {@link #runStatement}, for several statements in one round trip. */
+  List<Summary> runStatements(List<Request> requests, boolean isRejectable) {
     while (true) {
       BoltConnection connection = acquireConnection();
       boolean wasIdle = connection.isOpened();
@@ -93,11 +103,9 @@ final class StatementRunner {
                   Math.max(getTimeoutMillis(), MINIMUM_CONNECT_TIMEOUT_MILLIS)));
           isOpen = true;
         }
-        String finalBookmark =
-            connection.runStatement(
-                new Request(text, parameters, bookmark, getTimeoutMillis()), consumer);
-        backend.getBookmarks().recordBookmark(finalBookmark);
-        return finalBookmark;
+        List<Summary> summaries = connection.runStatements(requests, getTimeoutMillis());
+ backend.getBookmarks().recordBookmark(summaries.getLast().bookmark());
+ return summaries;
       } catch (IOException exception) {
         connection.close();
         throwIfCancelled();
@@ -115,7 +123,11 @@ final class StatementRunner {
     }
   }
 
-  private int getTimeoutMillis() {
+  static SqlException createTimeout() {
+ return new SqlException(SqlState.QUERY_CANCELED, "canceling statement due to statement timeout");
+ }
+
+ private int getTimeoutMillis() {
     long remainingMillis = TimeUnit.NANOSECONDS.toMillis(deadlineNanos - System.nanoTime());
     return Math.clamp(remainingMillis, 1, MAXIMUM_TIMEOUT_MILLIS);
   }
@@ -123,8 +135,7 @@ final class StatementRunner {
   private SqlException translateFailure(IOException exception, boolean isRejectable) {
     String code = exception instanceof BoltFailureException failure ? failure.getCode() : "";
     if (exception instanceof SocketTimeoutException || code.contains("TransactionTimedOut")) {
-      return new SqlException(
-          SqlState.QUERY_CANCELED, "canceling statement due to statement timeout", exception);
+      return createTimeout();
     }
     if (code.endsWith("EntityNotFound") || code.contains("Bookmark") || code.endsWith("Outdated")) {
       return new SnapshotChangedException(backend.getName());

@@ -1,5 +1,6 @@
 package dev.shunter.connector.neo4j.bolt;
 
+import java.util.ArrayList;
 import static java.util.Objects.requireNonNull;
 
 import dev.shunter.connector.sql.network.BackendConnection;
@@ -41,10 +42,17 @@ public final class BoltConnection extends BackendConnection {
    * A statement.
    *
    * @param bookmark if present, the server first waits until that transaction is fully applied
-   * @param timeoutMillis enforced by the server; the client gives up shortly after
    */
   public record Request(
-      String text, Map<String, ?> parameters, @Nullable String bookmark, int timeoutMillis) {}
+      String text, Map<String, ?> parameters, @Nullable String bookmark, RecordConsumer consumer) {}
+
+  /**
+   * The end of a statement.
+   *
+   * @param bookmark of the latest transaction that the database had committed by then
+   * @param durationNanos since the end of the previous statement, or else since the request
+   */
+  public record Summary(String bookmark, long durationNanos) {}
 
   /** Receives the records of a result. */
   @FunctionalInterface
@@ -94,31 +102,44 @@ public final class BoltConnection extends BackendConnection {
   }
 
   /**
-   * Runs a statement in one round trip, and returns a bookmark of the latest transaction that the
-   * database had committed when the statement ended.
+   * Runs statements one after another in one round trip, each in its own transaction.
+   *
+   * @param timeoutMillis enforced by the server; the client gives up shortly after
    */
-  public String runStatement(Request request, RecordConsumer consumer) throws IOException {
+  public List<Summary> runStatements(List<Request> requests, int timeoutMillis) throws IOException {
+    List<Structure> messages = new ArrayList<>(2 * requests.size());
+    for (Request request : requests) {
+      messages.add(createRunMessage(request, timeoutMillis));
+      messages.add(Structure.create(PULL, Map.of("n", -1L)));
+    }
+    isAwaitingResponse = true;
+    socket.setSoTimeout(timeoutMillis + GRACE_MILLIS);
+    long startNanos = System.nanoTime();
+    PackStreamWriter.writeMessages(output, messages);
+    List<Summary> summaries = new ArrayList<>(requests.size());
+    for (Request request : requests) {
+      readSummary(request.consumer);
+      if (!(readSummary(request.consumer).get("bookmark") instanceof String bookmark)) {
+        throw new ProtocolException("the server returned no bookmark");
+      }
+      long endNanos = System.nanoTime();
+      summaries.add(new Summary(bookmark, endNanos - startNanos));
+      startNanos = endNanos;
+    }
+    return summaries;
+  }
+
+  private Structure createRunMessage(Request request, int timeoutMillis) {
     Map<String, Object> options = new HashMap<>();
     options.put("mode", "r");
-    options.put("tx_timeout", (long) request.timeoutMillis);
+    options.put("tx_timeout", (long) timeoutMillis);
     if (request.bookmark != null) {
       options.put("bookmarks", List.of(request.bookmark));
     }
     if (database != null) {
       options.put("db", database);
     }
-    isAwaitingResponse = true;
-    socket.setSoTimeout(request.timeoutMillis + GRACE_MILLIS);
-    PackStreamWriter.writeMessages(
-        output,
-        List.of(
-            Structure.create(RUN, request.text, request.parameters, options),
-            Structure.create(PULL, Map.of("n", -1L))));
-    readSummary(consumer);
-    if (!(readSummary(consumer).get("bookmark") instanceof String bookmark)) {
-      throw new ProtocolException("the server returned no bookmark");
-    }
-    return bookmark;
+    return Structure.create(RUN, request.text, request.parameters, options);
   }
 
   /** Tests whether the latest statement has received no message, so that it may be repeated. */

@@ -1,5 +1,8 @@
 package dev.shunter.connector.neo4j.cypher;
 
+import dev.shunter.core.expression.Expression;
+import java.util.function.Function;
+import java.util.stream.Collectors;
 import static dev.shunter.connector.sql.UnsupportedPushdownException.requireSupport;
 import static java.util.Objects.requireNonNull;
 
@@ -15,13 +18,18 @@ import java.util.Map;
  */
 final class Block {
   /** Neo4j's planning time grows faster than linearly with the operands of AND and OR. */
-  static final int MAXIMUM_OPERAND_COUNT = 64;
+  private static final int MAXIMUM_OPERAND_COUNT = 64;
 
   private final List<String> clauses = new ArrayList<>();
   private final List<String> patterns = new ArrayList<>();
   private final List<String> predicates = new ArrayList<>();
   private final Map<Column, Term> terms = new HashMap<>();
   private String orderClause = "";
+
+  static String joinOperands(List<Expression> operands, Function<Expression, String> translator, String connective) {
+    requireSupport(operands.size() <= MAXIMUM_OPERAND_COUNT, "a condition of this size");
+    return operands.stream().map(translator).collect(Collectors.joining(connective, "(", ")"));
+  }
 
   /** Tests whether the block has only patterns and predicates, so that it can follow any other. */
   boolean isPattern() {

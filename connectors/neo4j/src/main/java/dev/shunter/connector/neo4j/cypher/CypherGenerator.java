@@ -1,5 +1,6 @@
 package dev.shunter.connector.neo4j.cypher;
 
+import java.util.function.ToIntFunction;
 import static dev.shunter.connector.sql.UnsupportedPushdownException.requireSupport;
 import static java.util.Objects.requireNonNull;
 
@@ -58,16 +59,14 @@ public final class CypherGenerator {
   /**
    * Returns statements whose results are disjoint parts of the fragment's, or else one statement.
    *
-   * @param scanPartCount the number of parts if the fragment searches no index
+   * @param partCounter gives the number of parts for the fragment's tables, if it searches no index
    */
   public static List<CypherStatement> generateParts(
-      PlanNode fragment, FragmentArguments arguments, boolean prefersRowList, int scanPartCount) {
+      PlanNode fragment, FragmentArguments arguments, boolean prefersRowList, ToIntFunction<List<TableDeclaration>> partCounter) {
     CypherStatement statement = generateStatement(fragment, arguments, prefersRowList);
-    return scanPartCount > 1
-            && isRowWise(fragment)
-            && statement.searchedIndexes().isEmpty()
-            && statement.divisibleParameter() == null
-        ? translateFragment(fragment, arguments, prefersRowList, true).splitByNodes(scanPartCount)
+    boolean isScan = isRowWise(fragment) && !statement.isSearch();
+ int scanPartCount = isScan ? partCounter.applyAsInt(statement.tables()) : 1;
+ return scanPartCount > 1 ? translateFragment(fragment, arguments, prefersRowList, true).splitByNodes(scanPartCount)
         : statement.splitByKeys();
   }
 

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * A statement with its parameter values.
  *
  * @param streamText the text of the same statement with a record per row
+ * @param isSearch whether it searches an index or element ids
  * @param searchedIndexes the indexes whose values the statement compares without a type check
  * @param uniqueKeys the constraints on which the statement or its query may rely
  * @param sequenceBounds the parameters, null by default, above which the rows of a table with a
@@ -32,7 +33,7 @@ public record CypherStatement(
     String streamText,
     Map<String, @Nullable Object> parameters,
     List<Output> outputs,
-    Set<GraphIndex> searchedIndexes,
+    boolean isSearch, Set<GraphIndex> searchedIndexes,
     Set<UniqueKey> uniqueKeys,
     List<TableDeclaration> tables,
     Map<String, TableDeclaration> sequenceBounds,
@@ -85,8 +86,7 @@ public record CypherStatement(
         text,
         streamText,
         values,
-        outputs,
-        searchedIndexes,
+        outputs, isSearch, searchedIndexes,
         uniqueKeys,
         tables,
         sequenceBounds,

@@ -186,12 +186,7 @@ final class ExpressionTranslator {
   }
 
   private Term joinOperands(List<Expression> operands, String connective) {
-    requireSupport(operands.size() <= Block.MAXIMUM_OPERAND_COUNT, "a condition of this size");
-    return new Term(
-        Type.BOOLEAN,
-        operands.stream()
-            .map(this::translateToText)
-            .collect(Collectors.joining(connective, "(", ")")));
+    return new Term(Type.BOOLEAN, Block.joinOperands(operands, this::translateToText, connective));
   }
 
   private Term translateCase(Expression.Case choice) {

@@ -1,5 +1,6 @@
 package dev.shunter.connector.neo4j.cypher;
 
+import java.util.List;
 import dev.shunter.connector.neo4j.cypher.Term.Origin;
 import dev.shunter.connector.neo4j.schema.GraphIndex;
 import dev.shunter.connector.neo4j.schema.UniqueKey;
@@ -41,25 +42,41 @@ final class PredicateTranslator {
   }
 
   String translateConjunct(Expression conjunct) {
-    if (conjunct
+    return translateCondition(conjunct, true);
+  }
+
+  /** Neo4j searches an index for each alternative of a disjunction, if all allow it. */
+  private String translateOperands(List<Expression> operands, String connective) {
+    return Block.joinOperands(operands, operand -> translateCondition(operand, false), connective);
+  }
+
+  /** If {@code isRequired}, every row of the result satisfies {@code condition}. */
+  private String translateCondition(Expression condition, boolean isRequired) {
+    if (condition instanceof Expression.Or(var operands)) {
+      return translateOperands(operands, " OR ");
+    }
+    if (condition instanceof Expression.And(var operands)) {
+      return translateOperands(operands, " AND ");
+    }
+    if (condition
             instanceof Expression.ArrayComparison(var operator, boolean isAll, var value, var array)
         && operator == ComparisonOperator.EQUAL
         && !isAll) {
       Term term = translator.translate(value);
       String keyList = translator.translateKeyList(array, term);
-      if (isSearchable(term) && term.getKind() != TypeKind.TIMESTAMP) {
+      if (isRequired && isSearchable(term) && term.getKind() != TypeKind.TIMESTAMP) {
         context.addSearchedKeyList(keyList);
       }
       String test = " IN " + keyList;
       return formatSearchOperand(term) + test + formatIdCheck(term, test);
     }
-    if (!(conjunct
+    if (!(condition
             instanceof Expression.Comparison(var operator, var leftOperand, var rightOperand))
         || operator == ComparisonOperator.DISTINCT
         || operator == ComparisonOperator.NOT_DISTINCT
         || operator == ComparisonOperator.NOT_EQUAL
         || translator.isOrderAmbiguous(operator, leftOperand, rightOperand)) {
-      return translator.translateToText(conjunct);
+      return translator.translateToText(condition);
     }
     Term left = translator.translate(leftOperand);
     Term right = translator.translate(rightOperand);

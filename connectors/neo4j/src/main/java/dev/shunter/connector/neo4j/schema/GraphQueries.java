@@ -11,7 +11,13 @@ public interface GraphQueries {
 
   List<List<?>> queryRows(String text, Map<String, ?> parameters, Duration timeout);
 
-  default List<List<?>> queryRows(String text) {
+  /** Reads the count store, which ignores an excluded label and the endpoints' labels. */
+  default long countElements(TableDeclaration table) {
+    String query = "MATCH " + table.formatEntityPattern("entity") + " RETURN count(entity)";
+    return (Long) queryRows(query).getFirst().getFirst();
+  }
+
+ default List<List<?>> queryRows(String text) {
     return queryRows(text, Map.of(), DEFAULT_TIMEOUT);
   }
 }

@@ -45,7 +45,11 @@ public record GraphTable(
     }
   }
 
-  @Override
+  public static TableDeclaration getDeclaration(Table table) {
+ return ((GraphTable) Objects.requireNonNull(table.handle())).declaration;
+ }
+
+ @Override
   public @Nullable String formatIndexDdl(Table table, List<Integer> columnIndexes) {
     if (columnIndexes.stream()
         .map(columns::get)

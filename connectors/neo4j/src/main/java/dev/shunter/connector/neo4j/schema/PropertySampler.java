@@ -140,10 +140,8 @@ public final class PropertySampler implements InferredSchema.ColumnSearch {
     return (GraphTable) requireNonNull(table.handle());
   }
 
-  /** Returns the element count from the count store, up to {@link #SURVEY_RANGE}. */
   private long countElements(TableDeclaration table) {
-    String query = "MATCH " + table.formatEntityPattern("entity") + " RETURN count(entity)";
-    return Math.min(SURVEY_RANGE, (Long) queries.queryRows(query).getFirst().getFirst());
+ return Math.min(SURVEY_RANGE, queries.countElements(table));
   }
 
   private boolean needsSurvey(String schemaKey, long elementCount) {

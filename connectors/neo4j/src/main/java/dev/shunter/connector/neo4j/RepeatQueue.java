@@ -1,0 +1,78 @@
+package dev.shunter.connector.neo4j;
+
+import java.util.List;
+import java.util.ArrayList;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.PriorityQueue;
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs one repeat at a time, the shortest first. Concurrent repeats slow each other, so that more
+ * of them overlap a commit; see journal/neo4j-repeat-queue.md. Thread-safe.
+ */
+final class RepeatQueue {
+  private static final long ABORT_POLL_NANOS = Duration.ofMillis(20).toNanos();
+
+  private record Waiter(Thread thread, List<StatementRead> reads, long arrivalNanos, long durationNanos) {}
+
+  private final PriorityQueue<Waiter> waiters =
+      new PriorityQueue<>(Comparator.comparingLong(Waiter::durationNanos));
+  private volatile @Nullable Thread owner;
+
+  /**
+   * Waits until the current thread owns the queue. An owner first yields to shorter repeats. The
+   * caller must call {@link #release} even if this method throws.
+   *
+   * @param reads may meanwhile receive the results of other sessions
+   * @param abortCheck throws to end the wait
+   */
+  void acquire(List<StatementRead> reads, Runnable abortCheck) {
+    Thread thread = Thread.currentThread();
+    synchronized (this) {
+      waiters.add(new Waiter(thread, reads, System.nanoTime(), SnapshotProof.sumDurations(reads)));
+      if (owner == null || thread.equals(owner)) {
+        selectOwner();
+      }
+    }
+    while (!thread.equals(owner)) {
+      abortCheck.run();
+      LockSupport.parkNanos(ABORT_POLL_NANOS);
+    }
+  }
+
+  /**
+   * Gives the results of {@code provenReads} to the equal reads that were waiting at {@code
+   * startNanos}, before those ran. Their sessions then have only their other reads to repeat.
+   */
+  synchronized void shareResults(List<StatementRead> provenReads, long startNanos) {
+    for (Waiter waiter : List.copyOf(waiters)) {
+      if (startNanos - waiter.arrivalNanos > 0) {
+        List<StatementRead> otherReads = new ArrayList<>(waiter.reads);
+        otherReads.removeIf(read -> provenReads.stream().anyMatch(read::adoptResult));
+        if (otherReads.size() < waiter.reads.size()) {
+          waiters.remove(waiter);
+          waiters.add(new Waiter(waiter.thread, waiter.reads, waiter.arrivalNanos, SnapshotProof.sumDurations(otherReads)));
+        }
+      }
+    }
+  }
+
+  /** Does nothing if the current thread neither owns the queue nor waits for it. */
+  synchronized void release() {
+    Thread thread = Thread.currentThread();
+    waiters.removeIf(waiter -> waiter.thread.equals(thread));
+    if (thread.equals(owner)) {
+      selectOwner();
+    }
+  }
+
+  private void selectOwner() {
+    Waiter next = waiters.poll();
+    owner = next == null ? null : next.thread;
+    if (next != null && !next.thread.equals(Thread.currentThread())) {
+      LockSupport.unpark(next.thread);
+    }
+  }
+}

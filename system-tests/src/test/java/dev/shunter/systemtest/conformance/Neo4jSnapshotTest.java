@@ -1,10 +1,10 @@
 package dev.shunter.systemtest.conformance;
 
-import dev.shunter.core.concurrent.ParallelTasks;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
+import dev.shunter.core.concurrent.ParallelTasks;
 import dev.shunter.core.connector.BackendSession;
 import dev.shunter.core.connector.RetainedSnapshot;
 import dev.shunter.core.connector.SessionOptions;

@@ -17,7 +17,8 @@ final class BookmarkCache {
   /** The assumed time between the commits of a graph that is written. */
   private static final long COMMIT_INTERVAL_NANOS = Duration.ofMillis(20).toNanos();
 
-  private record Reading(String bookmark, String previousBookmark, long readNanos, long changeNanos) {}
+  private record Reading(
+      String bookmark, String previousBookmark, long readNanos, long changeNanos) {}
 
   private volatile @Nullable Reading latestReading;
 
@@ -51,7 +52,8 @@ final class BookmarkCache {
     }
     long ageNanos = System.nanoTime() - reading.readNanos;
     return ageNanos < MAXIMUM_AGE_NANOS
-            && (!hasRecentCommit() || (double) ageNanos / COMMIT_INTERVAL_NANOS * durationNanos < readNanos)
+            && (!hasRecentCommit()
+                || (double) ageNanos / COMMIT_INTERVAL_NANOS * durationNanos < readNanos)
         ? reading.bookmark
         : null;
   }

@@ -15,8 +15,6 @@ final class FragmentHistory {
   /** Bounds the list's memory, in Neo4j and here, together with its row limit. */
   private static final int MAXIMUM_BYTE_COUNT_PER_ROW = 256;
 
-  
-
   private record Size(long rowCount, long byteCount) {}
 
   private final Cache<String, Size> largestSizes =
@@ -30,8 +28,6 @@ final class FragmentHistory {
     UnloadedDuration duration = durations.getIfPresent(fragment.text());
     return duration == null ? Long.MAX_VALUE : duration.getNanos();
   }
-
-  
 
   void recordDuration(Neo4jFragment fragment, long durationNanos) {
     durations.get(fragment.text(), _ -> new UnloadedDuration()).addSample(durationNanos);

@@ -32,10 +32,10 @@ final class Neo4jBackend {
   private final FragmentHistory fragmentHistory = new FragmentHistory();
   private final PropertySampler sampler = new PropertySampler(this::queryRows);
   private final RepeatQueue shortRepeats = new RepeatQueue();
- private final RepeatQueue longRepeats = new RepeatQueue();
- private final TrivialLatency trivialLatency = new TrivialLatency();
- private final TableSizes tableSizes = new TableSizes();
- private final BookmarkCache bookmarks = new BookmarkCache();
+  private final RepeatQueue longRepeats = new RepeatQueue();
+  private final TrivialLatency trivialLatency = new TrivialLatency();
+  private final TableSizes tableSizes = new TableSizes();
+  private final BookmarkCache bookmarks = new BookmarkCache();
 
   Neo4jBackend(String name, Endpoint endpoint, Neo4jConfiguration configuration) {
     this.name = name;
@@ -74,17 +74,19 @@ final class Neo4jBackend {
   }
 
   /** A running repeat is never interrupted, so short ones do not queue behind long ones. */
- RepeatQueue getRepeatQueue(long durationNanos) { return RepeatBudget.isShort(durationNanos) ? shortRepeats : longRepeats;
- }
+  RepeatQueue getRepeatQueue(long durationNanos) {
+    return RepeatBudget.isShort(durationNanos) ? shortRepeats : longRepeats;
+  }
 
- TrivialLatency getTrivialLatency() { return trivialLatency;
- }
+  TrivialLatency getTrivialLatency() {
+    return trivialLatency;
+  }
 
- TableSizes getTableSizes() {
- return tableSizes;
- }
+  TableSizes getTableSizes() {
+    return tableSizes;
+  }
 
- PropertySampler getSampler() {
+  PropertySampler getSampler() {
     return sampler;
   }
 

@@ -19,7 +19,6 @@ import dev.shunter.core.error.SqlException;
 import dev.shunter.core.plan.PlanNode;
 import java.io.IOException;
 import java.util.Map;
-import java.util.Objects;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -36,9 +35,15 @@ final class Neo4jConnector implements Connector {
   @Override
   public Discovery discoverRelations(RelationFilter filter) {
     checkHealth();
-    Discovery discovery = new SchemaReader(backend.getName(), backend::queryRows, backend.getSampler()).readRelations(declarations, filter);
- backend.getTableSizes().countElements(discovery.tables().stream().map(GraphTable::getDeclaration).toList(), backend::queryRows);
- return discovery;
+    Discovery discovery =
+        new SchemaReader(backend.getName(), backend::queryRows, backend.getSampler())
+            .readRelations(declarations, filter);
+    backend
+        .getTableSizes()
+        .countElements(
+            discovery.tables().stream().map(GraphTable::getDeclaration).toList(),
+            backend::queryRows);
+    return discovery;
   }
 
   @Override
@@ -59,8 +64,7 @@ final class Neo4jConnector implements Connector {
   /** The count store knows one label or relationship type, or a type with one endpoint's label. */
   @Override
   public @Nullable PreparedFragment prepareRowEstimate(Table table) {
-    TableDeclaration declaration =
-        GraphTable.getDeclaration(table);
+    TableDeclaration declaration = GraphTable.getDeclaration(table);
     return declaration.excludedLabel() == null
         ? new Neo4jSession.StoreCount(
             declaration.listCountedPatterns().stream()

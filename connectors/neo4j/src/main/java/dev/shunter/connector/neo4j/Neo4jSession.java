@@ -1,6 +1,5 @@
 package dev.shunter.connector.neo4j;
 
-import dev.shunter.core.concurrent.ParallelTasks;
 import dev.shunter.connector.neo4j.SessionSnapshot.ReadKey;
 import dev.shunter.connector.neo4j.SnapshotProof.State;
 import dev.shunter.connector.neo4j.cypher.CypherGenerator;
@@ -10,6 +9,7 @@ import dev.shunter.connector.neo4j.schema.GraphTable;
 import dev.shunter.connector.neo4j.schema.TableDeclaration;
 import dev.shunter.connector.sql.UnsupportedPushdownException;
 import dev.shunter.core.catalog.Table;
+import dev.shunter.core.concurrent.ParallelTasks;
 import dev.shunter.core.connector.BackendSession;
 import dev.shunter.core.connector.FragmentArguments;
 import dev.shunter.core.connector.PreparedFragment;
@@ -27,7 +27,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -138,10 +137,7 @@ final class Neo4jSession implements BackendSession {
   @Override
   public List<?> readTableVersions(List<Table> tables) {
     verifySnapshot();
-    List<TableDeclaration> declarations =
-        tables.stream()
-            .map(GraphTable::getDeclaration)
-            .toList();
+    List<TableDeclaration> declarations = tables.stream().map(GraphTable::getDeclaration).toList();
     if (declarations.stream().anyMatch(TableDeclaration::isVersioned)) {
       TableVersions declared = getVersions();
       if (snapshot.matchesState(new State(declared.getBookmark(), declared))) {
@@ -171,7 +167,7 @@ final class Neo4jSession implements BackendSession {
       List<StatementRead> newReads =
           reads.stream().filter(read -> read.getProvenBookmarks().isEmpty()).toList();
       if (!newReads.isEmpty()) {
-        runReads(fragment, newReads, writer::writeRow);
+        runReads(fragment, newReads, record -> writer.writeRow((List<?>) record.getFirst()));
       }
       deliverRows(reads.stream().filter(read -> !read.isDelivered()).toList(), writer);
     } finally {
@@ -194,10 +190,7 @@ final class Neo4jSession implements BackendSession {
     try {
       return backend.getBookmarks().hasRecentCommit()
           ? CypherGenerator.generateParts(
-              fragment.plan(),
-              arguments,
-              prefersRowList,
-              backend.getTableSizes()::choosePartCount)
+              fragment.plan(), arguments, prefersRowList, backend.getTableSizes()::choosePartCount)
           : List.of(CypherGenerator.generateStatement(fragment.plan(), arguments, prefersRowList));
     } catch (UnsupportedPushdownException exception) {
       throw new PushdownRejectedException(
@@ -206,7 +199,7 @@ final class Neo4jSession implements BackendSession {
   }
 
   private void runReads(
-      Neo4jFragment fragment, List<StatementRead> reads, Consumer<List<?>> rowConsumer) {
+      Neo4jFragment fragment, List<StatementRead> reads, Consumer<List<?>> recordConsumer) {
     FragmentHistory history = backend.getFragmentHistory();
     TableVersions startVersions = reads.getFirst().isVersioned() ? getVersions() : null;
     String bookmark =
@@ -214,8 +207,19 @@ final class Neo4jSession implements BackendSession {
             ? runner.chooseBookmark(history.estimateDurationNanos(fragment))
             : startVersions.getBookmark();
     SnapshotProof proof = new SnapshotProof(runner, options);
-    proof.borrowConnections(reads.size(), 1, RepeatBudget.isShort(history.estimateDurationNanos(fragment)),
- connectionCount -> ParallelTasks.runTasks(reads.size(), connectionCount, () -> {}, index -> reads.get(index).runStatement(runner, bookmark, startVersions, rowConsumer)));
+    proof.borrowConnections(
+        reads.size(),
+        1,
+        RepeatBudget.isShort(history.estimateDurationNanos(fragment)),
+        connectionCount ->
+            ParallelTasks.runTasks(
+                reads.size(),
+                connectionCount,
+                () -> {},
+                index ->
+                    reads
+                        .get(index)
+                        .runStatement(runner, bookmark, startVersions, recordConsumer)));
     // No other fragment depends on the state of a session's only one, so any state will do.
     if (!options.isMultiStatement() && reads.stream().noneMatch(StatementRead::isDelivered)) {
       proof.proveReads(reads);
@@ -233,7 +237,9 @@ final class Neo4jSession implements BackendSession {
         throw new SnapshotChangedException(backend.getName());
       }
       results.add(
-          read.getStatement().isRowList() ? RowList.unpackRows(records.getFirst()) : records);
+          read.getStatement().isRowList()
+              ? RowList.unpackRows(records.getFirst())
+              : records.stream().map(List::getFirst).toList());
     }
     reads.forEach(StatementRead::markDelivered);
     results.forEach(rows -> rows.forEach(row -> writer.writeRow((List<?>) row)));

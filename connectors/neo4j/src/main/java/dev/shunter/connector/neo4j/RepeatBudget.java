@@ -18,7 +18,7 @@ final class RepeatBudget {
 
   private final String backendName;
   private final long startNanos = System.nanoTime();
- private int shortRepeatCount;
+  private int shortRepeatCount;
   private long firstShortRepeatNanos;
   private int longRepeatCount;
 

@@ -1,9 +1,9 @@
 package dev.shunter.connector.neo4j;
 
-import java.util.List;
-import java.util.ArrayList;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.List;
 import java.util.PriorityQueue;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
 final class RepeatQueue {
   private static final long ABORT_POLL_NANOS = Duration.ofMillis(20).toNanos();
 
-  private record Waiter(Thread thread, List<StatementRead> reads, long arrivalNanos, long durationNanos) {}
+  private record Waiter(
+      Thread thread, List<StatementRead> reads, long arrivalNanos, long durationNanos) {}
 
   private final PriorityQueue<Waiter> waiters =
       new PriorityQueue<>(Comparator.comparingLong(Waiter::durationNanos));
@@ -53,7 +54,12 @@ final class RepeatQueue {
         otherReads.removeIf(read -> provenReads.stream().anyMatch(read::adoptResult));
         if (otherReads.size() < waiter.reads.size()) {
           waiters.remove(waiter);
-          waiters.add(new Waiter(waiter.thread, waiter.reads, waiter.arrivalNanos, SnapshotProof.sumDurations(otherReads)));
+          waiters.add(
+              new Waiter(
+                  waiter.thread,
+                  waiter.reads,
+                  waiter.arrivalNanos,
+                  SnapshotProof.sumDurations(otherReads)));
         }
       }
     }

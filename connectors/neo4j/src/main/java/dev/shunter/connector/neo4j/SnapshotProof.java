@@ -1,20 +1,18 @@
 package dev.shunter.connector.neo4j;
 
-import java.util.function.IntConsumer;
-import java.util.ArrayList;
-import java.util.Collections;
-import java.util.stream.Stream;
-import java.util.stream.Gatherers;
 import dev.shunter.core.concurrent.ParallelTasks;
 import dev.shunter.core.connector.SessionOptions;
 import dev.shunter.core.connector.SpareConnections;
-import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.Consumer;
+import java.util.function.IntConsumer;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,7 +27,7 @@ final class SnapshotProof {
   private static final int MAXIMUM_PIPELINE_LENGTH = 16;
 
   private static final int EXPECTED_CONNECTION_COUNT = 4;
-  
+
   /** A read of 150 ms does the work of several hundred trivial statements. */
   private static final int SERVER_DELAY_FACTOR = 200;
 
@@ -50,7 +48,7 @@ final class SnapshotProof {
   private final StatementRunner runner;
   private final SessionOptions options;
   private final RepeatBudget budget;
- private @Nullable RepeatQueue queue;
+  private @Nullable RepeatQueue queue;
 
   SnapshotProof(StatementRunner runner, SessionOptions options) {
     this.runner = runner;
@@ -65,8 +63,8 @@ final class SnapshotProof {
   State proveReads(List<StatementRead> reads) {
     reads.forEach(read -> read.proveAbortedResult(runner));
     if (findCommonState(reads) instanceof State state) {
- return state;
- }
+      return state;
+    }
     try {
       return repeatUntilProven(reads);
     } finally {
@@ -81,7 +79,7 @@ final class SnapshotProof {
   }
 
   private State repeatUntilProven(List<StatementRead> reads) {
-    
+
     for (int repeatCount = 0; ; repeatCount++) {
       if (repeatCount >= IMMEDIATE_REPEAT_COUNT) {
         waitForQueue(reads);
@@ -103,9 +101,9 @@ final class SnapshotProof {
         repeatReads(pendingReads, state);
       }
       if (pendingReads.stream().allMatch(state::proves)) {
- if (queue != null) {
- queue.shareResults(pendingReads, startNanos); 
-}
+        if (queue != null) {
+          queue.shareResults(pendingReads, startNanos);
+        }
         return state;
       }
     }
@@ -169,20 +167,21 @@ final class SnapshotProof {
         && (!isCertainToDiffer || RepeatBudget.isShort(read.getDurationNanos()));
   }
 
-  
   private void repeatReads(List<StatementRead> reads, State state) {
     long totalNanos = sumDurations(reads);
     long longestNanos = reads.stream().mapToLong(StatementRead::getDurationNanos).max().orElse(0);
-    
-    long nanosPerConnection = Math.max(longestNanos, ROUND_TRIP_COUNT_PER_CONNECTION * runner.getBackend().getTrivialLatency().getMeanNanos());
- int desiredCount =
-        Math.clamp(
-            Math.round((double) totalNanos / nanosPerConnection),
-            1,
-            reads.size());
+
+    long nanosPerConnection =
+        Math.max(
+            longestNanos,
+            ROUND_TRIP_COUNT_PER_CONNECTION
+                * runner.getBackend().getTrivialLatency().getMeanNanos());
+    int desiredCount =
+        Math.clamp(Math.round((double) totalNanos / nanosPerConnection), 1, reads.size());
     long expectedNanos = totalNanos / Math.min(desiredCount, EXPECTED_CONNECTION_COUNT);
     boolean isDelayed =
-        expectedNanos < SERVER_DELAY_FACTOR * runner.getBackend().getTrivialLatency().getDelayNanos();
+        expectedNanos
+            < SERVER_DELAY_FACTOR * runner.getBackend().getTrivialLatency().getDelayNanos();
     boolean isShort = isDelayed || RepeatBudget.isShort(expectedNanos);
     if (isDelayed) {
       budget.checkTotalTime();
@@ -191,28 +190,37 @@ final class SnapshotProof {
     } else {
       budget.admitLongRepeat(expectedNanos, () -> isUnchanged(reads, state));
     }
-    borrowConnections(desiredCount, Math.min(desiredCount, options.connectionCount()), isShort, connectionCount -> runPipelines(reads, state, connectionCount));
+    borrowConnections(
+        desiredCount,
+        Math.min(desiredCount, options.connectionCount()),
+        isShort,
+        connectionCount -> runPipelines(reads, state, connectionCount));
   }
 
   /** Starts no further pipeline after one has overlapped a commit. */
   private void runPipelines(List<StatementRead> reads, State state, int connectionCount) {
-    
-    List<List<StatementRead>> readsByConnection = Stream.<List<StatementRead>>generate(ArrayList::new).limit(connectionCount).toList();
+
+    List<List<StatementRead>> readsByConnection =
+        Stream.<List<StatementRead>>generate(ArrayList::new).limit(connectionCount).toList();
     for (StatementRead read : reads) {
-      Collections.min(readsByConnection, Comparator.comparingLong(SnapshotProof::sumDurations)).add(read);
+      Collections.min(readsByConnection, Comparator.comparingLong(SnapshotProof::sumDurations))
+          .add(read);
     }
     AtomicBoolean hasFailed = new AtomicBoolean();
     ParallelTasks.runTasks(
         connectionCount,
         connectionCount,
         () -> hasFailed.set(true),
-        index -> readsByConnection.get(index).stream().gather(Gatherers.windowFixed(MAXIMUM_PIPELINE_LENGTH)).takeWhile(_ -> !hasFailed.get()).forEach(pipeline -> {
-            StatementRead.repeatStatements(pipeline, runner, state);
-            hasFailed.compareAndSet(false, !pipeline.stream().allMatch(state::proves));
-        }));
+        index ->
+            readsByConnection.get(index).stream()
+                .gather(Gatherers.windowFixed(MAXIMUM_PIPELINE_LENGTH))
+                .takeWhile(_ -> !hasFailed.get())
+                .forEach(
+                    pipeline -> {
+                      StatementRead.repeatStatements(pipeline, runner, state);
+                      hasFailed.compareAndSet(false, !pipeline.stream().allMatch(state::proves));
+                    }));
   }
-
-  
 
   private boolean isUnchanged(List<StatementRead> reads, State state) {
     TableVersions earlier = state.versions;

@@ -1,7 +1,7 @@
 package dev.shunter.connector.neo4j;
 
-import dev.shunter.connector.neo4j.bolt.BoltConnection.Summary;
 import dev.shunter.connector.neo4j.bolt.BoltConnection.Request;
+import dev.shunter.connector.neo4j.bolt.BoltConnection.Summary;
 import dev.shunter.connector.neo4j.cypher.CypherStatement;
 import dev.shunter.connector.neo4j.schema.TableDeclaration;
 import java.util.Arrays;
@@ -105,7 +105,9 @@ final class StatementRead {
       List<StatementRead> reads, StatementRunner runner, SnapshotProof.State state) {
     List<Summary> summaries =
         runner.runStatements(
-            reads.stream().map(read -> read.startRun(state.bookmark(), state.versions(), null)).toList(),
+            reads.stream()
+                .map(read -> read.startRun(state.bookmark(), state.versions(), null))
+                .toList(),
             reads.stream().anyMatch(read -> read.isRejectable));
     for (int index = 0; index < reads.size(); index++) {
       StatementRead read = reads.get(index);
@@ -114,8 +116,11 @@ final class StatementRead {
     }
   }
 
-  /** Takes the result and the proof of {@code other} if it has run the same statement; returns whether it has. */
- boolean adoptResult(StatementRead other) {
+  /**
+   * Takes the result and the proof of {@code other} if it has run the same statement; returns
+   * whether it has.
+   */
+  boolean adoptResult(StatementRead other) {
     if (recordLimit == other.recordLimit
         && !isVersioned()
         && other.result.findRecords() != null
@@ -124,10 +129,12 @@ final class StatementRead {
       provenBookmarks.clear();
       provenBookmarks.addAll(other.provenBookmarks);
       result = other.result.copyBuffer();
- if (!retainsRecords) { result.discardRecords(); }
- return true;
- }
- return false;
+      if (!retainsRecords) {
+        result.discardRecords();
+      }
+      return true;
+    }
+    return false;
   }
 
   private Request startRun(

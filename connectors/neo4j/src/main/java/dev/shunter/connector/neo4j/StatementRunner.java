@@ -1,9 +1,9 @@
 package dev.shunter.connector.neo4j;
 
-import dev.shunter.connector.neo4j.bolt.BoltConnection.Summary;
 import dev.shunter.connector.neo4j.bolt.BoltConnection;
 import dev.shunter.connector.neo4j.bolt.BoltConnection.RecordConsumer;
 import dev.shunter.connector.neo4j.bolt.BoltConnection.Request;
+import dev.shunter.connector.neo4j.bolt.BoltConnection.Summary;
 import dev.shunter.connector.neo4j.bolt.BoltFailureException;
 import dev.shunter.connector.sql.network.Endpoint;
 import dev.shunter.core.connector.BackendOverloadedException;
@@ -62,14 +62,17 @@ final class StatementRunner {
   /** Returns the bookmark of the latest commit. */
   String readBookmark() {
     long startNanos = System.nanoTime();
- String bookmark = runStatement(Neo4jBackend.TRIVIAL_QUERY, Map.of(), null, false, (_, _) -> {});
- backend.getTrivialLatency().addSample(System.nanoTime() - startNanos);
- return bookmark;
+    String bookmark = runStatement(Neo4jBackend.TRIVIAL_QUERY, Map.of(), null, false, (_, _) -> {});
+    backend.getTrivialLatency().addSample(System.nanoTime() - startNanos);
+    return bookmark;
   }
 
   /** Returns the bookmark with which to start work of about {@code durationNanos}. */
   String chooseBookmark(long durationNanos) {
-    String bookmark = backend.getBookmarks().findRecentBookmark(durationNanos, backend.getTrivialLatency().getMeanNanos());
+    String bookmark =
+        backend
+            .getBookmarks()
+            .findRecentBookmark(durationNanos, backend.getTrivialLatency().getMeanNanos());
     return bookmark == null ? readBookmark() : bookmark;
   }
 
@@ -104,8 +107,8 @@ final class StatementRunner {
           isOpen = true;
         }
         List<Summary> summaries = connection.runStatements(requests, getTimeoutMillis());
- backend.getBookmarks().recordBookmark(summaries.getLast().bookmark());
- return summaries;
+        backend.getBookmarks().recordBookmark(summaries.getLast().bookmark());
+        return summaries;
       } catch (IOException exception) {
         connection.close();
         throwIfCancelled();
@@ -124,10 +127,11 @@ final class StatementRunner {
   }
 
   static SqlException createTimeout() {
- return new SqlException(SqlState.QUERY_CANCELED, "canceling statement due to statement timeout");
- }
+    return new SqlException(
+        SqlState.QUERY_CANCELED, "canceling statement due to statement timeout");
+  }
 
- private int getTimeoutMillis() {
+  private int getTimeoutMillis() {
     long remainingMillis = TimeUnit.NANOSECONDS.toMillis(deadlineNanos - System.nanoTime());
     return Math.clamp(remainingMillis, 1, MAXIMUM_TIMEOUT_MILLIS);
   }

@@ -1,6 +1,5 @@
 package dev.shunter.connector.neo4j.bolt;
 
-import java.util.ArrayList;
 import static java.util.Objects.requireNonNull;
 
 import dev.shunter.connector.sql.network.BackendConnection;
@@ -11,6 +10,7 @@ import java.io.OutputStream;
 import java.net.ProtocolException;
 import java.net.Socket;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

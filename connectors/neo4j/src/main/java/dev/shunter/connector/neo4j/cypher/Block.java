@@ -1,16 +1,16 @@
 package dev.shunter.connector.neo4j.cypher;
 
-import dev.shunter.core.expression.Expression;
-import java.util.function.Function;
-import java.util.stream.Collectors;
 import static dev.shunter.connector.sql.UnsupportedPushdownException.requireSupport;
 import static java.util.Objects.requireNonNull;
 
 import dev.shunter.core.expression.Column;
+import dev.shunter.core.expression.Expression;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
+import java.util.stream.Collectors;
 
 /**
  * A relation under translation: finished clauses, then patterns and predicates that later operators
@@ -26,7 +26,8 @@ final class Block {
   private final Map<Column, Term> terms = new HashMap<>();
   private String orderClause = "";
 
-  static String joinOperands(List<Expression> operands, Function<Expression, String> translator, String connective) {
+  static String joinOperands(
+      List<Expression> operands, Function<Expression, String> translator, String connective) {
     requireSupport(operands.size() <= MAXIMUM_OPERAND_COUNT, "a condition of this size");
     return operands.stream().map(translator).collect(Collectors.joining(connective, "(", ")"));
   }

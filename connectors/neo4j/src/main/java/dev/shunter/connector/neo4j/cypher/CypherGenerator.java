@@ -1,6 +1,5 @@
 package dev.shunter.connector.neo4j.cypher;
 
-import java.util.function.ToIntFunction;
 import static dev.shunter.connector.sql.UnsupportedPushdownException.requireSupport;
 import static java.util.Objects.requireNonNull;
 
@@ -29,6 +28,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Translates a fragment into one Cypher statement. */
@@ -62,11 +62,15 @@ public final class CypherGenerator {
    * @param partCounter gives the number of parts for the fragment's tables, if it searches no index
    */
   public static List<CypherStatement> generateParts(
-      PlanNode fragment, FragmentArguments arguments, boolean prefersRowList, ToIntFunction<List<TableDeclaration>> partCounter) {
+      PlanNode fragment,
+      FragmentArguments arguments,
+      boolean prefersRowList,
+      ToIntFunction<List<TableDeclaration>> partCounter) {
     CypherStatement statement = generateStatement(fragment, arguments, prefersRowList);
     boolean isScan = isRowWise(fragment) && !statement.isSearch();
- int scanPartCount = isScan ? partCounter.applyAsInt(statement.tables()) : 1;
- return scanPartCount > 1 ? translateFragment(fragment, arguments, prefersRowList, true).splitByNodes(scanPartCount)
+    int scanPartCount = isScan ? partCounter.applyAsInt(statement.tables()) : 1;
+    return scanPartCount > 1
+        ? translateFragment(fragment, arguments, prefersRowList, true).splitByNodes(scanPartCount)
         : statement.splitByKeys();
   }
 
@@ -77,22 +81,22 @@ public final class CypherGenerator {
       boolean isPartitioned) {
     StatementContext context = new StatementContext(arguments);
     Block block = new CypherGenerator(context, isPartitioned).translateNode(fragment);
-    List<String> items = new ArrayList<>();
-    List<String> values = new ArrayList<>();
+    List<Term> terms = fragment.columns().stream().map(block::getTerm).toList();
     List<Output> outputs = new ArrayList<>();
     boolean isRowList = prefersRowList && block.getOrderClause().isEmpty();
-    for (Column column : fragment.columns()) {
-      Term term = block.getTerm(column);
-      values.add(term.getOutputText());
-      items.add(term.getOutputText() + " AS c" + items.size());
+    for (Term term : terms) {
       Origin origin = term.origin();
       outputs.add(new Output(term.type(), origin == null ? null : origin.column(), term.scale()));
     }
     String clauses = block.formatClauses();
-    String returnClause = "\nRETURN " + (items.isEmpty() ? "1" : String.join(", ", items));
+    // EXPLAIN shows the names, and a large scan is a fifth faster with them.
+    String row =
+        arguments == null || isPartitioned
+            ? RowExpression.formatLiteral(terms)
+            : RowExpression.formatParameterized(terms, context);
     return context.createStatement(
-        clauses + returnClause + block.getOrderClause(),
-        isRowList ? clauses + RowList.formatReturn(values) : null,
+        clauses + "\nRETURN " + row + " AS row" + block.getOrderClause(),
+        isRowList ? clauses + RowList.formatReturn(row) : null,
         outputs,
         isRowWise(fragment));
   }

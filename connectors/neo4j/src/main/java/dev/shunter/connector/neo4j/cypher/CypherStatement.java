@@ -20,7 +20,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * A statement with its parameter values.
  *
- * @param streamText the text of the same statement with a record per row
+ * @param streamText the text of the same statement with a record per row, whose only field lists
+ *     its values
  * @param isSearch whether it searches an index or element ids
  * @param searchedIndexes the indexes whose values the statement compares without a type check
  * @param uniqueKeys the constraints on which the statement or its query may rely
@@ -33,7 +34,8 @@ public record CypherStatement(
     String streamText,
     Map<String, @Nullable Object> parameters,
     List<Output> outputs,
-    boolean isSearch, Set<GraphIndex> searchedIndexes,
+    boolean isSearch,
+    Set<GraphIndex> searchedIndexes,
     Set<UniqueKey> uniqueKeys,
     List<TableDeclaration> tables,
     Map<String, TableDeclaration> sequenceBounds,
@@ -86,7 +88,9 @@ public record CypherStatement(
         text,
         streamText,
         values,
-        outputs, isSearch, searchedIndexes,
+        outputs,
+        isSearch,
+        searchedIndexes,
         uniqueKeys,
         tables,
         sequenceBounds,

@@ -1,6 +1,5 @@
 package dev.shunter.connector.neo4j.cypher;
 
-import java.util.List;
 import dev.shunter.connector.neo4j.cypher.Term.Origin;
 import dev.shunter.connector.neo4j.schema.GraphIndex;
 import dev.shunter.connector.neo4j.schema.UniqueKey;
@@ -8,6 +7,7 @@ import dev.shunter.core.expression.Column;
 import dev.shunter.core.expression.ComparisonOperator;
 import dev.shunter.core.expression.Expression;
 import dev.shunter.core.type.TypeKind;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;

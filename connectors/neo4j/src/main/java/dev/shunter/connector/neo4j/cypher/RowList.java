@@ -19,12 +19,8 @@ public final class RowList {
   private RowList() {}
 
   /** The limit is a literal, because Neo4j plans for a few rows if it is a parameter. */
-  static String formatReturn(List<String> values) {
-    return "\nWITH ["
-        + String.join(", ", values)
-        + "] AS row LIMIT "
-        + (MAXIMUM_ROW_COUNT + 1)
-        + "\nRETURN collect(row)";
+  static String formatReturn(String row) {
+    return "\nWITH " + row + " AS row LIMIT " + (MAXIMUM_ROW_COUNT + 1) + "\nRETURN collect(row)";
   }
 
   public static List<?> unpackRows(List<?> record) {

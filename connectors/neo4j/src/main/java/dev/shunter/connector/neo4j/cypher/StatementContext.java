@@ -47,7 +47,7 @@ final class StatementContext {
   private final Map<String, TableDeclaration> sequenceBounds = new HashMap<>();
   private final List<String> searchedKeyLists = new ArrayList<>();
   private int variableCount;
- private boolean isSearch;
+  private boolean isSearch;
 
   /** Without {@code arguments}, translation assumes ordinary values and only tests support. */
   StatementContext(@Nullable FragmentArguments arguments) {
@@ -151,8 +151,8 @@ final class StatementContext {
   }
 
   /** {@code index} is null for a search by element id. */
- void addSearchedIndex(@Nullable GraphIndex index) {
- isSearch = true;
+  void addSearchedIndex(@Nullable GraphIndex index) {
+    isSearch = true;
     if (index != null) {
       searchedIndexes.add(index);
     }
@@ -184,7 +184,9 @@ final class StatementContext {
         rowListText == null ? resolvedText : resolveVariables(rowListText),
         resolvedText,
         parameters,
-        outputs, isSearch, searchedIndexes,
+        outputs,
+        isSearch,
+        searchedIndexes,
         uniqueKeys,
         tables,
         sequenceBounds,

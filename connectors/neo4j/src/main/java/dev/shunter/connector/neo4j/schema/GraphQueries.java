@@ -17,7 +17,7 @@ public interface GraphQueries {
     return (Long) queryRows(query).getFirst().getFirst();
   }
 
- default List<List<?>> queryRows(String text) {
+  default List<List<?>> queryRows(String text) {
     return queryRows(text, Map.of(), DEFAULT_TIMEOUT);
   }
 }

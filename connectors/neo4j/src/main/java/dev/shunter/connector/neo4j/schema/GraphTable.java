@@ -46,10 +46,10 @@ public record GraphTable(
   }
 
   public static TableDeclaration getDeclaration(Table table) {
- return ((GraphTable) Objects.requireNonNull(table.handle())).declaration;
- }
+    return ((GraphTable) Objects.requireNonNull(table.handle())).declaration;
+  }
 
- @Override
+  @Override
   public @Nullable String formatIndexDdl(Table table, List<Integer> columnIndexes) {
     if (columnIndexes.stream()
         .map(columns::get)

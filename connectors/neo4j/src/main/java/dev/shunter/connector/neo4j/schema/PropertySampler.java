@@ -141,7 +141,7 @@ public final class PropertySampler implements InferredSchema.ColumnSearch {
   }
 
   private long countElements(TableDeclaration table) {
- return Math.min(SURVEY_RANGE, queries.countElements(table));
+    return Math.min(SURVEY_RANGE, queries.countElements(table));
   }
 
   private boolean needsSurvey(String schemaKey, long elementCount) {

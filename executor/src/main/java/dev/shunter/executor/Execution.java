@@ -1,6 +1,7 @@
 package dev.shunter.executor;
 
 import dev.shunter.core.concurrent.CancellationToken;
+import dev.shunter.core.concurrent.Timeouts;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
 import dev.shunter.core.vector.BatchSource;
@@ -10,8 +11,6 @@ import dev.shunter.executor.runtime.CpuSite;
 import dev.shunter.executor.runtime.WorkAccount;
 import java.util.Set;
 import java.util.concurrent.Future;
-import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -26,20 +25,15 @@ public final class Execution implements AutoCloseable {
   private final ExecutionRequest request;
   private final QueryResources resources;
   private final CpuSite cpu;
-  private final ScheduledExecutorService timer;
+
   private final CancellationToken failure = new CancellationToken();
   private final BackendLeases leases;
   private volatile @Nullable PlanRun latestRun;
 
-  Execution(
-      ExecutionRequest request,
-      QueryResources resources,
-      CpuSite cpu,
-      ScheduledExecutorService timer) {
+  Execution(ExecutionRequest request, QueryResources resources, CpuSite cpu) {
     this.request = request;
     this.resources = resources;
     this.cpu = cpu;
-    this.timer = timer;
     leases = new BackendLeases(request, failure, resources);
     failure.addListener(_ -> leases.cancelAll());
     request.cancellation().addListener(failure::cancel);
@@ -58,7 +52,7 @@ public final class Execution implements AutoCloseable {
     if (remainingNanos <= 0) {
       expireDeadline();
     }
-    Future<?> timeout = timer.schedule(this::expireDeadline, remainingNanos, TimeUnit.NANOSECONDS);
+    Future<?> timeout = Timeouts.scheduleAction(this::expireDeadline, remainingNanos);
     try {
       return runPlan(plan, controls, Set.of());
     } finally {
@@ -97,8 +91,7 @@ public final class Execution implements AutoCloseable {
             plan,
             controls,
             leases,
-            new WorkAccount(cpu, request.user(), resources, failure, request.deadlineNanos()),
-            timer);
+            new WorkAccount(cpu, request.user(), resources, failure, request.deadlineNanos()));
     latestRun = run;
     BatchBuffer result =
         new BatchBuffer(

@@ -29,29 +29,8 @@ public record ExecutionRequest(
     Map<String, RetainedSnapshot> retainedSnapshots,
     String user,
     Predicate<Table> copyFilter) {
-  /** Creates a request that reads no copies. */
-  public ExecutionRequest(
-      EvaluationContext context,
-      Function<String, Backend> backends,
-      long deadlineNanos,
-      CancellationToken cancellation,
-      long resultByteLimit,
-      boolean isBackground,
-      Map<String, RetainedSnapshot> retainedSnapshots,
-      String user) {
-    this(
-        context,
-        backends,
-        deadlineNanos,
-        cancellation,
-        resultByteLimit,
-        isBackground,
-        retainedSnapshots,
-        user,
-        _ -> false);
-  }
 
-  /** Creates the request of a first attempt, on behalf of no user. */
+  /** Creates the request of a first attempt, on behalf of no user, that may read any copy. */
   public ExecutionRequest(
       EvaluationContext context,
       Function<String, Backend> backends,

@@ -1,6 +1,7 @@
 package dev.shunter.executor;
 
 import dev.shunter.core.concurrent.CancellationToken;
+import dev.shunter.core.concurrent.Timeouts;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.function.EvaluationContext;
 import dev.shunter.core.plan.PlanNode;
@@ -20,7 +21,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArraySet;
-import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.IntFunction;
@@ -38,7 +38,6 @@ final class PlanRun implements FragmentRunner {
   private final BackendLeases leases;
   private final QueryResources resources;
   private final CancellationToken failure;
-  private final ScheduledExecutorService timer;
   private final List<FragmentRun> fragments = new ArrayList<>();
   private final NodeCounters nodeCounters;
   private final RunContext context;
@@ -54,13 +53,11 @@ final class PlanRun implements FragmentRunner {
       ExecutablePlan plan,
       IntFunction<FragmentControl> controls,
       BackendLeases leases,
-      WorkAccount account,
-      ScheduledExecutorService timer) {
+      WorkAccount account) {
     this.plan = plan;
     this.leases = leases;
     resources = account.getResources();
     failure = account.getCancellation();
-    this.timer = timer;
     for (CompiledFragment fragment : plan.getCompilation().fragments()) {
       int fragmentId = fragment.remote().fragmentId();
       FragmentControl control = controls.apply(fragmentId);
@@ -164,10 +161,10 @@ final class PlanRun implements FragmentRunner {
     for (FragmentRun fragment : fragments) {
       Statement statement = fragment.getRunningStatement();
       if (statement != null && statement.isAbortable(rootFlag.isStopped())) {
-        timer.schedule(
-            () -> statement.abort(rootFlag.isStopped()),
-            ABORT_DELAY_MILLISECONDS,
-            TimeUnit.MILLISECONDS);
+        var _ =
+            Timeouts.scheduleAction(
+                () -> statement.abort(rootFlag.isStopped()),
+                TimeUnit.MILLISECONDS.toNanos(ABORT_DELAY_MILLISECONDS));
       }
     }
   }

@@ -11,17 +11,13 @@ import dev.shunter.executor.merge.ShapeCache;
 import dev.shunter.executor.queue.ClientLoad;
 import dev.shunter.executor.runtime.CpuSite;
 import dev.shunter.executor.runtime.WorkAccount;
-import java.util.concurrent.ScheduledThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 
 /** Runs physical plans within one node's memory, disk and thread limits. Thread-safe. */
-public final class QueryExecutor implements AutoCloseable {
+public final class QueryExecutor {
   private final long queryMemoryLimit;
   private final NodeResources resources;
   private final CpuSite cpu;
-  private final ScheduledThreadPoolExecutor timer;
-
   private final ShapeCache shapes = new ShapeCache();
   private final Cache<PlanNode, LocalFragment> localFragments =
       Caffeine.newBuilder().executor(Runnable::run).weakValues().build();
@@ -32,13 +28,7 @@ public final class QueryExecutor implements AutoCloseable {
         new NodeResources(
             options.nodeMemoryLimit(), options.spillDirectory(), options.spillByteLimit());
 
-    timer =
-        new ScheduledThreadPoolExecutor(
-            1, Thread.ofPlatform().name("executor-timer").daemon().factory());
-    timer.setRemoveOnCancelPolicy(true);
-    // Scheduling wakes the timer thread only for a new earliest task, which this one prevents.
-    timer.scheduleWithFixedDelay(() -> {}, 1, 1, TimeUnit.SECONDS);
-    cpu = new CpuSite(options.workerCount(), timer);
+    cpu = new CpuSite(options.workerCount());
   }
 
   /** Compiles a plan in which every scan lies inside a fragment. Does no I/O. */
@@ -50,7 +40,7 @@ public final class QueryExecutor implements AutoCloseable {
   }
 
   public Execution createExecution(ExecutionRequest request) {
-    return new Execution(request, createResources(request.user()), cpu, timer);
+    return new Execution(request, createResources(request.user()), cpu);
   }
 
   /**
@@ -76,11 +66,6 @@ public final class QueryExecutor implements AutoCloseable {
   /** Returns the disk space that running queries and open results hold. */
   public long getSpillByteCount() {
     return resources.getSpillByteCount();
-  }
-
-  @Override
-  public void close() {
-    timer.shutdownNow();
   }
 
   private QueryResources createResources(String user) {

@@ -91,7 +91,6 @@ final class TestNode implements AutoCloseable {
 
   @Override
   public void close() {
-    executor.close();
     assertThat(executor.getMemoryByteCount()).as("reserved memory").isZero();
     assertThat(executor.getSpillByteCount()).as("reserved disk").isZero();
     assertThat(spillDirectory.toFile().list()).isNullOrEmpty();

@@ -155,7 +155,7 @@ public final class PlannerNode implements AutoCloseable {
         own(ClusterNode.start(ConfigurationLoader.createClusterOptions(root), new ModelAdapter()));
     BackendRegistry backends =
         own(new BackendRegistry(new SystemConnector(), new ModelSchemaFactStore(cluster)));
-    QueryExecutor executor = own(new QueryExecutor(createExecutorOptions(root)));
+    QueryExecutor executor = new QueryExecutor(createExecutorOptions(root));
     own(new LeaseExchange(root.node().name(), cluster, backends, executor.getClientLoad()));
     backends.setDistributor(
         new ClusterDistributor(root.node().name(), cluster, backends, executor));

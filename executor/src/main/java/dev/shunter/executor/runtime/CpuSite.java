@@ -1,5 +1,6 @@
 package dev.shunter.executor.runtime;
 
+import dev.shunter.core.concurrent.Timeouts;
 import dev.shunter.executor.queue.ClientLoad;
 import dev.shunter.executor.queue.SiteQueue;
 import dev.shunter.executor.queue.Slot;
@@ -8,8 +9,6 @@ import dev.shunter.executor.queue.SlotRequest;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
@@ -22,14 +21,12 @@ public final class CpuSite {
   private final int slotCount;
   private final SiteQueue queue;
   private final ClientLoad clients = new ClientLoad();
-  private final ScheduledExecutorService timer;
   private final Map<Thread, Slot> slots = new ConcurrentHashMap<>();
   private final AtomicBoolean isRevocationScheduled = new AtomicBoolean();
 
   /** Creates a site where one user can have {@code slotCount} slots, and another user one more. */
-  public CpuSite(int slotCount, ScheduledExecutorService timer) {
+  public CpuSite(int slotCount) {
     this.slotCount = slotCount;
-    this.timer = timer;
     int longCount = slotCount + 1;
     queue =
         new SiteQueue("CPU", new SlotLimits(2 * longCount, longCount, 0, true), System::nanoTime);
@@ -67,7 +64,7 @@ public final class CpuSite {
 
   private void scheduleRevocation() {
     if (isRevocationScheduled.compareAndSet(false, true)) {
-      timer.schedule(this::revokeBlockedSlots, ThreadMeter.SLICE_NANOS, TimeUnit.NANOSECONDS);
+      var _ = Timeouts.scheduleAction(this::revokeBlockedSlots, ThreadMeter.SLICE_NANOS);
     }
   }
 

@@ -60,7 +60,8 @@ record NestedExecution(
             Long.MAX_VALUE,
             false,
             Map.of(),
-            user);
+            user,
+            _ -> false);
     try (Execution execution = executor.createExecution(request)) {
       // A heavy fragment is never restarted in another lane.
       return execution.run(

@@ -113,9 +113,7 @@ final class StallingBackend implements ConnectorFactory<MemoryBackend.Keys>, Con
   public void checkHealth() {}
 
   @Override
-  public void close() {
-    executor.close();
-  }
+  public void close() {}
 
   private static PlanNode replaceScans(PlanNode node) {
     if (!(node instanceof PlanNode.Scan scan)) {

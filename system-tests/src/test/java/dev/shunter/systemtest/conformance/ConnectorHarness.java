@@ -205,7 +205,6 @@ public final class ConnectorHarness implements AutoCloseable {
 
   @Override
   public void close() {
-    executor.close();
     getConnector().close();
   }
 

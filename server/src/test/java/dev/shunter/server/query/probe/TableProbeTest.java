@@ -17,7 +17,6 @@ import dev.shunter.server.query.SequenceBackend;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -33,11 +32,6 @@ class TableProbeTest {
   @BeforeEach
   void createExecutor(@TempDir Path directory) {
     executor = new QueryExecutor(ExecutorOptions.createDefault(directory));
-  }
-
-  @AfterEach
-  void closeExecutor() {
-    executor.close();
   }
 
   @Test

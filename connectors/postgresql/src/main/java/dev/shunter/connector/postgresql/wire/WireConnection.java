@@ -151,7 +151,7 @@ final class WireConnection extends BackendConnection {
    * @param newTimeZone null if the statement does not depend on the TimeZone setting
    */
   void queueContext(
-      @Nullable String beginCommand, long remainingMillis, @Nullable String newTimeZone)
+      @Nullable String beginCommand, int remainingMillis, @Nullable String newTimeZone)
       throws IOException {
     if (isPooler && beginCommand != null) {
       // The pooler reassigns the server session when the previous transaction ends.
@@ -181,12 +181,17 @@ final class WireConnection extends BackendConnection {
    * Makes the server abort the following statements no earlier than after {@code remainingMillis},
    * and at most 5% later. The tolerance lets most statements keep the connection's last setting.
    */
-  private void queueTimeout(long remainingMillis) {
-    int minimumMillis = Math.clamp(remainingMillis, 1, Integer.MAX_VALUE / 2);
-    if (timeoutMillis < minimumMillis || timeoutMillis > minimumMillis + minimumMillis / 20) {
-      timeoutMillis = minimumMillis + minimumMillis / 40;
+  private void queueTimeout(int remainingMillis) {
+    if (!hasTimeout(remainingMillis)) {
+      timeoutMillis = remainingMillis + remainingMillis / 40;
       queueSettings(engine.formatTimeoutSettings(timeoutMillis, serverMajorVersion));
     }
+  }
+
+  /** Tests whether a statement with {@code remainingMillis} can keep the connection's setting. */
+  boolean hasTimeout(int remainingMillis) {
+    return timeoutMillis >= remainingMillis
+        && timeoutMillis <= remainingMillis + remainingMillis / 20;
   }
 
   /** Queues a statement whose rows go to {@code result}, or are ignored if that is null. */

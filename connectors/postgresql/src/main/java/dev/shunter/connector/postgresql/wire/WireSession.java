@@ -173,9 +173,11 @@ public final class WireSession implements BackendSession {
   public synchronized void cancel() {
     if (!isCancelled) {
       isCancelled = true;
-      members.stream()
-          .filter(member -> !idleMembers.contains(member))
-          .forEach(member -> cancelConnection(member.connection));
+      for (Member member : members) {
+        if (!idleMembers.contains(member)) {
+          cancelConnection(member.connection);
+        }
+      }
       notifyAll();
     }
   }
@@ -232,7 +234,7 @@ public final class WireSession implements BackendSession {
     boolean hasOwnTransaction = !isTransactional && connection.isPooler();
     connection.queueContext(
         isBeginning ? engine.getBeginCommand() : hasOwnTransaction ? BEGIN_SINGLE_STATEMENT : null,
-        TimeUnit.NANOSECONDS.toMillis(options.deadlineNanos() - System.nanoTime()) + 1,
+        getRemainingMillis(),
         runOptions.timeZone());
     if (isBeginning) {
       member.isInTransaction = true;
@@ -264,6 +266,11 @@ public final class WireSession implements BackendSession {
     }
     connection.sendPipeline();
     connection.readResults();
+  }
+
+  private int getRemainingMillis() {
+    long millis = TimeUnit.NANOSECONDS.toMillis(options.deadlineNanos() - System.nanoTime());
+    return Math.clamp(millis + 1, 1, Integer.MAX_VALUE / 2);
   }
 
   private void queueSnapshotImport(Member member) {
@@ -346,7 +353,10 @@ public final class WireSession implements BackendSession {
           || (!needsFirst
               && members.size() < options.connectionCount()
               && (!isTransactional || snapshotId != null))) {
-        members.add(new Member(backend.getPool().acquireConnection()));
+        int remainingMillis = getRemainingMillis();
+        members.add(
+            new Member(
+                backend.getPool().acquireConnection(idle -> idle.hasTimeout(remainingMillis))));
         return members.getLast();
       }
       try {

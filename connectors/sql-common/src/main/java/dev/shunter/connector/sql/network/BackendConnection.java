@@ -1,11 +1,21 @@
 package dev.shunter.connector.sql.network;
 
+import dev.shunter.core.concurrent.Timeouts;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.Socket;
+import java.net.SocketTimeoutException;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 
 /** A connection that is used by one thread at a time, and that any thread may close. */
 public abstract class BackendConnection implements AutoCloseable {
+  /** Sends a request and reads its response. */
+  @FunctionalInterface
+  protected interface Exchange<T> {
+    T run() throws IOException;
+  }
+
   /** The plain socket, also below TLS: closing a TLS socket can block on a frozen peer. */
   protected final Socket socket = new Socket();
 
@@ -18,6 +28,27 @@ public abstract class BackendConnection implements AutoCloseable {
 
   public final boolean isClosed() {
     return socket.isClosed();
+  }
+
+  /** Runs {@code exchange}, and closes the connection if that exceeds {@code timeoutMillis}. */
+  protected final <T> T runWithTimeout(int timeoutMillis, Exchange<T> exchange) throws IOException {
+    long timeoutNanos = TimeUnit.MILLISECONDS.toNanos(timeoutMillis);
+    long startNanos = System.nanoTime();
+    Future<?> timeout = Timeouts.scheduleAction(this::close, timeoutNanos);
+    try {
+      socket.setSoTimeout(0);
+      return exchange.run();
+    } catch (IOException exception) {
+      throw isClosed() && System.nanoTime() - startNanos >= timeoutNanos
+          ? new SocketTimeoutException("no complete response within " + timeoutMillis + " ms")
+          : exception;
+    } finally {
+      timeout.cancel(false);
+      if (System.nanoTime() - startNanos >= timeoutNanos) {
+        // The timer must not close the connection under its next user.
+        close();
+      }
+    }
   }
 
   /** Closes the socket without blocking, which makes blocked reads and writes throw. */

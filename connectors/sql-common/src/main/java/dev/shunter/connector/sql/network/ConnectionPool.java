@@ -3,6 +3,8 @@ package dev.shunter.connector.sql.network;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.Iterator;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /**
@@ -27,6 +29,19 @@ public final class ConnectionPool<C extends BackendConnection> implements AutoCl
   public synchronized C acquireConnection() {
     closeExpiredConnections();
     return idleConnections.isEmpty() ? createConnection() : idleConnections.removeLast();
+  }
+
+  /** As {@link #acquireConnection()}, but first searches for one that {@code isPreferred}. */
+  public synchronized C acquireConnection(Predicate<C> isPreferred) {
+    closeExpiredConnections();
+    for (Iterator<C> connections = idleConnections.descendingIterator(); connections.hasNext(); ) {
+      C connection = connections.next();
+      if (isPreferred.test(connection)) {
+        connections.remove();
+        return connection;
+      }
+    }
+    return acquireConnection();
   }
 
   /** Returns a new connection that is not opened yet. */

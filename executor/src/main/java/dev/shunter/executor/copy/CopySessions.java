@@ -70,7 +70,7 @@ final class CopySessions {
       try {
         action.accept(session);
       } finally {
-        queue.finishStatement(slot, null);
+        queue.finishStatement(slot, false);
       }
       duration.addSample(System.nanoTime() - startNanos);
       return duration.getNanos();

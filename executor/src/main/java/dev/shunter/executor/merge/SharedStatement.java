@@ -16,7 +16,6 @@ import dev.shunter.core.function.EvaluationContext;
 import dev.shunter.core.vector.Batch;
 import dev.shunter.executor.merge.LookupMerger.Lookup;
 import dev.shunter.executor.merge.LookupMerger.MergedStatement;
-import dev.shunter.executor.queue.SiteQueue;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -55,7 +54,7 @@ final class SharedStatement {
   private double expectedRowCount;
   private long byteCount;
   private @Nullable String snapshotId;
-  private @Nullable Integer kind;
+  private boolean hasCompleted;
 
   SharedStatement(Connector connector) {
     this.connector = connector;
@@ -65,9 +64,8 @@ final class SharedStatement {
     return slotGrant;
   }
 
-  /** Returns the kind for the queue, or null unless the statement has completed. */
-  @Nullable Integer getKind() {
-    return kind;
+  boolean isComplete() {
+    return hasCompleted;
   }
 
   synchronized int getMemberCount() {
@@ -132,7 +130,7 @@ final class SharedStatement {
       return null;
     }
     long rowCount = batches.stream().mapToLong(Batch::rowCount).sum();
-    kind = SiteQueue.classifyStatement(statement.prepared(), rowCount);
+    hasCompleted = true;
     if (isMerged) {
       shape.getTimes().recordStatement(nanos, rowCount, lookups.size());
     } else {

@@ -174,7 +174,7 @@ public final class StatementMerger {
                 ? queue.widenSlot(slot, splitCount - 1)
                 : 0;
         result = statement.execute(1 + addedCount, new SlotLender(queue, slot));
-        queue.finishStatement(slot, statement.getKind());
+        queue.finishStatement(slot, statement.isComplete());
       }
     } catch (BackendUnavailableException | SnapshotChangedException exception) {
       error = exception;

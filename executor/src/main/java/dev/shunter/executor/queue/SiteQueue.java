@@ -189,6 +189,11 @@ public final class SiteQueue {
     return null;
   }
 
+  /** Tests whether the site answers nothing, and unanswered statements have filled the lease. */
+  public synchronized boolean isStalled() {
+    return isSilent && shortLane.getWaitingCount() > 0;
+  }
+
   /** Takes a slot only if one is free. */
   public synchronized @Nullable Slot tryAcquire(SlotRequest request) {
     Slot slot = enqueue(request, new CompletableFuture<>());
@@ -236,22 +241,22 @@ public final class SiteQueue {
     }
   }
 
-  /**
-   * Ends a statement.
-   *
-   * @param kind from {@link #classifyStatement}; null if it was cut short
-   */
-  public synchronized void finishStatement(Slot slot, @Nullable Integer kind) {
+  public void finishStatement(Slot slot, @Nullable Integer kind) {
+    finishStatement(slot, kind != null);
+  }
+
+  /** Ends a statement, which {@code isComplete} unless it failed or was cut short. */
+  public synchronized void finishStatement(Slot slot, boolean isComplete) {
     if (--slot.statementCount > 0) {
       return;
     }
-    if (kind != null) {
+    if (isComplete) {
       recordDuration(slot);
     }
     if (!runningSlots.remove(slot)) {
       return;
     }
-    if (kind != null) {
+    if (isComplete) {
       long nowNanos = clock.getAsLong();
       concurrencyLimit.recordStatement(nowNanos - slot.startNanos, slot.concurrencyAtStart);
       overloadDetector.recordCompletion(

@@ -44,12 +44,17 @@ public final class HedgeLimiter {
       return List.of();
     }
     netWinCounts.values().removeIf(count -> Math.round(count.getValue(nowNanos)) == 0);
-    return plan.getStatements().stream()
-        .filter(
-            each ->
-                BackendOperator.listOperators(each.remote()).stream()
-                    .anyMatch(netWinCounts::containsKey))
-        .toList();
+    return plan.getStatements().stream().filter(this::hasStallingOperator).toList();
+  }
+
+  private boolean hasStallingOperator(Statement statement) {
+    for (BackendOperator operator : netWinCounts.keySet()) {
+      if (operator.backend().equals(statement.remote().backend())
+          && BackendOperator.listOperators(statement.remote()).contains(operator)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   void recordStart(List<BackendOperator> lateOperators) {

@@ -1,0 +1,52 @@
+# Why the 3x bound failed
+
+**Problem.** `bench faults` found 14,770 violations of P3 in 273,056 queries on an overloaded machine. In 99%, the
+plan that answered replayed over 3 times slower than a known plan. The suspects were all in promotion.
+
+The reproduction ran five real engines, three planners and the driver on one 8-core VM, at scale 0.1, with three pairs
+of faults. That machine is saturated for its first minute, even at 150 queries/s. A temporary build logged every plan sample
+at the trainer, and each violating plan's replay beside its rival's.
+
+## Causes
+
+| Cause | Evidence | Change |
+|---|---|---|
+| The wait for a [shared statement](statement-merging.md) outlived the load | 1,273 of 1,274 violations by the plan were three look-ups that replayed in 58 to 61 ms, against 11 to 18 ms. The delay estimate decayed only per statement, so the most used plans still waited 50 ms on the idle cluster | The wait is at most 1.5 times the last statement's duration, and ends 1 s after it |
+| A run that was cancelled in the queue had the wait as its own time | Samples of 2.4 s with no work | The wait is subtracted even if no statement started |
+| Hedges counted as pairs | They start because the incumbent is late, and have their own share of the queue. In 20 s after Neo4j restarted, 696 unpaired runs and 43 pairs changed 35 plans | An unpaired run counts only beyond 2 times the usual cost. A hedge wins only against the incumbent's time outside the queue |
+| Two pairs could promote | Under overload, equal plans differ by 20 times in either direction, and a gain of 2 needed no significance | Three standard errors of the limited ratios, always; up to five pairs in a frequent class |
+| A result from an overload lasted | A class kept for a minute the plan that had won while both took 100 to 400 ms; idle, it took 33 ms against 9 | A comparison expires when the incumbent becomes twice as fast |
+| Look-ups starved in the long lane | Waits of 17 to 48 s for statements of 40 to 370 ms | See [site-queue](site-queue.md) |
+
+**Wrong guess:** that promotion's mean of latency and work was the cause. No dumped case showed it. It could break
+the bound, so a pair's ratio now stays within 1.5 times of the latencies' ratio.
+
+| Version, one run each | Queries/s | Violations by the plan | By the race or queue | Compared runs |
+|---|---|---|---|---|
+| Before | 300 | 1,274 | 61 | 37,211 |
+| The first five changes, measured together | 300 | 0 | 10 | 30,756 |
+| The same with [less exploration](exploration-losses.md), another seed | 150 | 35 | 7 | 13,122 |
+| With the queue's first change | 150 | 0 | 31 | 13,306 |
+| One more pair per earlier change of plan | 150 | 0 | 8 | 12,901 |
+
+The 35 are the fifth row's class. Its comparison had expired, but the cluster ran two experiments in the 40 s of faults.
+
+## A stall that never ended
+
+With joins 10,000 times slower, one run of `bench exploration` had no error, and the next refused 2,681 of 11,929 queries.
+The log showed aggregates that waited for workers and lost their hedges. By reading, all operators shared one account of
+lost hedges, so these delayed the joins' hedges, which alone free workers. Each kind of operator now has its own account, and running hedges
+do not delay those against a stalling operator. Eight stalls at 300 queries/s on the same VM then had no error.
+Three slower VMs were saturated at that rate before any stall, and show nothing.
+
+Rejected on paper: running the incumbent's plan again as a last hedge. While stalled statements hold the workers, every
+hedge is late, so it would replace the one plan that can finish by a further stalled statement.
+
+A backend with one worker and 32 connections still blocks: the hedges wait inside it, nobody waits in the lane, and so nothing is requeued.
+Release 0.1.0 cancelled the incumbent in that case.
+
+## The checks
+
+- `bench exploration` reported 232 to 249 experiments beyond the share, against a burst of 200. The replays earn permits
+  like any execution, and the audit omitted them. It now counts them; a second reader checked that against the permit ledger.
+- By reading, the replay is unfair to plans that use table copies, since `candidate:N` reads none. No dumped violation came from that.

@@ -156,7 +156,8 @@ public final class ProbeScheduler implements AutoCloseable {
       Backend backend = runner.getBackends().getBackend(backendName);
       Optional<Permit> permit = cluster.requestProbePermit(backendName, REQUESTED_TIMEOUT).join();
       if (permit.isEmpty()) {
-        return DENIAL_PAUSE;
+        // Otherwise all nodes would probe the same overdue tables once permits are granted again.
+        return cluster.isLeader() ? DENIAL_PAUSE : FAILURE_PAUSE;
       }
       ProbeExecutor executor =
           new ProbeExecutor(runner.getExecutor(), backend, permit.get().getDeadlineNanos());

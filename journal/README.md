@@ -34,6 +34,8 @@ code of its time; [docs/](../docs) describes the present. A partly superseded en
 
 - [one-race](one-race.md): Racing one challenger against the best-known plan.
 - [promotion](promotion.md): The sequential test that replaces a plan.
+- [slowdown-causes](slowdown-causes.md): Why the 3x bound failed under overload.
+- [exploration-losses](exploration-losses.md): False drift, and ending exploration by its losses.
 - [plan-changes](plan-changes.md): Shadow runs and the first guard. **Superseded** by [one-race](one-race.md).
 - [guard](guard.md): The second guard, with trials and fallbacks. **Superseded** by [one-race](one-race.md).
 - [exploration-spend](exploration-spend.md): Why experiments did not end. **Superseded** by [promotion](promotion.md).

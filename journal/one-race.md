@@ -1,5 +1,7 @@
 # One race
 
+Superseded by [slowdown-causes](slowdown-causes.md) as to the hedges' accounts, and by [exploration-losses](exploration-losses.md) as to where the race loses.
+
 **Problem.** The [second guard](guard.md) delayed, cancelled or skipped the best-known plan through trials,
 fallbacks and breakers. A congestion monitor, an evidence filter and admission control each corrected the others, and
 none of it could run on a simulated clock.

@@ -1,5 +1,7 @@
 # Promotion by a sequential test
 
+Superseded by [slowdown-causes](slowdown-causes.md) and [exploration-losses](exploration-losses.md) as to significance, drift and the limits.
+
 **Problem.** Two served runs that were delayed to 200 ms promoted a 60 ms plan over one with 1,100 runs at
 10 ms. A challenger that its permit cut off after 10 s was rejected against an incumbent of 600 s. Five
 retry schedules decided when a rejected plan ran again.

@@ -96,8 +96,9 @@ public final class PlannerNode implements AutoCloseable {
                 "console",
                 consoleAddress,
                 () -> new ConsoleServer(consoleAddress, tlsContext, services, metrics)));
-    own(new WarmUp(services.backends(), services.executor(), services.cluster()))
-        .runQueries(Duration.between(Instant.now(), warmUpDeadline));
+    Duration warmUpTimeout = Duration.between(Instant.now(), warmUpDeadline);
+    own(new WarmUp(services.backends(), services.executor(), services.cluster(), warmUpTimeout))
+        .runQueries();
     services.cluster().waitUntilReady(READINESS_TIMEOUT);
     services.backends().loadInferredSchemas();
     PgServerOptions options = createSqlOptions(root.listen(), tlsContext);

@@ -62,12 +62,12 @@ public final class WarmUp implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(WarmUp.class);
   private static final int TABLES_PER_BACKEND = 3;
   private static final int ROUND_COUNT = 1000;
+  private static final int SEARCH_COUNT = 300;
   private static final Duration MAXIMUM_DURATION = Duration.ofSeconds(45);
   private static final int RECORDS_PER_TRAINING = 20;
   private static final int JOIN_INPUT_COUNT = 3;
   private static final long ROW_CAP = 10_000;
   private static final long RESULT_BYTE_LIMIT = 16 << 20;
-  private static final long QUERY_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
   private static final EvaluationContext CONTEXT =
       new EvaluationContext(List.of(), ZoneOffset.UTC, 0, null);
 
@@ -86,6 +86,7 @@ public final class WarmUp implements AutoCloseable {
   private final List<byte[]> records = new ArrayList<>();
   private final long startNanos = System.nanoTime();
   private final ClusterNode<Model> cluster;
+  private final Duration timeout;
   private volatile Model model = Model.EMPTY;
 
   /** The cluster's measured plans when the node became ready; any query changes them. */
@@ -93,15 +94,21 @@ public final class WarmUp implements AutoCloseable {
 
   private volatile boolean isClosed;
 
-  public WarmUp(BackendRegistry backends, QueryExecutor executor, ClusterNode<Model> cluster) {
+  /** {@code timeout} limits {@link #runQueries}, and each query. */
+  public WarmUp(
+      BackendRegistry backends,
+      QueryExecutor executor,
+      ClusterNode<Model> cluster,
+      Duration timeout) {
+    this.timeout = timeout;
     this.backends = backends;
     this.cluster = cluster;
     runner = new PlanRunner(executor, backends, RESULT_BYTE_LIMIT);
     planner = new Planner(name -> backends.getBackend(name).getConnector(), Runnable::run);
   }
 
-  /** Returns after {@code timeout} at the latest. The queries go on while the cluster is idle. */
-  public void runQueries(Duration timeout) throws InterruptedException {
+  /** Returns after the timeout at the latest. The queries go on while the cluster is idle. */
+  public void runQueries() throws InterruptedException {
     List<Table> tables = selectTables(backends.listTables());
     if (timeout.isPositive() && !tables.isEmpty()) {
       Thread.ofVirtual().name("warm-up").start(() -> runThreads(tables)).join(timeout);
@@ -118,8 +125,8 @@ public final class WarmUp implements AutoCloseable {
   /** Each backend has its own thread, since a cold one would otherwise occupy all. */
   private void runThreads(List<Table> tables) {
     try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
-      threads.execute(() -> repeatTask(this::runBarrier));
-      threads.execute(() -> repeatTask(() -> planJoin(tables)));
+      threads.execute(() -> repeatTask(ROUND_COUNT, this::runBarrier));
+      threads.execute(() -> repeatTask(SEARCH_COUNT, () -> planJoin(tables)));
       for (List<Table> backendTables :
           tables.stream().collect(Collectors.groupingBy(Table::backend)).values()) {
         threads.execute(() -> warmBackend(backendTables));
@@ -138,7 +145,7 @@ public final class WarmUp implements AutoCloseable {
         runTask(() -> sampleKeys(table));
       }
     }
-    repeatTask(() -> runLookups(chooseElement(tables), chooseElement(tables)));
+    repeatTask(ROUND_COUNT, () -> runLookups(chooseElement(tables), chooseElement(tables)));
   }
 
   private boolean isOver() {
@@ -171,8 +178,8 @@ public final class WarmUp implements AutoCloseable {
     }
   }
 
-  private void repeatTask(Runnable task) {
-    for (int round = 0; round < ROUND_COUNT; round++) {
+  private void repeatTask(int roundCount, Runnable task) {
+    for (int round = 0; round < roundCount; round++) {
       runTask(task);
     }
   }
@@ -262,7 +269,7 @@ public final class WarmUp implements AutoCloseable {
     Decision decision = query.decision();
     var limits =
         new Attempt.Limits(
-            System.nanoTime() + QUERY_TIMEOUT_NANOS,
+            System.nanoTime() + timeout.toNanos(),
             new CancellationToken(),
             ROW_CAP,
             Attempt.Kind.EXPERIMENT,

@@ -18,6 +18,10 @@ public record SiteTraffic(
   /** A site starts with this much time without a loss, so that one loss proves little. */
   private static final double PRIOR_SNAPSHOT_NANOS = 1e9;
 
+  public static SiteTraffic find(Model model, String site) {
+    return model.sites().find(Hashes.hashText(site)) instanceof SiteCosts costs ? costs.traffic() : NONE;
+  }
+
   /**
    * Returns the cost of a unit of work, in units of the query's own latency. Work delays the short
    * statements beside it, but on a site with several processors not all of them.

@@ -70,9 +70,7 @@ public record EstimationContext(
   }
 
   public SiteTraffic getTraffic(String site) {
-    return model.sites().find(Hashes.hashText(site)) instanceof SiteCosts costs
-        ? costs.traffic()
-        : SiteTraffic.NONE;
+    return SiteTraffic.find(model, site);
   }
 
   /** Returns the value of a literal or parameter; null also for any other expression. */

@@ -1,5 +1,6 @@
 package dev.shunter.server.monitoring;
 
+import dev.shunter.model.SiteTraffic;
 import dev.shunter.cluster.BudgetStatus;
 import dev.shunter.cluster.BudgetStatus.BackendBudget;
 import dev.shunter.cluster.MemberStatus;
@@ -29,7 +30,7 @@ public final class NodeViews {
       long statementCount,
       long transferredRows,
       double busyMs,
-      double loadFactor,
+      double loadFactor, double price,
       long savedStatementCount,
       long copyReadCount,
       long copyBytes) {}
@@ -70,7 +71,7 @@ public final class NodeViews {
                 createBackendRow(
                     status,
                     usages.getOrDefault(
-                        status.name(), new BackendUsage(status.name(), 0, 0, 0, 1))))
+                        status.name(), new BackendUsage(status.name(), 0, 0, 0, 1, SiteTraffic.NONE.getPrice()))))
         .toList();
   }
 
@@ -130,7 +131,7 @@ public final class NodeViews {
         usage.statementCount(),
         usage.transferredRows(),
         usage.busyMs(),
-        usage.loadFactor(),
+        usage.loadFactor(), usage.price(),
         status.savedStatementCount(),
         status.copyReadCount(),
         status.copyByteCount());

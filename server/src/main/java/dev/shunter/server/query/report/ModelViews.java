@@ -1,5 +1,6 @@
 package dev.shunter.server.query.report;
 
+import dev.shunter.model.SiteTraffic;
 import dev.shunter.model.BoundedTable;
 import dev.shunter.model.Hashes;
 import dev.shunter.model.Model;
@@ -84,7 +85,7 @@ public final class ModelViews {
                   usage.statementCount(),
                   usage.transferredRows(),
                   usage.busyNanos() / 1e6,
-                  Math.exp(model.getLogLoad(backend))));
+                  Math.exp(model.getLogLoad(backend)), SiteTraffic.find(model, backend).getPrice()));
         });
     return rows;
   }

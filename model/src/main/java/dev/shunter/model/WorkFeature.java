@@ -11,13 +11,14 @@ public enum WorkFeature {
    * One of the first thousand keys. An engine looks up few keys singly, and hashes or merges many.
    */
   SEARCHED_KEY(2_000),
-  SENT_KEY(700),
+  /** A key of a bind join or of an index join. */
+SENT_KEY(700),
   /** A row that is found through an index, a sort key or a partition key. */
   INDEXED_ROW(400),
   /** The extra cost of each of the first thousand such rows, which share no pages or buffers. */
   FIRST_INDEXED_ROW(500),
   SCANNED_ROW(40),
-  /** A row that is scanned unless the engine joins through the table's index. */
+  /** A row that is tested against the keys of a join, unless the engine's index finds single rows. */
   JOIN_SCANNED_ROW(5),
   JOINED_ROW(100),
   AGGREGATED_ROW(40),
@@ -37,7 +38,7 @@ public enum WorkFeature {
   /** Tests whether the feature counts stored or intermediate rows, which parallel ranges divide. */
   public boolean isPerRow() {
     return switch (this) {
-      case STATEMENT, OPERATOR, INPUT, SEARCHED_KEY, SENT_KEY, SENT_VALUE -> false;
+      case STATEMENT, OPERATOR, INPUT, SEARCHED_KEY, SENT_VALUE -> false;
       default -> true;
     };
   }

@@ -170,7 +170,12 @@ public final class CostPredictor {
   public int chooseSplitCount(Work work, Belief belief) {
     SiteCosts site = getSite(work.site());
     double loadFactor = Math.exp(site.logLoad());
-    double nanos = Math.sqrt(site.predictNanos(work.getFeatures()) * belief.median() / loadFactor);
+    float[] features = work.getFeatures();
+    double additiveNanos = site.predictNanos(features);
+    for (WorkFeature feature : WorkFeature.values()) {
+      features[feature.ordinal()] *= feature.isFixed() ? 0 : 1;
+    }
+    double nanos = site.predictNanos(features) * Math.sqrt(belief.median() / loadFactor / additiveNanos);
     double idleNanos = nanos * Math.min(1, loadFactor);
     return idleNanos < UNSPLIT_NANOS
         ? 1

@@ -50,6 +50,9 @@ public final class RowEstimator {
    */
   private record Keys(@Nullable Quantity count, Expression source) {}
 
+  /** {@code count} keys that lie within {@code rangeShare} of their column's range. */
+  record KeySpread(Quantity count, Quantity rangeShare) {}
+
   private final EstimationContext estimation;
   private final ColumnEstimator columns;
   private final SelectivityEstimator selectivities;
@@ -137,7 +140,23 @@ public final class RowEstimator {
     return all;
   }
 
-  private List<Restriction> listPlainRestrictions(Expression predicate) {
+  /** Returns the spread of the first list of bind keys in {@code predicate}, or null. */
+  @Nullable KeySpread findKeySpread(Expression predicate) {
+    for (Expression conjunct : Expressions.splitConjuncts(predicate)) {
+      if (conjunct instanceof ArrayComparison
+          && keysByParameter.get(findKeyParameter(conjunct)) instanceof Keys(Quantity count, var source)
+          && count != null) {
+        return new KeySpread(
+            count,
+            columns.hasNarrowRange(source)
+                ? columns.getDistinctCount(source).divide(columns.getUnfilteredDistinctCount(source))
+                : Quantity.ONE);
+      }
+    }
+    return null;
+  }
+
+  List<Restriction> listPlainRestrictions(Expression predicate) {
     return restrictions.computeIfAbsent(
         predicate,
         _ ->

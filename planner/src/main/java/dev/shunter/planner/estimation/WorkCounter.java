@@ -52,6 +52,9 @@ public final class WorkCounter {
   /** An engine prefers a scan to an index that selects more of a table than this. */
   private static final double LARGEST_INDEXED_SHARE = 0.15;
 
+  /** A column store reads at least this many rows to find one key. */
+  private static final Quantity BLOCK_ROW_COUNT = Quantity.createConstant(8192);
+
   private static final Quantity FIRST_COUNT = Quantity.createConstant(1000);
 
   private final RowEstimator estimator;
@@ -163,10 +166,10 @@ public final class WorkCounter {
       operatorCount++;
     }
     switch (node) {
-      case Scan scan -> countScan(scan, List.of(), lookupCounts, readShare);
+      case Scan scan -> countScan(scan, Expression.Literal.TRUE, lookupCounts, readShare);
       case Filter(Scan scan, Expression predicate) -> {
         Quantity rows =
-            countScan(scan, estimator.listRestrictions(predicate), lookupCounts, readShare);
+            countScan(scan, predicate, lookupCounts, readShare);
         if (Expressions.containsMatch(predicate, WorkCounter::isTextFunction)) {
           add(WorkFeature.SCANNED_ROW, rows, TEXT_FUNCTION_WEIGHT);
         }
@@ -280,37 +283,33 @@ public final class WorkCounter {
 
   /** Returns the rows that the scan reads. */
   private Quantity countScan(
-      Scan scan,
-      List<Restriction> restrictions,
-      Map<Column, Quantity> lookupCounts,
+      Scan scan, Expression predicate, Map<Column, Quantity> lookupCounts,
       Quantity readShare) {
     ColumnEstimator columns = estimator.getColumns();
     Quantity size = getRows(scan);
-    Map<Integer, Quantity> selectivities = new HashMap<>();
-    accessShape += columns.getTableShape(scan.table());
-    for (Restriction restriction : restrictions) {
-      ColumnOrigin origin =
-          restriction.operand() == null ? null : columns.findOrigin(restriction.operand());
-      if (origin != null) {
-        selectivities.merge(origin.columnIndex(), restriction.selectivity(), Quantity::getMinimum);
-        accessShape += restriction.shape();
+    List<Restriction> restrictions = estimator.listRestrictions(predicate);
+    AccessPath access = AccessPath.choose(columns, scan.table(), restrictions);
+    Quantity share = access.share();
+    boolean isScattered = access.isScattered();
+    accessShape += access.shape();
+    if (estimator.findKeySpread(predicate) instanceof RowEstimator.KeySpread keys) {
+      Quantity unkeyedShare =
+          AccessPath.choose(columns, scan.table(), estimator.listPlainRestrictions(predicate)).share();
+      Quantity testedRows = size.multiply(unkeyedShare);
+      if (share.getLogValue() < unkeyedShare.getLogValue()) {
+        testedRows =
+            getSmaller(getSmaller(testedRows, size.multiply(keys.rangeShare())), keys.count().multiply(BLOCK_ROW_COUNT));
       }
-    }
-    Quantity share = getAccessedShare(scan.table().primaryKey(), selectivities);
-    boolean isScattered = false;
-    for (List<Integer> path : scan.table().accessPaths()) {
-      Quantity pathShare = getAccessedShare(path, selectivities);
-      if (pathShare.getLogValue() < share.getLogValue()) {
-        share = pathShare;
-        isScattered = columns.isScattered(ColumnOrigin.create(scan.table(), path.getFirst()));
-      }
+      add(WorkFeature.JOIN_SCANNED_ROW, testedRows.multiply(readShare), 1);
     }
     Quantity lookupShare = Quantity.ONE;
+Quantity searchCount = size;
     for (Column column : scan.columns()) {
       Quantity lookupCount = lookupCounts.get(column);
       ColumnReference reference = new ColumnReference(column);
       ColumnOrigin origin = lookupCount == null ? null : columns.findOrigin(reference);
       if (lookupCount != null && origin != null && origin.isIndexed()) {
+searchCount = getSmaller(searchCount, lookupCount);
         lookupShare =
             getSmaller(
                 lookupShare, lookupCount.divide(columns.getUnfilteredDistinctCount(reference)));
@@ -319,11 +318,12 @@ public final class WorkCounter {
     Quantity rows = size.multiply(share).multiply(readShare);
     if (lookupShare.getLogValue() < share.getLogValue() - 2) {
       indexJoinCount++;
+add(WorkFeature.SENT_KEY, searchCount, 1);
       addIndexedRows(size.multiply(lookupShare), 1);
       add(WorkFeature.JOIN_SCANNED_ROW, rows, 1);
       return size.multiply(lookupShare);
     }
-    scans.add(new ScanAccess(scan, selectivities, share, rows));
+    scans.add(new ScanAccess(scan, access.selectivities(), share, rows));
     if (share.getValue() < LARGEST_INDEXED_SHARE) {
       searchesIndex = true;
       addIndexedRows(rows, isScattered ? SCATTERED_ROW_WEIGHT : 1);
@@ -349,18 +349,7 @@ public final class WorkCounter {
     add(WorkFeature.FIRST_INDEXED_ROW, Quantity.getMinimum(rows, FIRST_COUNT), 1);
   }
 
-  private static Quantity getAccessedShare(
-      List<Integer> path, Map<Integer, Quantity> selectivities) {
-    Quantity share = Quantity.ONE;
-    for (int columnIndex : path) {
-      Quantity selectivity = selectivities.get(columnIndex);
-      if (selectivity == null) {
-        break;
-      }
-      share = share.multiply(selectivity);
-    }
-    return share;
-  }
+  
 
   private static Quantity getSmaller(Quantity first, Quantity second) {
     return second.getLogValue() < first.getLogValue() ? second : first;

@@ -1,0 +1,51 @@
+package dev.shunter.planner.estimation;
+
+import dev.shunter.core.catalog.Table;
+import dev.shunter.planner.estimation.SelectivityEstimator.Restriction;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The most selective index or sort order of a table for some restrictions.
+ *
+ * @param selectivities of the restrictions that an index could serve, by the table's column index
+ * @param share the share of the rows that it selects
+ * @param isScattered whether those rows are spread over the table's storage
+ * @param shape hashes the table and those restrictions
+ */
+record AccessPath(Map<Integer, Quantity> selectivities, Quantity share, boolean isScattered, long shape) {
+
+  static AccessPath choose(ColumnEstimator columns, Table table, List<Restriction> restrictions) {
+    Map<Integer, Quantity> selectivities = new HashMap<>();
+    long shape = columns.getTableShape(table);
+    for (Restriction restriction : restrictions) {
+      if (restriction.operand() != null && columns.findOrigin(restriction.operand()) instanceof ColumnOrigin origin) {
+        selectivities.merge(origin.columnIndex(), restriction.selectivity(), Quantity::getMinimum);
+        shape += restriction.shape();
+      }
+    }
+    Quantity share = computeShare(table.primaryKey(), selectivities);
+    boolean isScattered = false;
+    for (List<Integer> path : table.accessPaths()) {
+      Quantity pathShare = computeShare(path, selectivities);
+      if (pathShare.getLogValue() < share.getLogValue()) {
+        share = pathShare;
+        isScattered = columns.isScattered(ColumnOrigin.create(table, path.getFirst()));
+      }
+    }
+    return new AccessPath(selectivities, share, isScattered, shape);
+  }
+
+  private static Quantity computeShare(List<Integer> path, Map<Integer, Quantity> selectivities) {
+    Quantity share = Quantity.ONE;
+    for (int columnIndex : path) {
+      Quantity selectivity = selectivities.get(columnIndex);
+      if (selectivity == null) {
+        break;
+      }
+      share = share.multiply(selectivity);
+    }
+    return share;
+  }
+}

@@ -149,6 +149,12 @@ public final class CostPredictor {
     return nanos;
   }
 
+  /** Returns the time that a backend takes to return one row of {@code columnCount} columns. */
+  public double predictRowNanos(String backend, int columnCount) {
+    SiteCosts site = getSite(backend);
+    return site.unitNanos()[WorkFeature.RETURNED_VALUE.ordinal()] * Math.exp(site.logLoad()) * (columnCount + 1);
+  }
+
   public SiteTraffic getTraffic(String site) {
     return getSite(site).traffic();
   }

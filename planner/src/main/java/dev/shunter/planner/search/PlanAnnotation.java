@@ -14,7 +14,8 @@ public sealed interface PlanAnnotation {
   /**
    * A statement in a backend.
    *
-   * @param inputCount the expected keys and sent rows
+   * @param rowNanos the time to return one more row
+ * @param inputCount the expected keys and sent rows
    * @param sendProbability below 1 if there may be no keys, so that it is not sent
    * @param startNanos the predicted time from the start of the query
    * @param workNanos its work at the price of its backend
@@ -24,7 +25,7 @@ public sealed interface PlanAnnotation {
   record Statement(
       PlanNode.Remote remote,
       Work work,
-      double rowCount,
+      double rowCount, double rowNanos,
       double inputCount,
       double sendProbability,
       double startNanos,

@@ -344,9 +344,7 @@ final class StatementBuilder {
     var statement =
         new PlanAnnotation.Statement(
             remote,
-            work,
-            rows.getValue(),
-            inputCount,
+            work, rows.getValue(), context.predictor.predictRowNanos(backend, fragment.columns().size()), inputCount,
             sendProbability,
             startNanos,
             nanos,

@@ -41,7 +41,7 @@ public final class FragmentControls {
       controls.put(
           statement.remote().fragmentId(),
           new FragmentControl(
-              isAdaptive ? getCap(statement.rowCount()) : FragmentControl.NO_CAP,
+              isAdaptive ? getRowCap(statement) : FragmentControl.NO_CAP,
               isAdaptive ? getCap(statement.inputCount()) : FragmentControl.NO_CAP,
               Math.min(statement.work().splitCount(), MAXIMUM_SPLIT_COUNT),
               isHeavy(statement.nanos(), statement.work().getPriorNanos(), HEAVY_NANOS)));
@@ -74,6 +74,11 @@ public final class FragmentControls {
     return node instanceof PlanNode.Aggregate
         || node instanceof PlanNode.Limit
         || Plans.getChildren(node).stream().anyMatch(FragmentControls::reducesCentrally);
+  }
+
+  /** A statement that mostly scans is not cancelled for rows that cost less than repeating it. */
+  private static long getRowCap(Statement statement) {
+    return Math.max(getCap(statement.rowCount()), (long) (statement.time().median() / 2 / statement.rowNanos()));
   }
 
   private static long getCap(double expectedCount) {

@@ -1,5 +1,6 @@
 package dev.shunter.server.query.probe;
 
+import dev.shunter.planner.estimation.Work;
 import static dev.shunter.planner.probe.ProbeQueries.countRows;
 import static dev.shunter.planner.probe.ProbeQueries.createScan;
 import static dev.shunter.planner.probe.ProbeQueries.filterRange;
@@ -268,7 +269,7 @@ final class CostProbe {
     return rows;
   }
 
-  /** Adds the sample of a fragment, and returns its time. */
+  /** Adds the samples of a fragment, and returns its lowest time. */
   private long timeFragment(
       PlanNode fragment,
       RowEstimator estimator,
@@ -281,15 +282,15 @@ final class CostProbe {
     }
     PlanNode plan = executor.createRemote(fragment, prepared, sentTables);
     ProbeExecutor.Result result = executor.runPlan(plan, parameters);
+    Quantity returnedRows = Quantity.createConstant(Math.max(1, result.getRowCount()));
+    Work work = new WorkCounter(estimator).countStatement(table.backend(), fragment, keyCounts, returnedRows);
     long nanos = result.backendNanos();
     if (nanos < REPEATED_NANOS || samples.isEmpty()) {
-      nanos = Math.min(nanos, executor.runPlan(plan, parameters).backendNanos());
+      long secondNanos = executor.runPlan(plan, parameters).backendNanos();
+      samples.add(work.createSample(createEstimationContext(), secondNanos, false));
+      nanos = Math.min(nanos, secondNanos);
     }
-    Quantity returnedRows = Quantity.createConstant(Math.max(1, result.getRowCount()));
-    samples.add(
-        new WorkCounter(estimator)
-            .countStatement(table.backend(), fragment, keyCounts, returnedRows)
-            .createSample(createEstimationContext(), nanos, false));
+    samples.add(work.createSample(createEstimationContext(), result.backendNanos(), false));
     return nanos;
   }
 

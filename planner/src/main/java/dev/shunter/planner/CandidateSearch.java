@@ -8,7 +8,6 @@ import dev.shunter.planner.search.Placement;
 import dev.shunter.planner.search.PlanSearch;
 import dev.shunter.planner.search.Preference;
 import dev.shunter.planner.search.Restrictions;
-import dev.shunter.planner.search.SavingBound;
 import dev.shunter.planner.search.StallSet;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -30,36 +29,10 @@ final class CandidateSearch {
   private CandidateSearch() {}
 
   /**
-   * Returns the measured plans, and those others that could replace the incumbent, cheapest first.
-   */
-  static List<PhysicalPlan> searchCandidates(PlanningSubject subject, long seed) {
-    List<PhysicalPlan> plans = searchAlternatives(subject, seed);
-    PlanHistory history = subject.findHistory();
-    PhysicalPlan incumbent =
-        plans.stream()
-            .filter(plan -> history != null && plan.getPlanId() == history.getBestPlan().planId())
-            .findAny()
-            .orElse(plans.getFirst());
-    SavingBound bound =
-        new SavingBound(
-            subject.estimation(),
-            incumbent,
-            history == null ? 0 : history.getCostNanos(),
-            subject::mayReadCopies);
-    return plans.stream()
-        .filter(
-            plan ->
-                plan.equals(incumbent)
-                    || (history != null && history.findPlan(plan.getPlanId()) != null)
-                    || bound.canWin(plan))
-        .toList();
-  }
-
-  /**
    * Searches with the model's expectation and with draws from its posterior (Thompson sampling).
    * Returns the measured plans and one plan of each outline, in ascending order of predicted cost.
    */
-  static List<PhysicalPlan> searchAlternatives(PlanningSubject subject, long seed) {
+  static List<PhysicalPlan> searchCandidates(PlanningSubject subject, long seed) {
     PlanHistory history = subject.findHistory();
     PlanSearch search = subject.createSearch(Restrictions.NONE);
     Preference learned = Preference.create(Policy.Kind.LEARNED);

@@ -1,5 +1,6 @@
 package dev.shunter.planner;
 
+import dev.shunter.planner.search.SavingBound;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.connector.Connector;
 import dev.shunter.model.Hashes;
@@ -45,11 +46,15 @@ public record PlanningSubject(
 
   /** Lists the measured plans of the class and those of lowest predicted cost, for EXPLAIN. */
   public List<PhysicalPlan> listAlternatives() {
-    return CandidateSearch.searchAlternatives(this, classKey);
+    return CandidateSearch.searchCandidates(this, classKey); }
+
+  /** Tests whether {@code plan} could be so much cheaper than {@code incumbent} as to replace it. */
+  public boolean canReplace(PhysicalPlan incumbent, PhysicalPlan plan) {
+    return new SavingBound(estimation, incumbent, this::mayReadCopies).canWin(plan);
   }
 
   /** Tests whether all the query's tables in {@code backend} can be copied. */
-  boolean mayReadCopies(String backend) {
+  private boolean mayReadCopies(String backend) {
     return query.tables().stream()
         .filter(table -> table.backend().equals(backend))
         .allMatch(

@@ -1,5 +1,7 @@
 package dev.shunter.planner;
 
+import java.util.HashMap;
+import java.util.Map;
 import static dev.shunter.planner.PlannerFixture.summarizePlan;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
@@ -81,6 +83,30 @@ class EstimationTest {
     Decision decision = fixture.choosePlan(VAGUE_JOIN, "learned");
     assertThat(measureAccounts(decision, 9000).revisePlan(decision.plan(), 0, Restrictions.NONE))
         .isSameAs(decision.plan());
+  }
+
+  @Test
+  void onlyPlansThatAvoidTheDominantWorkCanReplaceAnother() {
+    fixture.addTable("cols", "events", 100_000_000, 10_000);
+    String query =
+        "SELECT a.kind, count(*) FROM cols.events e JOIN sales.accounts a ON a.id = e.parent"
+            + " WHERE e.amount = 1 AND e.kind = 'a' AND a.parent = 8 GROUP BY 1";
+    Decision scan = fixture.choosePlan(query, "pull");
+    assertThat(scan.subject().canReplace(scan.plan(), fixture.choosePlan(query, "bind").plan())).isTrue();
+
+    String aggregation = "SELECT kind, count(*) FROM cols.events WHERE amount = 1 GROUP BY 1";
+    Decision pulled = fixture.choosePlan(aggregation, "pull");
+    PhysicalPlan pushed = fixture.choosePlan(aggregation, "push").plan();
+    assertThat(summarizePlan(pushed)).isEqualTo("Aggregate+events");
+    assertThat(pulled.subject().canReplace(pulled.plan(), pushed)).isFalse();
+  }
+
+  @Test
+  void keysCostABlockEachInAColumnStore() {
+    fixture.setUnitNanos("files", WorkFeature.JOIN_SCANNED_ROW, 1000);
+    PhysicalPlan plan =
+        fixture.choosePlan("SELECT c.amount FROM sales.accounts a JOIN files.charges c ON c.id = a.id WHERE a.parent = 8", "learned").plan();
+    assertThat(plan.getStatements().getLast().time().median()).isCloseTo(50 * 8192 * 1000.0, withinPercentage(5));
   }
 
   private static MeasuredRows measureAccounts(Decision decision, long rowCount) {

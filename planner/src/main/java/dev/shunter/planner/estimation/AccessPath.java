@@ -12,17 +12,20 @@ import java.util.Map;
  * @param selectivities of the restrictions that an index could serve, by the table's column index
  * @param share the share of the rows that it selects
  * @param isScattered whether those rows are spread over the table's storage
- * @param shape hashes the table and those restrictions
+ * @param shape hashes the table and the selective ones of those restrictions
  */
 record AccessPath(Map<Integer, Quantity> selectivities, Quantity share, boolean isScattered, long shape) {
 
-  static AccessPath choose(ColumnEstimator columns, Table table, List<Restriction> restrictions) {
+  /** No engine searches an index for a restriction that keeps more of the rows than this. */
+private static final double UNSELECTIVE_SHARE = 0.7;
+
+static AccessPath choose(ColumnEstimator columns, Table table, List<Restriction> restrictions) {
     Map<Integer, Quantity> selectivities = new HashMap<>();
     long shape = columns.getTableShape(table);
     for (Restriction restriction : restrictions) {
       if (restriction.operand() != null && columns.findOrigin(restriction.operand()) instanceof ColumnOrigin origin) {
         selectivities.merge(origin.columnIndex(), restriction.selectivity(), Quantity::getMinimum);
-        shape += restriction.shape();
+        shape += restriction.selectivity().getValue() < UNSELECTIVE_SHARE ? restriction.shape() : 0;
       }
     }
     Quantity share = computeShare(table.primaryKey(), selectivities);

@@ -1,5 +1,6 @@
 package dev.shunter.planner.search;
 
+import dev.shunter.model.Hashes;
 import dev.shunter.planner.estimation.CostPredictor;
 import dev.shunter.planner.estimation.EstimationContext;
 import dev.shunter.planner.estimation.Work;
@@ -25,44 +26,48 @@ public final class SavingBound {
    */
   private static final double EXPLAINED_RATIO = 2;
 
-  /** One work feature in a site, or the unexplained time of one statement shape. */
+  /** One work feature of one way to access tables, or the unexplained time of one statement shape. */
   private record Component(String site, long featureOrShape) {}
 
   private final CostPredictor predictor;
   private final PhysicalPlan incumbent;
   private final Predicate<String> mayReadCopies;
   private final Map<Component, Double> incumbentNanos;
-  private final double unexplainedNanos;
+  
 
-  /**
-   * @param measuredNanos the incumbent's measured latency, or 0
-   * @param mayReadCopies tests whether table copies could replace the statements in a backend
-   */
+  /** {@code mayReadCopies} tests whether table copies could replace the statements in a backend. */
   public SavingBound(
       EstimationContext estimation,
       PhysicalPlan incumbent,
-      double measuredNanos,
+      
       Predicate<String> mayReadCopies) {
     predictor = new CostPredictor(estimation);
     this.incumbent = incumbent;
     this.mayReadCopies = mayReadCopies;
     incumbentNanos = splitTime(incumbent);
-    unexplainedNanos = Math.max(0, measuredNanos - EXPLAINED_RATIO * incumbent.getLatencyNanos());
+    
   }
 
   /** Tests whether {@code plan} could be cheap enough to replace the incumbent. */
   public boolean canWin(PhysicalPlan plan) {
     Map<Component, Double> differences = splitTime(plan);
     incumbentNanos.forEach((component, nanos) -> differences.merge(component, -nanos, Double::sum));
-    double savedNanos = unexplainedNanos;
+    double totalNanos = incumbentNanos.values().stream().mapToDouble(Double::doubleValue).sum();
+    double savedNanos =
+        plan.getCostNanos() < incumbent.getCostNanos()
+            ? totalNanos * Math.max(0, 1 - getCostPerTime(plan) / getCostPerTime(incumbent))
+            : 0;
     for (Map.Entry<Component, Double> difference : differences.entrySet()) {
       double nanos = difference.getValue();
       savedNanos -=
           nanos < 0 ? nanos : nanos * getOptimisticShare(plan, difference.getKey().site());
     }
-    double totalNanos = incumbentNanos.values().stream().mapToDouble(Double::doubleValue).sum();
-    return savedNanos > MINIMUM_SAVED_SHARE * totalNanos
-        || plan.getCostNanos() < (1 - MINIMUM_SAVED_SHARE / 2) * incumbent.getCostNanos();
+    return savedNanos > MINIMUM_SAVED_SHARE * totalNanos;
+  }
+
+  /** Returns the effect of concurrency, prices, sharing and retries on a plan's cost. */
+  private static double getCostPerTime(PhysicalPlan plan) {
+    return plan.getCostNanos() / (1 + plan.getStatements().stream().mapToDouble(Statement::nanos).sum());
   }
 
   private double getOptimisticShare(PhysicalPlan plan, String site) {
@@ -80,27 +85,26 @@ public final class SavingBound {
   private Map<Component, Double> splitTime(PhysicalPlan plan) {
     Map<Component, Double> components = new HashMap<>();
     Work central = plan.getCentralWork();
-    addFeatures(components, central, predictor.predictFeatureNanos(central), 1);
+    addWork(components, central, predictNanos(central));
     for (Statement statement : plan.getStatements()) {
-      Work work = statement.work();
-      double[] featureNanos = predictor.predictFeatureNanos(work);
-      double additiveNanos = Arrays.stream(featureNanos).sum();
-      double nanos = Math.min(statement.nanos(), statement.time().median());
-      double ratio = Math.min(EXPLAINED_RATIO, nanos / additiveNanos);
-      addFeatures(components, work, featureNanos, ratio);
       // A repeated statement is annotated once, so its repetitions can be all of the plan's time.
-      components.merge(
-          new Component(work.site(), work.shape()),
-          (statement.isRepeated() ? plan.getLatencyNanos() : nanos) - ratio * additiveNanos,
-          Double::sum);
+      addWork(
+          components,
+          statement.work(),
+          statement.isRepeated() ? plan.getLatencyNanos() : statement.sendProbability() * predictNanos(statement.work()));
     }
     return components;
   }
 
-  private static void addFeatures(
-      Map<Component, Double> components, Work work, double[] featureNanos, double ratio) {
+  private double predictNanos(Work work) { return predictor.predictStatement(work).time().median(); }
+
+private void addWork(Map<Component, Double> components, Work work, double nanos) {
+    double[] featureNanos = predictor.predictFeatureNanos(work);
+    double explainedNanos = EXPLAINED_RATIO * Arrays.stream(featureNanos).sum();
+    double scale = Math.min(1, nanos / explainedNanos);
     for (int index = 0; index < featureNanos.length; index++) {
-      components.merge(new Component(work.site(), index), ratio * featureNanos[index], Double::sum);
+      components.merge(new Component(work.site(), Hashes.combine(work.accessShape(), index)), scale * featureNanos[index], Double::sum);
     }
+    components.merge(new Component(work.site(), work.shape()), Math.max(0, nanos - explainedNanos), Double::sum);
   }
 }

@@ -56,7 +56,7 @@ final class CandidateSearch {
     for (int sample = 1; sample <= POSTERIOR_SAMPLE_COUNT; sample++) {
       placements.addAll(search.findPlacements(learned, Hashes.combine(seed, sample), 1));
     }
-    placements.addAll(search.findPlacements(Preference.create(Policy.Kind.BIND), 0, 1));
+    placements.addAll(search.findPlacements(Preference.createSelectiveBind(), 0, 1));
     for (PlanRecord measured : history == null ? List.<PlanRecord>of() : history.plans()) {
       Placement placement = Placement.decodeRecipe(measured.placement());
       if (placement != null) {

@@ -50,7 +50,7 @@ public record PlanningSubject(
 
   /** Tests whether {@code plan} could be so much cheaper than {@code incumbent} as to replace it. */
   public boolean canReplace(PhysicalPlan incumbent, PhysicalPlan plan) {
-    return new SavingBound(estimation, incumbent, this::mayReadCopies).canWin(plan);
+    return new SavingBound(estimation, incumbent, findHistory() != null, this::mayReadCopies).canWin(plan);
   }
 
   /** Tests whether all the query's tables in {@code backend} can be copied. */

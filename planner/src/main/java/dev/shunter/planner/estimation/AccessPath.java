@@ -12,7 +12,7 @@ import java.util.Map;
  * @param selectivities of the restrictions that an index could serve, by the table's column index
  * @param share the share of the rows that it selects
  * @param isScattered whether those rows are spread over the table's storage
- * @param shape hashes the table and the selective ones of those restrictions
+ * @param shape hashes the table and the restrictions by which the backend might skip rows
  */
 record AccessPath(Map<Integer, Quantity> selectivities, Quantity share, boolean isScattered, long shape) {
 
@@ -25,7 +25,9 @@ static AccessPath choose(ColumnEstimator columns, Table table, List<Restriction>
     for (Restriction restriction : restrictions) {
       if (restriction.operand() != null && columns.findOrigin(restriction.operand()) instanceof ColumnOrigin origin) {
         selectivities.merge(origin.columnIndex(), restriction.selectivity(), Quantity::getMinimum);
-        shape += restriction.selectivity().getValue() < UNSELECTIVE_SHARE ? restriction.shape() : 0;
+        if (restriction.selectivity().getValue() < UNSELECTIVE_SHARE && canSkipRows(columns, origin)) {
+          shape += restriction.shape();
+        }
       }
     }
     Quantity share = computeShare(table.primaryKey(), selectivities);
@@ -38,6 +40,13 @@ static AccessPath choose(ColumnEstimator columns, Table table, List<Restriction>
       }
     }
     return new AccessPath(selectivities, share, isScattered, shape);
+  }
+
+  /** Zone maps skip rows by any column that follows the storage order. */
+  private static boolean canSkipRows(ColumnEstimator columns, ColumnOrigin origin) {
+    return columns.isClustered(origin)
+        || origin.table().primaryKey().contains(origin.columnIndex())
+        || origin.table().accessPaths().stream().anyMatch(path -> path.contains(origin.columnIndex()));
   }
 
   private static Quantity computeShare(List<Integer> path, Map<Integer, Quantity> selectivities) {

@@ -167,7 +167,9 @@ public final class ColumnEstimator {
         && !origin.isClustered(estimation);
   }
 
-  boolean isClustered(Column column) {
+  boolean isClustered(ColumnOrigin origin) { return origin.isClustered(estimation); }
+
+boolean isClustered(Column column) {
     ColumnOrigin origin = getFacts(column).origin();
     return origin != null && origin.isClustered(estimation);
   }
@@ -183,6 +185,14 @@ public final class ColumnEstimator {
       shape += filterShapes.getOrDefault(column, 0L);
     }
     return shape;
+  }
+
+  /** Returns a column's distinct count without learned corrections, or NaN if it has no probe. */
+  public double getProbedDistinctCount(Expression expression) {
+    return findOrigin(expression) instanceof ColumnOrigin origin
+            && origin.findStatistics(estimation) instanceof ColumnStatistics statistics
+        ? statistics.distinctCount()
+        : Double.NaN;
   }
 
   public Quantity getUnfilteredDistinctCount(Expression expression) {

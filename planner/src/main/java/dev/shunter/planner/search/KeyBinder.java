@@ -1,5 +1,6 @@
 package dev.shunter.planner.search;
 
+import dev.shunter.planner.graph.Relation;
 import static dev.shunter.planner.graph.RelationSets.isSubset;
 
 import dev.shunter.core.expression.Column;
@@ -113,13 +114,20 @@ final class KeyBinder {
    * target's, so that its keys would restrict nothing.
    */
   boolean isUnselective(Part part, KeyLink link) {
-    if (!context.preference.isCostBased() || Long.bitCount(part.relationSet()) > 1) {
+    if (!context.preference.omitsUnselectiveKeys() || Long.bitCount(part.relationSet()) > 1) {
 
       return false;
     }
     ColumnEstimator columns = context.estimator.getColumns();
-    double keyCount =
-        Math.min(
+    // A sampled estimate must not make all keys of a table look selective.
+    if (graph.getRelations().get(Long.numberOfTrailingZeros(part.relationSet())) instanceof Relation(PlanNode.Scan _, var filters, _, _)
+        && filters.isEmpty()
+        && isUnique(link.source())
+        && link.targets().values().stream().allMatch(target ->
+            columns.getProbedDistinctCount(link.source()) > UNSELECTIVE_KEY_SHARE * columns.getProbedDistinctCount(target))) {
+      return true;
+    }
+    double keyCount = Math.min(
             context.getRows(part.node()).getValue(),
             columns.getDistinctCount(link.source()).getValue());
     Stream<Expression> operands =

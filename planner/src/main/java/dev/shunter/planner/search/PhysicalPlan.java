@@ -164,7 +164,7 @@ public final class PhysicalPlan {
         continue;
       }
       long accessShape = statement.work().accessShape();
-      outline[0] += Hashes.combine(accessShape, 0);
+      outline[0] += Hashes.combine(accessShape, statement.remote().keySets().size());
       Plans.visitAll(
           statement.remote().fragment(),
           node -> {

@@ -32,8 +32,11 @@ public sealed interface PlanAnnotation {
       double nanos,
       double workNanos,
       Belief time,
-      boolean isRepeated)
-      implements PlanAnnotation {}
+      boolean isRepeated) implements PlanAnnotation {
+
+    /** Returns {@link Work#accessShape} without the sent tables, which each add 1 to it. */
+    long getScanShape() { return work.accessShape() - remote.tables().size(); }
+  }
 
   /**
    * A row count whose measurement trains the factors of {@code estimate}.

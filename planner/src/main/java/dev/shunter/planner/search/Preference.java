@@ -22,12 +22,23 @@ public final class Preference {
 
   private final Policy.Kind kind;
   private final SplittableRandom random;
+private boolean omitsUnselectiveKeys;
 
   /** {@code seed} matters only to the random policy. */
   public Preference(Policy.Kind kind, long seed) {
     this.kind = kind;
     random = new SplittableRandom(seed);
+    omitsUnselectiveKeys = isCostBased();
   }
+
+  /** Creates the preference of {@code bind}, except for keys that restrict nothing. */
+  public static Preference createSelectiveBind() {
+    Preference preference = create(Policy.Kind.BIND);
+    preference.omitsUnselectiveKeys = true;
+    return preference;
+  }
+
+  boolean omitsUnselectiveKeys() { return omitsUnselectiveKeys; }
 
   /** Creates a preference that has no randomness. */
   public static Preference create(Policy.Kind kind) {

@@ -31,18 +31,21 @@ public final class SavingBound {
 
   private final CostPredictor predictor;
   private final PhysicalPlan incumbent;
+private final boolean isMeasured;
   private final Predicate<String> mayReadCopies;
   private final Map<Component, Double> incumbentNanos;
   
 
-  /** {@code mayReadCopies} tests whether table copies could replace the statements in a backend. */
+  /**
+   * @param isMeasured whether the incumbent has run; until then a sent table might replace a scan
+   * @param mayReadCopies tests whether table copies could replace the statements in a backend
+   */
   public SavingBound(
       EstimationContext estimation,
-      PhysicalPlan incumbent,
-      
-      Predicate<String> mayReadCopies) {
+      PhysicalPlan incumbent, boolean isMeasured, Predicate<String> mayReadCopies) {
     predictor = new CostPredictor(estimation);
     this.incumbent = incumbent;
+this.isMeasured = isMeasured;
     this.mayReadCopies = mayReadCopies;
     incumbentNanos = splitTime(incumbent);
     
@@ -85,25 +88,24 @@ public final class SavingBound {
   private Map<Component, Double> splitTime(PhysicalPlan plan) {
     Map<Component, Double> components = new HashMap<>();
     Work central = plan.getCentralWork();
-    addWork(components, central, predictNanos(central));
+    addWork(components, central, 0, predictNanos(central));
     for (Statement statement : plan.getStatements()) {
       // A repeated statement is annotated once, so its repetitions can be all of the plan's time.
       addWork(
           components,
-          statement.work(),
-          statement.isRepeated() ? plan.getLatencyNanos() : statement.sendProbability() * predictNanos(statement.work()));
+          statement.work(), isMeasured ? statement.getScanShape() : statement.work().accessShape(), statement.isRepeated() ? plan.getLatencyNanos() : statement.sendProbability() * predictNanos(statement.work()));
     }
     return components;
   }
 
   private double predictNanos(Work work) { return predictor.predictStatement(work).time().median(); }
 
-private void addWork(Map<Component, Double> components, Work work, double nanos) {
+private void addWork(Map<Component, Double> components, Work work, long scanShape, double nanos) {
     double[] featureNanos = predictor.predictFeatureNanos(work);
     double explainedNanos = EXPLAINED_RATIO * Arrays.stream(featureNanos).sum();
     double scale = Math.min(1, nanos / explainedNanos);
     for (int index = 0; index < featureNanos.length; index++) {
-      components.merge(new Component(work.site(), Hashes.combine(work.accessShape(), index)), scale * featureNanos[index], Double::sum);
+      components.merge(new Component(work.site(), Hashes.combine(scanShape, index)), scale * featureNanos[index], Double::sum);
     }
     components.merge(new Component(work.site(), work.shape()), Math.max(0, nanos - explainedNanos), Double::sum);
   }

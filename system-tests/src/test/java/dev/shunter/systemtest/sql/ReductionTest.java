@@ -28,8 +28,8 @@ class ReductionTest {
           routes\\(hubs range; SELECT count(*), count(h.code) FROM events.carrier_events e LEFT JOIN routes.hubs h ON h.hub_id = e.hub_id WHERE e.event_id < 200 AND e.hub_id IS NULL
           sales\\(orders range; SELECT count(*) FROM lake.invoices i WHERE i.invoice_id < 300 AND NOT EXISTS (SELECT FROM sales.orders o WHERE o.order_id = i.order_id AND o.priority = 2)
           events\\(carrier_events aggregate; SELECT h.hub_id, h.hub_id IN (SELECT hub_id FROM events.carrier_events WHERE event_id < 300) FROM routes.hubs h WHERE h.hub_id < 100 ORDER BY 1
-          sales\\(orders (limit sort|aggregate) sent; SELECT e.event_id, n.* FROM events.carrier_events e LEFT JOIN LATERAL (SELECT order_id, total_amount, 1 AS one FROM sales.orders WHERE order_id < e.delay_minutes ORDER BY order_id DESC LIMIT 2) n ON true WHERE e.event_id < 200 ORDER BY 1, 2
-          sales\\(orders (limit sort|aggregate) sent; SELECT h.hub_id, (SELECT max(order_id) FROM sales.orders WHERE order_id < h.hub_id) FROM routes.hubs h WHERE h.hub_id < 50 ORDER BY 1
+          sales\\(orders sent (limit|aggregate); SELECT e.event_id, n.* FROM events.carrier_events e LEFT JOIN LATERAL (SELECT order_id, total_amount, 1 AS one FROM sales.orders WHERE order_id < e.delay_minutes ORDER BY order_id DESC LIMIT 2) n ON true WHERE e.event_id < 200 ORDER BY 1, 2
+          sales\\(orders sent (limit|aggregate); SELECT h.hub_id, (SELECT max(order_id) FROM sales.orders WHERE order_id < h.hub_id) FROM routes.hubs h WHERE h.hub_id < 50 ORDER BY 1
           """)
   void givesTheReferenceAnswer(String placementPattern, String query) throws SQLException {
     try (Connection reference = SharedFixtures.getReference().openConnection();

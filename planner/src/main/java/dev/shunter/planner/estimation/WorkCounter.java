@@ -210,7 +210,7 @@ public final class WorkCounter {
    */
   private boolean isIndexOrder(PlanNode input, Column key) {
     if (!(input instanceof Filter(Scan scan, var predicate))) {
-      return false;
+      return input instanceof Scan bare && PlanProperties.listIndexPrefixes(bare, key).contains(Set.<Column>of());
     }
     Set<Column> fixedColumns = new HashSet<>();
     for (Expression conjunct : Expressions.splitConjuncts(predicate)) {

@@ -19,7 +19,9 @@ public record SiteTraffic(
   private static final double PRIOR_SNAPSHOT_NANOS = 1e9;
 
   public static SiteTraffic find(Model model, String site) {
-    return model.sites().find(Hashes.hashText(site)) instanceof SiteCosts costs ? costs.traffic() : NONE;
+    return model.sites().find(Hashes.hashText(site)) instanceof SiteCosts costs
+        ? costs.traffic()
+        : NONE;
   }
 
   /**

@@ -12,13 +12,15 @@ public enum WorkFeature {
    */
   SEARCHED_KEY(2_000),
   /** A key of a bind join or of an index join. */
-SENT_KEY(700),
+  SENT_KEY(700),
   /** A row that is found through an index, a sort key or a partition key. */
   INDEXED_ROW(400),
   /** The extra cost of each of the first thousand such rows, which share no pages or buffers. */
   FIRST_INDEXED_ROW(500),
   SCANNED_ROW(40),
-  /** A row that is tested against the keys of a join, unless the engine's index finds single rows. */
+  /**
+   * A row that is tested against the keys of a join, unless the engine's index finds single rows.
+   */
   JOIN_SCANNED_ROW(5),
   JOINED_ROW(100),
   AGGREGATED_ROW(40),

@@ -1,6 +1,5 @@
 package dev.shunter.planner;
 
-import dev.shunter.planner.search.SavingBound;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.connector.Connector;
 import dev.shunter.model.Hashes;
@@ -14,6 +13,7 @@ import dev.shunter.planner.search.Placement;
 import dev.shunter.planner.search.PlanSearch;
 import dev.shunter.planner.search.Preference;
 import dev.shunter.planner.search.Restrictions;
+import dev.shunter.planner.search.SavingBound;
 import dev.shunter.planner.search.StallSet;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
@@ -46,11 +46,15 @@ public record PlanningSubject(
 
   /** Lists the measured plans of the class and those of lowest predicted cost, for EXPLAIN. */
   public List<PhysicalPlan> listAlternatives() {
-    return CandidateSearch.searchCandidates(this, classKey); }
+    return CandidateSearch.searchCandidates(this, classKey);
+  }
 
-  /** Tests whether {@code plan} could be so much cheaper than {@code incumbent} as to replace it. */
+  /**
+   * Tests whether {@code plan} could be so much cheaper than {@code incumbent} as to replace it.
+   */
   public boolean canReplace(PhysicalPlan incumbent, PhysicalPlan plan) {
-    return new SavingBound(estimation, incumbent, findHistory() != null, this::mayReadCopies).canWin(plan);
+    return new SavingBound(estimation, incumbent, findHistory() != null, this::mayReadCopies)
+        .canWin(plan);
   }
 
   /** Tests whether all the query's tables in {@code backend} can be copied. */

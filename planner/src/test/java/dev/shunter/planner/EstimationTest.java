@@ -1,7 +1,5 @@
 package dev.shunter.planner;
 
-import java.util.HashMap;
-import java.util.Map;
 import static dev.shunter.planner.PlannerFixture.summarizePlan;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
@@ -92,7 +90,8 @@ class EstimationTest {
         "SELECT a.kind, count(*) FROM cols.events e JOIN sales.accounts a ON a.id = e.parent"
             + " WHERE e.amount = 1 AND e.kind = 'a' AND a.parent = 8 GROUP BY 1";
     Decision scan = fixture.choosePlan(query, "pull");
-    assertThat(scan.subject().canReplace(scan.plan(), fixture.choosePlan(query, "bind").plan())).isTrue();
+    assertThat(scan.subject().canReplace(scan.plan(), fixture.choosePlan(query, "bind").plan()))
+        .isTrue();
 
     String aggregation = "SELECT kind, count(*) FROM cols.events WHERE amount = 1 GROUP BY 1";
     Decision pulled = fixture.choosePlan(aggregation, "pull");
@@ -105,8 +104,13 @@ class EstimationTest {
   void keysCostABlockEachInAColumnStore() {
     fixture.setUnitNanos("files", WorkFeature.JOIN_SCANNED_ROW, 1000);
     PhysicalPlan plan =
-        fixture.choosePlan("SELECT c.amount FROM sales.accounts a JOIN files.charges c ON c.id = a.id WHERE a.parent = 8", "learned").plan();
-    assertThat(plan.getStatements().getLast().time().median()).isCloseTo(50 * 8192 * 1000.0, withinPercentage(5));
+        fixture
+            .choosePlan(
+                "SELECT c.amount FROM sales.accounts a JOIN files.charges c ON c.id = a.id WHERE a.parent = 8",
+                "learned")
+            .plan();
+    assertThat(plan.getStatements().getLast().time().median())
+        .isCloseTo(50 * 8192 * 1000.0, withinPercentage(5));
   }
 
   private static MeasuredRows measureAccounts(Decision decision, long rowCount) {

@@ -14,18 +14,21 @@ import java.util.Map;
  * @param isScattered whether those rows are spread over the table's storage
  * @param shape hashes the table and the restrictions by which the backend might skip rows
  */
-record AccessPath(Map<Integer, Quantity> selectivities, Quantity share, boolean isScattered, long shape) {
+record AccessPath(
+    Map<Integer, Quantity> selectivities, Quantity share, boolean isScattered, long shape) {
 
   /** No engine searches an index for a restriction that keeps more of the rows than this. */
-private static final double UNSELECTIVE_SHARE = 0.7;
+  private static final double UNSELECTIVE_SHARE = 0.7;
 
-static AccessPath choose(ColumnEstimator columns, Table table, List<Restriction> restrictions) {
+  static AccessPath choose(ColumnEstimator columns, Table table, List<Restriction> restrictions) {
     Map<Integer, Quantity> selectivities = new HashMap<>();
     long shape = columns.getTableShape(table);
     for (Restriction restriction : restrictions) {
-      if (restriction.operand() != null && columns.findOrigin(restriction.operand()) instanceof ColumnOrigin origin) {
+      if (restriction.operand() != null
+          && columns.findOrigin(restriction.operand()) instanceof ColumnOrigin origin) {
         selectivities.merge(origin.columnIndex(), restriction.selectivity(), Quantity::getMinimum);
-        if (restriction.selectivity().getValue() < UNSELECTIVE_SHARE && canSkipRows(columns, origin)) {
+        if (restriction.selectivity().getValue() < UNSELECTIVE_SHARE
+            && canSkipRows(columns, origin)) {
           shape += restriction.shape();
         }
       }
@@ -46,7 +49,8 @@ static AccessPath choose(ColumnEstimator columns, Table table, List<Restriction>
   private static boolean canSkipRows(ColumnEstimator columns, ColumnOrigin origin) {
     return columns.isClustered(origin)
         || origin.table().primaryKey().contains(origin.columnIndex())
-        || origin.table().accessPaths().stream().anyMatch(path -> path.contains(origin.columnIndex()));
+        || origin.table().accessPaths().stream()
+            .anyMatch(path -> path.contains(origin.columnIndex()));
   }
 
   private static Quantity computeShare(List<Integer> path, Map<Integer, Quantity> selectivities) {

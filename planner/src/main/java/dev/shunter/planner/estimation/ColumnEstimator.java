@@ -167,9 +167,11 @@ public final class ColumnEstimator {
         && !origin.isClustered(estimation);
   }
 
-  boolean isClustered(ColumnOrigin origin) { return origin.isClustered(estimation); }
+  boolean isClustered(ColumnOrigin origin) {
+    return origin.isClustered(estimation);
+  }
 
-boolean isClustered(Column column) {
+  boolean isClustered(Column column) {
     ColumnOrigin origin = getFacts(column).origin();
     return origin != null && origin.isClustered(estimation);
   }

@@ -152,7 +152,9 @@ public final class CostPredictor {
   /** Returns the time that a backend takes to return one row of {@code columnCount} columns. */
   public double predictRowNanos(String backend, int columnCount) {
     SiteCosts site = getSite(backend);
-    return site.unitNanos()[WorkFeature.RETURNED_VALUE.ordinal()] * Math.exp(site.logLoad()) * (columnCount + 1);
+    return site.unitNanos()[WorkFeature.RETURNED_VALUE.ordinal()]
+        * Math.exp(site.logLoad())
+        * (columnCount + 1);
   }
 
   public SiteTraffic getTraffic(String site) {
@@ -181,7 +183,8 @@ public final class CostPredictor {
     for (WorkFeature feature : WorkFeature.values()) {
       features[feature.ordinal()] *= feature.isFixed() ? 0 : 1;
     }
-    double nanos = site.predictNanos(features) * Math.sqrt(belief.median() / loadFactor / additiveNanos);
+    double nanos =
+        site.predictNanos(features) * Math.sqrt(belief.median() / loadFactor / additiveNanos);
     double idleNanos = nanos * Math.min(1, loadFactor);
     return idleNanos < UNSPLIT_NANOS
         ? 1

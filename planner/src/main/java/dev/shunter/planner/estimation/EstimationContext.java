@@ -9,7 +9,6 @@ import dev.shunter.model.Factor;
 import dev.shunter.model.Hashes;
 import dev.shunter.model.Model;
 import dev.shunter.model.RowSample.Term;
-import dev.shunter.model.SiteCosts;
 import dev.shunter.model.SiteTraffic;
 import dev.shunter.model.TableStatistics;
 import java.util.List;

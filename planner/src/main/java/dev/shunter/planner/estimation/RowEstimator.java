@@ -144,12 +144,15 @@ public final class RowEstimator {
   @Nullable KeySpread findKeySpread(Expression predicate) {
     for (Expression conjunct : Expressions.splitConjuncts(predicate)) {
       if (conjunct instanceof ArrayComparison
-          && keysByParameter.get(findKeyParameter(conjunct)) instanceof Keys(Quantity count, var source)
+          && keysByParameter.get(findKeyParameter(conjunct))
+              instanceof Keys(Quantity count, var source)
           && count != null) {
         return new KeySpread(
             count,
             columns.hasNarrowRange(source)
-                ? columns.getDistinctCount(source).divide(columns.getUnfilteredDistinctCount(source))
+                ? columns
+                    .getDistinctCount(source)
+                    .divide(columns.getUnfilteredDistinctCount(source))
                 : Quantity.ONE);
       }
     }

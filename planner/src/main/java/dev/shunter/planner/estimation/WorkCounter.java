@@ -168,8 +168,7 @@ public final class WorkCounter {
     switch (node) {
       case Scan scan -> countScan(scan, Expression.Literal.TRUE, lookupCounts, readShare);
       case Filter(Scan scan, Expression predicate) -> {
-        Quantity rows =
-            countScan(scan, predicate, lookupCounts, readShare);
+        Quantity rows = countScan(scan, predicate, lookupCounts, readShare);
         if (Expressions.containsMatch(predicate, WorkCounter::isTextFunction)) {
           add(WorkFeature.SCANNED_ROW, rows, TEXT_FUNCTION_WEIGHT);
         }
@@ -210,7 +209,8 @@ public final class WorkCounter {
    */
   private boolean isIndexOrder(PlanNode input, Column key) {
     if (!(input instanceof Filter(Scan scan, var predicate))) {
-      return input instanceof Scan bare && PlanProperties.listIndexPrefixes(bare, key).contains(Set.<Column>of());
+      return input instanceof Scan bare
+          && PlanProperties.listIndexPrefixes(bare, key).contains(Set.<Column>of());
     }
     Set<Column> fixedColumns = new HashSet<>();
     for (Expression conjunct : Expressions.splitConjuncts(predicate)) {
@@ -283,8 +283,7 @@ public final class WorkCounter {
 
   /** Returns the rows that the scan reads. */
   private Quantity countScan(
-      Scan scan, Expression predicate, Map<Column, Quantity> lookupCounts,
-      Quantity readShare) {
+      Scan scan, Expression predicate, Map<Column, Quantity> lookupCounts, Quantity readShare) {
     ColumnEstimator columns = estimator.getColumns();
     Quantity size = getRows(scan);
     List<Restriction> restrictions = estimator.listRestrictions(predicate);
@@ -294,22 +293,25 @@ public final class WorkCounter {
     accessShape += access.shape();
     if (estimator.findKeySpread(predicate) instanceof RowEstimator.KeySpread keys) {
       Quantity unkeyedShare =
-          AccessPath.choose(columns, scan.table(), estimator.listPlainRestrictions(predicate)).share();
+          AccessPath.choose(columns, scan.table(), estimator.listPlainRestrictions(predicate))
+              .share();
       Quantity testedRows = size.multiply(unkeyedShare);
       if (share.getLogValue() < unkeyedShare.getLogValue()) {
         testedRows =
-            getSmaller(getSmaller(testedRows, size.multiply(keys.rangeShare())), keys.count().multiply(BLOCK_ROW_COUNT));
+            getSmaller(
+                getSmaller(testedRows, size.multiply(keys.rangeShare())),
+                keys.count().multiply(BLOCK_ROW_COUNT));
       }
       add(WorkFeature.JOIN_SCANNED_ROW, testedRows.multiply(readShare), 1);
     }
     Quantity lookupShare = Quantity.ONE;
-Quantity searchCount = size;
+    Quantity searchCount = size;
     for (Column column : scan.columns()) {
       Quantity lookupCount = lookupCounts.get(column);
       ColumnReference reference = new ColumnReference(column);
       ColumnOrigin origin = lookupCount == null ? null : columns.findOrigin(reference);
       if (lookupCount != null && origin != null && origin.isIndexed()) {
-searchCount = getSmaller(searchCount, lookupCount);
+        searchCount = getSmaller(searchCount, lookupCount);
         lookupShare =
             getSmaller(
                 lookupShare, lookupCount.divide(columns.getUnfilteredDistinctCount(reference)));
@@ -318,7 +320,7 @@ searchCount = getSmaller(searchCount, lookupCount);
     Quantity rows = size.multiply(share).multiply(readShare);
     if (lookupShare.getLogValue() < share.getLogValue() - 2) {
       indexJoinCount++;
-add(WorkFeature.SENT_KEY, searchCount, 1);
+      add(WorkFeature.SENT_KEY, searchCount, 1);
       addIndexedRows(size.multiply(lookupShare), 1);
       add(WorkFeature.JOIN_SCANNED_ROW, rows, 1);
       return size.multiply(lookupShare);
@@ -348,8 +350,6 @@ add(WorkFeature.SENT_KEY, searchCount, 1);
     add(WorkFeature.INDEXED_ROW, rows, weight);
     add(WorkFeature.FIRST_INDEXED_ROW, Quantity.getMinimum(rows, FIRST_COUNT), 1);
   }
-
-  
 
   private static Quantity getSmaller(Quantity first, Quantity second) {
     return second.getLogValue() < first.getLogValue() ? second : first;

@@ -39,7 +39,8 @@ final class ExperimentSelector {
           && plan.getLargestTransfer() <= transferLimit) {
         Challenger challenger = Challenger.create(decision, plan);
         double share = estimateSavedShare(decision, challenger);
-        if (share > (chosen == null ? 0 : chosen.savedShare()) && decision.subject().canReplace(decision.plan(), plan)) {
+        if (share > (chosen == null ? 0 : chosen.savedShare())
+            && decision.subject().canReplace(decision.plan(), plan)) {
           chosen = new Experiment(challenger, share);
         }
       }

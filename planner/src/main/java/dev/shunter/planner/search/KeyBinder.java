@@ -1,6 +1,5 @@
 package dev.shunter.planner.search;
 
-import dev.shunter.planner.graph.Relation;
 import static dev.shunter.planner.graph.RelationSets.isSubset;
 
 import dev.shunter.core.expression.Column;
@@ -27,6 +26,7 @@ import dev.shunter.planner.graph.ImpliedFilter;
 import dev.shunter.planner.graph.JoinGraph;
 import dev.shunter.planner.graph.KeyLink;
 import dev.shunter.planner.graph.Operators;
+import dev.shunter.planner.graph.Relation;
 import dev.shunter.planner.graph.Relation.Dependency;
 import dev.shunter.planner.search.SearchState.SharedPart;
 import dev.shunter.planner.search.Step.KeyMode;
@@ -120,14 +120,19 @@ final class KeyBinder {
     }
     ColumnEstimator columns = context.estimator.getColumns();
     // A sampled estimate must not make all keys of a table look selective.
-    if (graph.getRelations().get(Long.numberOfTrailingZeros(part.relationSet())) instanceof Relation(PlanNode.Scan _, var filters, _, _)
+    if (graph.getRelations().get(Long.numberOfTrailingZeros(part.relationSet()))
+            instanceof Relation(PlanNode.Scan _, var filters, _, _)
         && filters.isEmpty()
         && isUnique(link.source())
-        && link.targets().values().stream().allMatch(target ->
-            columns.getProbedDistinctCount(link.source()) > UNSELECTIVE_KEY_SHARE * columns.getProbedDistinctCount(target))) {
+        && link.targets().values().stream()
+            .allMatch(
+                target ->
+                    columns.getProbedDistinctCount(link.source())
+                        > UNSELECTIVE_KEY_SHARE * columns.getProbedDistinctCount(target))) {
       return true;
     }
-    double keyCount = Math.min(
+    double keyCount =
+        Math.min(
             context.getRows(part.node()).getValue(),
             columns.getDistinctCount(link.source()).getValue());
     Stream<Expression> operands =

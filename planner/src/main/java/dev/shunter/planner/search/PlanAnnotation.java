@@ -15,7 +15,7 @@ public sealed interface PlanAnnotation {
    * A statement in a backend.
    *
    * @param rowNanos the time to return one more row
- * @param inputCount the expected keys and sent rows
+   * @param inputCount the expected keys and sent rows
    * @param sendProbability below 1 if there may be no keys, so that it is not sent
    * @param startNanos the predicted time from the start of the query
    * @param workNanos its work at the price of its backend
@@ -25,17 +25,21 @@ public sealed interface PlanAnnotation {
   record Statement(
       PlanNode.Remote remote,
       Work work,
-      double rowCount, double rowNanos,
+      double rowCount,
+      double rowNanos,
       double inputCount,
       double sendProbability,
       double startNanos,
       double nanos,
       double workNanos,
       Belief time,
-      boolean isRepeated) implements PlanAnnotation {
+      boolean isRepeated)
+      implements PlanAnnotation {
 
     /** Returns {@link Work#accessShape} without the sent tables, which each add 1 to it. */
-    long getScanShape() { return work.accessShape() - remote.tables().size(); }
+    long getScanShape() {
+      return work.accessShape() - remote.tables().size();
+    }
   }
 
   /**

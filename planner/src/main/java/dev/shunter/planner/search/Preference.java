@@ -22,7 +22,7 @@ public final class Preference {
 
   private final Policy.Kind kind;
   private final SplittableRandom random;
-private boolean omitsUnselectiveKeys;
+  private boolean omitsUnselectiveKeys;
 
   /** {@code seed} matters only to the random policy. */
   public Preference(Policy.Kind kind, long seed) {
@@ -38,7 +38,9 @@ private boolean omitsUnselectiveKeys;
     return preference;
   }
 
-  boolean omitsUnselectiveKeys() { return omitsUnselectiveKeys; }
+  boolean omitsUnselectiveKeys() {
+    return omitsUnselectiveKeys;
+  }
 
   /** Creates a preference that has no randomness. */
   public static Preference create(Policy.Kind kind) {

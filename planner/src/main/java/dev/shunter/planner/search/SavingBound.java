@@ -26,15 +26,16 @@ public final class SavingBound {
    */
   private static final double EXPLAINED_RATIO = 2;
 
-  /** One work feature of one way to access tables, or the unexplained time of one statement shape. */
+  /**
+   * One work feature of one way to access tables, or the unexplained time of one statement shape.
+   */
   private record Component(String site, long featureOrShape) {}
 
   private final CostPredictor predictor;
   private final PhysicalPlan incumbent;
-private final boolean isMeasured;
+  private final boolean isMeasured;
   private final Predicate<String> mayReadCopies;
   private final Map<Component, Double> incumbentNanos;
-  
 
   /**
    * @param isMeasured whether the incumbent has run; until then a sent table might replace a scan
@@ -42,13 +43,14 @@ private final boolean isMeasured;
    */
   public SavingBound(
       EstimationContext estimation,
-      PhysicalPlan incumbent, boolean isMeasured, Predicate<String> mayReadCopies) {
+      PhysicalPlan incumbent,
+      boolean isMeasured,
+      Predicate<String> mayReadCopies) {
     predictor = new CostPredictor(estimation);
     this.incumbent = incumbent;
-this.isMeasured = isMeasured;
+    this.isMeasured = isMeasured;
     this.mayReadCopies = mayReadCopies;
     incumbentNanos = splitTime(incumbent);
-    
   }
 
   /** Tests whether {@code plan} could be cheap enough to replace the incumbent. */
@@ -70,7 +72,8 @@ this.isMeasured = isMeasured;
 
   /** Returns the effect of concurrency, prices, sharing and retries on a plan's cost. */
   private static double getCostPerTime(PhysicalPlan plan) {
-    return plan.getCostNanos() / (1 + plan.getStatements().stream().mapToDouble(Statement::nanos).sum());
+    return plan.getCostNanos()
+        / (1 + plan.getStatements().stream().mapToDouble(Statement::nanos).sum());
   }
 
   private double getOptimisticShare(PhysicalPlan plan, String site) {
@@ -93,20 +96,30 @@ this.isMeasured = isMeasured;
       // A repeated statement is annotated once, so its repetitions can be all of the plan's time.
       addWork(
           components,
-          statement.work(), isMeasured ? statement.getScanShape() : statement.work().accessShape(), statement.isRepeated() ? plan.getLatencyNanos() : statement.sendProbability() * predictNanos(statement.work()));
+          statement.work(),
+          isMeasured ? statement.getScanShape() : statement.work().accessShape(),
+          statement.isRepeated()
+              ? plan.getLatencyNanos()
+              : statement.sendProbability() * predictNanos(statement.work()));
     }
     return components;
   }
 
-  private double predictNanos(Work work) { return predictor.predictStatement(work).time().median(); }
+  private double predictNanos(Work work) {
+    return predictor.predictStatement(work).time().median();
+  }
 
-private void addWork(Map<Component, Double> components, Work work, long scanShape, double nanos) {
+  private void addWork(Map<Component, Double> components, Work work, long scanShape, double nanos) {
     double[] featureNanos = predictor.predictFeatureNanos(work);
     double explainedNanos = EXPLAINED_RATIO * Arrays.stream(featureNanos).sum();
     double scale = Math.min(1, nanos / explainedNanos);
     for (int index = 0; index < featureNanos.length; index++) {
-      components.merge(new Component(work.site(), Hashes.combine(scanShape, index)), scale * featureNanos[index], Double::sum);
+      components.merge(
+          new Component(work.site(), Hashes.combine(scanShape, index)),
+          scale * featureNanos[index],
+          Double::sum);
     }
-    components.merge(new Component(work.site(), work.shape()), Math.max(0, nanos - explainedNanos), Double::sum);
+    components.merge(
+        new Component(work.site(), work.shape()), Math.max(0, nanos - explainedNanos), Double::sum);
   }
 }

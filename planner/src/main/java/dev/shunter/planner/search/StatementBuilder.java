@@ -344,7 +344,10 @@ final class StatementBuilder {
     var statement =
         new PlanAnnotation.Statement(
             remote,
-            work, rows.getValue(), context.predictor.predictRowNanos(backend, fragment.columns().size()), inputCount,
+            work,
+            rows.getValue(),
+            context.predictor.predictRowNanos(backend, fragment.columns().size()),
+            inputCount,
             sendProbability,
             startNanos,
             nanos,

@@ -1,9 +1,9 @@
 package dev.shunter.server.monitoring;
 
-import dev.shunter.model.SiteTraffic;
 import dev.shunter.cluster.BudgetStatus;
 import dev.shunter.cluster.BudgetStatus.BackendBudget;
 import dev.shunter.cluster.MemberStatus;
+import dev.shunter.model.SiteTraffic;
 import dev.shunter.server.NodeServices;
 import dev.shunter.server.backend.BackendStatus;
 import dev.shunter.server.configuration.ServerConfiguration;
@@ -30,7 +30,8 @@ public final class NodeViews {
       long statementCount,
       long transferredRows,
       double busyMs,
-      double loadFactor, double price,
+      double loadFactor,
+      double price,
       long savedStatementCount,
       long copyReadCount,
       long copyBytes) {}
@@ -71,7 +72,8 @@ public final class NodeViews {
                 createBackendRow(
                     status,
                     usages.getOrDefault(
-                        status.name(), new BackendUsage(status.name(), 0, 0, 0, 1, SiteTraffic.NONE.getPrice()))))
+                        status.name(),
+                        new BackendUsage(status.name(), 0, 0, 0, 1, SiteTraffic.NONE.getPrice()))))
         .toList();
   }
 
@@ -131,7 +133,8 @@ public final class NodeViews {
         usage.statementCount(),
         usage.transferredRows(),
         usage.busyMs(),
-        usage.loadFactor(), usage.price(),
+        usage.loadFactor(),
+        usage.price(),
         status.savedStatementCount(),
         status.copyReadCount(),
         status.copyByteCount());

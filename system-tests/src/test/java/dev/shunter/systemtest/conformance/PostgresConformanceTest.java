@@ -1,21 +1,22 @@
 package dev.shunter.systemtest.conformance;
 
-import dev.shunter.core.connector.BackendSession;
-import dev.shunter.systemtest.conformance.ConnectorHarness.BoundFragment;
 import static org.assertj.core.api.Assertions.assertThat;
-import java.time.ZoneOffset;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
-import java.util.ArrayList;
-import java.util.List;
-import org.junit.jupiter.api.Test;
+
+import dev.shunter.core.connector.BackendSession;
 import dev.shunter.sandbox.Engines;
 import dev.shunter.sandbox.data.BackendKind;
 import dev.shunter.sandbox.data.Sql;
 import dev.shunter.sandbox.engine.PostgresServer;
+import dev.shunter.systemtest.conformance.ConnectorHarness.BoundFragment;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 
 final class PostgresConformanceTest extends ConnectorConformance {
   PostgresConformanceTest() {
@@ -24,16 +25,25 @@ final class PostgresConformanceTest extends ConnectorConformance {
 
   @Test
   void splitsALongKeyListWithoutRepeatingARow() {
-    String keys = IntStream.range(0, 20_000).mapToObj(index -> String.valueOf(1 + index * 7 % 9001)).collect(Collectors.joining(","));
-    BoundFragment lookups = harness.prepareQuery("SELECT id FROM numbers WHERE id IN (" + keys + ")");
+    String keys =
+        IntStream.range(0, 20_000)
+            .mapToObj(index -> String.valueOf(1 + index * 7 % 9001))
+            .collect(Collectors.joining(","));
+    BoundFragment lookups =
+        harness.prepareQuery("SELECT id FROM numbers WHERE id IN (" + keys + ")");
     List<String> rows = new ArrayList<>();
     try (BackendSession session = harness.openSession(false, 4)) {
-      lookups.executeIn(session, 4, batch -> ConnectorHarness.formatRows(batch, lookups.plan().columns(), ZoneOffset.UTC, rows));
+      lookups.executeIn(
+          session,
+          4,
+          batch ->
+              ConnectorHarness.formatRows(batch, lookups.plan().columns(), ZoneOffset.UTC, rows));
     }
     assertThat(rows).hasSize(9001).doesNotHaveDuplicates();
   }
 
-  @Override protected Set<String> getPushedSections() {
+  @Override
+  protected Set<String> getPushedSections() {
     return SqlSections.addToCommon("other-function", "other-aggregate", "error", "guarded-error");
   }
 

@@ -12,7 +12,10 @@ import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** Draws random plans until one has a key range, an early DISTINCT or a lateral join, and checks every answer. */
+/**
+ * Draws random plans until one has a key range, an early DISTINCT or a lateral join, and checks
+ * every answer.
+ */
 class ReductionTest {
   private static final int MAXIMUM_DRAW_COUNT = 3000;
 

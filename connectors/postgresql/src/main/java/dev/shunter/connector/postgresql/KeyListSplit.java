@@ -1,14 +1,14 @@
 package dev.shunter.connector.postgresql;
 
-import java.util.Collections;
 import dev.shunter.core.connector.FragmentArguments;
-import dev.shunter.core.plan.PlanNode;
+import dev.shunter.core.expression.ComparisonOperator;
 import dev.shunter.core.expression.Expression;
-import dev.shunter.core.expression.Expressions;
 import dev.shunter.core.expression.Expression.ArrayComparison;
 import dev.shunter.core.expression.Expression.Parameter;
-import dev.shunter.core.expression.ComparisonOperator;
+import dev.shunter.core.expression.Expressions;
+import dev.shunter.core.plan.PlanNode;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
@@ -24,7 +24,8 @@ final class KeyListSplit {
    *
    * @param plan filters and projections above one scan
    */
-  static List<FragmentArguments> splitKeys(PlanNode plan, FragmentArguments arguments, int splitCount) {
+  static List<FragmentArguments> splitKeys(
+      PlanNode plan, FragmentArguments arguments, int splitCount) {
     List<Expression> conjuncts = new ArrayList<>();
     List<Integer> parameterUses = new ArrayList<>();
     collectExpressions(plan, conjuncts, parameterUses);
@@ -42,7 +43,9 @@ final class KeyListSplit {
             .sorted()
             .distinct()
             .boxed()
-            .gather(Gatherers.windowFixed(Math.max(MINIMUM_PART_KEY_COUNT, Math.ceilDiv(keys.size(), splitCount))))
+            .gather(
+                Gatherers.windowFixed(
+                    Math.max(MINIMUM_PART_KEY_COUNT, Math.ceilDiv(keys.size(), splitCount))))
             .map(part -> replaceParameter(arguments, parameter.index(), part))
             .toList();
       }
@@ -50,7 +53,8 @@ final class KeyListSplit {
     return List.of(arguments);
   }
 
-  private static void collectExpressions(PlanNode node, List<Expression> conjuncts, List<Integer> parameterUses) {
+  private static void collectExpressions(
+      PlanNode node, List<Expression> conjuncts, List<Integer> parameterUses) {
     List<Expression> expressions = new ArrayList<>();
     if (node instanceof PlanNode.Filter(var input, var predicate)) {
       collectExpressions(input, conjuncts, parameterUses);
@@ -61,13 +65,21 @@ final class KeyListSplit {
       project.assignments().forEach(assignment -> expressions.add(assignment.expression()));
     }
     for (Expression expression : expressions) {
-      Expressions.visitAll(expression, part -> { if (part instanceof Parameter parameter) { parameterUses.add(parameter.index()); } });
+      Expressions.visitAll(
+          expression,
+          part -> {
+            if (part instanceof Parameter parameter) {
+              parameterUses.add(parameter.index());
+            }
+          });
     }
   }
 
-  private static FragmentArguments replaceParameter(FragmentArguments arguments, int index, List<Long> keys) {
+  private static FragmentArguments replaceParameter(
+      FragmentArguments arguments, int index, List<Long> keys) {
     List<@Nullable Object> parameters = new ArrayList<>(arguments.context().parameters());
     parameters.set(index, keys);
-    return new FragmentArguments(arguments.context().withParameters(parameters), arguments.tables(), 1);
+    return new FragmentArguments(
+        arguments.context().withParameters(parameters), arguments.tables(), 1);
   }
 }

@@ -117,14 +117,21 @@ final class PostgresFragment implements WireFragment {
       return;
     }
     List<FragmentArguments> parts =
-        splitCount > 1 && isSplittable() ? KeyListSplit.splitKeys(plan, arguments, splitCount) : List.of();
+        splitCount > 1 && isSplittable()
+            ? KeyListSplit.splitKeys(plan, arguments, splitCount)
+            : List.of();
     if (parts.size() > 1) {
       session.requireTransaction();
       new ParallelScan(session, options, sink)
-          .runStatements(parts.stream().map(part -> bindStatement(statement, part, null).withoutPreparation()).toList());
+          .runStatements(
+              parts.stream()
+                  .map(part -> bindStatement(statement, part, null).withoutPreparation())
+                  .toList());
       return;
     }
-    long startNanos = System.nanoTime(); try { session.runStatement(options.isSlow() ? bound.withoutPreparation() : bound, options, sink);
+    long startNanos = System.nanoTime();
+    try {
+      session.runStatement(options.isSlow() ? bound.withoutPreparation() : bound, options, sink);
     } finally {
       wasSlow = detector.recordDuration(System.nanoTime() - startNanos);
     }

@@ -78,7 +78,9 @@ public final class FragmentControls {
 
   /** A statement that mostly scans is not cancelled for rows that cost less than repeating it. */
   private static long getRowCap(Statement statement) {
-    return Math.max(getCap(statement.rowCount()), (long) (statement.time().median() / 2 / statement.rowNanos()));
+    return Math.max(
+        getCap(statement.rowCount()),
+        (long) (statement.time().median() / 2 / statement.rowNanos()));
   }
 
   private static long getCap(double expectedCount) {

@@ -1,6 +1,5 @@
 package dev.shunter.server.query.probe;
 
-import dev.shunter.planner.estimation.Work;
 import static dev.shunter.planner.probe.ProbeQueries.countRows;
 import static dev.shunter.planner.probe.ProbeQueries.createScan;
 import static dev.shunter.planner.probe.ProbeQueries.filterRange;
@@ -34,6 +33,7 @@ import dev.shunter.planner.estimation.EstimationContext;
 import dev.shunter.planner.estimation.Quantity;
 import dev.shunter.planner.estimation.RowEstimator;
 import dev.shunter.planner.estimation.ValueHasher;
+import dev.shunter.planner.estimation.Work;
 import dev.shunter.planner.estimation.WorkCounter;
 import dev.shunter.planner.probe.ProbeQueries;
 import java.util.ArrayList;
@@ -283,7 +283,9 @@ final class CostProbe {
     PlanNode plan = executor.createRemote(fragment, prepared, sentTables);
     ProbeExecutor.Result result = executor.runPlan(plan, parameters);
     Quantity returnedRows = Quantity.createConstant(Math.max(1, result.getRowCount()));
-    Work work = new WorkCounter(estimator).countStatement(table.backend(), fragment, keyCounts, returnedRows);
+    Work work =
+        new WorkCounter(estimator)
+            .countStatement(table.backend(), fragment, keyCounts, returnedRows);
     long nanos = result.backendNanos();
     if (nanos < REPEATED_NANOS || samples.isEmpty()) {
       long secondNanos = executor.runPlan(plan, parameters).backendNanos();

@@ -44,7 +44,10 @@ final class ProbeSchedule {
   private static final long SHORTEST_COST_INTERVAL_MILLIS = Duration.ofMinutes(5).toMillis();
   private static final long LONGEST_COST_INTERVAL_MILLIS = Duration.ofMinutes(15).toMillis();
 
-  private record CostProbeRun(long tableRowCount, long time) {}
+  /** The first cost probes may meet a cold backend, so their intervals start at this and double. */
+  private static final long FIRST_COST_INTERVAL_MILLIS = Duration.ofMinutes(1).toMillis();
+
+  private record CostProbeRun(long tableRowCount, long time, long intervalMillis) {}
 
   private final long followerDelayMillis;
   private final Set<Table> newlyUsedTables = ConcurrentHashMap.newKeySet();
@@ -112,12 +115,20 @@ final class ProbeSchedule {
     return last == null
         || time - last.time
             > (site == null || site.driftTime() > last.time
-                ? SHORTEST_COST_INTERVAL_MILLIS
-                : LONGEST_COST_INTERVAL_MILLIS);
+                ? Math.min(last.intervalMillis, SHORTEST_COST_INTERVAL_MILLIS)
+                : last.intervalMillis);
   }
 
   void recordCostProbe(String backend, long tableRowCount, long time) {
-    costProbes.put(backend, new CostProbeRun(tableRowCount, time));
+    costProbes.compute(
+        backend,
+        (_, last) ->
+            new CostProbeRun(
+                tableRowCount,
+                time,
+                last == null
+                    ? FIRST_COST_INTERVAL_MILLIS
+                    : Math.min(2 * last.intervalMillis, LONGEST_COST_INTERVAL_MILLIS)));
   }
 
   /**

@@ -2,4 +2,9 @@ package dev.shunter.server.query.report;
 
 /** What this node has asked of a backend since it started, and the backend's present slowdown. */
 public record BackendUsage(
-    String backend, long statementCount, long transferredRows, double busyMs, double loadFactor, double price) {}
+    String backend,
+    long statementCount,
+    long transferredRows,
+    double busyMs,
+    double loadFactor,
+    double price) {}

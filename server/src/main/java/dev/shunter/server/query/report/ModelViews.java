@@ -1,6 +1,5 @@
 package dev.shunter.server.query.report;
 
-import dev.shunter.model.SiteTraffic;
 import dev.shunter.model.BoundedTable;
 import dev.shunter.model.Hashes;
 import dev.shunter.model.Model;
@@ -8,6 +7,7 @@ import dev.shunter.model.ModelEntry;
 import dev.shunter.model.PlanHistory;
 import dev.shunter.model.PlanRecord;
 import dev.shunter.model.SiteCosts;
+import dev.shunter.model.SiteTraffic;
 import dev.shunter.model.WorkFeature;
 import dev.shunter.server.query.execution.RunTrace;
 import java.time.Instant;
@@ -85,7 +85,8 @@ public final class ModelViews {
                   usage.statementCount(),
                   usage.transferredRows(),
                   usage.busyNanos() / 1e6,
-                  Math.exp(model.getLogLoad(backend)), SiteTraffic.find(model, backend).getPrice()));
+                  Math.exp(model.getLogLoad(backend)),
+                  SiteTraffic.find(model, backend).getPrice()));
         });
     return rows;
   }

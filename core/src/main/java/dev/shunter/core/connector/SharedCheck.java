@@ -1,5 +1,7 @@
 package dev.shunter.core.connector;
 
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicReference;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
 import java.util.concurrent.TimeUnit;
@@ -7,7 +9,7 @@ import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A check of a backend's schema that sessions share: it runs at most once per committed state, and
+ * A check of a backend that sessions share: it runs at most once per committed state, and
  * never concurrently. Thread-safe.
  */
 public final class SharedCheck {
@@ -21,7 +23,9 @@ public final class SharedCheck {
    */
   public record Reading(@Nullable Object state, long nanos) {}
 
-  private final ReentrantLock lock = new ReentrantLock();
+  /** A lock would make covered sessions queue behind the one that starts the next check. */
+  private final AtomicReference<@Nullable CountDownLatch> runningCheck = new AtomicReference<>();
+
   private volatile @Nullable Reading latestCheck;
 
   /**
@@ -32,24 +36,28 @@ public final class SharedCheck {
   public void runUnlessCovered(Reading reading, Runnable cancellationCheck, Runnable check) {
     while (!isCovered(reading)) {
       cancellationCheck.run();
-      if (acquireLock()) {
-        try {
-          if (!isCovered(reading)) {
-            long startNanos = System.nanoTime();
-            check.run();
-            latestCheck = new Reading(reading.state, startNanos);
-          }
-          return;
-        } finally {
-          lock.unlock();
+      CountDownLatch completion = new CountDownLatch(1);
+      if (runningCheck.compareAndExchange(null, completion) instanceof CountDownLatch other) {
+        waitForCheck(other);
+        continue;
+      }
+      try {
+        if (!isCovered(reading)) {
+          long startNanos = System.nanoTime();
+          check.run();
+          latestCheck = new Reading(reading.state, startNanos);
         }
+        return;
+      } finally {
+        runningCheck.set(null);
+        completion.countDown();
       }
     }
   }
 
-  private boolean acquireLock() {
+  private static void waitForCheck(CountDownLatch completion) {
     try {
-      return lock.tryLock(CANCELLATION_POLL_MILLIS, TimeUnit.MILLISECONDS);
+      var _ = completion.await(CANCELLATION_POLL_MILLIS, TimeUnit.MILLISECONDS);
     } catch (InterruptedException exception) {
       Thread.currentThread().interrupt();
       throw new SqlException(SqlState.QUERY_CANCELED, "the statement was interrupted", exception);

@@ -112,8 +112,11 @@ public final class BoltConnection extends BackendConnection {
       messages.add(createRunMessage(request, timeoutMillis));
       messages.add(Structure.create(PULL, Map.of("n", -1L)));
     }
+    return runWithTimeout(timeoutMillis + GRACE_MILLIS, () -> exchangeMessages(messages, requests));
+  }
+
+  private List<Summary> exchangeMessages(List<Structure> messages, List<Request> requests) throws IOException {
     isAwaitingResponse = true;
-    socket.setSoTimeout(timeoutMillis + GRACE_MILLIS);
     long startNanos = System.nanoTime();
     PackStreamWriter.writeMessages(output, messages);
     List<Summary> summaries = new ArrayList<>(requests.size());

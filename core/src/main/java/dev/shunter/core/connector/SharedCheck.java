@@ -64,7 +64,7 @@ public final class SharedCheck {
     }
   }
 
-  private boolean isCovered(Reading reading) {
+  public boolean isCovered(Reading reading) {
     Reading check = latestCheck;
     return check != null
         && (check.nanos - reading.nanos > 0

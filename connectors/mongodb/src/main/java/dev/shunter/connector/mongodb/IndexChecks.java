@@ -1,5 +1,8 @@
 package dev.shunter.connector.mongodb;
 
+import java.util.concurrent.CompletableFuture;
+import dev.shunter.connector.mongodb.schema.IndexAssumption;
+import dev.shunter.connector.mongodb.schema.IndexAssumption.UniqueKey;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import com.mongodb.MongoException;
@@ -8,7 +11,7 @@ import dev.shunter.connector.mongodb.codec.MismatchException;
 import dev.shunter.connector.mongodb.pipeline.MongoFragment;
 import dev.shunter.connector.mongodb.schema.CollectionHandle;
 import dev.shunter.connector.mongodb.schema.CollectionIndexes;
-import dev.shunter.connector.mongodb.schema.SearchedField;
+import dev.shunter.connector.mongodb.schema.IndexAssumption.SearchedField;
 import dev.shunter.core.connector.BackendUnavailableException;
 import dev.shunter.core.connector.SharedCheck;
 import dev.shunter.core.connector.SnapshotChangedException;
@@ -21,7 +24,7 @@ import org.bson.BsonDocument;
 final class IndexChecks {
   private final String backend;
   private final MongoDatabase database;
-  private final LoadingCache<Object, SharedCheck> checks =
+  private final LoadingCache<IndexAssumption, SharedCheck> checks =
       Caffeine.newBuilder()
           .executor(Runnable::run)
           .expireAfterWrite(Duration.ofHours(1))
@@ -32,24 +35,22 @@ final class IndexChecks {
     this.database = database.withTimeout(WriteCounters.TIMEOUT_SECONDS, TimeUnit.SECONDS);
   }
 
-  void verifyFragment(MongoFragment fragment, SharedCheck.Reading reading) {
-    for (CollectionHandle collection : fragment.getCollections()) {
-      if (!collection.uniquePaths().isEmpty()) {
-        runCheck(
-            List.of(collection.name(), collection.uniquePaths()),
-            reading,
-            () -> verifyUniqueIndex(collection));
-      }
-    }
-    for (SearchedField field : fragment.getSearchedFields()) {
-      runCheck(field, reading, () -> verifyTypes(field));
+  /** Lets the check run beside the session's command, unless another one covers it. */
+  void startVerification(IndexAssumption assumption, SharedCheck.Reading reading) {
+    if (!checks.get(assumption).isCovered(reading)) {
+      // After a failure the session's own verification runs the check again, and reports it.
+      var _ = CompletableFuture.runAsync(() -> verifyAssumption(assumption, reading), Thread::startVirtualThread);
     }
   }
 
-  private void runCheck(Object key, SharedCheck.Reading reading, Runnable check) {
+  void verifyAssumption(IndexAssumption assumption, SharedCheck.Reading reading) {
+    Runnable check = switch (assumption) {
+     case UniqueKey key -> () -> verifyUniqueIndex(key);
+     case SearchedField field -> () -> verifyTypes(field);
+   };
     long startNanos = System.nanoTime();
     try {
-      checks.get(key).runUnlessCovered(reading, () -> checkTimeout(startNanos), check);
+      checks.get(assumption).runUnlessCovered(reading, () -> checkTimeout(startNanos), check);
     } catch (MongoException exception) {
       throw MongoErrors.translate(backend, null, exception);
     }
@@ -62,12 +63,12 @@ final class IndexChecks {
     }
   }
 
-  private void verifyUniqueIndex(CollectionHandle collection) {
+  private void verifyUniqueIndex(UniqueKey key) {
     CollectionIndexes indexes =
         new CollectionIndexes(
-            database.getCollection(collection.name(), BsonDocument.class),
-            MongoCatalog.listIndexes(database, collection.name()));
-    if (!indexes.enforcesUniqueness(collection.uniquePaths())) {
+            database.getCollection(key.collection(), BsonDocument.class),
+            MongoCatalog.listIndexes(database, key.collection()));
+    if (!indexes.enforcesUniqueness(key.paths())) {
       throw new SnapshotChangedException(backend);
     }
   }

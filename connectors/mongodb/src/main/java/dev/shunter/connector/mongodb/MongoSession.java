@@ -1,5 +1,7 @@
 package dev.shunter.connector.mongodb;
 
+import java.util.Map;
+import dev.shunter.connector.mongodb.schema.IndexAssumption;
 import com.mongodb.MongoException;
 import dev.shunter.connector.mongodb.codec.MismatchException;
 import dev.shunter.connector.mongodb.pipeline.Command;
@@ -47,7 +49,7 @@ final class MongoSession implements BackendSession {
   }
 
   private final MongoBackend backend;
-  private final Set<MongoFragment> fragments = ConcurrentHashMap.newKeySet();
+  private final Map<IndexAssumption, SharedCheck.Reading> assumptions = new ConcurrentHashMap<>();
   private final long startNanos = System.nanoTime();
   private final SessionOptions options;
   private final Semaphore connections;
@@ -75,9 +77,10 @@ final class MongoSession implements BackendSession {
     MongoFragment fragment = (MongoFragment) prepared;
     List<Command> commands = fragment.createCommands(arguments);
     boolean isSplit = arguments.splitCount() > 1 && fragment.isSplittable() && commands.size() == 1;
-    fragments.add(fragment);
+    
     try {
       prepareSnapshot(fragment);
+ fragment.getIndexAssumptions().forEach(this::addAssumption);
       if (isSplit) {
         new ParallelRead(fragment, arguments, observer -> createRunner(fragment, observer), sink)
             .readRows(commands.getFirst());
@@ -104,8 +107,7 @@ final class MongoSession implements BackendSession {
   @Override
   public void verifySnapshot() {
     writeCounters.verifyUnchanged();
-    SharedCheck.Reading reading = new SharedCheck.Reading(snapshotTime, startNanos);
-    fragments.forEach(fragment -> backend.indexChecks().verifyFragment(fragment, reading));
+    assumptions.forEach(backend.indexChecks()::verifyAssumption);
   }
 
   @Override
@@ -153,6 +155,13 @@ final class MongoSession implements BackendSession {
       }
     } else if (!backend.allowsTornReads()) {
       writeCounters.watchCollections(fragment.getCollections());
+    }
+  }
+
+  private void addAssumption(IndexAssumption assumption) {
+    SharedCheck.Reading reading = new SharedCheck.Reading(snapshotTime, System.nanoTime());
+    if (assumptions.putIfAbsent(assumption, reading) == null) {
+      backend.indexChecks().startVerification(assumption, reading);
     }
   }
 

@@ -26,7 +26,8 @@ final class StatementRead {
   private String startBookmark = "";
   private RecordBuffer result = new RecordBuffer(null);
   private long durationNanos = Long.MAX_VALUE;
-  private byte @Nullable [] deliveredDigest;
+  private long provenNanos;
+ private byte @Nullable [] deliveredDigest;
 
   /** Positive if the consumer aborted the statement after this number of records. */
   private long recordLimit;
@@ -55,7 +56,12 @@ final class StatementRead {
     return durationNanos;
   }
 
-  boolean isVersioned() {
+  /** Returns a {@link System#nanoTime} after the end of the latest run. */
+ long getProvenNanos() {
+ return provenNanos;
+ }
+
+ boolean isVersioned() {
     return !statement.tables().isEmpty()
         && statement.tables().stream().allMatch(TableDeclaration::isVersioned);
   }
@@ -129,6 +135,7 @@ final class StatementRead {
       provenBookmarks.clear();
       provenBookmarks.addAll(other.provenBookmarks);
       result = other.result.copyBuffer();
+ provenNanos = other.provenNanos;
       if (!retainsRecords) {
         result.discardRecords();
       }
@@ -187,7 +194,8 @@ final class StatementRead {
     StatementRead copy = new StatementRead(statement, isRejectable);
     copy.provenBookmarks.addAll(provenBookmarks);
     copy.provenVersions = provenVersions;
-    copy.result = result.copyBuffer();
+    copy.provenNanos = provenNanos;
+ copy.result = result.copyBuffer();
     copy.durationNanos = durationNanos;
     return copy;
   }
@@ -207,6 +215,7 @@ final class StatementRead {
   }
 
   private void proveResult(StatementRunner runner, String finalBookmark) {
+ provenNanos = System.nanoTime();
     TableVersions versions = startVersions;
     if (finalBookmark.equals(startBookmark)) {
       provenBookmarks.add(startBookmark);

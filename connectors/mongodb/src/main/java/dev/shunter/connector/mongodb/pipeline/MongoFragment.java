@@ -1,5 +1,7 @@
 package dev.shunter.connector.mongodb.pipeline;
 
+import dev.shunter.connector.mongodb.schema.IndexAssumption;
+import dev.shunter.connector.mongodb.schema.IndexAssumption.UniqueKey;
 import dev.shunter.connector.mongodb.codec.MismatchException;
 import dev.shunter.connector.mongodb.codec.RowDecoder;
 import dev.shunter.connector.mongodb.pipeline.Command.Aggregation;
@@ -8,7 +10,7 @@ import dev.shunter.connector.mongodb.pipeline.Pipeline.Combination;
 import dev.shunter.connector.mongodb.pipeline.Pipeline.Form;
 import dev.shunter.connector.mongodb.schema.CollectionHandle;
 import dev.shunter.connector.mongodb.schema.Field;
-import dev.shunter.connector.mongodb.schema.SearchedField;
+import dev.shunter.connector.mongodb.schema.IndexAssumption.SearchedField;
 import dev.shunter.core.connector.FragmentArguments;
 import dev.shunter.core.connector.PreparedFragment;
 import dev.shunter.core.expression.CompiledExpression;
@@ -35,7 +37,7 @@ public final class MongoFragment implements PreparedFragment {
   private final String backend;
   private final List<CollectionHandle> collections;
   private final List<Field> checkedFields;
-  private final List<SearchedField> searchedFields;
+  private final List<IndexAssumption> indexAssumptions;
   private final boolean isBareScan;
   private final @Nullable String source;
   private final boolean isFind;
@@ -56,8 +58,8 @@ public final class MongoFragment implements PreparedFragment {
       Pipeline pipeline,
       List<CollectionHandle> collections,
       List<Field> checkedFields,
-      List<SearchedField> searchedFields) {
-    this.searchedFields = searchedFields;
+      List<IndexAssumption> indexAssumptions) {
+    this.indexAssumptions = indexAssumptions;
     this.backend = backend;
     this.collections = collections;
     this.checkedFields = checkedFields;
@@ -119,8 +121,8 @@ public final class MongoFragment implements PreparedFragment {
     return collections;
   }
 
-  public List<SearchedField> getSearchedFields() {
-    return searchedFields;
+  public List<IndexAssumption> getIndexAssumptions() {
+    return indexAssumptions;
   }
 
   public boolean isBareScan() {

@@ -1,5 +1,7 @@
 package dev.shunter.connector.mongodb.pipeline;
 
+import dev.shunter.connector.mongodb.schema.IndexAssumption;
+import dev.shunter.connector.mongodb.schema.IndexAssumption.UniqueKey;
 import static dev.shunter.connector.mongodb.pipeline.Template.createDocument;
 import static dev.shunter.connector.mongodb.pipeline.UnsupportedException.require;
 
@@ -58,7 +60,7 @@ public final class PlanTranslator {
           translator.collections,
           translator.checkedFields,
           translator.sourceFilters.stream()
-              .flatMap(filter -> filter.getSearchedFields().stream())
+              .flatMap(filter -> filter.getIndexAssumptions().stream())
               .distinct()
               .toList());
     } catch (UnsupportedException _) {

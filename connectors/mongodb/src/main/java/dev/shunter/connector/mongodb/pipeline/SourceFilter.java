@@ -1,8 +1,10 @@
 package dev.shunter.connector.mongodb.pipeline;
 
+import dev.shunter.connector.mongodb.schema.IndexAssumption;
+import dev.shunter.connector.mongodb.schema.IndexAssumption.UniqueKey;
 import dev.shunter.connector.mongodb.schema.CollectionHandle;
 import dev.shunter.connector.mongodb.schema.Field;
-import dev.shunter.connector.mongodb.schema.SearchedField;
+import dev.shunter.connector.mongodb.schema.IndexAssumption.SearchedField;
 import dev.shunter.core.expression.ComparisonOperator;
 import dev.shunter.core.expression.Expression;
 import dev.shunter.core.expression.Expression.ArrayComparison;
@@ -33,7 +35,7 @@ final class SourceFilter {
   private final List<Field> scannedFields;
   private final List<Template> conditions = new ArrayList<>();
   private final List<KeyList> keyLists = new ArrayList<>();
-  private final Set<SearchedField> searchedFields = new HashSet<>();
+  private final Set<IndexAssumption> indexAssumptions = new HashSet<>();
   private final Set<String> indexedPaths = new HashSet<>();
   private final Set<String> equalityPaths = new HashSet<>();
   private final Set<String> rangePaths = new LinkedHashSet<>();
@@ -45,6 +47,9 @@ final class SourceFilter {
   SourceFilter(CollectionHandle collection, List<Field> scannedFields) {
     this.collection = collection;
     this.scannedFields = scannedFields;
+    if (!collection.uniquePaths().isEmpty()) {
+      indexAssumptions.add(new UniqueKey(collection.name(), collection.uniquePaths()));
+    }
   }
 
   List<Template> getConditions() {
@@ -55,8 +60,8 @@ final class SourceFilter {
     return keyLists;
   }
 
-  Set<SearchedField> getSearchedFields() {
-    return searchedFields;
+  Set<IndexAssumption> getIndexAssumptions() {
+    return indexAssumptions;
   }
 
   /** Returns false if no index starts with {@code path}, so that only the query can check it. */
@@ -67,7 +72,7 @@ final class SourceFilter {
     }
     scannedFields.stream()
         .filter(field -> field.path().equals(path) && field.isComparable())
-        .forEach(field -> searchedFields.add(new SearchedField(collection.name(), field, key)));
+        .forEach(field -> indexAssumptions.add(new SearchedField(collection.name(), field, key)));
     return true;
   }
 

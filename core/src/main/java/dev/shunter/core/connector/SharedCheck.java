@@ -1,16 +1,15 @@
 package dev.shunter.core.connector;
 
-import java.util.concurrent.CountDownLatch;
-import java.util.concurrent.atomic.AtomicReference;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.ReentrantLock;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A check of a backend that sessions share: it runs at most once per committed state, and
- * never concurrently. Thread-safe.
+ * A check of a backend that sessions share: it runs at most once per committed state, and never
+ * concurrently. Thread-safe.
  */
 public final class SharedCheck {
   private static final long CANCELLATION_POLL_MILLIS = 20;

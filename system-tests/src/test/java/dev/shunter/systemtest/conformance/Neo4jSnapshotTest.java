@@ -68,7 +68,14 @@ final class Neo4jSnapshotTest extends Neo4jFixture {
   @Test
   void detectsAConstraintThatIsDroppedAfterTheSessionHasStarted() {
     runCypher("CREATE CONSTRAINT unique_code FOR (node:sku) REQUIRE node.code IS UNIQUE");
-    Map<String, Object> table = Map.of("label", "sku", "columns", List.of(Map.of("name", "code", "type", "bigint")), "primary_key", List.of("code"));
+    Map<String, Object> table =
+        Map.of(
+            "label",
+            "sku",
+            "columns",
+            List.of(Map.of("name", "code", "type", "bigint")),
+            "primary_key",
+            List.of("code"));
     try (ConnectorHarness declared = declareTable("sku", table);
         BackendSession session = declared.openSession(true, 1)) {
       assertThat(declared.readRows("SELECT code FROM sku")).isEmpty();

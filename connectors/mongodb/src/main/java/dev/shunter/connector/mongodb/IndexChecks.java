@@ -1,22 +1,19 @@
 package dev.shunter.connector.mongodb;
 
-import java.util.concurrent.CompletableFuture;
-import dev.shunter.connector.mongodb.schema.IndexAssumption;
-import dev.shunter.connector.mongodb.schema.IndexAssumption.UniqueKey;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import com.mongodb.MongoException;
 import com.mongodb.client.MongoDatabase;
 import dev.shunter.connector.mongodb.codec.MismatchException;
-import dev.shunter.connector.mongodb.pipeline.MongoFragment;
-import dev.shunter.connector.mongodb.schema.CollectionHandle;
 import dev.shunter.connector.mongodb.schema.CollectionIndexes;
+import dev.shunter.connector.mongodb.schema.IndexAssumption;
 import dev.shunter.connector.mongodb.schema.IndexAssumption.SearchedField;
+import dev.shunter.connector.mongodb.schema.IndexAssumption.UniqueKey;
 import dev.shunter.core.connector.BackendUnavailableException;
 import dev.shunter.core.connector.SharedCheck;
 import dev.shunter.core.connector.SnapshotChangedException;
 import java.time.Duration;
-import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.bson.BsonDocument;
 
@@ -39,15 +36,18 @@ final class IndexChecks {
   void startVerification(IndexAssumption assumption, SharedCheck.Reading reading) {
     if (!checks.get(assumption).isCovered(reading)) {
       // After a failure the session's own verification runs the check again, and reports it.
-      var _ = CompletableFuture.runAsync(() -> verifyAssumption(assumption, reading), Thread::startVirtualThread);
+      var _ =
+          CompletableFuture.runAsync(
+              () -> verifyAssumption(assumption, reading), Thread::startVirtualThread);
     }
   }
 
   void verifyAssumption(IndexAssumption assumption, SharedCheck.Reading reading) {
-    Runnable check = switch (assumption) {
-     case UniqueKey key -> () -> verifyUniqueIndex(key);
-     case SearchedField field -> () -> verifyTypes(field);
-   };
+    Runnable check =
+        switch (assumption) {
+          case UniqueKey key -> () -> verifyUniqueIndex(key);
+          case SearchedField field -> () -> verifyTypes(field);
+        };
     long startNanos = System.nanoTime();
     try {
       checks.get(assumption).runUnlessCovered(reading, () -> checkTimeout(startNanos), check);

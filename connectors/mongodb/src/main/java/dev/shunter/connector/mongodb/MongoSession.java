@@ -1,7 +1,5 @@
 package dev.shunter.connector.mongodb;
 
-import java.util.Map;
-import dev.shunter.connector.mongodb.schema.IndexAssumption;
 import com.mongodb.MongoException;
 import dev.shunter.connector.mongodb.codec.MismatchException;
 import dev.shunter.connector.mongodb.pipeline.Command;
@@ -9,6 +7,7 @@ import dev.shunter.connector.mongodb.pipeline.CommandRunner;
 import dev.shunter.connector.mongodb.pipeline.MongoFragment;
 import dev.shunter.connector.mongodb.schema.CollectionHandle;
 import dev.shunter.connector.mongodb.schema.Field;
+import dev.shunter.connector.mongodb.schema.IndexAssumption;
 import dev.shunter.connector.mongodb.schema.InferredFields;
 import dev.shunter.core.connector.BackendSession;
 import dev.shunter.core.connector.FragmentArguments;
@@ -22,7 +21,7 @@ import dev.shunter.core.error.SqlException;
 import dev.shunter.core.vector.BatchSink;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
@@ -77,10 +76,10 @@ final class MongoSession implements BackendSession {
     MongoFragment fragment = (MongoFragment) prepared;
     List<Command> commands = fragment.createCommands(arguments);
     boolean isSplit = arguments.splitCount() > 1 && fragment.isSplittable() && commands.size() == 1;
-    
+
     try {
       prepareSnapshot(fragment);
- fragment.getIndexAssumptions().forEach(this::addAssumption);
+      fragment.getIndexAssumptions().forEach(this::addAssumption);
       if (isSplit) {
         new ParallelRead(fragment, arguments, observer -> createRunner(fragment, observer), sink)
             .readRows(commands.getFirst());

@@ -58,7 +58,7 @@ final class Neo4jSession implements BackendSession {
   private final StatementRunner runner;
   private final Semaphore connectionPermits;
   private final SessionSnapshot snapshot = new SessionSnapshot();
-  
+
   private @Nullable TableVersions versions;
   private volatile @Nullable String snapshotId;
 
@@ -270,7 +270,9 @@ final class Neo4jSession implements BackendSession {
       backend
           .getSchemaCheck()
           .checkStatement(
-              verifier, read.getStatement(), new SharedCheck.Reading(state.bookmark(), read.getProvenNanos()));
+              verifier,
+              read.getStatement(),
+              new SharedCheck.Reading(state.bookmark(), read.getProvenNanos()));
     }
     snapshotId = state.bookmark();
   }

@@ -29,10 +29,10 @@ final class RepeatQueue {
    * @param reads may meanwhile receive the results of other sessions
    * @param abortCheck throws to end the wait
    */
-  void acquire(List<StatementRead> reads, Runnable abortCheck) {
+  void acquire(List<StatementRead> reads, long durationNanos, Runnable abortCheck) {
     Thread thread = Thread.currentThread();
     synchronized (this) {
-      waiters.add(new Waiter(thread, reads, System.nanoTime(), SnapshotProof.sumDurations(reads)));
+      waiters.add(new Waiter(thread, reads, System.nanoTime(), durationNanos));
       if (owner == null || thread.equals(owner)) {
         selectOwner();
       }

@@ -128,12 +128,13 @@ final class SnapshotProof {
   }
 
   private void waitForQueue(List<StatementRead> reads) {
-    RepeatQueue nextQueue = runner.getBackend().getRepeatQueue(sumDurations(reads));
+    long durationNanos = sumDurations(reads);
+    RepeatQueue nextQueue = runner.getBackend().getRepeatQueue(durationNanos);
     if (!nextQueue.equals(queue)) {
       leaveQueue();
     }
     queue = nextQueue;
-    nextQueue.acquire(reads, this::checkAbort);
+    nextQueue.acquire(reads, durationNanos, this::checkAbort);
   }
 
   private void leaveQueue() {
@@ -175,7 +176,7 @@ final class SnapshotProof {
         Math.max(
             longestNanos,
             ROUND_TRIP_COUNT_PER_CONNECTION
-                * runner.getBackend().getTrivialLatency().getMeanNanos());
+                * runner.getBackend().getTrivialLatency().getMedianNanos());
     int desiredCount =
         Math.clamp(Math.round((double) totalNanos / nanosPerConnection), 1, reads.size());
     long expectedNanos = totalNanos / Math.min(desiredCount, EXPECTED_CONNECTION_COUNT);

@@ -27,7 +27,7 @@ final class StatementRead {
   private RecordBuffer result = new RecordBuffer(null);
   private long durationNanos = Long.MAX_VALUE;
   private long provenNanos;
- private byte @Nullable [] deliveredDigest;
+  private byte @Nullable [] deliveredDigest;
 
   /** Positive if the consumer aborted the statement after this number of records. */
   private long recordLimit;
@@ -57,11 +57,11 @@ final class StatementRead {
   }
 
   /** Returns a {@link System#nanoTime} after the end of the latest run. */
- long getProvenNanos() {
- return provenNanos;
- }
+  long getProvenNanos() {
+    return provenNanos;
+  }
 
- boolean isVersioned() {
+  boolean isVersioned() {
     return !statement.tables().isEmpty()
         && statement.tables().stream().allMatch(TableDeclaration::isVersioned);
   }
@@ -135,7 +135,7 @@ final class StatementRead {
       provenBookmarks.clear();
       provenBookmarks.addAll(other.provenBookmarks);
       result = other.result.copyBuffer();
- provenNanos = other.provenNanos;
+      provenNanos = other.provenNanos;
       if (!retainsRecords) {
         result.discardRecords();
       }
@@ -195,7 +195,7 @@ final class StatementRead {
     copy.provenBookmarks.addAll(provenBookmarks);
     copy.provenVersions = provenVersions;
     copy.provenNanos = provenNanos;
- copy.result = result.copyBuffer();
+    copy.result = result.copyBuffer();
     copy.durationNanos = durationNanos;
     return copy;
   }
@@ -215,7 +215,7 @@ final class StatementRead {
   }
 
   private void proveResult(StatementRunner runner, String finalBookmark) {
- provenNanos = System.nanoTime();
+    provenNanos = System.nanoTime();
     TableVersions versions = startVersions;
     if (finalBookmark.equals(startBookmark)) {
       provenBookmarks.add(startBookmark);

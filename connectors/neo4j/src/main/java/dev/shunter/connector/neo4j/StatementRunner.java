@@ -72,7 +72,7 @@ final class StatementRunner {
     String bookmark =
         backend
             .getBookmarks()
-            .findRecentBookmark(durationNanos, backend.getTrivialLatency().getMeanNanos());
+            .findRecentBookmark(durationNanos, backend.getTrivialLatency().getMedianNanos());
     return bookmark == null ? readBookmark() : bookmark;
   }
 

@@ -1,25 +1,31 @@
 package dev.shunter.connector.neo4j;
 
+import java.util.Arrays;
+
 /** The recent latency of statements that read nothing. Thread-safe. */
 final class TrivialLatency {
-  private static final int WINDOW_SAMPLE_COUNT = 16;
+  private static final int WINDOW_SAMPLE_COUNT = 15;
 
+  private final long[] recentNanos = new long[WINDOW_SAMPLE_COUNT];
+  private long sampleCount;
   private long lowestNanos = Long.MAX_VALUE;
-  private long meanNanos;
-  private int sampleCount;
+  private volatile long medianNanos;
 
   synchronized void addSample(long durationNanos) {
     lowestNanos = Math.min(lowestNanos, durationNanos);
-    sampleCount = Math.min(sampleCount + 1, WINDOW_SAMPLE_COUNT);
-    meanNanos += (durationNanos - meanNanos) / sampleCount;
+    recentNanos[(int) (sampleCount++ % WINDOW_SAMPLE_COUNT)] = durationNanos;
+    long[] sortedNanos =
+        Arrays.copyOf(recentNanos, Math.clamp(sampleCount, 1, WINDOW_SAMPLE_COUNT));
+    Arrays.sort(sortedNanos);
+    medianNanos = sortedNanos[sortedNanos.length / 2];
   }
 
-  synchronized long getMeanNanos() {
-    return meanNanos;
+  long getMedianNanos() {
+    return medianNanos;
   }
 
-  /** Returns the part of the mean that a cold or busy server causes, as opposed to its distance. */
+  /** Returns the part of the median that a cold or busy server causes, and not its distance. */
   synchronized long getDelayNanos() {
-    return Math.max(0, meanNanos - lowestNanos);
+    return Math.max(0, medianNanos - lowestNanos);
   }
 }

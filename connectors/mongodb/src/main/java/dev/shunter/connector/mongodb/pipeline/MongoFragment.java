@@ -1,7 +1,5 @@
 package dev.shunter.connector.mongodb.pipeline;
 
-import dev.shunter.connector.mongodb.schema.IndexAssumption;
-import dev.shunter.connector.mongodb.schema.IndexAssumption.UniqueKey;
 import dev.shunter.connector.mongodb.codec.MismatchException;
 import dev.shunter.connector.mongodb.codec.RowDecoder;
 import dev.shunter.connector.mongodb.pipeline.Command.Aggregation;
@@ -10,7 +8,7 @@ import dev.shunter.connector.mongodb.pipeline.Pipeline.Combination;
 import dev.shunter.connector.mongodb.pipeline.Pipeline.Form;
 import dev.shunter.connector.mongodb.schema.CollectionHandle;
 import dev.shunter.connector.mongodb.schema.Field;
-import dev.shunter.connector.mongodb.schema.IndexAssumption.SearchedField;
+import dev.shunter.connector.mongodb.schema.IndexAssumption;
 import dev.shunter.core.connector.FragmentArguments;
 import dev.shunter.core.connector.PreparedFragment;
 import dev.shunter.core.expression.CompiledExpression;

@@ -1,7 +1,5 @@
 package dev.shunter.connector.mongodb.pipeline;
 
-import dev.shunter.connector.mongodb.schema.IndexAssumption;
-import dev.shunter.connector.mongodb.schema.IndexAssumption.UniqueKey;
 import static dev.shunter.connector.mongodb.pipeline.Template.createDocument;
 import static dev.shunter.connector.mongodb.pipeline.UnsupportedException.require;
 

@@ -1,10 +1,10 @@
 package dev.shunter.connector.mongodb.pipeline;
 
-import dev.shunter.connector.mongodb.schema.IndexAssumption;
-import dev.shunter.connector.mongodb.schema.IndexAssumption.UniqueKey;
 import dev.shunter.connector.mongodb.schema.CollectionHandle;
 import dev.shunter.connector.mongodb.schema.Field;
+import dev.shunter.connector.mongodb.schema.IndexAssumption;
 import dev.shunter.connector.mongodb.schema.IndexAssumption.SearchedField;
+import dev.shunter.connector.mongodb.schema.IndexAssumption.UniqueKey;
 import dev.shunter.core.expression.ComparisonOperator;
 import dev.shunter.core.expression.Expression;
 import dev.shunter.core.expression.Expression.ArrayComparison;

@@ -115,7 +115,8 @@ public final class BoltConnection extends BackendConnection {
     return runWithTimeout(timeoutMillis + GRACE_MILLIS, () -> exchangeMessages(messages, requests));
   }
 
-  private List<Summary> exchangeMessages(List<Structure> messages, List<Request> requests) throws IOException {
+  private List<Summary> exchangeMessages(List<Structure> messages, List<Request> requests)
+      throws IOException {
     isAwaitingResponse = true;
     long startNanos = System.nanoTime();
     PackStreamWriter.writeMessages(output, messages);

@@ -79,6 +79,13 @@ untracked, so a query reads it once or is refused. `IN` shows as a set. A scalar
 because it exceeds `query_plan_max_optimizations_to_apply = 1`; `max_subquery_depth` did not notice it. Treating every policy
 as untracked would refuse joins for the usual `tenant = 5`.
 
+A session with several reads also compares `system.row_policies`, in the same statement as its parts, since a new policy
+can read tables that the cut lacks.
+
+The probe for `FINAL` on a `Distributed` table fails on every plain shard, and so ended the server as the throwing pin had:
+at the fifth try in a loop, and once in about ten test runs. With the shards queried one after another it survived 2,500.
+A user with `readonly = 1` cannot set that.
+
 A wrong guess: that a key outside every zone makes the hint `FALSE`, under which ClickHouse does not evaluate the pin. A test
 passed without my fix, because `ZoneMap` never returns an empty list of ranges.
 
@@ -91,5 +98,4 @@ passed without my fix, because `ZoneMap` never returns an empty list of ranges.
 - An assertion on shards, or below a `DEFINER` view, precedes the read by the statement's planning time. A part that is inserted
   in that time, and dropped before the final reading, is unseen.
 - An exchange for a `SummingMergeTree` that is reversed between a statement's start and the final reading is unseen.
-- The tables of a row policy join the snapshot at the discovery after its creation.
 - Lightweight updates on a shard whose definition is not on this server are unseen.

@@ -52,18 +52,22 @@ final class ClickHouseCopyTest extends ClickHouseFixture {
     }
   }
 
+  /** This server reads row policies only at its start. */
   @Test
-  void copiesNoTableWithARowPolicy() throws Exception {
-    executeStatements(
-        "CREATE DATABASE policy ENGINE = Atomic",
-        "CREATE TABLE policy.t ORDER BY day AS SELECT toInt32(number) AS day FROM numbers(30)",
-        "CREATE TABLE policy.published_days ORDER BY day AS SELECT toInt32(0) AS day");
-    try (ConnectorHarness own = createHarness(Map.of("user", "filtered", "database", "policy"))) {
-      assertThat(own.readRowsFromCopies("SELECT day FROM published_days")).containsExactly("0");
-      for (int day = 1; day < 20; day++) {
-        executeStatement("INSERT INTO policy.published_days SELECT " + day);
-        assertThat(own.readRows("SELECT max(day) FROM t")).containsExactly(Integer.toString(day));
-      }
+  void noticesANewRowPolicy() throws Exception {
+    try (ConnectorHarness own = createCopiedTable();
+        BackendSession session = own.openSession(true, 1)) {
+      ConnectorHarness.BoundFragment fragment = own.prepareQuery(QUERY);
+      fragment.readRows(session);
+      restartServer(
+          ConformanceData.readResource("clickhouse-users.xml")
+              .replace(
+                  "<default><password/>",
+                  "<default><password/><databases><%1$s><t><filter>k = 5</filter></t></%1$s></databases>"
+                      .formatted(executeStatement("SELECT '@'").strip())));
+      assertThat(own.readRows(QUERY)).containsExactly("1|1|a");
+      fragment.readRows(session);
+      assertThatThrownBy(session::verifySnapshot).hasMessageContaining("has changed");
     }
   }
 

@@ -24,10 +24,14 @@ abstract class ClickHouseFixture extends ConnectorFixture {
 
   @BeforeAll
   void addUsersAndShards() throws Exception {
+ restartServer(ConformanceData.readResource("clickhouse-users.xml"));
+}
+
+ void restartServer(String usersXml) throws Exception {
     Path directory = getServer().getAddress().directory();
     Path usersFile =
         LocalFiles.writeText(
-            directory.resolve("users.xml"), ConformanceData.readResource("clickhouse-users.xml"));
+            directory.resolve("users.xml"), usersXml);
     LocalFiles.writeText(
         LocalFiles.createDirectories(directory.resolve("clickhouse.d")).resolve("test.xml"),
         ConformanceData.readResource("clickhouse-server.xml")

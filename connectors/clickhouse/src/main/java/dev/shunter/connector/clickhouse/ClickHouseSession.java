@@ -186,7 +186,7 @@ final class ClickHouseSession implements BackendSession {
     List<Read> reads = new ArrayList<>();
     Set<Read> sharedReads = new HashSet<>();
     for (SourceAccess access : streamSources(scans).toList()) {
-      if (access.source() instanceof Source.Definition) {
+      if (access.source() instanceof Source.Assumption) {
         continue;
       }
       Read read = new Read(access.source(), ScanTranslator.isPinnable(access, settings));

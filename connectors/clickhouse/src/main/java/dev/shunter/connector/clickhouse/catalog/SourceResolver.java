@@ -71,7 +71,7 @@ final class SourceResolver {
             .collect(Collectors.toSet());
     for (Row row :
         client.queryTextsIfGranted(
-            "SELECT database, table, select_filter FROM system.row_policies WHERE select_filter IS NOT NULL ORDER BY name",
+            "SELECT database, table, ifNull(select_filter, '1') FROM system.row_policies ORDER BY name",
             3)) {
       policiesByTable
           .computeIfAbsent(
@@ -273,7 +273,11 @@ final class SourceResolver {
         addStorage(relation, route);
       }
       for (TableName target : List.of(name, new TableName(name.database(), ""))) {
-        for (String condition : policiesByTable.getOrDefault(target, List.of())) {
+        List<String> conditions = policiesByTable.getOrDefault(target, List.of());
+        if (canListRowPolicies()) {
+          addSource(new Source.RowPolicies(target, Source.RowPolicies.createFingerprint(conditions.stream())), route);
+        }
+        for (String condition : conditions) {
           addQuery("SELECT " + condition, Route.INDIRECT);
         }
       }

@@ -41,8 +41,8 @@ final class CopiedTable {
     definition = handle.columnDefinition();
     policies =
         List.of(
-            new Source.RowPolicies(parts.name()),
-            new Source.RowPolicies(new TableName(parts.name().database(), "")));
+            new Source.RowPolicies(parts.name(), ""),
+            new Source.RowPolicies(new TableName(parts.name().database(), ""), ""));
     keyIndex = KeyLookup.hasUsableSortKey(table) ? KeyLookup.getKeyIndex(table) : null;
   }
 

@@ -36,7 +36,7 @@ public final class SessionSnapshot {
   private final String backendName;
   private final TokenReader tokenReader;
   private final Set<Tracked> cutSources = new HashSet<>();
-  private final Set<Source.Definition> definitions = new HashSet<>();
+  private final Set<Source.Assumption> definitions = new HashSet<>();
   private final List<Read> reads = new ArrayList<>();
   private Map<Tracked, ChangeToken> cut = Map.of();
 
@@ -47,7 +47,7 @@ public final class SessionSnapshot {
 
   /** Includes in the cut a source that a later statement will read. */
   public synchronized void expectSource(Source source) {
-    if (source instanceof Source.Definition definition) {
+    if (source instanceof Source.Assumption definition) {
       definitions.add(definition);
     } else if (source instanceof Tracked tracked) {
       cutSources.add(tracked);
@@ -145,15 +145,21 @@ public final class SessionSnapshot {
         .readTokens(unverified, runner)
         .forEach(
             (source, token) -> {
-              if (!token.revision().equals(((Source.Definition) source).fingerprint())) {
+              if (!token.revision().equals(((Source.Assumption) source).fingerprint())) {
                 throw ServerErrorException.createSchemaChange(
                     backendName, source.name() + " was altered or replaced");
               }
             });
   }
 
-  /** Tests whether another reading confirms {@code definition}. A UUID keeps its engine. */
-  private boolean isImplied(Source.Definition definition, Map<Tracked, ChangeToken> current) {
+  /**
+   * Tests whether {@code assumption} needs no reading of its own. A UUID keeps its engine, and a
+   * single read applies whatever policies exist.
+   */
+  private boolean isImplied(Source.Assumption assumption, Map<Tracked, ChangeToken> current) {
+    if (!(assumption instanceof Source.Definition definition)) {
+      return reads.size() <= 1;
+    }
     if (definition.aspect() == Aspect.COLUMNS) {
       return false;
     }
@@ -167,7 +173,7 @@ public final class SessionSnapshot {
             && definitions.stream()
                 .anyMatch(
                     other ->
-                        other.aspect() == Aspect.COLUMNS
+                        other instanceof Source.Definition(_, _, Aspect aspect, _) && aspect == Aspect.COLUMNS
                             && other.name().equals(definition.name())));
   }
 

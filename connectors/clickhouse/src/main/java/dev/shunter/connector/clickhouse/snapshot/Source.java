@@ -1,4 +1,5 @@
 package dev.shunter.connector.clickhouse.snapshot;
+import java.util.stream.Collectors;
 
 import static dev.shunter.connector.clickhouse.format.Quoting.quoteName;
 import static dev.shunter.connector.clickhouse.format.Quoting.quoteText;
@@ -129,8 +130,19 @@ public sealed interface Source {
     }
   }
 
+  /** A part of the catalog, which must still be as it was discovered. */
+  sealed interface Assumption extends Listed {
+    /** Returns the revision at the discovery. */
+    String fingerprint();
+  }
+
   /** The row policies of a table, or of a database if the table's name is empty. */
-  record RowPolicies(TableName name) implements Listed {
+  record RowPolicies(TableName name, String fingerprint) implements Assumption {
+    /** Returns an empty text if there are no {@code conditions}. */
+    public static String createFingerprint(Stream<String> conditions) {
+      return conditions.sorted().collect(Collectors.joining("\n"));
+    }
+
     @Override
     public Object getBatchKey() {
       return List.of(getClass(), name.database());
@@ -141,10 +153,9 @@ public sealed interface Source {
       return name.table();
     }
 
-    /** The revision is empty if there are none. */
     @Override
     public String formatTokenQuery(Stream<String> rowKeys) {
-      return "table, name, '', toInt64(0) FROM system.row_policies WHERE database = "
+      return "table, ifNull(select_filter, '1'), '', toInt64(0) FROM system.row_policies WHERE database = "
           + quoteText(name.database());
     }
   }
@@ -154,8 +165,7 @@ public sealed interface Source {
    *
    * @param fingerprint the value of the aspect's expression at the discovery
    */
-  record Definition(TableName name, String uuid, Aspect aspect, String fingerprint)
-      implements Listed {
+  record Definition(TableName name, String uuid, Aspect aspect, String fingerprint) implements Assumption {
     /** A part of a row of {@code system.tables}. A change of another part disturbs no query. */
     public enum Aspect {
       ENGINE("engine"),

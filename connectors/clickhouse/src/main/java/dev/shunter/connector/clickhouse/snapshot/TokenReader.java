@@ -161,6 +161,9 @@ public final class TokenReader {
 
   private static ChangeToken createToken(Tracked source, List<Row> rows) {
     String revision = rows.isEmpty() ? "" : rows.getFirst().getString(2);
+    if (source instanceof Source.RowPolicies) {
+ revision = Source.RowPolicies.createFingerprint(rows.stream().map(row -> row.getString(2)));
+}
     // The directory above a part is named after the UUID of its table, on every disk.
     if (source instanceof Source.ListedParts
         && Path.of(revision).getParent() instanceof Path directory) {

@@ -1,6 +1,7 @@
 package dev.shunter.executor.copy;
 
 import dev.shunter.core.catalog.Table;
+import dev.shunter.core.concurrent.Timeouts;
 import dev.shunter.core.connector.BackendSession;
 import dev.shunter.core.connector.Connector;
 import dev.shunter.core.connector.FragmentArguments;
@@ -22,7 +23,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
+import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
@@ -61,15 +62,13 @@ final class CopySessions {
     SessionOptions options =
         new SessionOptions(
             isMultiStatement, 1, startNanos + TIMEOUT.toNanos(), new SlotLender(queue, slot));
-    CompletableFuture<Boolean> completion = new CompletableFuture<>();
     try (BackendSession session = connector.openSession(options)) {
-      completion
-          .completeOnTimeout(false, TIMEOUT.toNanos(), TimeUnit.NANOSECONDS)
-          .thenRun(session::cancel);
+      Future<?> timeout = Timeouts.scheduleAction(session::cancel, TIMEOUT.toNanos());
       queue.startStatement(slot, session::cancel);
       try {
         action.accept(session);
       } finally {
+        timeout.cancel(false);
         queue.finishStatement(slot, false);
       }
       duration.addSample(System.nanoTime() - startNanos);
@@ -78,7 +77,6 @@ final class CopySessions {
       LOGGER.debug("Could not load or validate a table copy", exception);
       return System.nanoTime() - startNanos;
     } finally {
-      completion.cancel(false);
       queue.release(slot);
     }
   }

@@ -36,7 +36,7 @@ final class SharedStatement {
   private static final int EXPECTED_ROW_LIMIT = 2 * Batch.TARGET_ROW_COUNT;
 
   /** The result is held outside any query's memory, so it must stay small. */
-  private static final long MAXIMUM_BYTE_COUNT = 2 << 20;
+  private static final long MAXIMUM_BYTE_COUNT = 4 << 20;
 
   /**
    * An execution that waits for the statement.

@@ -2,6 +2,7 @@ package dev.shunter.executor.merge;
 
 import dev.shunter.core.connector.BackendUnavailableException;
 import dev.shunter.core.connector.Connector;
+import dev.shunter.core.connector.SharingPacer;
 import dev.shunter.core.connector.SnapshotChangedException;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.function.EvaluationContext;
@@ -39,7 +40,7 @@ public final class StatementMerger {
   /** An execution waits if at least this many others are expected to join it. */
   private static final double MINIMUM_EXPECTED_ARRIVALS = 0.5;
 
-  private static final long LONGEST_GAP_NANOS = 4 * StatementTimes.LONGEST_GATHER_NANOS;
+  private static final long LONGEST_GAP_NANOS = 4 * SharingPacer.LONGEST_GATHER_NANOS;
   private static final double GAP_SMOOTHING = 0.2;
 
   /** Heavy statements take other slots, for which light executions must not wait. */

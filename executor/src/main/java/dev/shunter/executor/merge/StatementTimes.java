@@ -8,7 +8,6 @@ import java.time.Duration;
  * gather, and whether merging pays at all. Thread-safe.
  */
 final class StatementTimes {
-  static final long LONGEST_GATHER_NANOS = SharingPacer.LONGEST_GATHER_NANOS;
   private static final double SMOOTHING = 0.1;
 
   /** Merging is judged after this many statements, or once they have taken this long in total. */

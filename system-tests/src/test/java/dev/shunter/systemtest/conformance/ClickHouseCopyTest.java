@@ -3,6 +3,7 @@ package dev.shunter.systemtest.conformance;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.shunter.core.connector.BackendSession;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;

@@ -24,14 +24,12 @@ abstract class ClickHouseFixture extends ConnectorFixture {
 
   @BeforeAll
   void addUsersAndShards() throws Exception {
- restartServer(ConformanceData.readResource("clickhouse-users.xml"));
-}
+    restartServer(ConformanceData.readResource("clickhouse-users.xml"));
+  }
 
- void restartServer(String usersXml) throws Exception {
+  void restartServer(String usersXml) throws Exception {
     Path directory = getServer().getAddress().directory();
-    Path usersFile =
-        LocalFiles.writeText(
-            directory.resolve("users.xml"), usersXml);
+    Path usersFile = LocalFiles.writeText(directory.resolve("users.xml"), usersXml);
     LocalFiles.writeText(
         LocalFiles.createDirectories(directory.resolve("clickhouse.d")).resolve("test.xml"),
         ConformanceData.readResource("clickhouse-server.xml")

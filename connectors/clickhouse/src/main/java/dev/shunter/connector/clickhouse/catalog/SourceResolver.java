@@ -275,7 +275,10 @@ final class SourceResolver {
       for (TableName target : List.of(name, new TableName(name.database(), ""))) {
         List<String> conditions = policiesByTable.getOrDefault(target, List.of());
         if (canListRowPolicies()) {
-          addSource(new Source.RowPolicies(target, Source.RowPolicies.createFingerprint(conditions.stream())), route);
+          addSource(
+              new Source.RowPolicies(
+                  target, Source.RowPolicies.createFingerprint(conditions.stream())),
+              route);
         }
         for (String condition : conditions) {
           addQuery("SELECT " + condition, Route.INDIRECT);

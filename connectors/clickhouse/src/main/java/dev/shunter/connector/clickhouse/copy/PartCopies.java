@@ -29,7 +29,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -56,7 +56,8 @@ public final class PartCopies implements RangeCopies {
   private final ChunkCache cache = new ChunkCache();
   private final Cache<Table, CopiedTable> tables =
       Caffeine.newBuilder().executor(Runnable::run).maximumSize(MAXIMUM_TABLE_COUNT).build();
-  private final AtomicReference<@Nullable CountDownLatch> runningLoad = new AtomicReference<>();
+  private final AtomicReference<@Nullable CompletableFuture<Boolean>> runningLoad =
+      new AtomicReference<>();
 
   public PartCopies(ClickHouseClient client, TokenReader tokenReader, ZoneMapCache zoneMaps) {
     this.client = client;
@@ -137,17 +138,17 @@ public final class PartCopies implements RangeCopies {
       if (rows != null) {
         return rows;
       }
-      CountDownLatch load = new CountDownLatch(1);
-      CountDownLatch otherLoad = runningLoad.compareAndExchange(null, load);
+      CompletableFuture<Boolean> load = new CompletableFuture<>();
+      CompletableFuture<Boolean> otherLoad = runningLoad.compareAndExchange(null, load);
       if (otherLoad == null) {
         try {
           return loadRows(table, scans, token, runner);
         } finally {
           runningLoad.set(null);
-          load.countDown();
+          load.complete(true);
         }
       } else if (pass == 0) {
-        runner.waitFor(otherLoad::await);
+        runner.waitFor(otherLoad);
       }
     }
     return null;

@@ -22,7 +22,8 @@ import java.net.SocketTimeoutException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.TimeUnit;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.Lock;
 import org.jspecify.annotations.Nullable;
 
 /** Runs the queries of one session on a bounded number of connections, and cancels them. */
@@ -36,17 +37,12 @@ public final class QueryRunner {
    */
   private static final int UNLIMITED_THREAD_COUNT = 8;
 
-  /** A blocking call that returns false after its timeout. */
-  @FunctionalInterface
-  public interface TimedWait {
-    boolean tryWait(long timeout, TimeUnit unit) throws InterruptedException;
-  }
-
   private final ClickHouseClient client;
   private final int connectionCount;
   private final long deadlineNanos;
   private final Map<HttpConnection, String> runningQueryIds = new HashMap<>(2);
 
+  private final CompletableFuture<Boolean> cancellation = new CompletableFuture<>();
   private volatile boolean isCancelled;
 
   /** 0 for a session, which is cancelled when its backend stops responding. */
@@ -94,6 +90,7 @@ public final class QueryRunner {
   public synchronized void cancel() {
     if (!isCancelled) {
       isCancelled = true;
+      cancellation.complete(true);
       runningQueryIds.forEach(this::abortQuery);
       notifyAll();
     }
@@ -111,10 +108,18 @@ public final class QueryRunner {
     return client.getSettings();
   }
 
-  /** Waits for another session's query, unless this session is cancelled. */
-  public void waitFor(TimedWait wait) {
+  /** Waits for the {@code end} of another session's query, unless this session is cancelled. */
+  public void waitFor(CompletableFuture<?> end) {
+    CompletableFuture.anyOf(end, cancellation).join();
+    if (!end.isDone()) {
+      throw createCancelled();
+    }
+  }
+
+  /** Acquires a lock that another session holds during a query, unless this one is cancelled. */
+  public void acquireLock(Lock lock) {
     try {
-      while (!wait.tryWait(CANCELLATION_POLL_MILLIS, MILLISECONDS)) {
+      while (!lock.tryLock(CANCELLATION_POLL_MILLIS, MILLISECONDS)) {
         if (isCancelled) {
           throw createCancelled();
         }

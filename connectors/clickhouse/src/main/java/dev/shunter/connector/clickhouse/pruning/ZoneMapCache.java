@@ -107,7 +107,7 @@ public final class ZoneMapCache {
     Entry entry = getEntry(lookup);
     ZoneMap map = entry.map;
     if (!map.getToken().equals(token)) {
-      runner.waitFor(entry.extensionLock::tryLock);
+      runner.acquireLock(entry.extensionLock);
       try {
         map =
             extendMap(

@@ -173,7 +173,8 @@ public final class SessionSnapshot {
             && definitions.stream()
                 .anyMatch(
                     other ->
-                        other instanceof Source.Definition(_, _, Aspect aspect, _) && aspect == Aspect.COLUMNS
+                        other instanceof Source.Definition(_, _, Aspect aspect, _)
+                            && aspect == Aspect.COLUMNS
                             && other.name().equals(definition.name())));
   }
 

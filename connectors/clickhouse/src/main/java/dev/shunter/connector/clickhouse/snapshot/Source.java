@@ -1,11 +1,11 @@
 package dev.shunter.connector.clickhouse.snapshot;
-import java.util.stream.Collectors;
 
 import static dev.shunter.connector.clickhouse.format.Quoting.quoteName;
 import static dev.shunter.connector.clickhouse.format.Quoting.quoteText;
 import static dev.shunter.connector.clickhouse.format.Quoting.quoteTexts;
 
 import java.util.List;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Something that the rows of a relation depend on, and the way to observe its changes. */
@@ -165,7 +165,8 @@ public sealed interface Source {
    *
    * @param fingerprint the value of the aspect's expression at the discovery
    */
-  record Definition(TableName name, String uuid, Aspect aspect, String fingerprint) implements Assumption {
+  record Definition(TableName name, String uuid, Aspect aspect, String fingerprint)
+      implements Assumption {
     /** A part of a row of {@code system.tables}. A change of another part disturbs no query. */
     public enum Aspect {
       ENGINE("engine"),

@@ -16,8 +16,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.StringJoiner;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Collectors;
@@ -38,7 +38,8 @@ public final class TokenReader {
   private static final class ReadQueue {
     final Set<Tracked> sources = ConcurrentHashMap.newKeySet();
     final AtomicInteger requestCount = new AtomicInteger();
-    final AtomicReference<@Nullable CountDownLatch> runningRound = new AtomicReference<>();
+    final AtomicReference<@Nullable CompletableFuture<Boolean>> runningRound =
+        new AtomicReference<>();
     final SharingPacer pacer = new SharingPacer();
   }
 
@@ -87,9 +88,10 @@ public final class TokenReader {
     queue.requestCount.incrementAndGet();
     while (!sources.stream().allMatch(source -> isReadSince(source, earliestNanos))) {
       queue.sources.addAll(sources);
-      CountDownLatch round = new CountDownLatch(1);
-      if (queue.runningRound.compareAndExchange(null, round) instanceof CountDownLatch running) {
-        runner.waitFor(running::await);
+      CompletableFuture<Boolean> round = new CompletableFuture<>();
+      if (queue.runningRound.compareAndExchange(null, round)
+          instanceof CompletableFuture<Boolean> running) {
+        runner.waitFor(running);
         continue;
       }
       try {
@@ -98,7 +100,7 @@ public final class TokenReader {
         }
       } finally {
         queue.runningRound.set(null);
-        round.countDown();
+        round.complete(true);
       }
     }
   }
@@ -162,8 +164,8 @@ public final class TokenReader {
   private static ChangeToken createToken(Tracked source, List<Row> rows) {
     String revision = rows.isEmpty() ? "" : rows.getFirst().getString(2);
     if (source instanceof Source.RowPolicies) {
- revision = Source.RowPolicies.createFingerprint(rows.stream().map(row -> row.getString(2)));
-}
+      revision = Source.RowPolicies.createFingerprint(rows.stream().map(row -> row.getString(2)));
+    }
     // The directory above a part is named after the UUID of its table, on every disk.
     if (source instanceof Source.ListedParts
         && Path.of(revision).getParent() instanceof Path directory) {

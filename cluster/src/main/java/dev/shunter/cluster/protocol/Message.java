@@ -19,8 +19,12 @@ import org.jspecify.annotations.Nullable;
 /** What members send to one another. Any message may be lost, delayed or reordered. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, include = JsonTypeInfo.As.WRAPPER_ARRAY)
 public sealed interface Message {
-  /** The first message in each direction of a connection. */
-  record Hello(String name) implements Message {}
+  /**
+   * The first message in each direction of a connection.
+   *
+   * @param readsFixedLayouts false from release 0.1.0, which reads only CBOR
+   */
+  record Hello(String name, boolean readsFixedLayouts) implements Message {}
 
   /**
    * The heartbeat.

@@ -12,7 +12,7 @@ final class RoundPacer {
   /** Statements per second, over the whole cluster, between which the interval rises linearly. */
   private static final double UNPACED_RATE = 1500;
 
-  private static final double FULLY_PACED_RATE = 5000;
+  private static final double FULLY_PACED_RATE = 3000;
   private static final long BASE_INTERVAL_NANOS = Duration.ofMillis(4).toNanos();
   private static final long INTERVAL_NANOS_PER_MEMBER = 200_000;
   private static final double SMOOTHING_NANOS = Duration.ofMillis(500).toNanos();

@@ -139,7 +139,6 @@ public final class BatchLog implements Closeable {
     for (long end = position + byteCount; position < end; ) {
       position += channel.write(buffers);
     }
-    channel.force(false);
     openSegmentBatches.addAll(batches);
   }
 
@@ -179,7 +178,7 @@ public final class BatchLog implements Closeable {
   }
 
   private FileChannel openSegment() throws IOException {
-    return FileChannel.open(getFile(segmentNumber), StandardOpenOption.WRITE);
+    return FileChannel.open(getFile(segmentNumber), StandardOpenOption.WRITE, StandardOpenOption.DSYNC);
   }
 
   private CompletableFuture<Void> prepareNextSegment() {

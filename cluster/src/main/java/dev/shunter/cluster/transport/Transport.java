@@ -4,7 +4,7 @@ import dev.shunter.cluster.Member;
 import dev.shunter.cluster.TlsFiles;
 import dev.shunter.cluster.protocol.Message;
 import dev.shunter.cluster.protocol.Message.Hello;
-import dev.shunter.cluster.state.Codec;
+
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.ByteBuf;
@@ -50,7 +50,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class Transport implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(Transport.class);
-  private static final Codec<Message> CODEC = new Codec<>(Message.class);
+  
   private static final int MAXIMUM_FRAME_SIZE = 32 << 20;
   private static final int CONNECT_TIMEOUT_MILLIS = 2000;
   private static final int READ_TIMEOUT_SECONDS = 10;
@@ -194,13 +194,18 @@ public final class Transport implements AutoCloseable {
 
   public void sendMessage(Collection<String> recipients, Message message) {
     byte[] encoded = null;
-    for (String recipient : recipients) {
+boolean allowsFixedLayout = true;
+for (String recipient : recipients) {
       List<Connection> candidates = connections.get(recipient);
       if (recipient.equals(localName)) {
         executeTask(() -> listener.handleMessage(localName, message));
       } else if (candidates != null && candidates.getFirst().channel.isWritable()) {
-        encoded = encoded == null ? CODEC.encode(message) : encoded;
-        candidates.getFirst().writeFrame(encoded);
+        Connection connection = candidates.getFirst();
+if (encoded == null || allowsFixedLayout != connection.readsFixedLayouts) {
+allowsFixedLayout = connection.readsFixedLayouts;
+encoded = MessageCodec.encodeMessage(message, allowsFixedLayout);
+}
+connection.writeFrame(encoded);
       }
     }
   }
@@ -238,6 +243,7 @@ public final class Transport implements AutoCloseable {
     private final Channel channel;
     private final @Nullable Dial dial;
     private @Nullable String peer;
+private boolean readsFixedLayouts;
     private String closeReason = "the connection closed before the handshake; check cluster.tls";
 
     Connection(Channel channel, @Nullable Dial dial) {
@@ -253,7 +259,7 @@ public final class Transport implements AutoCloseable {
 
     @Override
     public void channelActive(ChannelHandlerContext context) {
-      writeFrame(CODEC.encode(new Hello(localName)));
+      writeFrame(MessageCodec.encodeMessage(new Hello(localName, true), false));
     }
 
     @Override
@@ -261,13 +267,14 @@ public final class Transport implements AutoCloseable {
       if (!frame.isReadable()) {
         return;
       }
-      Message message = CODEC.decode(ByteBufUtil.getBytes(frame));
+      Message message = MessageCodec.decodeMessage(ByteBufUtil.getBytes(frame));
       if (peer != null) {
         listener.handleMessage(peer, message);
-      } else if (message instanceof Hello(String name)
+      } else if (message instanceof Hello(String name, boolean peerReadsFixedLayouts)
           && !name.equals(localName)
           && (dial == null || dial.member().name().equals(name))) {
-        registerConnection(name);
+        readsFixedLayouts = peerReadsFixedLayouts;
+registerConnection(name);
       } else {
         throw new IOException("another node has this address, or this node's name: " + message);
       }

@@ -175,7 +175,7 @@ public final class ScaleCommand implements Callable<Integer> {
   private boolean reportRate(
       ScaleTarget target, double rate, Instant start, List<QueryRecord> records) {
     ErrorReport.printErrors(records);
-PlannerTimeline.printTimeline(records, target.getEndpoints().size(), TIMELINE_INTERVAL);
+    PlannerTimeline.printTimeline(records, target.getEndpoints().size(), TIMELINE_INTERVAL);
     sampleRecords(records);
     LatencySummary latency = LatencySummary.summarizeRecords(records);
     LatencySummary durability = target.readDurability(start);

@@ -178,7 +178,8 @@ public final class BatchLog implements Closeable {
   }
 
   private FileChannel openSegment() throws IOException {
-    return FileChannel.open(getFile(segmentNumber), StandardOpenOption.WRITE, StandardOpenOption.DSYNC);
+    return FileChannel.open(
+        getFile(segmentNumber), StandardOpenOption.WRITE, StandardOpenOption.DSYNC);
   }
 
   private CompletableFuture<Void> prepareNextSegment() {

@@ -4,7 +4,6 @@ import dev.shunter.cluster.Member;
 import dev.shunter.cluster.TlsFiles;
 import dev.shunter.cluster.protocol.Message;
 import dev.shunter.cluster.protocol.Message.Hello;
-
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.ByteBuf;
@@ -50,7 +49,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class Transport implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(Transport.class);
-  
+
   private static final int MAXIMUM_FRAME_SIZE = 32 << 20;
   private static final int CONNECT_TIMEOUT_MILLIS = 2000;
   private static final int READ_TIMEOUT_SECONDS = 10;
@@ -194,18 +193,18 @@ public final class Transport implements AutoCloseable {
 
   public void sendMessage(Collection<String> recipients, Message message) {
     byte[] encoded = null;
-boolean allowsFixedLayout = true;
-for (String recipient : recipients) {
+    boolean allowsFixedLayout = true;
+    for (String recipient : recipients) {
       List<Connection> candidates = connections.get(recipient);
       if (recipient.equals(localName)) {
         executeTask(() -> listener.handleMessage(localName, message));
       } else if (candidates != null && candidates.getFirst().channel.isWritable()) {
         Connection connection = candidates.getFirst();
-if (encoded == null || allowsFixedLayout != connection.readsFixedLayouts) {
-allowsFixedLayout = connection.readsFixedLayouts;
-encoded = MessageCodec.encodeMessage(message, allowsFixedLayout);
-}
-connection.writeFrame(encoded);
+        if (encoded == null || allowsFixedLayout != connection.readsFixedLayouts) {
+          allowsFixedLayout = connection.readsFixedLayouts;
+          encoded = MessageCodec.encodeMessage(message, allowsFixedLayout);
+        }
+        connection.writeFrame(encoded);
       }
     }
   }
@@ -243,7 +242,7 @@ connection.writeFrame(encoded);
     private final Channel channel;
     private final @Nullable Dial dial;
     private @Nullable String peer;
-private boolean readsFixedLayouts;
+    private boolean readsFixedLayouts;
     private String closeReason = "the connection closed before the handshake; check cluster.tls";
 
     Connection(Channel channel, @Nullable Dial dial) {
@@ -274,7 +273,7 @@ private boolean readsFixedLayouts;
           && !name.equals(localName)
           && (dial == null || dial.member().name().equals(name))) {
         readsFixedLayouts = peerReadsFixedLayouts;
-registerConnection(name);
+        registerConnection(name);
       } else {
         throw new IOException("another node has this address, or this node's name: " + message);
       }

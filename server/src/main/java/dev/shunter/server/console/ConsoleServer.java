@@ -119,7 +119,10 @@ public final class ConsoleServer implements AutoCloseable {
       return Response.createText(200, "alive");
     }
     if (path.equals("/ready")) {
-      return isAcceptingConnections && services.cluster().isReady()
+      if (!isAcceptingConnections) {
+        return Response.createText(503, "not ready: starting or draining");
+      }
+      return services.cluster().isReady()
           ? Response.createText(200, "ready")
           : Response.createText(503, "not ready");
     }

@@ -7,7 +7,29 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Boxed values. Equal strings may share one instance, which acts as a dictionary encoding. */
-public record ObjectVector(@Nullable Object[] values, int size) implements Vector {
+public final class ObjectVector implements Vector {
+  private final @Nullable Object[] values;
+  private final int size;
+
+  /**
+   * Each operator that keeps a batch measures it, which reads every value. 0 until the first does.
+   */
+  private volatile long estimatedByteCount;
+
+  public ObjectVector(@Nullable Object[] values, int size) {
+    this.values = values;
+    this.size = size;
+  }
+
+  public @Nullable Object[] values() {
+    return values;
+  }
+
+  @Override
+  public int size() {
+    return size;
+  }
+
   @Override
   public boolean isNull(int row) {
     return values[row] == null;
@@ -29,7 +51,10 @@ public record ObjectVector(@Nullable Object[] values, int size) implements Vecto
 
   @Override
   public long estimateByteCount() {
-    return sumByteCounts(true);
+    if (estimatedByteCount == 0) {
+      estimatedByteCount = sumByteCounts(true);
+    }
+    return estimatedByteCount;
   }
 
   @Override

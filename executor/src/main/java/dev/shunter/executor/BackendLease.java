@@ -125,6 +125,19 @@ final class BackendLease {
     deferredSlots = new DeferredSlots(heldRequest, desiredCount);
   }
 
+  /** If the backend is stalled, waits until it frees a slot or the execution fails. */
+  void waitWhileStalled(SlotRequest slotRequest) {
+    SiteQueue queue = backend.getQueue();
+    if (queue.isStalled() && !request.isBackground() && !slotRequest.isHedge()) {
+      CompletableFuture<Boolean> grant = new CompletableFuture<>();
+      failure.addListener(_ -> grant.complete(false));
+      var shortRequest = new SlotRequest(slotRequest.user(), slotRequest.flow(), false, false);
+      if (queue.acquire(shortRequest, grant) instanceof Slot granted) {
+        queue.release(granted);
+      }
+    }
+  }
+
   /**
    * Takes one slot, and up to {@code desiredCount} in all if the backend has slots to spare.
    *

@@ -25,6 +25,12 @@ final class BackendLeases {
       return new SlotRequest(first.user(), first.flow(), isLong, true);
     }
 
+    void waitWhileStalled() {
+      long startNanos = System.nanoTime();
+      lease.waitWhileStalled(fragments.getFirst().getSlotRequest());
+      fragments.getFirst().getCounters().addSlotWait(System.nanoTime() - startNanos);
+    }
+
     int computeSlotCount() {
       int count = Math.min(concurrency, fragments.size());
       for (FragmentRun fragment : fragments) {
@@ -186,6 +192,10 @@ final class BackendLeases {
     }
     if (!hasMultiStatementSession) {
       return true;
+    }
+    // Otherwise the runs that wait for one paused backend would hold the slots of all others.
+    if (!hasEarlierSlots && demands.size() > 1) {
+      demands.forEach(Demand::waitWhileStalled);
     }
     List<Demand> held = new ArrayList<>(demands);
     held.removeIf(

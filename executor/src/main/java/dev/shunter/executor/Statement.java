@@ -202,12 +202,12 @@ final class Statement implements BatchSink {
     SiteQueue queue = lease.getBackend().getQueue();
     Slot slot = lease.getSlot();
     queue.startStatement(slot, fragment.getRequeueAction());
-    Integer kind = null;
+    boolean isComplete = false;
     long startNanos = System.nanoTime();
     try {
       session.executeFragment(fragment.getFragment().remote().prepared(), arguments, this);
       long endNanos = System.nanoTime();
-      kind = SiteQueue.classifyStatement(fragment.getFragment().remote().prepared(), rowCount);
+      isComplete = true;
       lease.getBackend().recordResponse(endNanos);
       StatementShape shape = fragment.getShape();
       if (shape != null) {
@@ -219,7 +219,7 @@ final class Statement implements BatchSink {
       }
       throw exception;
     } finally {
-      queue.finishStatement(slot, kind);
+      queue.finishStatement(slot, isComplete);
       long backendNanos = System.nanoTime() - startNanos - sinkNanos;
       fragment.getCounters().addStatement(backendNanos, 1, arguments.splitCount());
       scope.run().addIdleNanos(backendNanos);

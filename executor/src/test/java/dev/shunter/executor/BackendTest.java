@@ -7,6 +7,8 @@ import static dev.shunter.executor.TestNode.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.shunter.executor.queue.Slot;
+import dev.shunter.executor.queue.SlotRequest;
 import dev.shunter.core.concurrent.CancellationToken;
 import dev.shunter.core.connector.SnapshotChangedException;
 import dev.shunter.core.error.SqlException;
@@ -111,6 +113,26 @@ class BackendTest {
     release.complete(null);
     assertThat(result.join()).hasSize(1);
     assertThat(node.getConnector("a").sessions).hasSize(1);
+  }
+
+  @Test
+  void holdsNoSlotWhileAnotherBackendIsStalled() {
+    backend.setConnectionLimit(1);
+    Slot unanswered = backend.getQueue().tryAcquire(new SlotRequest("", 0, false, false));
+    CompletableFuture<?> queued = startPlan(lookup);
+    waitUntil(
+        () -> {
+          backend.getQueue().enforceQuantum();
+          return backend.getQueue().isStalled();
+        });
+    PlanNode keys = builder.createBindJoin(builder.createNumbers("b", 1), "a", ECHO_KEYS);
+    CompletableFuture<List<List<Object>>> result =
+        startPlan(builder.createBindJoin(keys, "b", ECHO_KEYS));
+    waitUntil(() -> backend.getQueuedCount() == 2);
+    assertThat(node.getBackend("b").getActiveCount()).isZero();
+    backend.getQueue().release(unanswered);
+    queued.join();
+    assertThat(result.join()).hasSize(1);
   }
 
   @Test

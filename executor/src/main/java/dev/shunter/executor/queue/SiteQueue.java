@@ -79,11 +79,6 @@ public final class SiteQueue {
     Arrays.fill(warmFlows, 0);
   }
 
-  /** Returns a number that is equal for similar executions of one prepared statement. */
-  public static int classifyStatement(Object prepared, long rowCount) {
-    return System.identityHashCode(prepared) + Long.numberOfLeadingZeros(rowCount) / 2;
-  }
-
   /** Changes the lease. Slots in use above it end with their work. */
   public synchronized void setLimits(SlotLimits newLimits) {
     limits = newLimits;
@@ -239,10 +234,6 @@ public final class SiteQueue {
     if (slot.statementCount++ == 0 && !slot.isLong) {
       startRunning(slot);
     }
-  }
-
-  public void finishStatement(Slot slot, @Nullable Integer kind) {
-    finishStatement(slot, kind != null);
   }
 
   /** Ends a statement, which {@code isComplete} unless it failed or was cut short. */

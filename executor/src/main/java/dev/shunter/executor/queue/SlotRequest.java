@@ -14,7 +14,7 @@ public record SlotRequest(String user, int flow, boolean isLong, boolean isHeld)
    */
   public static final String HEDGE_USER = "\0hedge";
 
-  boolean isHedge() {
+  public boolean isHedge() {
     return user.equals(HEDGE_USER);
   }
 }

@@ -159,7 +159,7 @@ final class SimulatedSite {
       return false;
     }
     query.latencyMillis = nowMillis - query.arrivalMillis;
-    queue.finishStatement(query.slot, query.request.flow());
+    queue.finishStatement(query.slot, true);
     queue.release(query.slot);
     endQuery(query);
     return true;

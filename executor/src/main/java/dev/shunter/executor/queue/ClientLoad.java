@@ -43,9 +43,18 @@ public final class ClientLoad {
       }
     }
 
+    int getRunningCount() {
+      return runningCount.get();
+    }
+
+    boolean hasStayedExhausted() {
+      return hasPersisted(Duration.ofSeconds(exhaustedSeconds), POOL_PERSISTENCE);
+    }
+
     /** A connection is idle while a result and the next query travel, so never all are busy. */
-    private boolean isExhausted() {
-      return 4 * runningCount.get() >= 3 * connectionCount.get();
+    boolean isExhausted() {
+      int count = connectionCount.get();
+      return count > 0 && 4 * runningCount.get() >= 3 * count;
     }
   }
 
@@ -120,16 +129,5 @@ public final class ClientLoad {
 
   int getShare(String user) {
     return getPool(user).share;
-  }
-
-  /**
-   * Returns the running queries of {@code user} if a lasting backlog may wait in its client, or
-   * else 0.
-   */
-  int getOverloadedPoolSize(String user) {
-    Pool pool = getPool(user);
-    return hasPersisted(Duration.ofSeconds(pool.exhaustedSeconds), POOL_PERSISTENCE)
-        ? pool.runningCount.get()
-        : 0;
   }
 }

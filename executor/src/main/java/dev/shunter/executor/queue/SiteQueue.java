@@ -141,8 +141,12 @@ public final class SiteQueue {
     }
     if (overloadDetector.isShedding()) {
       long nowNanos = clock.getAsLong();
-      if (overloadDetector.shouldRefuse(
-          nowNanos, getLane(request).estimateWaitNanos(request, nowNanos))) {
+      // Behind an exhausted pool, the backlog in the client adds to the wait.
+      long waitNanos =
+          shortLane.getWaitingCount() > 0 && isLargePoolExhausted(request.user())
+              ? Long.MAX_VALUE
+              : getLane(request).estimateWaitNanos(request, nowNanos);
+      if (overloadDetector.shouldRefuse(nowNanos, waitNanos)) {
         throw createOverloadError("statements arrive faster than it completes them");
       }
     }
@@ -323,13 +327,20 @@ public final class SiteQueue {
     requeueActions.forEach(Runnable::run);
   }
 
-  /**
-   * Tests the pool of the user who has waited longest. One of a few times the slots is itself
-   * admission control, and may be a closed loop, to which refusals bring nothing.
-   */
+  /** Tests the pool of the user who has waited longest. */
   private boolean isPoolOverloaded() {
     return shortLane.findOldestWaiter() instanceof Slot oldest
-        && clients.getOverloadedPoolSize(oldest.request.user()) > 4 * limits.slotCount();
+        && isLargePoolExhausted(oldest.request.user())
+        && clients.getPool(oldest.request.user()).hasStayedExhausted();
+  }
+
+  /**
+   * A pool of a few times the slots is itself admission control, and may be a closed loop, to which
+   * refusals bring nothing.
+   */
+  private boolean isLargePoolExhausted(String user) {
+    ClientLoad.Pool pool = clients.getPool(user);
+    return pool.isExhausted() && pool.getRunningCount() > 4 * limits.slotCount();
   }
 
   /** A long statement counts twice, since it must leave a slot for short ones. */

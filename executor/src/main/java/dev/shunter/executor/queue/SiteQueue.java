@@ -235,6 +235,7 @@ public final class SiteQueue {
    */
   public synchronized void startStatement(Slot slot, @Nullable Runnable requeueAction) {
     slot.requeueAction = requeueAction;
+    slot.hasProvedShort = false;
     if (slot.statementCount++ == 0 && !slot.isLong) {
       startRunning(slot);
     }
@@ -254,8 +255,10 @@ public final class SiteQueue {
     if (isComplete) {
       long nowNanos = clock.getAsLong();
       concurrencyLimit.recordStatement(nowNanos - slot.startNanos, slot.concurrencyAtStart);
-      overloadDetector.recordCompletion(
-          nowNanos, shortLane.getLongestWaitNanos(nowNanos), shortLane.getWaitingCount(), clients);
+      // With fewer waiters than slots, a long wait is that of one slow plan, and no backlog.
+      int waitingCount = shortLane.getWaitingCount();
+      long waitNanos = waitingCount > limits.slotCount() ? shortLane.getLongestWaitNanos(nowNanos) : 0;
+      overloadDetector.recordCompletion(nowNanos, waitNanos, waitingCount, clients);
       if (isPoolOverloaded()) {
         overloadDetector.startShedding(nowNanos);
       }
@@ -272,6 +275,9 @@ public final class SiteQueue {
     if (slot.width == 0) {
       lane.removeWaiter(slot);
       return;
+    }
+    if (slot.hasProvedShort) {
+      slot.flow.raiseAllowance(slot.flow.getGrantedCount() + 1);
     }
     lane.recordRelease(slot);
     runningSlots.remove(slot);
@@ -313,9 +319,12 @@ public final class SiteQueue {
         lastRequeueNanos = nowNanos;
         // Others overtook it at first and now wait too, so slow statements have taken all workers.
         boolean isBlocking = isOvertaken && isSilent;
+        boolean isLongSlotFree = hasLongCapacity(0) && longLane.getWaitingCount() == 0;
         if (slot.requeueAction == null
-            || (!isBlocking && hasLongCapacity(0) && longLane.getWaitingCount() == 0)) {
+            || (!isBlocking && isLongSlotFree)) {
           slot.isLong = true;
+          slot.isBeyondLease = !isLongSlotFree;
+          beyondLeaseCount += slot.isBeyondLease ? 1 : 0;
           longCount++;
           longWidth += slot.width;
         } else {
@@ -371,9 +380,7 @@ public final class SiteQueue {
     long nanos = clock.getAsLong() - slot.startNanos;
     boolean isShort = nanos < getQuantumNanos() / 2;
     if (slot.request.isLong()) {
-      if (isShort) {
-        slot.flow.raiseAllowance(slot.flow.getGrantedCount() + 1);
-      }
+      slot.hasProvedShort = isShort;
       return;
     }
     concurrencyLimit.recordDuration(nanos);
@@ -399,11 +406,11 @@ public final class SiteQueue {
   private void grantWaiters(Lane lane) {
     while (lane.getWaitingCount() > 0 && lane.findNext(this::hasCapacity) instanceof Slot slot) {
       if (slot.grant.complete(true)) {
+        slot.isBeyondLease = slot.isLong && !hasLongCapacity(slot.flow.hasUserSlots() ? 1 : 0);
         lane.recordGrant(slot, clock.getAsLong());
         addWidth(slot, 1);
         if (slot.isLong) {
           slot.startNanos = clock.getAsLong();
-          slot.isBeyondLease = longCount - beyondLeaseCount >= limits.longCount();
           beyondLeaseCount += slot.isBeyondLease ? 1 : 0;
           longCount++;
         } else if (!slot.request.isHeld()) {
@@ -458,7 +465,7 @@ public final class SiteQueue {
   }
 
   private boolean hasLongCapacity(int reserve) {
-    return longCount + reserve < limits.longCount() && longWidth < getLongCapacity();
+    return longCount - beyondLeaseCount + reserve < limits.longCount() && longWidth < getLongCapacity();
   }
 
   /** Returns the slots that long statements with their ranges, or else held requests, may fill. */

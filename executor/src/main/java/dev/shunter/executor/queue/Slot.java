@@ -12,6 +12,7 @@ public final class Slot {
   boolean isLong;
   boolean isBeyondLease;
   boolean isFirstRun;
+  boolean hasProvedShort;
   int width;
   int statementCount;
   long startNanos;

@@ -7,8 +7,6 @@ import static dev.shunter.executor.TestNode.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.shunter.executor.queue.Slot;
-import dev.shunter.executor.queue.SlotRequest;
 import dev.shunter.core.concurrent.CancellationToken;
 import dev.shunter.core.connector.SnapshotChangedException;
 import dev.shunter.core.error.SqlException;
@@ -20,7 +18,9 @@ import dev.shunter.core.plan.PlanNode;
 import dev.shunter.core.plan.PlanNode.Remote;
 import dev.shunter.core.type.Type;
 import dev.shunter.executor.FakeConnector.Fragment;
+import dev.shunter.executor.queue.Slot;
 import dev.shunter.executor.queue.SlotLimits;
+import dev.shunter.executor.queue.SlotRequest;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;

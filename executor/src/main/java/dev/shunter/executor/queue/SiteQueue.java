@@ -241,6 +241,10 @@ public final class SiteQueue {
     }
   }
 
+  public void finishStatement(Slot slot, @Nullable Integer kind) {
+    finishStatement(slot, kind != null);
+  }
+
   /** Ends a statement, which {@code isComplete} unless it failed or was cut short. */
   public synchronized void finishStatement(Slot slot, boolean isComplete) {
     if (--slot.statementCount > 0) {
@@ -257,7 +261,8 @@ public final class SiteQueue {
       concurrencyLimit.recordStatement(nowNanos - slot.startNanos, slot.concurrencyAtStart);
       // With fewer waiters than slots, a long wait is that of one slow plan, and no backlog.
       int waitingCount = shortLane.getWaitingCount();
-      long waitNanos = waitingCount > limits.slotCount() ? shortLane.getLongestWaitNanos(nowNanos) : 0;
+      long waitNanos =
+          waitingCount > limits.slotCount() ? shortLane.getLongestWaitNanos(nowNanos) : 0;
       overloadDetector.recordCompletion(nowNanos, waitNanos, waitingCount, clients);
       if (isPoolOverloaded()) {
         overloadDetector.startShedding(nowNanos);
@@ -320,8 +325,7 @@ public final class SiteQueue {
         // Others overtook it at first and now wait too, so slow statements have taken all workers.
         boolean isBlocking = isOvertaken && isSilent;
         boolean isLongSlotFree = hasLongCapacity(0) && longLane.getWaitingCount() == 0;
-        if (slot.requeueAction == null
-            || (!isBlocking && isLongSlotFree)) {
+        if (slot.requeueAction == null || (!isBlocking && isLongSlotFree)) {
           slot.isLong = true;
           slot.isBeyondLease = !isLongSlotFree;
           beyondLeaseCount += slot.isBeyondLease ? 1 : 0;
@@ -465,7 +469,8 @@ public final class SiteQueue {
   }
 
   private boolean hasLongCapacity(int reserve) {
-    return longCount - beyondLeaseCount + reserve < limits.longCount() && longWidth < getLongCapacity();
+    return longCount - beyondLeaseCount + reserve < limits.longCount()
+        && longWidth < getLongCapacity();
   }
 
   /** Returns the slots that long statements with their ranges, or else held requests, may fill. */

@@ -221,7 +221,8 @@ class SiteQueueTest {
     SiteQueue queue = new SiteQueue("site", new SlotLimits(16, 1, 4, true), () -> 0);
     SlotRequest report = new SlotRequest("analyst", 0, true, false);
     Slot first = queue.tryAcquire(report);
-    assertThat(queue.tryAcquire(new SlotRequest(SlotRequest.HEDGE_USER, 1, true, false))).isNotNull();
+    assertThat(queue.tryAcquire(new SlotRequest(SlotRequest.HEDGE_USER, 1, true, false)))
+        .isNotNull();
     queue.release(first);
     assertThat(queue.tryAcquire(report)).isNotNull();
   }

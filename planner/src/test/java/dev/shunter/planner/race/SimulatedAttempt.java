@@ -133,7 +133,7 @@ final class SimulatedAttempt {
       getBackend().releaseWorker(waiter);
     }
     if (hasStatement) {
-      getQueue().finishStatement(slot, !isCancelled);
+      getQueue().finishStatement(slot, isCancelled ? null : getKind());
       hasStatement = false;
     }
     if (slot != null) {

@@ -295,14 +295,11 @@ public final class WorkCounter {
       Quantity unkeyedShare =
           AccessPath.choose(columns, scan.table(), estimator.listPlainRestrictions(predicate))
               .share();
-      Quantity testedRows = size.multiply(unkeyedShare);
       if (share.getLogValue() < unkeyedShare.getLogValue()) {
-        testedRows =
-            getSmaller(
-                getSmaller(testedRows, size.multiply(keys.rangeShare())),
-                keys.count().multiply(BLOCK_ROW_COUNT));
+        Quantity blockRows =
+            getSmaller(size.multiply(getSmaller(unkeyedShare, keys.rangeShare())), keys.count().multiply(BLOCK_ROW_COUNT));
+        add(WorkFeature.JOIN_SCANNED_ROW, blockRows.multiply(readShare), 1);
       }
-      add(WorkFeature.JOIN_SCANNED_ROW, testedRows.multiply(readShare), 1);
     }
     Quantity lookupShare = Quantity.ONE;
     Quantity searchCount = size;

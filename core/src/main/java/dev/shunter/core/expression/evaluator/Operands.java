@@ -1,5 +1,6 @@
 package dev.shunter.core.expression.evaluator;
 
+import java.util.List;
 import dev.shunter.core.number.Numerics;
 import dev.shunter.core.type.Type;
 import dev.shunter.core.vector.DecimalVector;
@@ -22,6 +23,10 @@ final class Operands {
   }
 
   static Vector createConstant(Type type, @Nullable Object value) {
+    if (value instanceof List<?>) {
+      // A builder would measure every key of a bind join again for each batch.
+      return new ObjectVector(new Object[] {value}, 1);
+    }
     VectorBuilder builder = new VectorBuilder(type, 1);
     builder.appendValue(value);
     return builder.build();

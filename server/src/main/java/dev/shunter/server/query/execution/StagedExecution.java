@@ -35,8 +35,8 @@ final class StagedExecution {
   /** Evaluating a filter on a sample takes up to a millisecond. */
   private static final double SAMPLED_PLAN_NANOS = 15e6;
 
-  /** For a shorter plan, a further round trip and search would cost too large a share. */
-  private static final double LONG_PLAN_NANOS = 50e6;
+  /** What a further round trip and search cost; a plan's share must cover it. */
+  private static final double MEASUREMENT_NANOS = 2.5e6;
 
   /** The share of a plan's predicted time that counts may take before its class's first run. */
   private static final double FIRST_RUN_SHARE = 0.05;
@@ -79,6 +79,10 @@ final class StagedExecution {
                 start.plan.getBackends().stream().mapToDouble(model::getLogLoad).max().orElse(0));
   }
 
+  private static double getMeasurementShare(MeasuredRows measured) {
+    return measured.subject().findHistory() == null ? FIRST_RUN_SHARE : LATER_RUN_SHARE;
+  }
+
   static boolean isWorthStaging(PhysicalPlan plan) {
     return plan.getStatements().size() > 1
         && plan.getLatencyNanos() > SAMPLED_PLAN_NANOS
@@ -99,11 +103,11 @@ final class StagedExecution {
               runner.getTableSamples().estimateFilters(measured.subject(), context));
       plan = measured.revisePlan(plan, 0, restrictions);
     }
-    if (!isLongerThan(new Start(plan, measured), LONG_PLAN_NANOS)
-        || plan.getLikelyLatencyNanos() < LONG_PLAN_NANOS) {
+    double share = getMeasurementShare(measured);
+    if (!isLongerThan(new Start(plan, measured), MEASUREMENT_NANOS / share)
+        || share * plan.getLikelyLatencyNanos() < MEASUREMENT_NANOS) {
       return new Start(plan, measured);
     }
-    double share = isFirstRun ? FIRST_RUN_SHARE : LATER_RUN_SHARE;
     Deque<FilterCount> counts = new ArrayDeque<>(FilterCount.listCounts(measured.subject()));
     while (!counts.isEmpty()
         && getNanos(counts.getFirst()) <= share * plan.getLikelyLatencyNanos()) {
@@ -127,7 +131,7 @@ final class StagedExecution {
    */
   CountDownLatch monitorRun(Start start, Restrictions restrictions, Execution execution) {
     CountDownLatch end = new CountDownLatch(1);
-    if (!isLongerThan(start, LONG_PLAN_NANOS)) {
+    if (!isLongerThan(start, MEASUREMENT_NANOS / getMeasurementShare(start.measured))) {
       return end;
     }
     Thread.startVirtualThread(

@@ -1,5 +1,8 @@
 package dev.shunter.server.query.execution;
 
+import dev.shunter.core.catalog.Table;
+import dev.shunter.planner.search.PlanAnnotation.Statement;
+import java.util.stream.Stream;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.function.EvaluationContext;
@@ -115,7 +118,8 @@ final class StagedExecution {
       double longestNanos = Math.min(budgetNanos, DURATION_RATIO * getNanos(counts.getFirst()));
       List<FilterCount> stage = new ArrayList<>();
       while (!counts.isEmpty() && getNanos(counts.getFirst()) <= longestNanos) {
-        stage.add(counts.removeFirst());
+        FilterCount count = counts.removeFirst();
+if (!isReadSooner(count, plan)) { stage.add(count); }
       }
       List<RowSample> samples = runCounts(stage, (long) (DURATION_RATIO * budgetNanos));
       trace.addRowSamples(samples);
@@ -207,6 +211,19 @@ final class StagedExecution {
     } catch (SqlException _) {
       return Optional.empty();
     }
+  }
+
+  /** Tests whether the plan's own statement on the counted table ends long before the count would. */
+  private static boolean isReadSooner(FilterCount count, PhysicalPlan plan) {
+    List<Table> counted = count.plan().getStatements().stream().flatMap(StagedExecution::streamTables).toList();
+    return plan.getStatements().stream()
+        .filter(statement -> statement.startNanos() + statement.time().median() < getNanos(count) / DURATION_RATIO)
+        .flatMap(StagedExecution::streamTables)
+        .anyMatch(counted::contains);
+  }
+
+  private static Stream<Table> streamTables(Statement statement) {
+    return statement.work().scans().stream().map(access -> access.scan().table());
   }
 
   private static double getNanos(FilterCount count) {

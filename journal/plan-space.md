@@ -40,7 +40,7 @@ low a guess is corrected by the row cap, too high a guess by nothing.
 
 No one form is right. A search per outer row is optimal for 200 rows and takes a round trip for each of a
 million. So a template has both forms, and the search compares them. One pushed `LATERAL` statement would save
-the round trips (about 0.3 ms each), but only in PostgreSQL; it was not built.
+the round trips (about 0.3 ms each), but only in PostgreSQL; [large-placements](large-placements.md) added it.
 
 The other form was a domain join, which numbers n x m / 2 pairs, so a wrong choice cost 7 s. It is now a
 range join: a row is among the nearest n if `lead(x, n)` lies beyond the bound. That is exact with ties

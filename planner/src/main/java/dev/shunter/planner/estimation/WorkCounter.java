@@ -297,7 +297,9 @@ public final class WorkCounter {
               .share();
       if (share.getLogValue() < unkeyedShare.getLogValue()) {
         Quantity blockRows =
-            getSmaller(size.multiply(getSmaller(unkeyedShare, keys.rangeShare())), keys.count().multiply(BLOCK_ROW_COUNT));
+            getSmaller(
+                size.multiply(getSmaller(unkeyedShare, keys.rangeShare())),
+                keys.count().multiply(BLOCK_ROW_COUNT));
         add(WorkFeature.JOIN_SCANNED_ROW, blockRows.multiply(readShare), 1);
       }
     }

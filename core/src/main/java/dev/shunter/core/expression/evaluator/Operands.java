@@ -1,6 +1,5 @@
 package dev.shunter.core.expression.evaluator;
 
-import java.util.List;
 import dev.shunter.core.number.Numerics;
 import dev.shunter.core.type.Type;
 import dev.shunter.core.vector.DecimalVector;
@@ -10,6 +9,7 @@ import dev.shunter.core.vector.ObjectVector;
 import dev.shunter.core.vector.Vector;
 import dev.shunter.core.vector.VectorBuilder;
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 

@@ -1,9 +1,7 @@
 package dev.shunter.server.query.execution;
 
-import dev.shunter.core.catalog.Table;
-import dev.shunter.planner.search.PlanAnnotation.Statement;
-import java.util.stream.Stream;
 import com.google.common.util.concurrent.Uninterruptibles;
+import dev.shunter.core.catalog.Table;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.function.EvaluationContext;
 import dev.shunter.core.vector.BatchSource;
@@ -14,6 +12,7 @@ import dev.shunter.model.Model;
 import dev.shunter.model.RowSample;
 import dev.shunter.planner.Policy;
 import dev.shunter.planner.search.PhysicalPlan;
+import dev.shunter.planner.search.PlanAnnotation.Statement;
 import dev.shunter.planner.search.Restrictions;
 import dev.shunter.planner.staging.FilterCount;
 import dev.shunter.planner.staging.MeasuredRows;
@@ -28,6 +27,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 
 /**
  * Measures the inputs of a long plan, so that an overestimated input does not make it run for long.
@@ -119,7 +119,9 @@ final class StagedExecution {
       List<FilterCount> stage = new ArrayList<>();
       while (!counts.isEmpty() && getNanos(counts.getFirst()) <= longestNanos) {
         FilterCount count = counts.removeFirst();
-if (!isReadSooner(count, plan)) { stage.add(count); }
+        if (!isReadSooner(count, plan)) {
+          stage.add(count);
+        }
       }
       List<RowSample> samples = runCounts(stage, (long) (DURATION_RATIO * budgetNanos));
       trace.addRowSamples(samples);
@@ -213,11 +215,17 @@ if (!isReadSooner(count, plan)) { stage.add(count); }
     }
   }
 
-  /** Tests whether the plan's own statement on the counted table ends long before the count would. */
+  /**
+   * Tests whether the plan's own statement on the counted table ends long before the count would.
+   */
   private static boolean isReadSooner(FilterCount count, PhysicalPlan plan) {
-    List<Table> counted = count.plan().getStatements().stream().flatMap(StagedExecution::streamTables).toList();
+    List<Table> counted =
+        count.plan().getStatements().stream().flatMap(StagedExecution::streamTables).toList();
     return plan.getStatements().stream()
-        .filter(statement -> statement.startNanos() + statement.time().median() < getNanos(count) / DURATION_RATIO)
+        .filter(
+            statement ->
+                statement.startNanos() + statement.time().median()
+                    < getNanos(count) / DURATION_RATIO)
         .flatMap(StagedExecution::streamTables)
         .anyMatch(counted::contains);
   }

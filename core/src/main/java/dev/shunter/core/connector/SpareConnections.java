@@ -20,4 +20,12 @@ public interface SpareConnections {
   default void borrowWithPriority(int desiredCount, IntConsumer action) {
     borrowConnections(desiredCount, action);
   }
+
+  /**
+   * Lets others use the session's connections during {@code wait}. The session gets them back at
+   * once, so the wait must end only when another session stops using its own.
+   */
+  default void lendOwnConnections(Runnable wait) {
+    wait.run();
+  }
 }

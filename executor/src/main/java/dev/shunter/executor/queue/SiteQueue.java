@@ -227,6 +227,15 @@ public final class SiteQueue {
     grantWaiters();
   }
 
+  /** A suspended slot does not count against the lease. Resuming it never waits. */
+  synchronized void setSuspended(Slot slot, boolean isSuspended) {
+    int width = slot.width;
+    addWidth(slot, -width);
+    slot.isSuspended = isSuspended;
+    addWidth(slot, width);
+    grantWaiters();
+  }
+
   /**
    * Starts the quantum of a statement in a granted slot.
    *
@@ -480,8 +489,8 @@ public final class SiteQueue {
 
   private void addWidth(Slot slot, int count) {
     slot.width = slot.width + count;
-    activeCount += count;
-    heldCount += slot.request.isHeld() ? count : 0;
+    activeCount += slot.isSuspended ? 0 : count;
+    heldCount += slot.request.isHeld() && !slot.isSuspended ? count : 0;
     longWidth += slot.isLong ? count : 0;
   }
 }

@@ -11,6 +11,7 @@ public final class Slot {
   final Lane.Group flow;
   boolean isLong;
   boolean isBeyondLease;
+  boolean isSuspended;
   boolean isFirstRun;
   boolean hasProvedShort;
   int width;

@@ -15,6 +15,16 @@ public record SlotLender(SiteQueue queue, Slot slot) implements SpareConnections
     lendSlots(queue.widenSlotWithPriority(slot, desiredCount), action);
   }
 
+  @Override
+  public void lendOwnConnections(Runnable wait) {
+    queue.setSuspended(slot, true);
+    try {
+      wait.run();
+    } finally {
+      queue.setSuspended(slot, false);
+    }
+  }
+
   private void lendSlots(int count, IntConsumer action) {
     try {
       action.accept(count);

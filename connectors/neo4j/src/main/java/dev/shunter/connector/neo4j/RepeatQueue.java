@@ -23,21 +23,22 @@ final class RepeatQueue {
   private volatile @Nullable Thread owner;
 
   /**
-   * Waits until the current thread owns the queue. An owner first yields to shorter repeats. The
-   * caller must call {@link #release} even if this method throws.
+   * Queues the current thread, and returns whether it owns the queue already. An owner first yields
+   * to shorter repeats. The caller must finally call {@link #release}.
    *
-   * @param reads may meanwhile receive the results of other sessions
-   * @param abortCheck throws to end the wait
+   * @param reads may receive the results of other sessions while they wait
    */
-  void acquire(List<StatementRead> reads, long durationNanos, Runnable abortCheck) {
+  synchronized boolean enqueue(List<StatementRead> reads, long durationNanos) {
     Thread thread = Thread.currentThread();
-    synchronized (this) {
-      waiters.add(new Waiter(thread, reads, System.nanoTime(), durationNanos));
+    waiters.add(new Waiter(thread, reads, System.nanoTime(), durationNanos));
       if (owner == null || thread.equals(owner)) {
-        selectOwner();
-      }
-    }
-    while (!thread.equals(owner)) {
+        selectOwner(); }
+ return thread.equals(owner);
+ }
+
+ /** {@code abortCheck} throws to end the wait. */
+ void waitForOwnership(Runnable abortCheck) {
+ while (!Thread.currentThread().equals(owner)) {
       abortCheck.run();
       LockSupport.parkNanos(ABORT_POLL_NANOS);
     }

@@ -134,7 +134,9 @@ final class SnapshotProof {
       leaveQueue();
     }
     queue = nextQueue;
-    nextQueue.acquire(reads, durationNanos, this::checkAbort);
+    if (!nextQueue.enqueue(reads, durationNanos)) {
+ options.spareConnections().lendOwnConnections(() -> nextQueue.waitForOwnership(this::checkAbort));
+ }
   }
 
   private void leaveQueue() {

@@ -14,12 +14,13 @@ final class RepeatQueueTest {
 
   @Test
   void yieldsToShorterRepeatsAndSkipsAnAbortedOne() throws InterruptedException {
-    queue.acquire(List.of(), 20, () -> {});
+    assertThat(queue.enqueue(List.of(), 20)).isTrue();
     Thread longer = startWaiter(30, false);
     startWaiter(10, false);
     startWaiter(1, true).join();
 
-    queue.acquire(List.of(), 20, () -> {});
+    queue.enqueue(List.of(), 20);
+ queue.waitForOwnership(() -> {});
     startedDurations.add(20L);
     queue.release();
     longer.join();
@@ -41,7 +42,8 @@ final class RepeatQueueTest {
         Thread.startVirtualThread(
             () -> {
               try {
-                queue.acquire(List.of(), durationNanos, abortCheck);
+                queue.enqueue(List.of(), durationNanos);
+ queue.waitForOwnership(abortCheck);
                 startedDurations.add(durationNanos);
               } catch (CancellationException _) {
                 // The repeat never starts.

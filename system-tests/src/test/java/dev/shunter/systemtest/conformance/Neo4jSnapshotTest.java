@@ -1,5 +1,6 @@
 package dev.shunter.systemtest.conformance;
 
+import dev.shunter.core.connector.PushdownRejectedException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
@@ -240,13 +241,19 @@ final class Neo4jSnapshotTest extends Neo4jFixture {
   }
 
   @Test
+  void rejectsALongReadOfSmallTablesSoThatShunterEvaluatesIt() {
+    runBesideWriter(_ -> "CREATE (:other)", () -> assertThatThrownBy(() -> harness.readRows(LONG_QUERY)).isInstanceOf(PushdownRejectedException.class));
+  }
+
+ @Test
   void namesTheRemedyForALongRead() {
+ String query = "SELECT count(*) FROM item a JOIN account b ON a.id + b.id > 0 WHERE b.id <= 7";
     runBesideWriter(
         _ -> "CREATE (:other)",
         () -> {
           SnapshotChangedException failure =
               catchThrowableOfType(
-                  SnapshotChangedException.class, () -> harness.readRows(LONG_QUERY));
+                  SnapshotChangedException.class, () -> harness.readRows(query));
           assertThat(failure).hasMessageContainingAll("\"version\"", "\"append_only\"");
           assertThat(failure.isRetryable()).isFalse();
         });

@@ -1,5 +1,7 @@
 package dev.shunter.connector.neo4j;
 
+import dev.shunter.core.connector.SnapshotChangedException;
+import dev.shunter.core.connector.PushdownRejectedException;
 import dev.shunter.core.concurrent.ParallelTasks;
 import dev.shunter.core.connector.SessionOptions;
 import dev.shunter.core.connector.SpareConnections;
@@ -67,7 +69,13 @@ final class SnapshotProof {
     }
     try {
       return repeatUntilProven(reads);
-    } finally {
+    } catch (SnapshotChangedException failure) {
+ if (!failure.isRetryable() && reads.stream().anyMatch(StatementRead::hasSlowOperators)
+   && runner.getBackend().getTableSizes().areSmall(reads.stream().flatMap(read -> read.getStatement().tables().stream()))) {
+   throw new PushdownRejectedException(failure.getBackend(), "only scans of these tables fit between two commits");
+ }
+ throw failure;
+ } finally {
       leaveQueue();
     }
   }

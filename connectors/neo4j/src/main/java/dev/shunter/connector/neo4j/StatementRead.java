@@ -66,7 +66,12 @@ final class StatementRead {
         && statement.tables().stream().allMatch(TableDeclaration::isVersioned);
   }
 
-  boolean isAborted() {
+  /** Tests whether the read is long, and Shunter could evaluate its operators instead. */
+ boolean hasSlowOperators() {
+ return isRejectable && !isVersioned() && !RepeatBudget.isShort(durationNanos);
+ }
+
+ boolean isAborted() {
     return recordLimit > 0;
   }
 

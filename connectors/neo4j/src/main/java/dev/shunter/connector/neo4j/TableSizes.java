@@ -1,5 +1,6 @@
 package dev.shunter.connector.neo4j;
 
+import java.util.stream.Stream;
 import dev.shunter.connector.neo4j.schema.GraphQueries;
 import dev.shunter.connector.neo4j.schema.TableDeclaration;
 import java.util.HashMap;
@@ -7,14 +8,16 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * Divides scans by their tables' element counts at the latest discovery. A measured duration would
- * add parts just when the server is overloaded. Thread-safe.
+ * The tables' element counts at the latest discovery. Unlike a measured duration, they do not grow with the server's load. Thread-safe.
  */
 final class TableSizes {
   /** Reading them takes about twenty times the fixed cost of a statement. */
   private static final int ELEMENT_COUNT_PER_PART = 5000;
 
-  private volatile Map<TableDeclaration, Long> elementCounts = Map.of();
+  /** Concurrent parts read them in about 20 ms. */
+  private static final int SHORT_SCAN_ELEMENT_COUNT = 50_000;
+
+ private volatile Map<TableDeclaration, Long> elementCounts = Map.of();
 
   void countElements(List<TableDeclaration> tables, GraphQueries queries) {
     Map<TableDeclaration, Long> counts = new HashMap<>();
@@ -22,7 +25,12 @@ final class TableSizes {
     elementCounts = counts;
   }
 
-  int choosePartCount(List<TableDeclaration> tables) {
+  /** Tests whether scans of all {@code tables} together are a short read. */
+  boolean areSmall(Stream<TableDeclaration> tables) {
+    return tables.distinct().mapToLong(table -> elementCounts.getOrDefault(table, 0L)).sum() <= SHORT_SCAN_ELEMENT_COUNT;
+  }
+
+ int choosePartCount(List<TableDeclaration> tables) {
     long elementCount = 0;
     for (TableDeclaration table : tables) {
       elementCount = Math.max(elementCount, elementCounts.getOrDefault(table, 0L));

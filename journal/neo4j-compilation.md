@@ -29,3 +29,11 @@ index. Longer lists keep their size, since a plan for a few keys can be quadrati
 theirs, because a nested value also loses its type, by which Neo4j chooses a text index.
 
 The gain under a real backlog is not measured yet. A cold start still compiles each text once.
+
+## Returned properties as parameters
+
+Most texts differed only in the columns that they return. `[name IN $names | v[name]]` gives them one text.
+In CPU ms on an 8-core virtual machine, a scan of 2,000 nodes took 4.2 that way, 4.6 with literal names
+and 5.1 with `properties(v)`. A scan of 20,000 relationships took 52 against 43, so endpoints' properties and
+scans in parts keep literal names. The peak mix at 250 queries/s then used 42 and 47 texts in 20 s, against 84 and
+90. Neo4j's CPU per query did not change beyond the noise (3.5 and 4.4 ms against 3.3 and 5.0).

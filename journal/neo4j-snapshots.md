@@ -1,5 +1,7 @@
 # One state of a graph that is written
 
+The bounds and the order of repeats are superseded by [neo4j-repeat-queue](neo4j-repeat-queue.md).
+
 ## Problem
 
 A query needed equal bookmarks from its first read of Neo4j to its last, including the time that it

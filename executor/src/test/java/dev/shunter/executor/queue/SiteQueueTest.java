@@ -246,4 +246,19 @@ class SiteQueueTest {
     assertThat(site.getP99Millis(query -> !isLookup(query))).isFinite();
     assertThat(site.getP99Millis(SiteQueueTest::isLookup)).isLessThan(1.5 * LOOKUP_MILLIS);
   }
+
+  @Test
+  void lendsAHeldSlotOnlyDuringTheWait() {
+    SiteQueue queue = new SiteQueue("site", SlotLimits.createUnshared(2), () -> 0);
+    SlotRequest request = new SlotRequest("user", 0, false, true);
+    Slot slot = queue.tryAcquire(request);
+
+    new SlotLender(queue, slot)
+        .lendOwnConnections(
+            () -> assertThat(queue.tryAcquire(request)).isNotNull().satisfies(queue::release));
+
+    assertThat(queue.tryAcquire(request)).isNull();
+    queue.release(slot);
+    assertThat(queue.getActiveCount()).isZero();
+  }
 }

@@ -1,12 +1,12 @@
 package dev.shunter.systemtest.conformance;
 
-import dev.shunter.core.connector.PushdownRejectedException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import dev.shunter.core.concurrent.ParallelTasks;
 import dev.shunter.core.connector.BackendSession;
+import dev.shunter.core.connector.PushdownRejectedException;
 import dev.shunter.core.connector.RetainedSnapshot;
 import dev.shunter.core.connector.SessionOptions;
 import dev.shunter.core.connector.SnapshotChangedException;
@@ -242,18 +242,21 @@ final class Neo4jSnapshotTest extends Neo4jFixture {
 
   @Test
   void rejectsALongReadOfSmallTablesSoThatShunterEvaluatesIt() {
-    runBesideWriter(_ -> "CREATE (:other)", () -> assertThatThrownBy(() -> harness.readRows(LONG_QUERY)).isInstanceOf(PushdownRejectedException.class));
+    runBesideWriter(
+        _ -> "CREATE (:other)",
+        () ->
+            assertThatThrownBy(() -> harness.readRows(LONG_QUERY))
+                .isInstanceOf(PushdownRejectedException.class));
   }
 
- @Test
+  @Test
   void namesTheRemedyForALongRead() {
- String query = "SELECT count(*) FROM item a JOIN account b ON a.id + b.id > 0 WHERE b.id <= 7";
+    String query = "SELECT count(*) FROM item a JOIN account b ON a.id + b.id > 0 WHERE b.id <= 7";
     runBesideWriter(
         _ -> "CREATE (:other)",
         () -> {
           SnapshotChangedException failure =
-              catchThrowableOfType(
-                  SnapshotChangedException.class, () -> harness.readRows(query));
+              catchThrowableOfType(SnapshotChangedException.class, () -> harness.readRows(query));
           assertThat(failure).hasMessageContainingAll("\"version\"", "\"append_only\"");
           assertThat(failure.isRetryable()).isFalse();
         });

@@ -31,14 +31,15 @@ final class RepeatQueue {
   synchronized boolean enqueue(List<StatementRead> reads, long durationNanos) {
     Thread thread = Thread.currentThread();
     waiters.add(new Waiter(thread, reads, System.nanoTime(), durationNanos));
-      if (owner == null || thread.equals(owner)) {
-        selectOwner(); }
- return thread.equals(owner);
- }
+    if (owner == null || thread.equals(owner)) {
+      selectOwner();
+    }
+    return thread.equals(owner);
+  }
 
- /** {@code abortCheck} throws to end the wait. */
- void waitForOwnership(Runnable abortCheck) {
- while (!Thread.currentThread().equals(owner)) {
+  /** {@code abortCheck} throws to end the wait. */
+  void waitForOwnership(Runnable abortCheck) {
+    while (!Thread.currentThread().equals(owner)) {
       abortCheck.run();
       LockSupport.parkNanos(ABORT_POLL_NANOS);
     }

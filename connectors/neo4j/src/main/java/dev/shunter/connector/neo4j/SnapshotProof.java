@@ -1,9 +1,9 @@
 package dev.shunter.connector.neo4j;
 
-import dev.shunter.core.connector.SnapshotChangedException;
-import dev.shunter.core.connector.PushdownRejectedException;
 import dev.shunter.core.concurrent.ParallelTasks;
+import dev.shunter.core.connector.PushdownRejectedException;
 import dev.shunter.core.connector.SessionOptions;
+import dev.shunter.core.connector.SnapshotChangedException;
 import dev.shunter.core.connector.SpareConnections;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -70,12 +70,17 @@ final class SnapshotProof {
     try {
       return repeatUntilProven(reads);
     } catch (SnapshotChangedException failure) {
- if (!failure.isRetryable() && reads.stream().anyMatch(StatementRead::hasSlowOperators)
-   && runner.getBackend().getTableSizes().areSmall(reads.stream().flatMap(read -> read.getStatement().tables().stream()))) {
-   throw new PushdownRejectedException(failure.getBackend(), "only scans of these tables fit between two commits");
- }
- throw failure;
- } finally {
+      if (!failure.isRetryable()
+          && reads.stream().anyMatch(StatementRead::hasSlowOperators)
+          && runner
+              .getBackend()
+              .getTableSizes()
+              .areSmall(reads.stream().flatMap(read -> read.getStatement().tables().stream()))) {
+        throw new PushdownRejectedException(
+            failure.getBackend(), "only scans of these tables fit between two commits");
+      }
+      throw failure;
+    } finally {
       leaveQueue();
     }
   }
@@ -143,8 +148,10 @@ final class SnapshotProof {
     }
     queue = nextQueue;
     if (!nextQueue.enqueue(reads, durationNanos)) {
- options.spareConnections().lendOwnConnections(() -> nextQueue.waitForOwnership(this::checkAbort));
- }
+      options
+          .spareConnections()
+          .lendOwnConnections(() -> nextQueue.waitForOwnership(this::checkAbort));
+    }
   }
 
   private void leaveQueue() {

@@ -67,11 +67,11 @@ final class StatementRead {
   }
 
   /** Tests whether the read is long, and Shunter could evaluate its operators instead. */
- boolean hasSlowOperators() {
- return isRejectable && !isVersioned() && !RepeatBudget.isShort(durationNanos);
- }
+  boolean hasSlowOperators() {
+    return isRejectable && !isVersioned() && !RepeatBudget.isShort(durationNanos);
+  }
 
- boolean isAborted() {
+  boolean isAborted() {
     return recordLimit > 0;
   }
 

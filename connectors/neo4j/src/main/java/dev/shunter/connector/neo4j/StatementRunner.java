@@ -69,10 +69,10 @@ final class StatementRunner {
 
   /** Returns the bookmark with which to start work of about {@code durationNanos}. */
   String chooseBookmark(long durationNanos) {
- if (!RepeatBudget.isShort(durationNanos) && backend.getBookmarks().hasRecentCommit()) {
-   // This also keeps the latency current by which the repeats of long reads are bounded.
-   return readBookmark();
- }
+    if (!RepeatBudget.isShort(durationNanos) && backend.getBookmarks().hasRecentCommit()) {
+      // This also keeps the latency current by which the repeats of long reads are bounded.
+      return readBookmark();
+    }
     String bookmark =
         backend
             .getBookmarks()

@@ -1,14 +1,15 @@
 package dev.shunter.connector.neo4j;
 
-import java.util.stream.Stream;
 import dev.shunter.connector.neo4j.schema.GraphQueries;
 import dev.shunter.connector.neo4j.schema.TableDeclaration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /**
- * The tables' element counts at the latest discovery. Unlike a measured duration, they do not grow with the server's load. Thread-safe.
+ * The tables' element counts at the latest discovery. Unlike a measured duration, they do not grow
+ * with the server's load. Thread-safe.
  */
 final class TableSizes {
   /** Reading them takes about twenty times the fixed cost of a statement. */
@@ -17,7 +18,7 @@ final class TableSizes {
   /** Concurrent parts read them in about 20 ms. */
   private static final int SHORT_SCAN_ELEMENT_COUNT = 50_000;
 
- private volatile Map<TableDeclaration, Long> elementCounts = Map.of();
+  private volatile Map<TableDeclaration, Long> elementCounts = Map.of();
 
   void countElements(List<TableDeclaration> tables, GraphQueries queries) {
     Map<TableDeclaration, Long> counts = new HashMap<>();
@@ -27,10 +28,11 @@ final class TableSizes {
 
   /** Tests whether scans of all {@code tables} together are a short read. */
   boolean areSmall(Stream<TableDeclaration> tables) {
-    return tables.distinct().mapToLong(table -> elementCounts.getOrDefault(table, 0L)).sum() <= SHORT_SCAN_ELEMENT_COUNT;
+    return tables.distinct().mapToLong(table -> elementCounts.getOrDefault(table, 0L)).sum()
+        <= SHORT_SCAN_ELEMENT_COUNT;
   }
 
- int choosePartCount(List<TableDeclaration> tables) {
+  int choosePartCount(List<TableDeclaration> tables) {
     long elementCount = 0;
     for (TableDeclaration table : tables) {
       elementCount = Math.max(elementCount, elementCounts.getOrDefault(table, 0L));

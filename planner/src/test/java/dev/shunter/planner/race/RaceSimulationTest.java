@@ -166,6 +166,10 @@ class RaceSimulationTest {
     SimulatedQuery query = runDaily(text, 1);
     assertThat(predicted.getExpectedNanos()).isGreaterThan(1e9);
     assertThat(query.getBusyNanos(Role.EXPERIMENT)).isPositive();
+
+    simulation = new Simulation(FIXTURE, seed);
+    SimulatedQuery volatileQuery = runDaily(text.replace(" FROM", ", random() FROM"), 1);
+    assertThat(volatileQuery.getBusyNanos(Role.EXPERIMENT)).as("with a volatile function").isZero();
   }
 
   /** Returns the last of {@code runCount} daily runs. */

@@ -81,7 +81,7 @@ final class SimulatedAttempt {
     }
     boolean isLong = isRequeued || plan.getStatements().get(index).nanos() > HEAVY_NANOS;
     CompletableFuture<Boolean> grant = new CompletableFuture<>();
-    slot = getQueue().enqueue(new SlotRequest(user, getKind(), isLong, false), grant);
+    slot = getQueue().enqueue(new SlotRequest(user, getFlow(), isLong, false), grant);
     Runnable requeue = isLong ? null : bindToSlot(this::requeueWork);
     Runnable start =
         bindToSlot(
@@ -133,7 +133,7 @@ final class SimulatedAttempt {
       getBackend().releaseWorker(waiter);
     }
     if (hasStatement) {
-      getQueue().finishStatement(slot, isCancelled ? null : getKind());
+      getQueue().finishStatement(slot, !isCancelled);
       hasStatement = false;
     }
     if (slot != null) {
@@ -165,7 +165,7 @@ final class SimulatedAttempt {
     return queues.apply(works.get(workSamples.size()).site());
   }
 
-  private Integer getKind() {
+  private int getFlow() {
     return Long.hashCode(works.get(workSamples.size()).shape());
   }
 }

@@ -2,6 +2,7 @@ package dev.shunter.planner.race;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.shunter.executor.compiler.PlanProperties;
 import dev.shunter.executor.queue.SiteQueue;
 import dev.shunter.executor.queue.SlotRequest;
 import dev.shunter.model.PlanSample;
@@ -44,7 +45,7 @@ final class SimulatedQuery implements RaceDriver {
     this.text = text;
     this.decision = decision;
     startNanos = simulation.loop.getNanoTime();
-    race = new Race(decision, true, limits, this);
+    race = new Race(decision, !PlanProperties.isVolatile(decision.plan().getRoot()), limits, this);
     assertThat(race.getIncumbent().getPlan()).isSameAs(decision.plan());
     startAttempt(race.getIncumbent());
     scheduleEvent(0, race::sampleExperiment);

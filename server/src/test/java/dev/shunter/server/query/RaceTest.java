@@ -99,6 +99,25 @@ class RaceTest {
   }
 
   @Test
+  void queryWithAVolatileFunctionGetsNoChallenger() throws Exception {
+    startNode(16, 32);
+    backend.shouldStall = fragment -> containsNode(fragment, PlanNode.Aggregate.class);
+    String text =
+        AGGREGATE.replace(
+            "max(parent)", "set_config('application_name', max(parent)::text, false)");
+    try (ExecutorService client = Executors.newVirtualThreadPerTaskExecutor()) {
+      Future<List<String>> result = client.submit(() -> runQuery(text));
+      waitUntil(() -> assertThat(backend.stallCount).hasPositiveValue());
+      for (int index = 0; index < 3; index++) {
+        assertThat(runQuery(AGGREGATE)).isEqualTo(EXPECTED);
+      }
+      assertThat(result).isNotDone();
+      backend.resumeStatementsUnless(_ -> false);
+      assertThat(result.get()).isEqualTo(EXPECTED);
+    }
+  }
+
+  @Test
   void cancellationEndsEveryRun() throws Exception {
     startNode(16, 32);
     backend.shouldStall = _ -> true;

@@ -118,3 +118,35 @@ SELECT i.invoice_id, i.amount / nullif(i.paid_on - i.issued_on, 0) AS daily_amou
     i.amount > ALL (SELECT s.revenue FROM warehouse.shipments s WHERE s.order_id = i.order_id) AS is_above_all
 FROM lake.invoices i WHERE i.invoice_month = {day.month} AND i.issued_on = {day.date}
 ORDER BY 2 DESC NULLS LAST, 1 LIMIT 15;
+
+-- name: shipment_percentiles_of_three_days
+SELECT is_late, count(DISTINCT lane_id) AS lane_count, percentile_disc(0.9) WITHIN GROUP (ORDER BY cost) AS high_cost,
+    avg(revenue - cost) AS mean_margin, max(delivered_at - ship_date::timestamp) AS longest_transit
+FROM warehouse.shipments WHERE ship_date > {day.date-3} AND ship_date <= {day.date} GROUP BY 1 ORDER BY 1;
+
+-- name: lanes_on_two_separate_days
+SELECT a.lane_id, count(*) AS pair_count, sum(a.cost - b.cost) AS cost_change
+FROM warehouse.shipments a JOIN warehouse.shipments b ON b.lane_id = a.lane_id AND b.carrier_id = a.carrier_id
+WHERE a.ship_date = {day.date} AND b.ship_date = {day.date-7} GROUP BY 1 ORDER BY 1;
+
+-- name: shipments_of_either_day
+SELECT shipment_id, weight_kg, delivered_at FROM warehouse.shipments
+WHERE (ship_date = {day.date} AND is_late) OR (ship_date = {day.date-30} AND NOT cost > 500) ORDER BY 1 DESC LIMIT 40;
+
+-- name: charge_shares
+SELECT charge_type, amount, round(100 * amount / nullif(sum(amount) OVER (), 0), 3) AS share
+FROM warehouse.shipment_charges WHERE shipment_id = {shipment.id} ORDER BY 1, 2;
+
+-- name: previous_orders_of_late_customers
+SELECT s.shipment_id, p.order_id, p.total_amount
+FROM warehouse.shipments s JOIN sales.orders o USING (order_id)
+LEFT JOIN LATERAL (SELECT order_id, total_amount FROM sales.orders e
+                   WHERE e.ordered_at < o.ordered_at AND e.ordered_at >= o.ordered_at - interval '1 day'
+                       AND e.customer_id = o.customer_id
+                   ORDER BY e.ordered_at DESC, e.order_id LIMIT 2) p ON true
+WHERE s.ship_date = {day.date} AND s.is_late ORDER BY 1, 2;
+
+-- name: route_with_event_counts
+SELECT p.stop_number, h.code, p.planned_at - lag(p.planned_at) OVER (ORDER BY p.stop_number) AS leg,
+    (SELECT count(*) FROM events.carrier_events e WHERE e.shipment_id = p.shipment_id AND e.hub_id = p.hub_id) AS event_count
+FROM routes.shipment_stops p LEFT JOIN routes.hubs h USING (hub_id) WHERE p.shipment_id = {shipment.id} ORDER BY 1;

@@ -56,13 +56,14 @@ final class DurabilityCheck {
     }
     long returnNanos = operation.record().endNanos();
     long lagNanos = trainedNanos - returnNanos;
+    // The outages are in order of their starts, and may overlap.
+    long countedUntilNanos = returnNanos;
     for (History.Outage outage : history.outages()) {
-      if (outage.fault().mayRemoveMajority()) {
-        lagNanos -=
-            Math.max(
-                0,
-                Math.min(trainedNanos, outage.endNanos())
-                    - Math.max(returnNanos, outage.startNanos()));
+      long fromNanos = Math.max(countedUntilNanos, outage.startNanos());
+      long toNanos = Math.min(trainedNanos, outage.endNanos());
+      if (fromNanos < toNanos && outage.fault().mayRemoveMajority()) {
+        lagNanos -= toNanos - fromNanos;
+        countedUntilNanos = toNanos;
       }
     }
     return lagNanos / 1e9;

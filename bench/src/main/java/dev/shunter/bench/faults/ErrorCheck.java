@@ -72,7 +72,11 @@ final class ErrorCheck {
   /** The pool queues its arrivals while the cluster is down, and then sends them at once. */
   private static boolean isInBacklog(History history, QueryRecord record) {
     return history.outages().stream()
-        .anyMatch(outage -> outage.overlaps(record) && outage.fault().removesMajority());
+        .anyMatch(
+            outage ->
+                outage.overlaps(record)
+                    && outage.fault().removesMajority()
+                    && record.endNanos() > outage.repairNanos());
   }
 
   private static void checkRefusal(

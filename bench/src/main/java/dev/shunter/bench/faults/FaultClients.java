@@ -8,8 +8,6 @@ import dev.shunter.bench.load.Observation;
 import dev.shunter.bench.load.QueryRecord;
 import dev.shunter.bench.workload.ParameterDomains;
 import dev.shunter.bench.workload.Query;
-import dev.shunter.bench.workload.QueryClass;
-import dev.shunter.bench.workload.Template;
 import dev.shunter.sandbox.PlannerDescription;
 import dev.shunter.sandbox.support.Tasks;
 import java.sql.Connection;
@@ -34,14 +32,8 @@ import org.jspecify.annotations.Nullable;
 final class FaultClients {
   private static final Duration QUERY_TIMEOUT = Duration.ofSeconds(60);
   private static final List<String> LEDGER_POLICIES = List.of("learned", "random", "bind");
-  private static final double LEDGER_RATE_SHARE = 0.05;
-  private static final double MINIMUM_LEDGER_RATE = 2;
-
-  /** Beside five reads of a ledger, a planner's clients send one query of each other kind. */
-  private static final int OTHER_QUERY_KIND_COUNT = 2;
-
-  private static final List<Template> TEMPLATES =
-      Template.readTemplates("faults.sql", QueryClass.AD_HOC);
+  private static final double PLANNER_RATE_SHARE = 0.07;
+  private static final double MINIMUM_PLANNER_RATE = 2.8;
 
   private final BenchEnvironment environment;
   private final ParameterDomains domains;
@@ -51,7 +43,8 @@ final class FaultClients {
   private final ClusterMonitor monitor;
   private final Supplier<Query> workload;
   private final List<String> plannerNames;
-  private final List<List<Query>> ledgerQueries;
+  private final List<String> backends;
+  private final LedgerWriter writer;
   private final SplittableRandom random;
   private final Queue<History.Operation> operations = new ConcurrentLinkedQueue<>();
 
@@ -59,27 +52,25 @@ final class FaultClients {
       BenchEnvironment environment,
       LoadOptions load,
       ClusterMonitor monitor,
+      LedgerWriter writer,
       Duration faultDuration,
       long seed)
       throws SQLException {
     this.environment = environment;
     this.load = load;
     this.monitor = monitor;
+    this.writer = writer;
     domains = environment.getDomains();
     workload = environment.createWorkload();
     plannerNames =
         environment.getSandbox().getCluster().planners().stream()
             .map(PlannerDescription::name)
             .toList();
-    ledgerQueries =
-        environment.getSandbox().getSpecification().schema().backends().keySet().stream()
-            .map(Ledger::createQueries)
-            .toList();
+    backends =
+        List.copyOf(environment.getSandbox().getSpecification().schema().backends().keySet());
     random = new SplittableRandom(seed);
-    double ledgerRate =
-        Math.max(MINIMUM_LEDGER_RATE, LEDGER_RATE_SHARE * load.rate / plannerNames.size());
     plannerRate =
-        ledgerRate * (ledgerQueries.size() + OTHER_QUERY_KIND_COUNT) / ledgerQueries.size();
+        Math.max(MINIMUM_PLANNER_RATE, PLANNER_RATE_SHARE * load.rate / plannerNames.size());
     // Enough that a paused planner still receives queries after the others have newer versions.
     plannerConnectionCount =
         Math.max(LEDGER_POLICIES.size(), (int) (plannerRate * faultDuration.toSeconds() / 2));
@@ -111,13 +102,13 @@ final class FaultClients {
                 .toList();
         LoadDriver reader = openDriver(endpoints, plannerConnectionCount);
         drivers.add(reader);
-        SplittableRandom choices = random.split();
+        var queries = new PlannerWorkload(backends, writer, domains, random.split());
         tasks.add(
             () ->
                 sendLoad(
                     reader,
-                    () -> drawPlannerQuery(choices),
-                    _ -> isFinished.get() ? 0 : plannerRate,
+                    queries,
+                    _ -> isFinished.get() ? 0 : queries.getRate(plannerRate),
                     _ -> planner));
       }
       tasks.add(
@@ -132,19 +123,6 @@ final class FaultClients {
     } finally {
       drivers.forEach(LoadDriver::close);
     }
-  }
-
-  private Query drawPlannerQuery(SplittableRandom choices) {
-    int index = choices.nextInt(ledgerQueries.size() + OTHER_QUERY_KIND_COUNT);
-    if (index < ledgerQueries.size()) {
-      List<Query> queries = ledgerQueries.get(index);
-      return queries.get(choices.nextInt(queries.size()));
-    }
-    return index == ledgerQueries.size()
-        ? VersionCheck.VERSION_QUERY
-        : TEMPLATES
-            .get(choices.nextInt(TEMPLATES.size()))
-            .createQuery(domains, choices, choices.nextBoolean());
   }
 
   private LoadDriver openDriver(List<Endpoint> endpoints, int connectionCount) {

@@ -19,6 +19,7 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -87,18 +88,17 @@ final class FaultReport {
   }
 
   void printTotals() {
-    Map<String, Long> errorCounts =
-        history.getRecords().stream()
-            .filter(record -> record.error() != null)
-            .collect(
-                Collectors.groupingBy(
-                    record -> requireNonNull(record.error()).sqlState(),
-                    TreeMap::new,
-                    Collectors.counting()));
     List<History.Operation> answered = history.getAnsweredOperations();
     System.out.printf(
         "%n%d queries, %d answers, %d ledger writes; errors: %s%n",
-        history.operations().size(), answered.size(), history.writes().size(), errorCounts);
+        history.operations().size(),
+        answered.size(),
+        history.writes().size(),
+        countErrors(_ -> true));
+    System.out.printf(
+        "errors outside all faults: %s%n",
+        countErrors(
+            record -> history.outages().stream().noneMatch(outage -> outage.overlaps(record))));
     LatencySummary lag =
         LatencySummary.summarizeLatencies(
             answered.stream()
@@ -109,6 +109,16 @@ final class FaultReport {
         "%d observations followed; from answer to model: p99 %.1f s, maximum %.1f s%n",
         lag.queryCount(), lag.p99Millis() / 1000, lag.maximumMillis() / 1000);
     System.out.printf("%d model checksums compared%n", history.checksumsByVersion().size());
+  }
+
+  private Map<String, Long> countErrors(Predicate<QueryRecord> isIncluded) {
+    return history.getRecords().stream()
+        .filter(record -> record.error() != null && isIncluded.test(record))
+        .collect(
+            Collectors.groupingBy(
+                record -> requireNonNull(record.error()).sqlState(),
+                TreeMap::new,
+                Collectors.counting()));
   }
 
   /** Returns the runs of the peak mix that needed no process while it had failed. */

@@ -22,6 +22,7 @@ import dev.shunter.sandbox.engine.ManagedServer;
 import dev.shunter.sandbox.network.NetworkConditions;
 import dev.shunter.sandbox.support.LocalFiles;
 import dev.shunter.sandbox.support.Tasks;
+import dev.shunter.sandbox.write.Writers;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -60,6 +61,8 @@ public final class FaultsCommand implements Callable<Integer> {
 
   /** The load before each fault, and after its recovery. */
   private static final Duration HEALTHY_INTERVAL = Duration.ofSeconds(2);
+
+  private final ViewCheck viewCheck = new ViewCheck();
 
   @Mixin private EnvironmentOptions environmentOptions = new EnvironmentOptions();
   @Mixin private LoadOptions load = new LoadOptions();
@@ -106,6 +109,14 @@ public final class FaultsCommand implements Callable<Integer> {
       description =
           "The same for the lake, where each write adds a file; by default, --write-interval.")
   private @Nullable Integer lakeWriteIntervalMillis;
+
+  @Option(names = "--write-all-tables", description = "Also run the writers of \"sandbox write\".")
+  private boolean writesAllTables;
+
+  @Option(
+      names = "--replace-view",
+      description = "Also replace a view every 5 s, and read it on every planner.")
+  private boolean replacesView;
 
   @Option(
       names = "--output",
@@ -176,16 +187,25 @@ public final class FaultsCommand implements Callable<Integer> {
     long seed = environmentOptions.seed;
     Duration faultDuration = Duration.ofSeconds(faultSeconds);
     try (var monitor = new ClusterMonitor(environment.listPlanners("learned"))) {
-      var clients = new FaultClients(environment, load, monitor, faultDuration, seed);
       var writer = new LedgerWriter(sandbox);
+      var clients = new FaultClients(environment, load, monitor, writer, faultDuration, seed);
       var recorder = new OutageRecorder(sandbox, writer);
+      recorder.waitUntilRecovered();
       try (writer;
+          viewCheck;
+          Writers _ =
+              writesAllTables
+                  ? new Writers(
+                      sandbox, environment.getDataset(), sandbox::openWriteSession, _ -> {})
+                  : null;
           FaultSource source = openFaultSource(sandbox, recorder)) {
-        recorder.waitUntilRecovered();
         Tasks.runStep("read the ledgers", recorder::requireUnusedLedgers);
         writer.startWrites(
             Duration.ofMillis(writeIntervalMillis),
             Duration.ofMillis(getLakeWriteIntervalMillis()));
+        if (replacesView) {
+          viewCheck.startClients(environment.listPlanners("learned"));
+        }
         System.out.println("Warming up");
         clients.runLoadDuring(
             load.createWarmUpRate(warmUpSeconds),
@@ -238,7 +258,7 @@ public final class FaultsCommand implements Callable<Integer> {
     Map<String, List<Violation>> violationsByCheck = new TreeMap<>();
     violationsByCheck.put("P1: torn or stale snapshots", SnapshotCheck.findViolations(history));
     violationsByCheck.put("P2: lost or late observations", DurabilityCheck.findViolations(history));
-
+    violationsByCheck.put("stale or lost views", viewCheck.getViolations());
     violationsByCheck.put("P4: version conflicts", VersionCheck.findViolations(history));
     violationsByCheck.put(
         "P5: unexplained errors",
@@ -286,6 +306,7 @@ public final class FaultsCommand implements Callable<Integer> {
             .filter(operation -> Ledger.findBackend(operation.record().query()) != null)
             .count(),
         1);
+    checks.requireAtLeast("reads of the view", viewCheck.getReadCount(), replacesView ? 1 : 0);
     checks.requireAtLeast("faults", history.outages().size(), 1);
     checks.requireAtLeast("executions read from the planners", history.executions().size(), 1);
     checks.requireAtMost(

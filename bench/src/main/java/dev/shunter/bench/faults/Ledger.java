@@ -1,6 +1,7 @@
 package dev.shunter.bench.faults;
 
 import dev.shunter.bench.workload.Query;
+import dev.shunter.bench.workload.QueryClass;
 import dev.shunter.sandbox.data.Dataset;
 import dev.shunter.sandbox.data.DatasetSchema;
 import dev.shunter.sandbox.data.DuckDb;
@@ -111,6 +112,24 @@ final class Ledger {
             texts ->
                 Query.createAdHoc(TEMPLATE_PREFIX + backend, String.join(READ_SEPARATOR, texts)))
         .toList();
+  }
+
+  /**
+   * Returns queries of one fragment each, since only those can share a statement or read copies of
+   * ClickHouse: the sums of one table, and {@code entryId} as a key and within a range. The first
+   * and last parameter of the latter two are the bounds of the ids that they return.
+   */
+  static List<Query> createSingleReads(String backend, long entryId) {
+    String name = TEMPLATE_PREFIX + backend;
+    String prefix = "SELECT entry_id FROM %s.%s WHERE entry_id ".formatted(backend, TABLE);
+    return List.of(
+        Query.createAdHoc(name, formatReads(backend, TABLE).getFirst()),
+        new Query(name, QueryClass.AD_HOC, prefix + "= ?", List.of(entryId)),
+        new Query(
+            name,
+            QueryClass.AD_HOC,
+            prefix + "BETWEEN ? AND ? ORDER BY 1",
+            List.of(entryId - 3, entryId + 3)));
   }
 
   static int countReads(Query query) {

@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -21,6 +22,7 @@ import java.util.concurrent.locks.StampedLock;
 final class LedgerWriter implements AutoCloseable {
   private final Queue<History.LedgerWrite> writes = new ConcurrentLinkedQueue<>();
   private final Map<String, StampedLock> locks = new HashMap<>();
+  private final Map<String, Long> newestEntryIds = new ConcurrentHashMap<>();
   private final ExecutorService executor = Executors.newCachedThreadPool();
   private final Sandbox sandbox;
   private final LedgerStore store;
@@ -52,6 +54,11 @@ final class LedgerWriter implements AutoCloseable {
     return requireNonNull(locks.get(backend)).asReadLock();
   }
 
+  /** Returns the id of the entry that is being written, or else of the last one. */
+  long getNewestEntryId(String backend) {
+    return newestEntryIds.getOrDefault(backend, Ledger.INITIAL_ENTRY_COUNT);
+  }
+
   List<History.LedgerWrite> getWrites() {
     return List.copyOf(writes);
   }
@@ -66,6 +73,7 @@ final class LedgerWriter implements AutoCloseable {
   private void runLoop(String backend, Duration interval) {
     Ledger.State state = Ledger.INITIAL_STATE;
     for (long entryId = Ledger.INITIAL_ENTRY_COUNT + 1; !isClosed; entryId++) {
+      newestEntryIds.put(backend, entryId);
       for (List<String> tables : listCommits(backend, entryId)) {
         state = state.addEntry(tables);
         Lock lock = requireNonNull(locks.get(backend)).asWriteLock();

@@ -4,10 +4,13 @@ import static java.util.Objects.requireNonNull;
 
 import dev.shunter.bench.answer.Answer;
 import dev.shunter.bench.load.QueryRecord;
+import dev.shunter.bench.workload.Query;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
+import java.util.stream.LongStream;
 
 /** P1 under writes: all reads of a {@link Ledger} see one state that existed during the query. */
 final class SnapshotCheck {
@@ -29,12 +32,12 @@ final class SnapshotCheck {
         continue;
       }
       Answer answer = requireNonNull(record.answer());
-      Map<String, Long> rowCounts = readRowCounts(answer, Ledger.countReads(record.query()));
+      Predicate<Ledger.State> isMatch = createStateMatcher(record.query(), answer);
       List<StateInterval> matches =
           statesByBackend.computeIfAbsent(backend, _ -> listStates(history, backend)).stream()
-              .filter(interval -> hasRowCounts(interval.state(), rowCounts))
+              .filter(interval -> isMatch.test(interval.state()))
               .toList();
-      if (rowCounts.isEmpty() || matches.isEmpty()) {
+      if (matches.isEmpty()) {
         violations.add(Violation.describeOperation(TORN_RULE, operation, answer.rows().toString()));
       } else if (matches.stream()
           .noneMatch(
@@ -42,10 +45,25 @@ final class SnapshotCheck {
                   match.fromNanos() < record.endNanos()
                       && match.toNanos() >= record.startNanos())) {
         violations.add(
-            Violation.describeOperation(STALE_RULE, operation, "row counts " + rowCounts));
+            Violation.describeOperation(STALE_RULE, operation, answer.rows().toString()));
       }
     }
     return violations;
+  }
+
+  /** Returns a test for the states in which {@code query} has {@code answer}. */
+  private static Predicate<Ledger.State> createStateMatcher(Query query, Answer answer) {
+    if (query.parameters().isEmpty()) {
+      Map<String, Long> rowCounts = readRowCounts(answer, Ledger.countReads(query));
+      return state -> !rowCounts.isEmpty() && hasRowCounts(state, rowCounts);
+    }
+    long firstId = (Long) query.parameters().getFirst();
+    long lastId = (Long) query.parameters().getLast();
+    return state ->
+        LongStream.rangeClosed(firstId, Math.min(lastId, state.entryCount()))
+            .mapToObj(Long::toString)
+            .toList()
+            .equals(answer.rows());
   }
 
   private static List<StateInterval> listStates(History history, String backend) {

@@ -8,6 +8,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Collectors;
 
 /** The runs of one query class since the last drift, and the plans that are known for it. */
@@ -61,10 +62,13 @@ final class ClassHistory {
 
   /** Returns the lowest median client time of the plans known at {@code timeNanos}, or NaN. */
   double getBestKnownMillis(long timeNanos) {
+    return findBestMedianRun(timeNanos).map(Run::getMillis).orElse(Double.NaN);
+  }
+
+  Optional<Run> findBestMedianRun(long timeNanos) {
     return listKnownPlans(timeNanos).stream()
         .filter(medianRunsByPlan::containsKey)
-        .mapToDouble(planId -> getMedianRun(planId).getMillis())
-        .min()
-        .orElse(Double.NaN);
+        .map(this::getMedianRun)
+        .min(Comparator.comparingDouble(Run::getMillis));
   }
 }

@@ -112,7 +112,11 @@ public final class SlowdownCheck {
         .stream()
         .filter(windowRuns -> windowRuns.size() >= RECURRING_RUN_COUNT)
         .flatMap(List::stream)
-        .forEach(run -> checkPlan(history, run));
+        .forEach(
+            run -> {
+              checkPlanWithoutReplay(history, run);
+              checkPlan(history, run);
+            });
   }
 
   private void checkPlan(ClassHistory history, Run run) {
@@ -125,6 +129,17 @@ public final class SlowdownCheck {
           && exceedsBound(replayPlan(median, planId), knownMillis)) {
         slowRuns.put(run, new SlowRun(run, Cause.PLAN, knownMillis));
       }
+    }
+  }
+
+  /** Compares a plan with the best-known one by client times, if either cannot be replayed. */
+  private void checkPlanWithoutReplay(ClassHistory history, Run run) {
+    Run median = history.getMedianRun(run.getPlanId());
+    Run best = history.findBestMedianRun(run.getStartNanos()).orElseThrow();
+    if (exceedsBound(median.getMillis(), best.getMillis())
+        && (Double.isNaN(replayPlan(median, run.getPlanId()))
+            || Double.isNaN(replayPlan(median, best.getPlanId())))) {
+      slowRuns.put(run, new SlowRun(run, Cause.PLAN, best.getMillis()));
     }
   }
 

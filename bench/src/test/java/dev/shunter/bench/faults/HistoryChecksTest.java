@@ -22,6 +22,8 @@ import org.junit.jupiter.api.Test;
 class HistoryChecksTest {
   private static final Query LEDGER_QUERY = Ledger.createQueries("lake").getFirst();
   private static final Query TWO_TABLE_QUERY = Ledger.createQueries("lake").get(1);
+  private static final Query KEY_QUERY = Ledger.createSingleReads("lake", 1001).get(1);
+  private static final Query RANGE_QUERY = Ledger.createSingleReads("lake", 1001).get(2);
   private static final Query GRAPH_QUERY = Query.createAdHoc("hubs", "TABLE routes.hubs");
   private static final String LAKE_ERROR = "backend \"lake\" is unreachable";
 
@@ -38,7 +40,10 @@ class HistoryChecksTest {
                   createOutage(
                       400, new Fault("partition", List.of(), List.of("planner1"), List.of(), 3)),
                   createOutage(500, FaultKind.KILL_MINORITY.createFault(List.of("planner2"), 3)),
-                  createOutage(510, FaultKind.PAUSE_MINORITY.createFault(List.of("planner3"), 3)))),
+                  createOutage(510, FaultKind.PAUSE_MINORITY.createFault(List.of("planner3"), 3)),
+                  createOutage(
+                      600, FaultKind.KILL_MAJORITY.createFault(List.of("planner2", "planner3"), 3)),
+                  createOutage(601, FaultKind.KILL_BACKEND.createFault(List.of("lake"), 3)))),
           List.of(
               new History.LedgerWrite(
                   "lake", new Ledger.State(1001, 1000), toNanos(10), toNanos(12)),
@@ -74,6 +79,10 @@ class HistoryChecksTest {
                     LEDGER_QUERY, toNanos(99), toNanos(99), toNanos(330), 0, -1, null, timeout),
                 null));
     addTwoTableAnswer(9, "between the commits", 1001, 1000);
+    addOperation(1, 2, 5, KEY_QUERY, "key before the write", List.of());
+    addOperation(20, 21, KEY_QUERY, "key", List.of("1001"));
+    addOperation(20, 21, RANGE_QUERY, "range", List.of("998", "999", "1000", "1001"));
+    addError(622, "planner1", GRAPH_QUERY, "53000", "the backlog after a lost majority");
 
     assertThat(findBrokenRules()).isEmpty();
   }
@@ -158,6 +167,31 @@ class HistoryChecksTest {
   void findsAStaleRead() {
     addAnswer(20, 7, "planted", 1000, 1000, 1000);
     expectedRule = SnapshotCheck.STALE_RULE;
+  }
+
+  @Test
+  void findsALookupThatMissesAConfirmedEntry() {
+    addOperation(20, 21, KEY_QUERY, "planted", List.of());
+    expectedRule = SnapshotCheck.STALE_RULE;
+  }
+
+  @Test
+  void findsAGapInARange() {
+    addOperation(20, 21, RANGE_QUERY, "planted", List.of("998", "999", "1001"));
+    expectedRule = SnapshotCheck.TORN_RULE;
+  }
+
+  @Test
+  void findsOverloadBeforeTheBacklogIsSent() {
+    addError(605, "planner1", GRAPH_QUERY, "53000", "overload");
+    expectedRule = ErrorCheck.ISOLATION_RULE;
+  }
+
+  @Test
+  void subtractsOverlappingOutagesFromTheLagOnce() {
+    addAnswer(598, 7, "planted", 1001, 1001, 1001);
+    history.trainedNanosById().put("planted", toNanos(660));
+    expectedRule = DurabilityCheck.LAG_RULE;
   }
 
   @Test

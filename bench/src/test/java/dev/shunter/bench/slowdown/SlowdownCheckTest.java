@@ -16,6 +16,8 @@ import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * Plants violations beside two minutes of noisy traffic, in which each plan runs against itself.
@@ -72,9 +74,11 @@ class SlowdownCheckTest {
     assertViolations(18, SlowdownReport.Cause.PLAN);
   }
 
-  @Test
-  void findsASlowerPlanBelowTheNoiseThatAlternatesWithTheBestKnownPlan() {
-    planMillis.put("slow", 200.0);
+  @ParameterizedTest
+  @CsvSource({"10, 200", "NaN, 200", "10, NaN"})
+  void findsASlowerPlanBelowTheNoiseThatAlternatesWithTheBestKnownPlan(
+      double fastReplayMillis, double slowReplayMillis) {
+    planMillis.putAll(Map.of("fast", fastReplayMillis, "slow", slowReplayMillis));
     addRun("planted", 1, "fast", 10);
     for (int second = 10; second < 40; second++) {
       addRun("planted", second, "fast", 10);

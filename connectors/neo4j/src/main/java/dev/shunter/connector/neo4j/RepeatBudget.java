@@ -30,9 +30,13 @@ final class RepeatBudget {
     return durationNanos <= SHORT_READ_NANOS;
   }
 
-  /** The only bound on the repeats of reads that are slow because the server is. */
+  boolean hasTimedOut() {
+ return System.nanoTime() - startNanos > TOTAL_TIMEOUT_NANOS;
+ }
+
+ /** The only bound on the repeats of reads that are slow because the server is. */
   void checkTotalTime() {
-    if (System.nanoTime() - startNanos > TOTAL_TIMEOUT_NANOS) {
+    if (hasTimedOut()) {
       throw createFailure(backendName);
     }
   }

@@ -1,5 +1,6 @@
 package dev.shunter.connector.neo4j;
 
+import dev.shunter.core.connector.BackendOverloadedException;
 import dev.shunter.core.concurrent.ParallelTasks;
 import dev.shunter.core.connector.PushdownRejectedException;
 import dev.shunter.core.connector.SessionOptions;
@@ -70,7 +71,7 @@ final class SnapshotProof {
     try {
       return repeatUntilProven(reads);
     } catch (SnapshotChangedException failure) {
-      if (!failure.isRetryable()
+      if (!failure.isRetryable() && !budget.hasTimedOut()
           && reads.stream().anyMatch(StatementRead::hasSlowOperators)
           && runner
               .getBackend()
@@ -94,7 +95,9 @@ final class SnapshotProof {
   private State repeatUntilProven(List<StatementRead> reads) {
 
     for (int repeatCount = 0; ; repeatCount++) {
-      if (repeatCount >= IMMEDIATE_REPEAT_COUNT) {
+      if (isLatencyBound(reads)) {
+ leaveQueue();
+ } else if (repeatCount >= IMMEDIATE_REPEAT_COUNT) {
         waitForQueue(reads);
         if (findCommonState(reads) instanceof State state) {
           return state;
@@ -140,11 +143,19 @@ final class SnapshotProof {
     return reads.stream().mapToLong(StatementRead::getDurationNanos).sum();
   }
 
-  private void waitForQueue(List<StatementRead> reads) {
+  /** Such reads cost the server little, and one queue could not pass them at their rate. */
+ private boolean isLatencyBound(List<StatementRead> reads) {
+ return sumDurations(reads) < 2 * runner.getBackend().getTrivialLatency().getMedianNanos();
+ }
+
+ private void waitForQueue(List<StatementRead> reads) {
     long durationNanos = sumDurations(reads);
     RepeatQueue nextQueue = runner.getBackend().getRepeatQueue(durationNanos);
     if (!nextQueue.equals(queue)) {
       leaveQueue();
+ if (nextQueue.isFull()) {
+ throw new BackendOverloadedException(runner.getBackend().getName(), "too many reads are waiting for an interval without commits");
+ }
     }
     queue = nextQueue;
     if (!nextQueue.enqueue(reads, durationNanos)) {
@@ -198,10 +209,9 @@ final class SnapshotProof {
         Math.clamp(Math.round((double) totalNanos / nanosPerConnection), 1, reads.size());
     long expectedNanos = totalNanos / Math.min(desiredCount, EXPECTED_CONNECTION_COUNT);
     boolean isDelayed =
-        expectedNanos
-            < SERVER_DELAY_FACTOR * runner.getBackend().getTrivialLatency().getDelayNanos();
+        expectedNanos < SERVER_DELAY_FACTOR * runner.getBackend().getTrivialLatency().getDelayNanos();
     boolean isShort = isDelayed || RepeatBudget.isShort(expectedNanos);
-    if (isDelayed) {
+    if (isDelayed && !isLatencyBound(reads)) {
       budget.checkTotalTime();
     } else if (isShort) {
       budget.admitShortRepeat();

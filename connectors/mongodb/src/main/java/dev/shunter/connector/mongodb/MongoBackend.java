@@ -12,4 +12,5 @@ record MongoBackend(
     InferredSchema schema,
     IndexChecks indexChecks,
     ClusterClock clock,
+    RangeLimiter rangeLimiter,
     boolean allowsTornReads) {}

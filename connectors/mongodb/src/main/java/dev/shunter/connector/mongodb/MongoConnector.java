@@ -56,6 +56,7 @@ final class MongoConnector implements Connector {
             sampler.getSchema(),
             new IndexChecks(backend, database),
             new ClusterClock(),
+            new RangeLimiter(System::nanoTime),
             Boolean.TRUE.equals(configuration.allowTornReads()));
   }
 

@@ -75,19 +75,22 @@ final class MongoSession implements BackendSession {
     }
     MongoFragment fragment = (MongoFragment) prepared;
     List<Command> commands = fragment.createCommands(arguments);
-    boolean isSplit = arguments.splitCount() > 1 && fragment.isSplittable() && commands.size() == 1;
+    int desiredCount =
+        fragment.isSplittable() && commands.size() == 1 ? Math.max(1, arguments.splitCount()) : 1;
 
     try {
       prepareSnapshot(fragment);
       fragment.getIndexAssumptions().forEach(this::addAssumption);
-      if (isSplit) {
-        new ParallelRead(fragment, arguments, observer -> createRunner(fragment, observer), sink)
-            .readRows(commands.getFirst());
-      } else {
-        for (Command command : commands) {
-          fragment.readRows(command, arguments, createRunner(fragment, _ -> {}), sink);
-        }
-      }
+      backend
+          .rangeLimiter()
+          .runRead(
+              desiredCount,
+              rangeCount ->
+                  readRows(
+                      fragment,
+                      commands,
+                      new FragmentArguments(arguments.context(), arguments.tables(), rangeCount),
+                      sink));
     } catch (MongoException exception) {
       SqlException error = MongoErrors.translate(backend.name(), fragment, exception);
       if (error instanceof MismatchException mismatch) {
@@ -117,6 +120,18 @@ final class MongoSession implements BackendSession {
 
   @Override
   public void close() {}
+
+  private void readRows(
+      MongoFragment fragment, List<Command> commands, FragmentArguments arguments, BatchSink sink) {
+    if (arguments.splitCount() > 1) {
+      new ParallelRead(fragment, arguments, observer -> createRunner(fragment, observer), sink)
+          .readRows(commands.getFirst());
+    } else {
+      for (Command command : commands) {
+        fragment.readRows(command, arguments, createRunner(fragment, _ -> {}), sink);
+      }
+    }
+  }
 
   private long countDocuments(String collection) {
     long timeoutMillis = TimeUnit.NANOSECONDS.toMillis(options.deadlineNanos() - System.nanoTime());

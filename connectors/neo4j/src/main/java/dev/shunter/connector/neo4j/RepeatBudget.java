@@ -31,10 +31,10 @@ final class RepeatBudget {
   }
 
   boolean hasTimedOut() {
- return System.nanoTime() - startNanos > TOTAL_TIMEOUT_NANOS;
- }
+    return System.nanoTime() - startNanos > TOTAL_TIMEOUT_NANOS;
+  }
 
- /** The only bound on the repeats of reads that are slow because the server is. */
+  /** The only bound on the repeats of reads that are slow because the server is. */
   void checkTotalTime() {
     if (hasTimedOut()) {
       throw createFailure(backendName);

@@ -16,9 +16,9 @@ final class RepeatQueue {
   private static final long ABORT_POLL_NANOS = Duration.ofMillis(20).toNanos();
 
   /** Bounds the client connections that waiting queries occupy. */
- private static final int MAXIMUM_WAITER_COUNT = 64;
+  private static final int MAXIMUM_WAITER_COUNT = 64;
 
- private record Waiter(
+  private record Waiter(
       Thread thread, List<StatementRead> reads, long arrivalNanos, long durationNanos) {}
 
   private final PriorityQueue<Waiter> waiters =
@@ -26,10 +26,10 @@ final class RepeatQueue {
   private volatile @Nullable Thread owner;
 
   synchronized boolean isFull() {
- return waiters.size() >= MAXIMUM_WAITER_COUNT;
- }
+    return waiters.size() >= MAXIMUM_WAITER_COUNT;
+  }
 
- /**
+  /**
    * Queues the current thread, and returns whether it owns the queue already. An owner first yields
    * to shorter repeats. The caller must finally call {@link #release}.
    *

@@ -1,7 +1,7 @@
 package dev.shunter.connector.neo4j;
 
-import dev.shunter.core.connector.BackendOverloadedException;
 import dev.shunter.core.concurrent.ParallelTasks;
+import dev.shunter.core.connector.BackendOverloadedException;
 import dev.shunter.core.connector.PushdownRejectedException;
 import dev.shunter.core.connector.SessionOptions;
 import dev.shunter.core.connector.SnapshotChangedException;
@@ -71,7 +71,8 @@ final class SnapshotProof {
     try {
       return repeatUntilProven(reads);
     } catch (SnapshotChangedException failure) {
-      if (!failure.isRetryable() && !budget.hasTimedOut()
+      if (!failure.isRetryable()
+          && !budget.hasTimedOut()
           && reads.stream().anyMatch(StatementRead::hasSlowOperators)
           && runner
               .getBackend()
@@ -96,8 +97,8 @@ final class SnapshotProof {
 
     for (int repeatCount = 0; ; repeatCount++) {
       if (isLatencyBound(reads)) {
- leaveQueue();
- } else if (repeatCount >= IMMEDIATE_REPEAT_COUNT) {
+        leaveQueue();
+      } else if (repeatCount >= IMMEDIATE_REPEAT_COUNT) {
         waitForQueue(reads);
         if (findCommonState(reads) instanceof State state) {
           return state;
@@ -144,18 +145,20 @@ final class SnapshotProof {
   }
 
   /** Such reads cost the server little, and one queue could not pass them at their rate. */
- private boolean isLatencyBound(List<StatementRead> reads) {
- return sumDurations(reads) < 2 * runner.getBackend().getTrivialLatency().getMedianNanos();
- }
+  private boolean isLatencyBound(List<StatementRead> reads) {
+    return sumDurations(reads) < 2 * runner.getBackend().getTrivialLatency().getMedianNanos();
+  }
 
- private void waitForQueue(List<StatementRead> reads) {
+  private void waitForQueue(List<StatementRead> reads) {
     long durationNanos = sumDurations(reads);
     RepeatQueue nextQueue = runner.getBackend().getRepeatQueue(durationNanos);
     if (!nextQueue.equals(queue)) {
       leaveQueue();
- if (nextQueue.isFull()) {
- throw new BackendOverloadedException(runner.getBackend().getName(), "too many reads are waiting for an interval without commits");
- }
+      if (nextQueue.isFull()) {
+        throw new BackendOverloadedException(
+            runner.getBackend().getName(),
+            "too many reads are waiting for an interval without commits");
+      }
     }
     queue = nextQueue;
     if (!nextQueue.enqueue(reads, durationNanos)) {
@@ -209,7 +212,8 @@ final class SnapshotProof {
         Math.clamp(Math.round((double) totalNanos / nanosPerConnection), 1, reads.size());
     long expectedNanos = totalNanos / Math.min(desiredCount, EXPECTED_CONNECTION_COUNT);
     boolean isDelayed =
-        expectedNanos < SERVER_DELAY_FACTOR * runner.getBackend().getTrivialLatency().getDelayNanos();
+        expectedNanos
+            < SERVER_DELAY_FACTOR * runner.getBackend().getTrivialLatency().getDelayNanos();
     boolean isShort = isDelayed || RepeatBudget.isShort(expectedNanos);
     if (isDelayed && !isLatencyBound(reads)) {
       budget.checkTotalTime();

@@ -86,6 +86,11 @@ public class WorkMeter {
     action.run();
   }
 
+  /** Runs {@code action}, which never waits, in the CPU's queue even within {@link #runBlocking}. */
+  public <T extends @Nullable Object> T runComputation(Supplier<T> action) {
+    return action.get();
+  }
+
   /** As {@link #runBlocking}, but called on another thread than this meter's. */
   public void runForked(Runnable action) {
     action.run();

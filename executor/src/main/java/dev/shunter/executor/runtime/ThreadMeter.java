@@ -60,6 +60,23 @@ final class ThreadMeter extends WorkMeter {
   }
 
   @Override
+  public <T extends @Nullable Object> T runComputation(Supplier<T> action) {
+    if (!isBlocking) {
+      return action.get();
+    }
+    isBlocking = false;
+    try {
+      checkLimits();
+      T result = action.get();
+      checkLimits();
+      return result;
+    } finally {
+      endSlice();
+      isBlocking = true;
+    }
+  }
+
+  @Override
   public void runForked(Runnable action) {
     account.runTask(() -> getCurrent().runBlocking(action));
   }

@@ -171,7 +171,10 @@ final class FileScan {
           rowCount += runLength;
           nextRow = selection.rows().nextSetBit(nextRow + runLength);
         }
-        Batch batch = readMatches(readers, rows, rowCount);
+        int batchRowCount = rowCount;
+        Batch batch =
+            WorkMeter.getCurrent()
+                .<@Nullable Batch>runComputation(() -> readMatches(readers, rows, batchRowCount));
         if (batch != null && !consumer.test(batch)) {
           return;
         }

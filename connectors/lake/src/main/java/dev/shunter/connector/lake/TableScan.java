@@ -1,5 +1,7 @@
 package dev.shunter.connector.lake;
 
+import dev.shunter.core.concurrent.WorkMeter;
+
 import dev.shunter.connector.lake.parquet.FooterCache;
 import dev.shunter.connector.lake.store.ReadScope;
 import dev.shunter.connector.lake.store.StoredObject;
@@ -188,7 +190,7 @@ final class TableScan {
   }
 
   private boolean emitBatch(Batch input) {
-    Batch output = fragment.projectBatch(input, context);
+    Batch output = WorkMeter.getCurrent().runComputation(() -> fragment.projectBatch(input, context));
     synchronized (this) {
       sink.accept(output);
     }

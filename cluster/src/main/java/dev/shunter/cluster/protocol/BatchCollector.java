@@ -1,5 +1,9 @@
 package dev.shunter.cluster.protocol;
 
+import java.util.Map;
+import java.util.HashMap;
+import dev.shunter.cluster.state.BatchId;
+
 import dev.shunter.cluster.protocol.Message.FetchRequest;
 import dev.shunter.cluster.protocol.Message.FetchResponse;
 import dev.shunter.cluster.protocol.Message.Inventory;
@@ -18,13 +22,17 @@ final class BatchCollector {
   private static final int REPORT_TICKS = Ticks.convertMillis(1000);
   private static final long MAXIMUM_RESPONSE_BYTES = 2 << 20;
 
-  /** The leader fetches a long history no faster than it trains. */
+  /**
+   * The leader fetches a long history no faster than it trains. Only fetched batches count, since a
+   * backlog of new ones would otherwise starve them.
+   */
   private static final long MAXIMUM_BACKLOG_BYTES = 16 << 20;
 
   private final Peers peers;
   private final BatchStore store;
   private final SequencedMap<String, BatchSet> inventories = new LinkedHashMap<>();
-  private @Nullable String lastLeader;
+  private final Map<BatchId, Long> fetchedByteCounts = new HashMap<>();
+private @Nullable String lastLeader;
   private boolean isMerged;
 
   BatchCollector(Peers peers, BatchStore store) {
@@ -66,7 +74,8 @@ final class BatchCollector {
   }
 
   void handleFetchResponse(FetchResponse response) {
-    response.batches().forEach(batch -> store.storeBatch(batch, () -> {}));
+    for (RecordBatch batch : response.batches()) {
+if (store.storeBatch(batch, () -> {})) { fetchedByteCounts.put(batch.id(), batch.getByteCount()); } }
   }
 
   void handleTick() {
@@ -76,8 +85,10 @@ final class BatchCollector {
       reportInventory(leader);
     }
     lastLeader = leader;
-    // One request per tick, because the members' inventories mostly name the same batches.
-    while (!inventories.isEmpty() && store.getByteCount() < MAXIMUM_BACKLOG_BYTES) {
+    fetchedByteCounts.keySet().removeIf(id -> !store.containsBatch(id));
+long backlogByteCount = fetchedByteCounts.values().stream().mapToLong(Long::longValue).sum();
+// One request per tick, because the members' inventories mostly name the same batches.
+    while (!inventories.isEmpty() && backlogByteCount < MAXIMUM_BACKLOG_BYTES) {
       var inventory = inventories.pollFirstEntry();
       BatchSet missing = store.findMissing(inventory.getValue());
       if (peers.isLeader() && !missing.isEmpty()) {

@@ -36,7 +36,9 @@ final class BatchStore {
     return batches.values();
   }
 
-  long getByteCount() {
+  boolean containsBatch(BatchId id) { return batches.containsKey(id); }
+
+long getByteCount() {
     return byteCount;
   }
 

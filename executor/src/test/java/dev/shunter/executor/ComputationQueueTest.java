@@ -18,8 +18,8 @@ final class ComputationQueueTest {
 
   @Test
   void limitsTheComputationsOfBlockingThreads(@TempDir Path directory) {
-    try (var executor =
-        new QueryExecutor(new ExecutorOptions(1 << 26, 1 << 26, directory, 1 << 26, 1))) {
+    var executor =
+        new QueryExecutor(new ExecutorOptions(1 << 26, 1 << 26, directory, 1 << 26, 1));
       executor.runMetered(
           "analyst",
           new CancellationToken(),
@@ -31,8 +31,7 @@ final class ComputationQueueTest {
                 .runBlocking(() -> ParallelTasks.runTasks(32, 8, () -> {}, _ -> runComputation()));
             return true;
           });
-    }
-    assertThat(peakCount.get()).isBetween(1, 2);
+assertThat(peakCount.get()).isBetween(1, 2);
   }
 
   private void runComputation() {

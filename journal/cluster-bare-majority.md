@@ -33,3 +33,11 @@ cost follows the number of rounds, and only spacing reduces that.
 |---|---|
 | Sync on the network thread | It saved 15 to 28% [earlier](cluster-group-commit.md). But no fallback can leave a sync that hangs, and the node could then neither refuse statements nor report it |
 | A binary format for appends | At most 15% of one thread, for one more format |
+
+## A second profile
+
+Three planners on 4-core VMs ran the peak mix. The network and disk threads took 0.56 ms per query at 1,200 queries/s and 0.28 at 2,400, of 2.9 and 2.0 in all; training took 0.04 and 0.03.
+A commit's median wait was 6.5 to 7.5 ms, for a round trip of 2 ms and a sync of 0.3. CBOR was 22% of the network thread, and `write` with `fdatasync` 65% of the disk thread.
+
+So appends and acknowledgements now have fixed layouts after all, which a peer accepts in its `Hello`. Segments are opened with `O_DSYNC`, and rounds are fully spaced from 3,000 queries/s instead of 5,000.
+These changes were not compared with their predecessor, singly or together. The profile bounds the first at 0.07 ms per query.

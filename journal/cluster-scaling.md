@@ -25,6 +25,21 @@ a model within 2.1 s.
 Neither design was changed. The trainer has room, and replication doubles per query while the cluster grows sixteenfold. By CPU, 24 planners reach 77% of linear. At 48, p99 misses
 100 ms: a quarter of the windows exceed it, up to 1.2 s. The worst are probably the driver's, whose 32 connections fill up at a latency of 51 ms; the rest is unexplained.
 
+## The curve by rate, with writers
+
+The first curve fixed the rate, so its 77% compared CPU per query at a low load. But paced replication costs nearly the same per second at any rate: the network and
+disk threads took 0.21, 0.33, 0.42, 0.49 and 0.53 cores at 3, 6, 12, 24 and 48 planners at 625 queries/s each, and 0.50 at 48 with 1,800 each. The second curve raises the rate,
+with 200 connections per planner behind one queue. [docs/cluster.md](../docs/cluster.md#scaling) has the table.
+
+- Three planners held 3,000 queries/s each, the highest step that completed. 24 held 1,800 with every driver's p99 under 1 s, and seven of eight drivers held 2,400. So 80% of linear is
+  not shown. The load was equal per driver while the machines differ, so the slowest of eight decides. The network's tunnel took more CPU than the planner.
+- At 48 planners and 30,000 queries/s, 25 of 32 drivers had a p99 under 100 ms.
+- The trainer ends the curve, not all-to-all replication: the lag was 1.2-1.8 s at 58,000 queries/s, 2.8-5.0 s at 86,000 and 4.9-7.8 s at 115,000, and at 144,000 planners refused
+  statements with 128 MB untrained. It takes at most 20,000 records per 150 ms. Lease reports took 0.04 cores.
+- The second run of 48 ramped a cold cluster to 64,000 queries/s in 40 s. 109,000 queries failed, and every driver then saw an observation take 53 s, which breaks P2. The planners' logs were
+  not kept. By reading: a leader fetched missed batches only while its whole store was under 16 MB, so a new leader with a backlog starved them until the load fell. Now only
+  fetched batches count toward that limit. `BatchCollectorTest` covers the rule; the run was not repeated.
+
 ## The runs of release 0.1.0
 
 The figures below come from one 4-core VM per planner, and 8-core VMs for the driver and the backends. All five backends were

@@ -34,3 +34,14 @@ They saw no error. The earlier figures come from another workload, so they are n
 
 With two of five lost, every round waits for the slowest of the other three, and p99 rose by a factor of about 1.7. The target of 1.5 is missed there. A
 node that is short of CPU was not tested: 150 busy loops did not slow it, probably because the scheduler grouped them.
+
+## The peak mix, and the proxy
+
+[docs/cluster.md](../docs/cluster.md#faults) repeats the faults with the peak mix, whose p99 is higher. With two lossy planners, the others' median interval rose from about 60 to 90 ms. The router was
+left alone: ranking members by lateness avoids some hedges, but not the wait for the slower of the two remaining peers. The lossy leader reported unready after 4 s.
+
+The HAProxy example only kept new connections from a `SLOW` planner, so pools stayed on it. It now closes them. That must not hit a draining planner's running statements, so the check
+reads the body of `/ready`. HAProxy 2.6 classified that response as intended; the closing was not run with a slow planner.
+
+Wrong guess: that `leastconn` hurts a rolling restart, by sending a stopping planner's clients to the one that has just started. With 640 connections and 1,200 look-ups and joins per second, it gave
+768 errors 57P01 and a p99 of 30 ms against 21 before. `roundrobin` with `slowstart 60s` moved connections to planners that had yet to stop, and gave 1,231 errors, over 1% of the queries.

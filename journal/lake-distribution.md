@@ -44,4 +44,19 @@ having measured sending the small table at 1.26 times the cost. Trino was not me
 The first row is the saturated store. The second misses the goal of 1.5 times.
 A scan decodes on up to 16 threads that take no slot in the CPU's queue, which is the likely cause.
 Wrong guess: that yielding after each millisecond of decoding would do instead. p99 was then 19 and 13 ms
-idle, and 59, 67 and 35 ms during the query. Giving the decoding slots is untried.
+idle, and 59, 67 and 35 ms during the query.
+
+Decoding and projecting a batch now take a slot (`WorkMeter.runComputation`). Five 4-core planners aggregated 15 million
+rows in a loop, while two peers served 400 PostgreSQL look-ups per second. Each figure is 10 s of a new cluster.
+
+| | Without slots | With slots |
+|---|---|---|
+| Look-ups' p99 before the scan, ms | 18 | 55, 45 |
+| Beside a sum of a text expression | 94 | 50, 31 |
+| Beside a sum by 200 groups | 30 | 76, 16 |
+| The first scan, s | 2.3 | 3.9, 3.3 |
+| The second scan, s | 0.28 | 0.67, 0.59 |
+
+The idle figures are too noisy to establish 1.5 times. The price is clear: long work has half of the cores, so a scan on an
+otherwise idle cluster takes 1.5 to 2.3 times as long. Slots were chosen because the look-ups' p99 is the main goal. Lending the other
+cores to long work while no short statement runs should recover that, and is untried.

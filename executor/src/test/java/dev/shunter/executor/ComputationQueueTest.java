@@ -18,20 +18,19 @@ final class ComputationQueueTest {
 
   @Test
   void limitsTheComputationsOfBlockingThreads(@TempDir Path directory) {
-    var executor =
-        new QueryExecutor(new ExecutorOptions(1 << 26, 1 << 26, directory, 1 << 26, 1));
-      executor.runMetered(
-          "analyst",
-          new CancellationToken(),
-          System.nanoTime() + Duration.ofMinutes(5).toNanos(),
-          () -> {
-            // The first slice of a statement needs no slot.
-            WorkMeter.getCurrent().runBlocking(this::runComputation);
-            WorkMeter.getCurrent()
-                .runBlocking(() -> ParallelTasks.runTasks(32, 8, () -> {}, _ -> runComputation()));
-            return true;
-          });
-assertThat(peakCount.get()).isBetween(1, 2);
+    var executor = new QueryExecutor(new ExecutorOptions(1 << 26, 1 << 26, directory, 1 << 26, 1));
+    executor.runMetered(
+        "analyst",
+        new CancellationToken(),
+        System.nanoTime() + Duration.ofMinutes(5).toNanos(),
+        () -> {
+          // The first slice of a statement needs no slot.
+          WorkMeter.getCurrent().runBlocking(this::runComputation);
+          WorkMeter.getCurrent()
+              .runBlocking(() -> ParallelTasks.runTasks(32, 8, () -> {}, _ -> runComputation()));
+          return true;
+        });
+    assertThat(peakCount.get()).isBetween(1, 2);
   }
 
   private void runComputation() {

@@ -1,16 +1,15 @@
 package dev.shunter.cluster.protocol;
 
-import java.util.Map;
-import java.util.HashMap;
-import dev.shunter.cluster.state.BatchId;
-
 import dev.shunter.cluster.protocol.Message.FetchRequest;
 import dev.shunter.cluster.protocol.Message.FetchResponse;
 import dev.shunter.cluster.protocol.Message.Inventory;
+import dev.shunter.cluster.state.BatchId;
 import dev.shunter.cluster.state.BatchSet;
 import dev.shunter.cluster.state.RecordBatch;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 
@@ -32,7 +31,7 @@ final class BatchCollector {
   private final BatchStore store;
   private final SequencedMap<String, BatchSet> inventories = new LinkedHashMap<>();
   private final Map<BatchId, Long> fetchedByteCounts = new HashMap<>();
-private @Nullable String lastLeader;
+  private @Nullable String lastLeader;
   private boolean isMerged;
 
   BatchCollector(Peers peers, BatchStore store) {
@@ -75,7 +74,10 @@ private @Nullable String lastLeader;
 
   void handleFetchResponse(FetchResponse response) {
     for (RecordBatch batch : response.batches()) {
-if (store.storeBatch(batch, () -> {})) { fetchedByteCounts.put(batch.id(), batch.getByteCount()); } }
+      if (store.storeBatch(batch, () -> {})) {
+        fetchedByteCounts.put(batch.id(), batch.getByteCount());
+      }
+    }
   }
 
   void handleTick() {
@@ -86,8 +88,8 @@ if (store.storeBatch(batch, () -> {})) { fetchedByteCounts.put(batch.id(), batch
     }
     lastLeader = leader;
     fetchedByteCounts.keySet().removeIf(id -> !store.containsBatch(id));
-long backlogByteCount = fetchedByteCounts.values().stream().mapToLong(Long::longValue).sum();
-// One request per tick, because the members' inventories mostly name the same batches.
+    long backlogByteCount = fetchedByteCounts.values().stream().mapToLong(Long::longValue).sum();
+    // One request per tick, because the members' inventories mostly name the same batches.
     while (!inventories.isEmpty() && backlogByteCount < MAXIMUM_BACKLOG_BYTES) {
       var inventory = inventories.pollFirstEntry();
       BatchSet missing = store.findMissing(inventory.getValue());

@@ -36,9 +36,11 @@ final class BatchStore {
     return batches.values();
   }
 
-  boolean containsBatch(BatchId id) { return batches.containsKey(id); }
+  boolean containsBatch(BatchId id) {
+    return batches.containsKey(id);
+  }
 
-long getByteCount() {
+  long getByteCount() {
     return byteCount;
   }
 

@@ -1,6 +1,5 @@
 package dev.shunter.cluster.protocol;
 
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shunter.cluster.Member;
@@ -21,7 +20,9 @@ class BatchCollectorTest {
   @Test
   void fetchesMissedBatchesDespiteABacklogOfNewOnes() {
     Environment environment = createEnvironment();
-    var view = View.createInitial(List.of(new Member("a", "localhost", 1), new Member("b", "localhost", 2)));
+    var view =
+        View.createInitial(
+            List.of(new Member("a", "localhost", 1), new Member("b", "localhost", 2)));
     var peers = new Peers("a", Formats.OLDEST, view, environment);
     peers.setRaftStatus(new RaftStatus(0, LogPosition.NONE, "a", List.of(), RaftAdmission.CLOSED));
     var store = new BatchStore(environment, BatchSet.EMPTY);

@@ -86,7 +86,9 @@ public class WorkMeter {
     action.run();
   }
 
-  /** Runs {@code action}, which never waits, in the CPU's queue even within {@link #runBlocking}. */
+  /**
+   * Runs {@code action}, which never waits, in the CPU's queue even within {@link #runBlocking}.
+   */
   public <T extends @Nullable Object> T runComputation(Supplier<T> action) {
     return action.get();
   }

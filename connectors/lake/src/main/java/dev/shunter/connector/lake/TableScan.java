@@ -1,11 +1,10 @@
 package dev.shunter.connector.lake;
 
-import dev.shunter.core.concurrent.WorkMeter;
-
 import dev.shunter.connector.lake.parquet.FooterCache;
 import dev.shunter.connector.lake.store.ReadScope;
 import dev.shunter.connector.lake.store.StoredObject;
 import dev.shunter.connector.lake.table.DataFile;
+import dev.shunter.core.concurrent.WorkMeter;
 import dev.shunter.core.connector.BackendOverloadedException;
 import dev.shunter.core.connector.FragmentArguments;
 import dev.shunter.core.connector.SpareConnections;
@@ -190,7 +189,8 @@ final class TableScan {
   }
 
   private boolean emitBatch(Batch input) {
-    Batch output = WorkMeter.getCurrent().runComputation(() -> fragment.projectBatch(input, context));
+    Batch output =
+        WorkMeter.getCurrent().runComputation(() -> fragment.projectBatch(input, context));
     synchronized (this) {
       sink.accept(output);
     }

@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Thread-safe. A lost update costs at most a repeated search or experiment.
  */
 public final class QueryClass {
-  /** Runs of this total duration repay a search for challengers. */
+  /** A query of this duration repays a search for challengers within its first run. */
   private static final long LONG_QUERY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private static final long LONGEST_SEARCH_INTERVAL_NANOS = TimeUnit.MINUTES.toNanos(10);
@@ -50,7 +50,6 @@ public final class QueryClass {
   private volatile List<PhysicalPlan> candidates = List.of();
 
   private volatile long runCount;
-  private volatile long searchedRunCount;
   private volatile long searchNanos;
   private volatile int searchedDriftCount;
   private volatile long searchedSiteHash;
@@ -162,10 +161,7 @@ public final class QueryClass {
     return null;
   }
 
-  /**
-   * Searches after drift, and otherwise whenever the age of the class has tripled, if its runs since
-   * the last search repay one.
-   */
+  /** Searches after drift, and otherwise whenever the age of the class has tripled. */
   private @Nullable CompletionStage<?> searchIfDue(
       PlanningSubject subject,
       PhysicalPlan incumbent,
@@ -173,11 +169,6 @@ public final class QueryClass {
       long nowNanos,
       Executor background) {
     int driftCount = history == null ? 0 : history.driftCount();
-    double runNanos = history == null ? incumbent.getLatencyNanos() : history.getCostNanos();
-    if (driftCount == searchedDriftCount
-        && (runCount - searchedRunCount) * runNanos < LONG_QUERY_NANOS) {
-      return null;
-    }
     long idleNanos = nowNanos - searchNanos;
     long intervalNanos =
         Math.clamp(
@@ -193,7 +184,6 @@ public final class QueryClass {
       CompletionStage<?> search =
           CompletableFuture.runAsync(() -> replaceCandidates(subject, seed), background);
       searchNanos = nowNanos;
-      searchedRunCount = runCount;
       searchedDriftCount = driftCount;
       searchedSiteHash = hashSites(subject, incumbent);
       return search;

@@ -1,5 +1,7 @@
 package dev.shunter.connector.lake.store;
 
+import java.util.concurrent.Future;
+import dev.shunter.core.concurrent.Timeouts;
 import dev.shunter.core.concurrent.ParallelTasks;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
@@ -104,15 +106,18 @@ public final class ReadScope implements AutoCloseable {
     return runAbortable(
         () -> result.cancel(false),
         () -> {
+          Future<?> timeout = Timeouts.scheduleAction(() -> result.cancel(false), getRemainingNanos());
           try {
-            return result.get(getRemainingNanos(), TimeUnit.NANOSECONDS);
+            return result.get();
           } catch (ExecutionException e) {
             throw e.getCause() instanceof RuntimeException cause
                 ? cause
                 : new IllegalStateException(e);
-          } catch (InterruptedException | TimeoutException e) {
+          } catch (InterruptedException e) {
             throw new SqlException(
                 SqlState.QUERY_CANCELED, "the wait for a file list was interrupted", e);
+          } finally {
+            timeout.cancel(false);
           }
         });
   }

@@ -82,6 +82,8 @@ The limit was that a table that receives inserts got no map.
 
 ## Zone maps beside writers
 
+Superseded by [clickhouse-copies](clickhouse-copies.md) as to merges.
+
 Zones are now kept per part. They hold key bounds and no positions, so a merge concatenates its inputs' zones,
 and a look-up maps a new part with one small statement. The look-up is pinned to the parts that the map covers
 ([clickhouse-snapshot-cuts](clickhouse-snapshot-cuts.md)). A part counts as mapped only if its zones have all its

@@ -19,7 +19,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** Copies of the chunks of MergeTree parts, beside every kind of change. */
 final class ClickHouseCopyTest extends ClickHouseFixture {
   private static final String QUERY =
-      "SELECT count(*), sum(v), max(e::text) FROM t WHERE k BETWEEN -5 AND 2999";
+      "SELECT count(*), coalesce(sum(v), 0), max(e::text) FROM t WHERE k BETWEEN -5 AND 2999";
   private static final String DEFINITION =
       " (k Int32, v Nullable(Int64), e Enum8('a' = 1)) PARTITION BY k % 2 = 0 ORDER BY k"
           + " SETTINGS enable_block_number_column = 1, enable_block_offset_column = 1";
@@ -35,6 +35,9 @@ final class ClickHouseCopyTest extends ClickHouseFixture {
         "UPDATE @.t SET v = 2 WHERE k = 7 # 3005|3006|a",
         "DELETE FROM @.t WHERE k < 0 # 3000|3000|a",
         "ALTER TABLE @.t DROP PARTITION 1 # 1503|1503|a",
+        "SYSTEM STOP MERGES @.t; ALTER TABLE @.t CLEAR COLUMN v SETTINGS alter_sync = 0 # 3005|0|a",
+        "SYSTEM STOP MERGES @.t; ALTER TABLE @.t DROP COLUMN v SETTINGS alter_sync = 0; ALTER TABLE @.t ADD COLUMN v Nullable(Int64) AFTER k SETTINGS alter_sync = 0 # 3005|0|a",
+        "TRUNCATE TABLE @.t; DETACH TABLE @.t SYNC; ATTACH TABLE @.t; INSERT INTO @.t SELECT number - 100, 2, 'a' FROM numbers(50000) # 3005|6010|a",
         "EXCHANGE TABLES @.t AND @.twin # 3005|6010|a"
       })
   void showsEveryChangeToTheNextQuery(String change, String expected) throws Exception {

@@ -12,6 +12,7 @@ import dev.shunter.core.connector.BackendUnavailableException;
 import dev.shunter.core.connector.MaintenanceTask;
 import dev.shunter.core.connector.PushdownRejectedException;
 import dev.shunter.core.connector.RelationFilter;
+import dev.shunter.core.connector.SnapshotChangedException;
 import dev.shunter.core.plan.PlanNode;
 import dev.shunter.sandbox.SandboxSecrets;
 import dev.shunter.systemtest.conformance.ConnectorHarness.BoundFragment;
@@ -449,7 +450,10 @@ final class ClickHouseDatabaseTest extends ClickHouseFixture {
     try (ConnectorHarness own = createHarness(Map.of("user", user, "database", "policy"))) {
 
       long selectedRowCount = 0;
-      for (int index = 0; index < 40; index++) {
+      // A build that exceeds the time of the scans so far is repeated after twice as many.
+      for (int index = 0;
+          index < (user.equals("default") && selectedRowCount >= 1_000_000 ? 1000 : 40);
+          index++) {
         if (own.getConnector().findMaintenanceTask() instanceof MaintenanceTask task) {
           task.runUntil(System.nanoTime() + Duration.ofSeconds(10).toNanos());
         }
@@ -472,6 +476,14 @@ final class ClickHouseDatabaseTest extends ClickHouseFixture {
         if (user.equals("default")) {
           assertThat(countSelectedRows() - earlierCount).isLessThan(1_000_000);
         }
+      }
+      if (user.equals("default")) {
+        executeStatement(
+            "ALTER TABLE policy.t CLEAR COLUMN id IN PARTITION 2026 SETTINGS alter_sync = 0");
+        assertThatThrownBy(() -> lookUpIds(own, 0L)).isInstanceOf(SnapshotChangedException.class);
+        assertThat(lookUpIds(own, 0L))
+            .hasSize(
+                Integer.parseInt(executeStatement("SELECT countIf(id = 0) FROM policy.t").strip()));
       }
     }
   }

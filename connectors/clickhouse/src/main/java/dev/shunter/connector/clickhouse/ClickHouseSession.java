@@ -99,7 +99,7 @@ final class ClickHouseSession implements BackendSession {
     Map<Boolean, List<KeyLookup>> lookups =
         scans.stream()
             .flatMap(scan -> KeyLookup.findLookups(scan, arguments.context()).stream())
-            .collect(Collectors.partitioningBy(zoneMaps::isNarrowed));
+            .collect(Collectors.partitioningBy(this::tryUseZoneMap));
     Request request =
         new Request(
             plan,
@@ -170,6 +170,13 @@ final class ClickHouseSession implements BackendSession {
                         table.structure(),
                         ByteBuffer.wrap(table.content().getArray(), 0, table.content().size())))
             .toList());
+  }
+
+  private boolean tryUseZoneMap(KeyLookup lookup) {
+    return zoneMaps.isNarrowed(lookup)
+        && !settings.appliesPendingMutations()
+        && snapshot.tryAssumeDefinition(
+            ClickHouseTable.getHandle(lookup.scan().table()).getStoredColumns(), runner);
   }
 
   private void expectSources(List<FilteredScan> scans) {

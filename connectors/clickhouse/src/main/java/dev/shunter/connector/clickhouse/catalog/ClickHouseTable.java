@@ -51,6 +51,15 @@ public record ClickHouseTable(
         : null;
   }
 
+  /** Returns what must hold for anything that was derived from the values in the table's parts. */
+  public Source.Definition getStoredColumns() {
+    return new Source.Definition(
+        columnDefinition.name(),
+        columnDefinition.uuid(),
+        Source.Definition.Aspect.STORED_COLUMNS,
+        columnDefinition.fingerprint());
+  }
+
   public boolean isFinal() {
     return merging != RowMerging.NONE;
   }

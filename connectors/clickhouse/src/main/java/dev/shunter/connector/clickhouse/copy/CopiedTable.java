@@ -31,14 +31,14 @@ final class CopiedTable {
   private final List<Tracked> policies;
   private final @Nullable Integer keyIndex;
   private final AtomicLong missCount = new AtomicLong();
-  private volatile @Nullable Map<String, PartLayout> layouts;
+  private volatile @Nullable Map<Part, PartLayout> layouts;
 
   /** {@code table} satisfies {@link #isCopyable}. */
   CopiedTable(Table table) {
     this.table = table;
     ClickHouseTable handle = ClickHouseTable.getHandle(table);
     parts = requireNonNull(handle.findOwnParts());
-    definition = handle.columnDefinition();
+    definition = handle.getStoredColumns();
     policies =
         List.of(
             new Source.RowPolicies(parts.name(), ""),
@@ -85,15 +85,15 @@ final class CopiedTable {
     return isValid ? token : null;
   }
 
-  /** Returns the layouts by part name, or null if the table was not or could not be read. */
-  @Nullable Map<String, PartLayout> getLayouts() {
+  /** Returns the layouts, or null if the table was not or could not be read. */
+  @Nullable Map<Part, PartLayout> getLayouts() {
     return layouts;
   }
 
   /** Replaces the layouts, and removes the chunks of all former ones from {@code cache}. */
-  synchronized void setLayouts(@Nullable Map<String, PartLayout> newLayouts, ChunkCache cache) {
+  synchronized void setLayouts(@Nullable Map<Part, PartLayout> newLayouts, ChunkCache cache) {
     Set<PartLayout> removed =
-        new HashSet<>(Objects.requireNonNullElse(layouts, Map.<String, PartLayout>of()).values());
+        new HashSet<>(Objects.requireNonNullElse(layouts, Map.<Part, PartLayout>of()).values());
     layouts = newLayouts;
     if (newLayouts != null) {
       newLayouts.values().forEach(removed::remove);

@@ -115,7 +115,7 @@ public final class PartCopies implements RangeCopies {
   /** Counts the demand of {@code scans}, and tests without I/O whether copies will serve them. */
   private boolean predictHit(CopiedTable table, List<CopiedScan> scans) {
     Map<PlanNode.Scan, List<ChunkRead>> reads =
-        table.getLayouts() instanceof Map<String, PartLayout> layouts
+        table.getLayouts() instanceof Map<Part, PartLayout> layouts
             ? findReads(scans, layouts.values(), zoneMaps::predictKeyRanges)
             : null;
     if (reads == null) {
@@ -158,7 +158,7 @@ public final class PartCopies implements RangeCopies {
   private @Nullable Map<PlanNode.Scan, List<Batch>> loadRows(
       CopiedTable table, List<CopiedScan> scans, ChangeToken token, QueryRunner runner) {
     PartReader reader = new PartReader(client, runner);
-    Map<String, PartLayout> layouts;
+    Map<Part, PartLayout> layouts;
     try {
       layouts = reader.readLayouts(table, token);
     } catch (SqlException exception) {
@@ -174,12 +174,10 @@ public final class PartCopies implements RangeCopies {
     if (laterToken == null) {
       return null;
     }
-    layouts
-        .keySet()
-        .retainAll(laterToken.parts().stream().map(Part::name).collect(Collectors.toSet()));
+    layouts.keySet().retainAll(laterToken.parts().stream().collect(Collectors.toSet()));
     chunks.forEach(
         (read, rows) -> {
-          if (layouts.containsKey(read.chunk().part().getName())) {
+          if (layouts.containsKey(read.chunk().part().getPart())) {
             cache.putRows(read, rows);
           }
         });
@@ -243,12 +241,12 @@ public final class PartCopies implements RangeCopies {
   /** Returns null unless {@code layouts} has every part of {@code token}. */
   private @Nullable Map<PlanNode.Scan, List<ChunkRead>> findReads(
       List<CopiedScan> scans,
-      @Nullable Map<String, PartLayout> layouts,
+      @Nullable Map<Part, PartLayout> layouts,
       ChangeToken token,
       QueryRunner runner) {
     List<PartLayout> parts = new ArrayList<>();
     for (Part part : token.parts()) {
-      if (layouts == null || !(layouts.get(part.name()) instanceof PartLayout layout)) {
+      if (layouts == null || !(layouts.get(part) instanceof PartLayout layout)) {
         return null;
       }
       parts.add(layout);

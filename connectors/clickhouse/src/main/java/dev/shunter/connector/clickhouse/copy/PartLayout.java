@@ -1,6 +1,7 @@
 package dev.shunter.connector.clickhouse.copy;
 
 import dev.shunter.connector.clickhouse.dialect.KeyRange;
+import dev.shunter.connector.clickhouse.snapshot.Part;
 import java.util.List;
 import java.util.Set;
 
@@ -21,15 +22,16 @@ final class PartLayout {
     }
   }
 
-  private final String name;
+  private final Part part;
   private final KeyRange keys;
   private final boolean isNew;
   private final int shift;
   private final long meanChunkRowCount;
 
   /** {@code isNew} is false for the parts that the table had when it was first read. */
-  PartLayout(String name, long rowCount, KeyRange keys, boolean isNew) {
-    this.name = name;
+  PartLayout(Part part, KeyRange keys, boolean isNew) {
+    this.part = part;
+    long rowCount = part.rowCount();
     this.keys = keys;
     this.isNew = isNew;
     double keyCount = (double) keys.maximumKey() - keys.minimumKey() + 1;
@@ -40,8 +42,8 @@ final class PartLayout {
         Math.ceilDiv(rowCount, (keys.maximumKey() >> shift) - (keys.minimumKey() >> shift) + 1);
   }
 
-  String getName() {
-    return name;
+  Part getPart() {
+    return part;
   }
 
   boolean isNew() {

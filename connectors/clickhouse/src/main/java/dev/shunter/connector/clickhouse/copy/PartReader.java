@@ -49,24 +49,23 @@ record PartReader(ClickHouseClient client, QueryRunner runner) {
       "SELECT _part, min(%1$s), max(%1$s) FROM %2$s WHERE _part IN (%3$s) GROUP BY _part%4$s";
 
   /** Returns the layouts of those parts of {@code token} that are known or still exist. */
-  Map<String, PartLayout> readLayouts(CopiedTable table, ChangeToken token) {
-    Map<String, PartLayout> knownLayouts = table.getLayouts();
-    Map<String, PartLayout> layouts = new HashMap<>();
-    Map<String, Long> newRowCounts = new HashMap<>();
+  Map<Part, PartLayout> readLayouts(CopiedTable table, ChangeToken token) {
+    Map<Part, PartLayout> knownLayouts = table.getLayouts();
+    Map<Part, PartLayout> layouts = new HashMap<>();
+    Map<String, Part> newParts = new HashMap<>();
     for (Part part : token.parts()) {
-      if (knownLayouts != null && knownLayouts.get(part.name()) instanceof PartLayout layout) {
-        layouts.put(part.name(), layout);
+      if (knownLayouts != null && knownLayouts.get(part) instanceof PartLayout layout) {
+        layouts.put(part, layout);
       } else {
-        newRowCounts.put(part.name(), part.rowCount());
+        newParts.put(part.name(), part);
       }
     }
-    readKeyBounds(table, newRowCounts.keySet())
+    readKeyBounds(table, newParts.keySet())
         .forEach(
-            (name, keys) ->
-                layouts.put(
-                    name,
-                    new PartLayout(
-                        name, requireNonNull(newRowCounts.get(name)), keys, knownLayouts != null)));
+            (name, keys) -> {
+              Part part = requireNonNull(newParts.get(name));
+              layouts.put(part, new PartLayout(part, keys, knownLayouts != null));
+            });
     return layouts;
   }
 
@@ -81,7 +80,7 @@ record PartReader(ClickHouseClient client, QueryRunner runner) {
     PlanNode.Scan scan = Plans.createScan(table.getTable(), columnIndexes);
     PartLayout part = reads.getFirst().chunk().part();
     ScanTranslator translator = new ScanTranslator(client.getSettings(), Map.of());
-    translator.setSampleCondition("_part = " + quoteText(part.getName()));
+    translator.setSampleCondition("_part = " + quoteText(part.getPart().name()));
     boolean hasKey = table.getKeyIndex() != null;
     List<KeyRange> ranges = reads.stream().map(read -> read.chunk().getKeyRange()).toList();
     if (hasKey && FilteredScan.canPrune(table.getTable(), columnIndexes.getFirst(), ranges)) {
@@ -99,7 +98,7 @@ record PartReader(ClickHouseClient client, QueryRunner runner) {
           if (byteCount.addAndGet(batch.estimateByteCount()) > byteLimit) {
             throw new SqlException(
                 SqlState.PROGRAM_LIMIT_EXCEEDED,
-                "the chunks of part " + part.getName() + " exceed " + byteLimit + " bytes");
+                "the chunks of part " + part.getPart().name() + " exceed " + byteLimit + " bytes");
           }
           // The key ranges select whole granules, so some rows belong to other chunks.
           for (int row = 0; row < batch.rowCount(); row++) {

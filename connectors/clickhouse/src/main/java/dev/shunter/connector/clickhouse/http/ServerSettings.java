@@ -119,10 +119,12 @@ public final class ServerSettings {
             + formatParameters(SEMANTICS)
             + formatParameters(OPTIONAL);
     restoredNames = listDeviations(SEMANTICS);
-    allowsPartCopies =
-        allowsPushdown
-            && allowsTableFilters()
-            && listDeviations(Map.of("apply_mutations_on_fly", "0")).isEmpty();
+    allowsPartCopies = allowsPushdown && allowsTableFilters() && !appliesPendingMutations();
+  }
+
+  public boolean appliesPendingMutations() {
+    return profile.get("apply_mutations_on_fly") instanceof Setting setting
+        && !setting.value.equals("0");
   }
 
   static Map<String, Setting> parseProfile(List<Row> rows) {
@@ -181,7 +183,7 @@ public final class ServerSettings {
     return assignments.isEmpty() ? "" : " SETTINGS " + String.join(", ", assignments);
   }
 
-  /** Tests whether a statement can read single parts, whose rows depend only on their names. */
+  /** Tests whether a statement can read single parts, whose rows depend only on their files. */
   public boolean allowsPartCopies() {
     return allowsPartCopies;
   }

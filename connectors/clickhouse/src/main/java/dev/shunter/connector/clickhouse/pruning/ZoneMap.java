@@ -15,8 +15,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * For runs of rows of a table's parts, the bounds of one column and of the leading sort key. A
- * column that grows with the sort key, such as an id with a date, has each value in few zones. The
- * bounds hold no positions, so a merge keeps them valid. Immutable.
+ * column that grows with the sort key, such as an id with a date, has each value in few zones.
+ * Immutable.
  */
 final class ZoneMap {
   /** Reading this many values costs ClickHouse about as much as the verification of a map. */
@@ -37,30 +37,15 @@ final class ZoneMap {
    * a zone of its own, and does not widen the bounds of its run.
    */
   record Zone(
-      long minimumKey,
-      long maximumKey,
-      long minimumValue,
-      long maximumValue,
-      long rowCount,
-      long bucket) {
-    Zone mergeWith(Zone other) {
-      return new Zone(
-          Math.min(minimumKey, other.minimumKey),
-          Math.max(maximumKey, other.maximumKey),
-          Math.min(minimumValue, other.minimumValue),
-          Math.max(maximumValue, other.maximumValue),
-          rowCount + other.rowCount,
-          bucket);
-    }
-  }
+      long minimumKey, long maximumKey, long minimumValue, long maximumValue, long rowCount) {}
 
   private final ChangeToken token;
-  private final Map<String, List<Zone>> zonesByPart;
+  private final Map<Part, List<Zone>> zonesByPart;
   private final List<Zone> zones;
 
   private final long bucketWidth;
 
-  private ZoneMap(ChangeToken token, Map<String, List<Zone>> zonesByPart, long bucketWidth) {
+  private ZoneMap(ChangeToken token, Map<Part, List<Zone>> zonesByPart, long bucketWidth) {
     this.bucketWidth = bucketWidth;
     this.token = token;
     this.zonesByPart = zonesByPart;
@@ -85,9 +70,7 @@ final class ZoneMap {
 
   /** Lists the parts of {@code laterToken} that have rows which this map does not describe. */
   List<Part> listUnmappedParts(ChangeToken laterToken) {
-    return laterToken.parts().stream()
-        .filter(part -> findInputs(laterToken, part) == null)
-        .toList();
+    return laterToken.parts().stream().filter(part -> !isMapped(laterToken, part)).toList();
   }
 
   /**
@@ -95,19 +78,17 @@ final class ZoneMap {
    * {@code newZonesByPart}. A row policy can hide rows, and reveal them later.
    */
   ZoneMap extendTo(ChangeToken laterToken, Map<String, List<Zone>> newZonesByPart) {
-    Map<String, List<Zone>> laterZones = new HashMap<>();
-    long zoneRowCount = getZoneRowCount(laterToken);
+    Map<Part, List<Zone>> laterZones = new HashMap<>();
     for (Part part : laterToken.parts()) {
       List<Zone> partZones =
-          findInputs(laterToken, part) instanceof List<Part> inputs
-              ? mergeZones(inputs, zoneRowCount)
+          isMapped(laterToken, part)
+              ? requireNonNull(zonesByPart.get(part))
               : newZonesByPart.getOrDefault(part.name(), List.of());
       if (partZones.stream().mapToLong(Zone::rowCount).sum() == part.rowCount()) {
-        laterZones.put(part.name(), partZones);
+        laterZones.put(part, partZones);
       }
     }
-    List<Part> parts =
-        laterToken.parts().stream().filter(part -> laterZones.containsKey(part.name())).toList();
+    List<Part> parts = laterToken.parts().stream().filter(laterZones::containsKey).toList();
     return new ZoneMap(new ChangeToken(laterToken.revision(), parts), laterZones, bucketWidth);
   }
 
@@ -139,29 +120,8 @@ final class ZoneMap {
         : closeSmallestGaps(ranges);
   }
 
-  private @Nullable List<Part> findInputs(ChangeToken laterToken, Part part) {
-    return token.revision().equals(laterToken.revision()) ? token.findMergeInputs(part) : null;
-  }
-
-  /** Combines the zones of small parts, so that inserts do not make the map grow. */
-  private List<Zone> mergeZones(List<Part> inputs, long zoneRowCount) {
-    List<Zone> merged = new ArrayList<>();
-    inputs.stream()
-        .filter(input -> input.rowCount() < zoneRowCount)
-        .flatMap(input -> requireNonNull(zonesByPart.get(input.name())).stream())
-        .sorted(Comparator.comparingLong(Zone::bucket).thenComparing(KEY_ORDER))
-        .forEachOrdered(
-            zone ->
-                merged.add(
-                    !merged.isEmpty()
-                            && merged.getLast().bucket == zone.bucket
-                            && merged.getLast().rowCount + zone.rowCount <= zoneRowCount
-                        ? merged.removeLast().mergeWith(zone)
-                        : zone));
-    inputs.stream()
-        .filter(input -> input.rowCount() >= zoneRowCount)
-        .forEach(input -> merged.addAll(requireNonNull(zonesByPart.get(input.name()))));
-    return merged;
+  private boolean isMapped(ChangeToken laterToken, Part part) {
+    return token.revision().equals(laterToken.revision()) && zonesByPart.containsKey(part);
   }
 
   private static boolean containsAny(Zone zone, List<KeyRange> valueRanges) {

@@ -247,8 +247,7 @@ public final class ZoneMapCache {
                   row.getLong(2),
                   hasValues ? row.getLong(3) : Long.MAX_VALUE,
                   hasValues ? row.getLong(4) : Long.MIN_VALUE,
-                  row.getLong(5),
-                  row.getLong(7)));
+                  row.getLong(5)));
     }
     return zonesByPart;
   }

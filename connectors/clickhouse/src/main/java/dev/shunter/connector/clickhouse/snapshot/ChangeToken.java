@@ -67,7 +67,7 @@ public record ChangeToken(String revision, List<Part> parts) {
   /**
    * Returns the parts that together have exactly the rows of {@code laterPart}, or null if none do.
    */
-  public @Nullable List<Part> findMergeInputs(Part laterPart) {
+  private @Nullable List<Part> findMergeInputs(Part laterPart) {
     List<Part> inputs = listPartsInside(laterPart);
     boolean hasSameRows =
         !inputs.isEmpty()
@@ -94,7 +94,7 @@ public record ChangeToken(String revision, List<Part> parts) {
   private static boolean hasOtherRowCount(Part part, List<Part> inputs, boolean mergesKeepRows) {
     boolean isSamePart = !inputs.isEmpty() && inputs.getFirst().name().equals(part.name());
     return isSamePart
-        ? inputs.getFirst().rowCount() != part.rowCount()
+        ? !inputs.getFirst().equals(part)
         : mergesKeepRows && part.rowCount() < Part.countRows(inputs) && !isMutated(part, inputs);
   }
 

@@ -11,14 +11,22 @@ import java.util.regex.Pattern;
  * the rows of a range of blocks of one partition.
  *
  * @param mutation the number of the last mutation that was applied to the part, or 0
+ * @param hash of its files; empty if it was not listed. A name recurs after a table was emptied and
+ *     attached again
  */
 public record Part(
-    String name, String partition, long firstBlock, long lastBlock, long mutation, long rowCount) {
+    String name,
+    String partition,
+    long firstBlock,
+    long lastBlock,
+    long mutation,
+    long rowCount,
+    String hash) {
   /** A prefix that ends with a slash identifies a shard, or a table below a Merge table. */
   private static final Pattern NAME =
-      Pattern.compile("((?:.*/)?[^_/]+)_(\\d+)_(\\d+)_\\d+(?:_(\\d+))?", Pattern.DOTALL);
+      Pattern.compile("((?:.*/)?[^_/]+)_(\\d+)_(\\d+)_\\d+(?:_(\\d+))?(#.*|)", Pattern.DOTALL);
 
-  /** Parses {@code partition_firstBlock_lastBlock_level[_mutation]}. */
+  /** Parses {@code partition_firstBlock_lastBlock_level[_mutation][#hash]}. */
   static Part parse(String name, long rowCount) {
     Matcher fields = NAME.matcher(name);
     if (!fields.matches()) {
@@ -26,12 +34,13 @@ public record Part(
           SqlState.FDW_ERROR, "\"" + name + "\" is not the name of a MergeTree part");
     }
     return new Part(
-        name,
+        name.substring(0, fields.start(5)),
         fields.group(1),
         Long.parseLong(fields.group(2)),
         Long.parseLong(fields.group(3)),
         fields.group(4) == null ? 0 : Long.parseLong(fields.group(4)),
-        rowCount);
+        rowCount,
+        fields.group(5));
   }
 
   public static long countRows(List<Part> parts) {

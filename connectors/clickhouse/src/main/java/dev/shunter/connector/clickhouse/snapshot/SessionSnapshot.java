@@ -15,6 +15,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * Gives the statements of a session one state of all their sources, which ClickHouse has only for
@@ -37,6 +38,7 @@ public final class SessionSnapshot {
   private final TokenReader tokenReader;
   private final Set<Tracked> cutSources = new HashSet<>();
   private final Set<Source.Assumption> definitions = new HashSet<>();
+  private final Set<Source.Definition> mappedDefinitions = new HashSet<>();
   private final List<Read> reads = new ArrayList<>();
   private Map<Tracked, ChangeToken> cut = Map.of();
 
@@ -52,6 +54,18 @@ public final class SessionSnapshot {
     } else if (source instanceof Tracked tracked) {
       cutSources.add(tracked);
     }
+  }
+
+  /** Tests whether a zone map may rely on {@code definition}, which is then verified at the end. */
+  public synchronized boolean tryAssumeDefinition(
+      Source.Definition definition, QueryRunner runner) {
+    List<Tracked> sources = List.of(definition);
+    if (isViolated(definition, tokenReader.getLatestTokens(sources))
+        && isViolated(definition, tokenReader.readTokens(sources, runner))) {
+      return false;
+    }
+    mappedDefinitions.add(definition);
+    return true;
   }
 
   /**
@@ -114,7 +128,13 @@ public final class SessionSnapshot {
   /** Confirms, after the last statement, that all of them saw one state. */
   public synchronized void verifyReads(QueryRunner runner) {
     Map<Tracked, ChangeToken> current =
-        tokenReader.readTokens(cutSources.stream().filter(this::isRead).toList(), runner);
+        tokenReader.readTokens(
+            Stream.concat(cutSources.stream().filter(this::isRead), mappedDefinitions.stream())
+                .toList(),
+            runner);
+    if (mappedDefinitions.stream().anyMatch(definition -> isViolated(definition, current))) {
+      throw createConflict();
+    }
     verifyDefinitions(current, runner);
     List<Read> changedReads =
         reads.stream().filter(read -> !isUnchanged(read.source, current)).toList();
@@ -258,6 +278,12 @@ public final class SessionSnapshot {
     return source instanceof Tracked tracked
         ? getToken(current, tracked).hasSameRows(getToken(cut, tracked))
         : source instanceof Source.External;
+  }
+
+  private static boolean isViolated(
+      Source.Definition definition, Map<Tracked, ChangeToken> tokens) {
+    return tokens.get(definition) instanceof ChangeToken token
+        && !token.revision().equals(definition.fingerprint());
   }
 
   private boolean isRead(Source source) {

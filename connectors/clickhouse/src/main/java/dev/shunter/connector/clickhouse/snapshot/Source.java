@@ -68,7 +68,7 @@ public sealed interface Source {
 
     @Override
     public String formatTokenQuery(Stream<String> rowKeys) {
-      return "table, path, name, toInt64(rows) FROM system.parts WHERE database = %s AND table IN (%s) AND active"
+      return "table, path, name || '#' || hash_of_all_files, toInt64(rows) FROM system.parts WHERE database = %s AND table IN (%s) AND active"
           .formatted(quoteText(storage.database()), quoteTexts(rowKeys));
     }
   }
@@ -173,7 +173,12 @@ public sealed interface Source {
       /** Differs after a replacement with the same columns and part names. */
       IDENTITY("toString(cityHash64(uuid, engine, as_select))"),
       /** Covers the engine too. */
-      COLUMNS("toString(cityHash64(create_table_query))");
+      COLUMNS("toString(cityHash64(create_table_query))"),
+      /** As {@link #COLUMNS}, but empty while reads apply an ALTER that some part still lacks. */
+      STORED_COLUMNS(
+          "if([COLUMNS('^active_on_fly_(alter|metadata)')] = [0, 0], "
+              + COLUMNS.expression
+              + ", '')");
 
       private final String expression;
 

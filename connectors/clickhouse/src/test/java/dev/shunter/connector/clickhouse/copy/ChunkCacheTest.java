@@ -3,6 +3,7 @@ package dev.shunter.connector.clickhouse.copy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shunter.connector.clickhouse.dialect.KeyRange;
+import dev.shunter.connector.clickhouse.snapshot.Part;
 import dev.shunter.core.vector.Batch;
 import dev.shunter.core.vector.LongVector;
 import java.util.List;
@@ -14,7 +15,8 @@ import org.junit.jupiter.api.Test;
 final class ChunkCacheTest {
   private static final int ROW_COUNT = 2048;
   private static final PartLayout PART =
-      new PartLayout("all_1_1_0", 100 * ROW_COUNT, new KeyRange(0, 99), false);
+      new PartLayout(
+          new Part("all_1_1_0", "all", 1, 1, 0, 100 * ROW_COUNT, ""), new KeyRange(0, 99), false);
   private static final Batch ROWS =
       new Batch(List.of(new LongVector(new long[ROW_COUNT], null, ROW_COUNT, false)), ROW_COUNT);
 

@@ -12,8 +12,8 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 final class ZoneMapTest {
-  private static final Part LARGE_PART = new Part("all_1_1_0", "all", 1, 1, 0, 1_000_000);
-  private static final Part SMALL_PART = new Part("all_2_2_0", "all", 2, 2, 0, 1);
+  private static final Part LARGE_PART = new Part("all_1_1_0", "all", 1, 1, 0, 1_000_000, "");
+  private static final Part SMALL_PART = new Part("all_2_2_0", "all", 2, 2, 0, 1, "");
 
   /** Zone i has the key i and the values from 10 i to 10 i + 9. */
   private static final ZoneMap MAP =
@@ -22,7 +22,7 @@ final class ZoneMapTest {
           Map.of(
               LARGE_PART.name(),
               LongStream.range(0, 100)
-                  .mapToObj(key -> new Zone(key, key, 10 * key, 10 * key + 9, 10_000, 0))
+                  .mapToObj(key -> new Zone(key, key, 10 * key, 10 * key + 9, 10_000))
                   .toList()));
 
   @Test
@@ -48,12 +48,12 @@ final class ZoneMapTest {
     assertThat(MAP.listUnmappedParts(inserted)).containsExactly(SMALL_PART);
     assertThat(MAP.extendTo(inserted, Map.of()).getToken()).isEqualTo(MAP.getToken());
     ZoneMap extended =
-        MAP.extendTo(inserted, Map.of(SMALL_PART.name(), List.of(new Zone(70, 70, 15, 15, 1, 0))));
+        MAP.extendTo(inserted, Map.of(SMALL_PART.name(), List.of(new Zone(70, 70, 15, 15, 1))));
     ChangeToken merged =
-        new ChangeToken("", List.of(new Part("all_1_2_1", "all", 1, 2, 0, 1_000_001)));
-    assertThat(extended.extendTo(merged, Map.of()).findKeyRanges(List.of(new KeyRange(15, 15))))
+        new ChangeToken("", List.of(new Part("all_1_2_1", "all", 1, 2, 0, 1_000_001, "")));
+    assertThat(extended.findKeyRanges(List.of(new KeyRange(15, 15))))
         .containsExactly(new KeyRange(1, 1), new KeyRange(70, 70));
-    assertThat(MAP.listUnmappedParts(merged)).isEqualTo(merged.parts());
+    assertThat(extended.listUnmappedParts(merged)).isEqualTo(merged.parts());
   }
 
   @Test

@@ -1,8 +1,7 @@
 package dev.shunter.connector.lake.store;
 
-import java.util.concurrent.Future;
-import dev.shunter.core.concurrent.Timeouts;
 import dev.shunter.core.concurrent.ParallelTasks;
+import dev.shunter.core.concurrent.Timeouts;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
 import java.time.Duration;
@@ -10,8 +9,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
+import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.IntConsumer;
@@ -106,7 +104,8 @@ public final class ReadScope implements AutoCloseable {
     return runAbortable(
         () -> result.cancel(false),
         () -> {
-          Future<?> timeout = Timeouts.scheduleAction(() -> result.cancel(false), getRemainingNanos());
+          Future<?> timeout =
+              Timeouts.scheduleAction(() -> result.cancel(false), getRemainingNanos());
           try {
             return result.get();
           } catch (ExecutionException e) {

@@ -62,7 +62,8 @@ had unparked on that carrier. It saved 6 of 28 switches and 0.2 ms of p50, and n
 
 **Background searches** take another 8 to 10% in a planner's second minute. The commit "Repeat a class's search
 only when its runs repay it" required a second of run time between two searches. Their CPU per query went from
-0.33 to 0.39, 0.13 to 0.09, 0.23 to 0.17 and 0.33 to 0.26 ms. But with one simulation seed of twelve, experiments
+0.33 to 0.39, 0.13 to 0.09, 0.23 to 0.17 and 0.33 to 0.26 ms at saturation, and from 0.54 to 0.24 and 0.44 to 0.16
+at 280 queries/s. But with one simulation seed of twelve, experiments
 then stayed just above 2% of the backends' time, so it was reverted.
 
 ## PostgreSQL's CPU

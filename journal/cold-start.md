@@ -68,7 +68,37 @@ start, so a planner on a busy machine reports ready while it is partly cold.
 | `CICompilerCount=4` | 3,149, 190 | 9.5 |
 | No profiling while C2 has a queue | 4,053, 291 | 15.3 |
 
+## On quiet machines
+
+One planner with the driver on an 8-core virtual machine, and the restarted engines at scale 1 on another. The load starts about 8 s after the planner is ready.
+The refusals had [their own causes](shedding.md).
+
+- **Neo4j's snapshot retries were the largest feedback.** With writers, 400 queries/s had a median of 3 s after 15 s. Without them, 500 queries/s had
+  a p99 under 1 s after 5 to 10 s. I first suspected requeues, hedges and staged counts. Turning those off on one machine changed nothing clearly, since it was
+  saturated even at 150 queries/s: compilation costs the same at any rate. On two machines, the mean of seconds 10 to 15 fell from 3.7 to 0.3 s without hedges and requeues.
+- **The warm-up waited for Neo4j.** All four threads were in its statements of 180 ms, so 220 to 570 queries ran. With a thread per backend, 1,800 to 5,200 run before the load,
+  also because the warm-up now continues while the cluster is idle. It trains a private model too.
+- **A longer warm-up gains little.** After 45 s and 11,724 queries, the median of seconds 5 to 10 was 4.2 s against 6.2, before the retries were fixed. Neo4j still has to plan each real text.
+
+| 400 queries/s with writers, alternating | Errors | p99 ms, seconds 5-10 | 15-20 |
+|---|---|---|---|
+| `014f85ca` | 912, 496, 432 | Over 1% errors | 1,462, 666, 5,200 |
+| New, with Neo4j's retries queued | 0, 0, 0 | 12,670, 3,427, 4,885 | 7,848, 488, 1,625 |
+
+The slowest queries, of up to 28 s, scan Neo4j's `lanes` while it is written.
+
+## The AOT cache
+
+Recorded from 25 s of the warm-up alone. A new planner on warm backends, 500 queries/s on static data, alternating:
+
+| | Mean ms, seconds 0-5 | p99 ms, seconds 5-10 |
+|---|---|---|
+| Without | 520, 858, 1,268 | 3,780, 1,366, 2,722 |
+| With | 179, 289, 683 | 341, 393, 1,597 |
+
+The first run without it was also profiled. The cache is not the default, because it fits only one JDK and one set of jars, and recording it needs a run against the
+real backends. Writing it took 15 s more. A cache recorded during the build, without the real connectors, is untried.
+
 ## What remains
 
-A planner uses 23 s of CPU before its warm-up, over half of it in the compiler. A class data archive would shorten that, but must
-be written per release. A backend that restarts with cold caches was not studied.
+The target of a p99 under 1 s from the fifth second is missed with writers. The compilers take 27% of a cold planner's CPU and 31% of a cold Neo4j's.

@@ -1,5 +1,7 @@
 # One queue per site
 
+Its shedding, concurrency limit and lease protocol are superseded by [shedding](shedding.md).
+
 **Problem.** Admission had four mechanisms with 48 constants ([admission.md](admission.md)), and the connection slots
 a fifth. They classified sessions, so a pooled connection that had run a report delayed its next look-ups by 4 s. Ten of
 thirty concurrent 12 s queries were refused. Two constants encoded a benchmark's 640 connections. Equal shares left each of 22

@@ -250,10 +250,6 @@ public final class SiteQueue {
     }
   }
 
-  public void finishStatement(Slot slot, @Nullable Integer kind) {
-    finishStatement(slot, kind != null);
-  }
-
   /** Ends a statement, which {@code isComplete} unless it failed or was cut short. */
   public synchronized void finishStatement(Slot slot, boolean isComplete) {
     if (--slot.statementCount > 0) {

@@ -65,6 +65,11 @@ public record PlanComparison(
             squaredDeviation + promoted.squaredDeviation);
   }
 
+  /** Returns this comparison after the incumbent's mean has risen by {@code logRatio}. */
+  public PlanComparison rescaleIncumbent(double logRatio) {
+    return new PlanComparison(pairCount, pairedMean, (float) (unpairedMean - logRatio), score, squaredDeviation);
+  }
+
   /** Returns the ratio of two runs. Their work can outweigh at most 1.5 times the latency. */
   public static double combineRatios(double costLogRatio, double elapsedLogRatio) {
     double limit = Math.log(PlanHistory.TOLERATED_RATIO);

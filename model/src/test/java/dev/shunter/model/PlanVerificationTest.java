@@ -207,6 +207,17 @@ class PlanVerificationTest {
   }
 
   @Test
+  void driftKeepsThePairsThatAChallengerHasWon() {
+    addRuns(FIRST, 10_000, 1000);
+    for (int pair = 0; pair < 4; pair++) {
+      addPair(SECOND, 30_000, 200_000);
+    }
+    addRuns(FIRST, 200_000, 3);
+    addPair(SECOND, 30_000, 200_000);
+    assertThat(getHistory().getBestPlan().planId()).isEqualTo(SECOND);
+  }
+
+  @Test
   void slowHedgesRejectNoPlan() {
     addRuns(SECOND, 500_000_000, 5);
     assertThat(getHistory().findPlan(SECOND).comparison().pairCount()).isZero();

@@ -132,7 +132,7 @@ final class PlanHistoryUpdate {
     double ownLogRatio = incumbent.logCost + costError - baselineLogCost - commonLogRatio;
     if (isRestart || Math.min(shift, ownLogRatio) > driftLogRatio) {
       if (!isRestart) {
-        recordDrift();
+        recordDrift(incumbent.logCost + costError - baselineLogCost);
       }
       gain = 1;
       baselineLogCost = incumbent.logCost + costError;
@@ -144,9 +144,14 @@ final class PlanHistoryUpdate {
     incumbent.logElapsed += gain * elapsedError;
   }
 
-  private void recordDrift() {
+  private void recordDrift(double logRatio) {
     recordIncumbentBaseline();
     for (PlanRecordBuilder plan : getChallengers()) {
+      if (plan.comparison.isWinning() && !plan.comparison.isRejected() && !plan.isStale()) {
+        // Hedges win pairs before the drift is detected, and a stall can drift several times.
+        plan.comparison = plan.comparison.rescaleIncumbent(logRatio);
+        continue;
+      }
       if (plan.comparison.pairCount() > 0 && !plan.isStale()) {
         // The plan's own mean may date from a cold start, whereas its ratio held until the drift.
         plan.logCost = baselineLogCost + plan.comparison.pairedMean();

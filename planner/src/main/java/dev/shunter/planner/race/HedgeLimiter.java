@@ -20,6 +20,13 @@ public final class HedgeLimiter {
   /** This many running or recently lost hedges do not lengthen the delay. */
   private static final int BURST_COUNT = 4;
 
+  enum Outcome {
+    WON,
+    /** The hedge answered, but the incumbent had mostly waited in a queue. */
+    OVERTOOK,
+    LOST
+  }
+
   private static final class Account {
     final AtomicInteger runningCount = new AtomicInteger();
     final DecayingValue netLossCount = new DecayingValue();
@@ -32,9 +39,8 @@ public final class HedgeLimiter {
   /** Returns the factor on the delay, which doubles with every two further hedges. */
   double getDelayFactor(List<BackendOperator> lateOperators, long nowNanos) {
     Account account = getAccount(lateOperators);
-    boolean isStalling = lateOperators.stream().anyMatch(netWinCounts::containsKey);
     double count =
-        (isStalling ? 0 : account.runningCount.get()) + account.netLossCount.getValue(nowNanos);
+        (isStalling(lateOperators) ? 0 : account.runningCount.get()) + account.netLossCount.getValue(nowNanos);
     return Math.pow(2, Math.clamp((count - BURST_COUNT) / 2, 0, Long.SIZE));
   }
 
@@ -61,9 +67,14 @@ public final class HedgeLimiter {
     getAccount(lateOperators).runningCount.incrementAndGet();
   }
 
-  void recordEnd(List<BackendOperator> lateOperators, boolean hasWon, long nowNanos) {
+  void recordEnd(List<BackendOperator> lateOperators, Outcome outcome, long nowNanos) {
     Account account = getAccount(lateOperators);
     account.runningCount.decrementAndGet();
+    // The statements of a stalling operator queue behind each other.
+    if (outcome == Outcome.OVERTOOK && isStalling(lateOperators)) {
+      return;
+    }
+    boolean hasWon = outcome == Outcome.WON;
     account.netLossCount.addValue(hasWon ? -1 : 1, nowNanos);
     if (hasWon) {
       lateOperators.forEach(
@@ -79,9 +90,13 @@ public final class HedgeLimiter {
     for (BackendOperator operator : lateOperators) {
       if (netWinCounts.get(operator) instanceof DecayingValue count) {
         // A statement with few rows completes at any slowdown, so it says less than a win.
-        count.addValue(-0.5, nowNanos);
+        count.addValue(-1.0 / BURST_COUNT, nowNanos);
       }
     }
+  }
+
+  private boolean isStalling(List<BackendOperator> operators) {
+    return operators.stream().anyMatch(netWinCounts::containsKey);
   }
 
   private Account getAccount(List<BackendOperator> lateOperators) {

@@ -1,5 +1,6 @@
 package dev.shunter.planner.race;
 
+import dev.shunter.planner.race.HedgeLimiter.Outcome;
 import static dev.shunter.planner.race.RaceTiming.LATE_RATIO;
 
 import dev.shunter.model.PlanComparison;
@@ -188,9 +189,10 @@ public final class Race {
       limits.hedges().recordCompletion(lateOperators, driver.getNanoTime());
     }
     if (run.getRole() == Role.HEDGE && !hasWon) {
-      limits.hedges().recordEnd(lateOperators, false, driver.getNanoTime());
+      limits.hedges().recordEnd(lateOperators, Outcome.LOST, driver.getNanoTime());
     } else if (finisher != null && finisher.getRole() == Role.HEDGE) {
-      limits.hedges().recordEnd(lateOperators, hasLostToHedge, driver.getNanoTime());
+      Outcome outcome = hasLostToHedge ? Outcome.WON : result.status() == Status.CUT_OFF ? Outcome.OVERTOOK : Outcome.LOST;
+      limits.hedges().recordEnd(lateOperators, outcome, driver.getNanoTime());
     }
     List<PlanSample> samples =
         hasWon && run.getRole() == Role.HEDGE && !stallingStatements.isEmpty()

@@ -88,9 +88,9 @@ public record PlanComparison(
     return score >= PROMOTION_SCORE && isSignificant && unpairedMean < 2 * HYSTERESIS;
   }
 
-  /** Tests whether the challenger leads, after five pairs by a margin. */
+  /** Tests whether the challenger leads, after five pairs by 1.25 times. */
   public boolean isWinning() {
-    return score > (pairCount < PlanHistory.SUFFICIENT_PAIR_COUNT ? 0 : pairCount * HYSTERESIS / 2);
+    return score > (pairCount < PlanHistory.SUFFICIENT_PAIR_COUNT ? 0 : pairCount * HYSTERESIS);
   }
 
   public boolean isRejected() {

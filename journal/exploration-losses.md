@@ -42,3 +42,7 @@ time (limit 5%), in 3 of 16 seeds. With a delay that doubles per two lost hedges
 
 A daily query whose challenger had taken 34 s against 670 s tried another plan on the next day, since the incumbent's cut-off
 limited the ratio to 3. An incumbent that is cut off now counts with at least its mean.
+
+With 16 seeds, 4 to 7 of the 96 cases failed in every version, and which ones changes with any edit. Several misses of the regret
+and of the daily query involve a plan with a key range, which only the oracle's random placements contain. One case spent
+7% on late candidates, 18 pairs of them for a gain of 9%. After five pairs, a test now always continues only for a gain of 1.25 times.

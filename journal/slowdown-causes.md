@@ -28,8 +28,10 @@ the bound, so a pair's ratio now stays within 1.5 times of the latencies' ratio.
 | The same with [less exploration](exploration-losses.md), another seed | 150 | 35 | 7 | 13,122 |
 | With the queue's first change | 150 | 0 | 31 | 13,306 |
 | One more pair per earlier change of plan | 150 | 0 | 8 | 12,901 |
+| With the queue's later changes and those below, three more seeds | 150 | 0, 0, 0 | 2, 0, 2 | 14,184, 12,504, 12,680 |
 
 The 35 are the fifth row's class. Its comparison had expired, but the cluster ran two experiments in the 40 s of faults.
+The last four took 380 to 610 ms, and were not examined.
 
 ## A stall that never ended
 
@@ -38,6 +40,16 @@ The log showed aggregates that waited for workers and lost their hedges. By read
 lost hedges, so these delayed the joins' hedges, which alone free workers. Each kind of operator now has its own account, and running hedges
 do not delay those against a stalling operator. Eight stalls at 300 queries/s on the same VM then had no error.
 Three slower VMs were saturated at that rate before any stall, and show nothing.
+
+That was not enough: on nine planners at 600 queries/s, two of three runs still refused 11% and 30% of the queries.
+These joins took 30 to 200 ms instead of 8, so they stayed in the short lane, and many completed. One class won eight pairs
+within 4 s, and still kept its plan, since a further drift restarted its test. Two changes followed:
+
+- A test that the challenger leads survives drift.
+- A hedge that overtakes a stalling operator's incumbent in the queue no longer counts as lost, and a completion outweighs a quarter of a win instead of half.
+
+One run with both had no error and no violation. One of the three earlier runs had no error either, so this proves little.
+A stall 35 s after the model was erased is too easy a test: with the first change alone, p99 stayed below 140 ms in all but one window.
 
 Rejected on paper: running the incumbent's plan again as a last hedge. While stalled statements hold the workers, every
 hedge is late, so it would replace the one plan that can finish by a further stalled statement.

@@ -67,7 +67,8 @@ public record PlanComparison(
 
   /** Returns this comparison after the incumbent's mean has risen by {@code logRatio}. */
   public PlanComparison rescaleIncumbent(double logRatio) {
-    return new PlanComparison(pairCount, pairedMean, (float) (unpairedMean - logRatio), score, squaredDeviation);
+    return new PlanComparison(
+        pairCount, pairedMean, (float) (unpairedMean - logRatio), score, squaredDeviation);
   }
 
   /** Returns the ratio of two runs. Their work can outweigh at most 1.5 times the latency. */

@@ -40,7 +40,8 @@ public final class HedgeLimiter {
   double getDelayFactor(List<BackendOperator> lateOperators, long nowNanos) {
     Account account = getAccount(lateOperators);
     double count =
-        (isStalling(lateOperators) ? 0 : account.runningCount.get()) + account.netLossCount.getValue(nowNanos);
+        (isStalling(lateOperators) ? 0 : account.runningCount.get())
+            + account.netLossCount.getValue(nowNanos);
     return Math.pow(2, Math.clamp((count - BURST_COUNT) / 2, 0, Long.SIZE));
   }
 

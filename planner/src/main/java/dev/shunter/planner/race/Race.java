@@ -1,6 +1,5 @@
 package dev.shunter.planner.race;
 
-import dev.shunter.planner.race.HedgeLimiter.Outcome;
 import static dev.shunter.planner.race.RaceTiming.LATE_RATIO;
 
 import dev.shunter.model.PlanComparison;
@@ -10,6 +9,7 @@ import dev.shunter.model.PlanSample;
 import dev.shunter.planner.Decision;
 import dev.shunter.planner.QueryClass;
 import dev.shunter.planner.race.ExperimentSelector.Experiment;
+import dev.shunter.planner.race.HedgeLimiter.Outcome;
 import dev.shunter.planner.race.HedgeSelector.Hedge;
 import dev.shunter.planner.race.HedgeSelector.LateRun;
 import dev.shunter.planner.race.Run.Result;
@@ -191,7 +191,10 @@ public final class Race {
     if (run.getRole() == Role.HEDGE && !hasWon) {
       limits.hedges().recordEnd(lateOperators, Outcome.LOST, driver.getNanoTime());
     } else if (finisher != null && finisher.getRole() == Role.HEDGE) {
-      Outcome outcome = hasLostToHedge ? Outcome.WON : result.status() == Status.CUT_OFF ? Outcome.OVERTOOK : Outcome.LOST;
+      Outcome outcome =
+          hasLostToHedge
+              ? Outcome.WON
+              : result.status() == Status.CUT_OFF ? Outcome.OVERTOOK : Outcome.LOST;
       limits.hedges().recordEnd(lateOperators, outcome, driver.getNanoTime());
     }
     List<PlanSample> samples =

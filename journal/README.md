@@ -27,6 +27,8 @@ code of its time; [docs/](../docs) describes the present. A partly superseded en
 - [cost-model](cost-model.md): Learning each backend's unit costs. *Partly superseded.*
 - [bounded-probes](bounded-probes.md): Measuring a table at a cost that does not grow with it.
 - [first-runs](first-runs.md): Bounding the time of a query that has never run.
+- [objective](objective.md): Prices for backend work, and why `bind` beat `learned`.
+- [large-placements](large-placements.md): First runs at scale 10 and on 400 million rows.
 - [drift](drift.md): Test cases for data growth and slower backends. *Partly superseded.*
 - [model-robustness](model-robustness.md): Extreme values, clock jumps and the model's format 3.
 

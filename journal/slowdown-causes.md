@@ -28,10 +28,10 @@ the bound, so a pair's ratio now stays within 1.5 times of the latencies' ratio.
 | The same with [less exploration](exploration-losses.md), another seed | 150 | 35 | 7 | 13,122 |
 | With the queue's first change | 150 | 0 | 31 | 13,306 |
 | One more pair per earlier change of plan | 150 | 0 | 8 | 12,901 |
-| With the queue's later changes and those below, three more seeds | 150 | 0, 0, 0 | 2, 0, 2 | 14,184, 12,504, 12,680 |
+| With the queue's later changes and those below, four more seeds | 150 | 0, 0, 0, 0 | 2, 0, 12, 2 | 12,504 to 14,735 |
 
-The 35 are the fifth row's class. Its comparison had expired, but the cluster ran two experiments in the 40 s of faults.
-The last four took 380 to 610 ms, and were not examined.
+The 35 are the class of the fifth cause. Its comparison had expired, but the cluster ran two experiments in the 40 s of faults.
+The last row's 16 were not examined.
 
 ## A stall that never ended
 

@@ -31,7 +31,7 @@ against 924 for one statement. The suites now run with `--no-copies`.
 | Suite | Version | First run / oracle | Later run / oracle |
 |---|---|---|---|
 | Stand-ins, seed 3, size factor 150, with copies | Before | 1.64, 12 | 1.43, 8.5 |
-| Seed 301, factor 60; the 16 queries that finished in time | With the wrong guess | 1.77, 119 | 1.03, 1.8 |
+| Seed 301, factor 60; one first run timed out at 10 minutes, against an oracle of 211 s | With the wrong guess | 1.70, 119 | 1.05, 1.8 |
 | Seed 302, factor 60 | Final | 1.16, 2.95 | 1.05, 1.3 |
 | Real engines, 400 million rows, seed 256 | With the wrong guess | 2.11, 6.7 | 1.76, 6.1 |
 | The same, after a restart; one first run timed out at 40 s | Final | 2.42, over 5 | 1.73, 4.6 |

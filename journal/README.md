@@ -52,6 +52,7 @@ code of its time; [docs/](../docs) describes the present. A partly superseded en
 - [statement-merging](statement-merging.md): Sharing a statement between concurrent queries. *Partly superseded.*
 - [table-copies](table-copies.md): Validated copies of small tables.
 - [site-queue](site-queue.md): One queue per backend for fairness and overload.
+- [shedding](shedding.md): When to refuse queries, measured on real engines; acknowledged leases and role shares.
 - [backend-health](backend-health.md): Telling a frozen backend from a busy one. *Partly superseded.*
 - [connection-slots](connection-slots.md): Connection slots; its argument against deadlock still holds. **Superseded** by [site-queue](site-queue.md).
 - [admission](admission.md): Load shedding and the bulk throttle; its pause measurements still hold. **Superseded** by [site-queue](site-queue.md).
@@ -97,6 +98,7 @@ code of its time; [docs/](../docs) describes the present. A partly superseded en
 - [neo4j-connector](neo4j-connector.md): The Bolt client and exact Cypher. *Partly superseded.*
 - [neo4j-snapshots](neo4j-snapshots.md): Reading one state of a graph that is written.
 - [neo4j-compilation](neo4j-compilation.md): Why Neo4j compiles more under a backlog.
+- [mongodb-cpu](mongodb-cpu.md): Where MongoDB's CPU goes, and why look-ups queue.
 - [inferred-schemas](inferred-schemas.md): Columns and keys of MongoDB and Neo4j. *Partly superseded.*
 - [lake-connector](lake-connector.md): Decoding and pruning Parquet. *Partly superseded.*
 - [lake-table-layout](lake-table-layout.md): Which files form a table.

@@ -36,3 +36,19 @@ Over a quarter of a fetch is `sched_yield`, called from WiredTiger's `__wt_row_s
 | Let the server choose the snapshot, and repeat if `$clusterTime` is later | Saves a `ping`, but repeats a command whenever a write is in flight. Not built |
 | Run the checks beside the command | Built. A look-up has two sequential round trips instead of up to four. Its gain was not measured alone |
 | Share one report between the queries that wait for it | The only large gain. The executor does that for all backends |
+
+## Look-ups behind the report
+
+Every MongoDB look-up had a p99 of about 70 ms. `serverStatus` showed 13 read tickets, and 24,648 waits for one, of 27 ms on
+average, in 183,000 admissions. The report's parallel ranges each take a ticket. The connector now limits them once they overlap other queries.
+
+These runs alternated at 230 queries/s on one machine with all engines. The planner had restarted 30 s earlier, and its compiler made them noisy.
+
+| Ranges | p99 of a look-up, ms | Mean of the report, ms | MongoDB's CPU ms per query |
+|---|---|---|---|
+| Unlimited | 450, 282, 448 | 384, 812, 539 | 2.6, 3.2, 3.1 |
+| **Two** | 33, 229, 322 | 454, 668, 419 | 2.6, 3.1, 2.5 |
+| One | 543, 541 | 1,137, 906 | 2.9, 3.1 |
+
+One pair on a second machine gave 198 ms unlimited and 233 with two. Two ranges cost the report nothing here, but the gain for
+look-ups is within the noise, and it was not measured on a larger machine.

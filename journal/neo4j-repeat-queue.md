@@ -1,0 +1,49 @@
+# Repeats of graph reads under a backlog
+
+## Problem
+
+Reads of duration T beside r commits/s need e^(rT) runs ([neo4j-snapshots](neo4j-snapshots.md)). On a cold or busy
+server T grew, repeats added load, and T grew again. All runs below use the peak mix with writers at 250 queries/s, with a
+restarted Neo4j, a new planner and all engines on one 8-core virtual machine, which the start saturates.
+
+A trace of every statement, in a run with 181 errors 40001, showed three causes:
+
+- Even `RETURN 1` took 36 ms. Scans were split by their measured duration, so 2,000 nodes became eight parts. Without
+  spare connections those ran as eight serial round trips, which no interval between commits could hold.
+- All failing reads repeated at once.
+- Bookmark reads were a third of the statements, since their rule assumed a cost of 0.4 ms.
+
+A small statement costs Neo4j 0.7 to 0.9 ms whatever it reads, 2,000 nodes 4.6 ms, and 20,000 relationships 43 ms.
+
+## Changes, in order
+
+| Change | Observation |
+|---|---|
+| From the third repeat, one at a time and the shortest first. A read that is slow because the server is gets 30 s | 2 errors in one run, on another machine than the trace |
+| Parts by element count; repeats pipelined in one round trip; results shared with equal waiting reads; bookmark reads by their measured cost | 4 errors in one run, but a stall in another: merged look-ups used OR, which searched no index, and their scan of over 2 s apparently blocked the queue |
+| Index searches within OR, and a second queue for long reads | No error in six of eight runs. One had 42 x 53000 for look-ups, and two had one 40001 |
+| Waiting sessions lend their slots | No 53000 for a look-up in five runs; one had 3 x 40001 |
+| A long read of small tables runs again with less pushed | Not measured alone |
+| Look-ups bypass the queue, which refuses beyond 64 waiters | Before this and the lending, look-ups waited over 60 s in a fault run with three planners on one machine |
+
+Other parts of the system changed between these rows, so they do not isolate each gain.
+
+## Result
+
+These pairs alternated on two machines. Only the first two differ in nothing but this connector.
+
+| Errors, old | Errors, new | Neo4j's CPU ms per query after 40 s, old | New |
+|---|---|---|---|
+| 42 | 0 | 4.8 | 3.2 |
+| 32 | 43, before the lending | 6.6 | 5.3 |
+| 4 | 1 | 3.3 | 5.8 |
+| 29 | 0 | 4.6 | 3.8 |
+| 13 | 0 | 4.3 | 5.6 |
+| 35 | 4 | 8.1 | 4.8 |
+
+The final code had no error in three runs, one of them at 330 queries/s, with 3.7 to 3.9 ms. The price is latency: the worst
+p99 of 5 s was 1.6 to 3.2 s, because a report waits where it used to fail. It keeps its slots in other backends meanwhile.
+
+The aim of 0.5 ms per query was not reached. At 350 queries/s, 55% of Neo4j's CPU read data, 13% started statements, 13% was
+the JIT compiler and 4% compiled Cypher. Merging the checks of indexes into one statement would save under a tenth of the
+statements, and less at higher rates, so it was not built.

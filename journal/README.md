@@ -98,6 +98,7 @@ code of its time; [docs/](../docs) describes the present. A partly superseded en
 - [neo4j-connector](neo4j-connector.md): The Bolt client and exact Cypher. *Partly superseded.*
 - [neo4j-snapshots](neo4j-snapshots.md): Reading one state of a graph that is written.
 - [neo4j-compilation](neo4j-compilation.md): Why Neo4j compiles more under a backlog.
+- [neo4j-repeat-queue](neo4j-repeat-queue.md): Repeats of graph reads under a backlog.
 - [mongodb-cpu](mongodb-cpu.md): Where MongoDB's CPU goes, and why look-ups queue.
 - [inferred-schemas](inferred-schemas.md): Columns and keys of MongoDB and Neo4j. *Partly superseded.*
 - [lake-connector](lake-connector.md): Decoding and pruning Parquet. *Partly superseded.*

@@ -30,7 +30,7 @@ Other parts of the system changed between these rows, so they do not isolate eac
 
 ## Result
 
-These pairs alternated on two machines. Only the first two differ in nothing but this connector.
+These pairs alternated on two machines. The middle two also differ in MongoDB's checks.
 
 | Errors, old | Errors, new | Neo4j's CPU ms per query after 40 s, old | New |
 |---|---|---|---|
@@ -43,6 +43,7 @@ These pairs alternated on two machines. Only the first two differ in nothing but
 
 The final code had no error in three runs, one of them at 330 queries/s, with 3.7 to 3.9 ms. The price is latency: the worst
 p99 of 5 s was 1.6 to 3.2 s, because a report waits where it used to fail. It keeps its slots in other backends meanwhile.
+A fourth run had 3 errors, all in one report, with 7.4 ms and waits of over 20 s. On a saturated machine the feedback is thus bounded, not gone.
 
 The aim of 0.5 ms per query was not reached. At 350 queries/s, 55% of Neo4j's CPU read data, 13% started statements, 13% was
 the JIT compiler and 4% compiled Cypher. Merging the checks of indexes into one statement would save under a tenth of the

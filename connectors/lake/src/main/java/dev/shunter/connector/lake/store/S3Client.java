@@ -1,4 +1,9 @@
 package dev.shunter.connector.lake.store;
+import java.time.Clock;
+import java.time.Instant;
+import java.nio.charset.StandardCharsets;
+import org.apache.hc.client5.http.utils.DateUtils;
+import software.amazon.awssdk.http.auth.spi.signer.HttpSigner;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
@@ -51,10 +56,14 @@ final class S3Client implements AutoCloseable {
   private static final Duration SILENCE_TIMEOUT = Duration.ofSeconds(10);
   private static final AwsV4HttpSigner SIGNER = AwsV4HttpSigner.create();
 
-  record Response(int status, @Nullable String entityTag, byte[] body) {}
+  record Response(int status, @Nullable String entityTag, byte[] body) {
+ boolean isClockSkewed() {
+ return status == HttpStatus.SC_FORBIDDEN && new String(body, StandardCharsets.UTF_8).contains("RequestTimeTooSkewed");
+}
+}
 
   private record Resource(
-      String key, Map<String, String> parameters, @Nullable AwsCredentialsIdentity identity) {}
+      String key, Map<String, String> parameters, @Nullable AwsCredentialsIdentity identity, Duration clockOffset) {}
 
   private record SignedRequest(URI uri, Map<String, List<String>> headers) {}
 
@@ -65,6 +74,9 @@ final class S3Client implements AutoCloseable {
           .expireAfterWrite(Duration.ofMinutes(1))
           .executor(Runnable::run)
           .build();
+
+  /** The server's time less this machine's, once the server has refused a signature's time. */
+  private volatile Duration clockOffset = Duration.ZERO;
 
   private final String backendName;
   private final String region;
@@ -104,14 +116,14 @@ final class S3Client implements AutoCloseable {
   }
 
   /**
-   * Gets an object, or the bucket if {@code key} is empty. Retries lost connections, 429 and 5xx.
+   * Gets an object, or the bucket if {@code key} is empty. Retries lost connections, 429, 5xx and clock skew.
    */
   Response sendGet(
       String key, Map<String, String> parameters, Map<String, String> headers, ReadScope scope) {
+    for (int attempt = 1; ; attempt++) {
     SignedRequest signedRequest =
         signedRequests.get(
-            new Resource(key, Map.copyOf(parameters), resolveIdentity()), this::signRequest);
-    for (int attempt = 1; ; attempt++) {
+            new Resource(key, Map.copyOf(parameters), resolveIdentity(), clockOffset), this::signRequest);
       HttpGet request = new HttpGet(signedRequest.uri());
       signedRequest.headers().forEach((name, values) -> request.setHeader(name, values.getFirst()));
       headers.forEach(request::setHeader);
@@ -122,7 +134,7 @@ final class S3Client implements AutoCloseable {
           RequestConfig.custom().setResponseTimeout(timeoutMillis, TimeUnit.MILLISECONDS).build());
       try {
         Response response = scope.runAbortable(request::cancel, () -> executeRequest(request));
-        boolean isTransient =
+        boolean isTransient = response.isClockSkewed() ||
             response.status() == HttpStatus.SC_TOO_MANY_REQUESTS
                 || response.status() >= HttpStatus.SC_SERVER_ERROR;
         if (!isTransient || attempt == MAXIMUM_ATTEMPT_COUNT) {
@@ -148,13 +160,13 @@ final class S3Client implements AutoCloseable {
 
   private Response executeRequest(HttpGet request) {
     try {
-      return client.execute(request, S3Client::readResponse);
+      return client.execute(request, this::readResponse);
     } catch (IOException e) {
       throw new UncheckedIOException(e.getMessage(), e);
     }
   }
 
-  private static Response readResponse(ClassicHttpResponse response) throws IOException {
+  private Response readResponse(ClassicHttpResponse response) throws IOException {
     HttpEntity entity = response.getEntity();
     byte[] body =
         new byte[entity == null ? 0 : Math.toIntExact(Math.max(0, entity.getContentLength()))];
@@ -168,7 +180,11 @@ final class S3Client implements AutoCloseable {
       }
     }
     Header entityTag = response.getFirstHeader("ETag");
-    return new Response(response.getCode(), entityTag == null ? null : entityTag.getValue(), body);
+    Response result = new Response(response.getCode(), entityTag == null ? null : entityTag.getValue(), body);
+    if (result.isClockSkewed() && DateUtils.parseStandardDate(response, "Date") instanceof Instant serverTime) {
+      clockOffset = Duration.between(Instant.now(), serverTime);
+    }
+    return result;
   }
 
   private SignedRequest signRequest(Resource resource) {
@@ -188,7 +204,7 @@ final class S3Client implements AutoCloseable {
                 .sign(
                     signing ->
                         signing
-                            .identity(identity)
+                            .identity(identity).putProperty(HttpSigner.SIGNING_CLOCK, Clock.offset(Clock.systemUTC(), resource.clockOffset()))
                             .request(request)
                             .putProperty(AwsV4FamilyHttpSigner.SERVICE_SIGNING_NAME, "s3")
                             .putProperty(AwsV4HttpSigner.REGION_NAME, region)

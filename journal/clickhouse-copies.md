@@ -23,17 +23,45 @@ as well, and a column displaces only those with half its demand. Chunks are rang
 need an index that grows with the table. A copy per table would be outdated by each insert into an old range.
 
 The sandbox's 2% are now 1% of the values for ClickHouse, 0.5% of the bytes for the lake (1% before), and the small tables.
-That costs the lake more reads: 2.8 ms per query against 2.4 on the other mix at 220 queries/s.
+That costs the lake more reads: 3.2 ms per query against 2.5 on the other mix at 220 queries/s.
 
 **Readings and listings gather by the rule for statements.** My first rule, the slowdown times the logarithm of the sharers,
 had a baseline that followed a lasting load within 30 samples. S3 stayed at 0.53 ms. The present rule shows no clear gain
 for S3 either: reads are a third of its requests, and are not shared.
 
-**Zones are also divided by value.** About 0.3% of the shipments have a far order id, which widened nearly every zone. Look-ups
+**Zones are also divided by value.** Under 1% of the shipments have a far order id, which widened nearly every zone. Look-ups
 by order now take 8 ms instead of 21.
 
 **Equal long statements run one at a time under load,** and look-ups with a repeated key test below a join merge. The first should
 save a quarter of the monthly report at 2,400 queries/s per planner, by calculation. Neither was measured alone.
+
+## Measurements
+
+`bench peak --engines real --saturate 20` with writers, at scale 1, with one planner and all engines on one 8-core virtual machine.
+"Off" is the same commit with these changes disabled, and the lake's former 1%. Runs alternated. The machines' speed varied by up
+to 60% between runs, so PostgreSQL, which nothing here affects, is given for comparison. The fixes of the next section came later.
+The other mix has 18 templates of chains and look-ups by unsorted columns; it led to the change of the zones, and is otherwise untuned.
+
+| ms of CPU per query | ClickHouse | S3 | PostgreSQL | p50 at 220 queries/s, ms |
+|---|---|---|---|---|
+| Peak mix, saturated, off | 2.08, 3.40, 3.45 | 0.54, 0.93, 0.96 | 1.32, 1.87, 2.02 | 9, 26, 41 |
+| On | 1.60, 2.58, 2.05 | 0.55, 0.82, 0.74 | 1.25, 1.91, 1.62 | 21, 35, 29 |
+| On, without any copies, which also affects PostgreSQL | 3.33 | 1.06 | 2.28 | 18 |
+| Other mix, saturated, off | 3.32, 2.46, 3.06 | 0.71, 0.56, 0.73 | 0.38, 0.29, 0.34 | 36, 24, 23 |
+| On | 2.43, 1.66, 2.82 | 0.70, 0.57, 0.87 | 0.38, 0.31, 0.44 | 22, 14, 30 |
+| Other mix at 220 queries/s, off | 9.9, 9.8, 10.4 | 2.2, 2.5, 2.8 | 0.96, 0.73, 0.82 | |
+| On | 5.7, 5.1, 5.9 | 3.3, 3.3, 3.2 | 0.87, 0.74, 0.92 | |
+
+ClickHouse saves about a quarter, S3 nothing, and latency shows no gain. **Both targets are missed.** Five of the other mix's six
+saturated runs refused 385 to 4,507 queries with 53000, on and off alike. The first peak run checked 51,393 answers, and none was wrong.
+
+In single earlier runs of the other mix, zones and gathering took ClickHouse from 3.80 to 2.84 ms, and copies from there to 2.38.
+The peak mix's ClickHouse and lake templates alone, which imitates 1,500 queries/s per planner, cost 0.99 and 0.37 ms per query of the whole
+mix, against 1.28 and 0.45.
+
+The first four indexes of `shunter.advice` were `orders (customer_id, ordered_at)`, the same with `status`, and
+`carrier_events (event_type, occurred_at)` with and without a leading `carrier_id`. In one slow run, MongoDB then took 2.98 ms and PostgreSQL
+1.58, against 5.13 and 1.91 in the most similar run. The total did not fall, since the other processes were slower.
 
 ## Wrong guesses
 

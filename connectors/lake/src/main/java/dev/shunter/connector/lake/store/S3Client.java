@@ -1,9 +1,4 @@
 package dev.shunter.connector.lake.store;
-import java.time.Clock;
-import java.time.Instant;
-import java.nio.charset.StandardCharsets;
-import org.apache.hc.client5.http.utils.DateUtils;
-import software.amazon.awssdk.http.auth.spi.signer.HttpSigner;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
@@ -15,7 +10,10 @@ import java.io.InputStream;
 import java.io.InterruptedIOException;
 import java.io.UncheckedIOException;
 import java.net.URI;
+import java.nio.charset.StandardCharsets;
+import java.time.Clock;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -30,6 +28,7 @@ import org.apache.hc.client5.http.impl.classic.HttpClients;
 import org.apache.hc.client5.http.impl.io.PoolingHttpClientConnectionManager;
 import org.apache.hc.client5.http.impl.io.PoolingHttpClientConnectionManagerBuilder;
 import org.apache.hc.client5.http.ssl.DefaultClientTlsStrategy;
+import org.apache.hc.client5.http.utils.DateUtils;
 import org.apache.hc.core5.http.ClassicHttpResponse;
 import org.apache.hc.core5.http.Header;
 import org.apache.hc.core5.http.HttpEntity;
@@ -44,6 +43,7 @@ import software.amazon.awssdk.http.SdkHttpMethod;
 import software.amazon.awssdk.http.SdkHttpRequest;
 import software.amazon.awssdk.http.auth.aws.signer.AwsV4FamilyHttpSigner;
 import software.amazon.awssdk.http.auth.aws.signer.AwsV4HttpSigner;
+import software.amazon.awssdk.http.auth.spi.signer.HttpSigner;
 import software.amazon.awssdk.identity.spi.AwsCredentialsIdentity;
 import software.amazon.awssdk.utils.IoUtils;
 import software.amazon.awssdk.utils.http.SdkHttpUtils;
@@ -57,13 +57,17 @@ final class S3Client implements AutoCloseable {
   private static final AwsV4HttpSigner SIGNER = AwsV4HttpSigner.create();
 
   record Response(int status, @Nullable String entityTag, byte[] body) {
- boolean isClockSkewed() {
- return status == HttpStatus.SC_FORBIDDEN && new String(body, StandardCharsets.UTF_8).contains("RequestTimeTooSkewed");
-}
-}
+    boolean isClockSkewed() {
+      return status == HttpStatus.SC_FORBIDDEN
+          && new String(body, StandardCharsets.UTF_8).contains("RequestTimeTooSkewed");
+    }
+  }
 
   private record Resource(
-      String key, Map<String, String> parameters, @Nullable AwsCredentialsIdentity identity, Duration clockOffset) {}
+      String key,
+      Map<String, String> parameters,
+      @Nullable AwsCredentialsIdentity identity,
+      Duration clockOffset) {}
 
   private record SignedRequest(URI uri, Map<String, List<String>> headers) {}
 
@@ -116,14 +120,16 @@ final class S3Client implements AutoCloseable {
   }
 
   /**
-   * Gets an object, or the bucket if {@code key} is empty. Retries lost connections, 429, 5xx and clock skew.
+   * Gets an object, or the bucket if {@code key} is empty. Retries lost connections, 429, 5xx and
+   * clock skew.
    */
   Response sendGet(
       String key, Map<String, String> parameters, Map<String, String> headers, ReadScope scope) {
     for (int attempt = 1; ; attempt++) {
-    SignedRequest signedRequest =
-        signedRequests.get(
-            new Resource(key, Map.copyOf(parameters), resolveIdentity(), clockOffset), this::signRequest);
+      SignedRequest signedRequest =
+          signedRequests.get(
+              new Resource(key, Map.copyOf(parameters), resolveIdentity(), clockOffset),
+              this::signRequest);
       HttpGet request = new HttpGet(signedRequest.uri());
       signedRequest.headers().forEach((name, values) -> request.setHeader(name, values.getFirst()));
       headers.forEach(request::setHeader);
@@ -134,8 +140,9 @@ final class S3Client implements AutoCloseable {
           RequestConfig.custom().setResponseTimeout(timeoutMillis, TimeUnit.MILLISECONDS).build());
       try {
         Response response = scope.runAbortable(request::cancel, () -> executeRequest(request));
-        boolean isTransient = response.isClockSkewed() ||
-            response.status() == HttpStatus.SC_TOO_MANY_REQUESTS
+        boolean isTransient =
+            response.isClockSkewed()
+                || response.status() == HttpStatus.SC_TOO_MANY_REQUESTS
                 || response.status() >= HttpStatus.SC_SERVER_ERROR;
         if (!isTransient || attempt == MAXIMUM_ATTEMPT_COUNT) {
           return response;
@@ -180,8 +187,10 @@ final class S3Client implements AutoCloseable {
       }
     }
     Header entityTag = response.getFirstHeader("ETag");
-    Response result = new Response(response.getCode(), entityTag == null ? null : entityTag.getValue(), body);
-    if (result.isClockSkewed() && DateUtils.parseStandardDate(response, "Date") instanceof Instant serverTime) {
+    Response result =
+        new Response(response.getCode(), entityTag == null ? null : entityTag.getValue(), body);
+    if (result.isClockSkewed()
+        && DateUtils.parseStandardDate(response, "Date") instanceof Instant serverTime) {
       clockOffset = Duration.between(Instant.now(), serverTime);
     }
     return result;
@@ -204,7 +213,10 @@ final class S3Client implements AutoCloseable {
                 .sign(
                     signing ->
                         signing
-                            .identity(identity).putProperty(HttpSigner.SIGNING_CLOCK, Clock.offset(Clock.systemUTC(), resource.clockOffset()))
+                            .identity(identity)
+                            .putProperty(
+                                HttpSigner.SIGNING_CLOCK,
+                                Clock.offset(Clock.systemUTC(), resource.clockOffset()))
                             .request(request)
                             .putProperty(AwsV4FamilyHttpSigner.SERVICE_SIGNING_NAME, "s3")
                             .putProperty(AwsV4HttpSigner.REGION_NAME, region)

@@ -24,11 +24,25 @@ final class ClockSkewTest {
             response.setEntity(new StringEntity("<Code>RequestTimeTooSkewed</Code>", UTF_8));
           }
         };
-    try (HttpServer server = ServerBootstrap.bootstrap().setLocalAddress(InetAddress.getLoopbackAddress()).setRequestRouter((_, _) -> handler).create()) {
+    try (HttpServer server =
+        ServerBootstrap.bootstrap()
+            .setLocalAddress(InetAddress.getLoopbackAddress())
+            .setRequestRouter((_, _) -> handler)
+            .create()) {
       server.start();
       URI endpoint = URI.create("http://127.0.0.1:" + server.getLocalPort());
-      try (S3Client client = new S3Client("lake", new S3Options(URI.create("s3://bucket"), endpoint, "us-east-1", () -> AwsBasicCredentials.create("key", "secret"), null))) {
-        assertThat(client.sendGet("", Map.of(), Map.of(), ReadScope.createWithoutDeadline()).status()).isEqualTo(200);
+      try (S3Client client =
+          new S3Client(
+              "lake",
+              new S3Options(
+                  URI.create("s3://bucket"),
+                  endpoint,
+                  "us-east-1",
+                  () -> AwsBasicCredentials.create("key", "secret"),
+                  null))) {
+        assertThat(
+                client.sendGet("", Map.of(), Map.of(), ReadScope.createWithoutDeadline()).status())
+            .isEqualTo(200);
       }
     }
   }

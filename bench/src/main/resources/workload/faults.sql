@@ -142,7 +142,7 @@ SELECT s.shipment_id, p.order_id, p.total_amount
 FROM warehouse.shipments s JOIN sales.orders o USING (order_id)
 LEFT JOIN LATERAL (SELECT order_id, total_amount FROM sales.orders e
                    WHERE e.ordered_at < o.ordered_at AND e.ordered_at >= o.ordered_at - interval '1 day'
-                       AND e.customer_id = o.customer_id
+                       AND e.customer_id = o.customer_id AND e.ordered_at BETWEEN {day.start-240} AND {day.start+24}
                    ORDER BY e.ordered_at DESC, e.order_id LIMIT 2) p ON true
 WHERE s.ship_date = {day.date} AND s.is_late ORDER BY 1, 2;
 

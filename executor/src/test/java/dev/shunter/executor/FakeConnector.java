@@ -1,5 +1,7 @@
 package dev.shunter.executor;
 
+import dev.shunter.core.connector.Discovery;
+import dev.shunter.core.connector.RelationFilter;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.connector.BackendSession;
 import dev.shunter.core.connector.Connector;
@@ -108,8 +110,8 @@ final class FakeConnector implements Connector {
   }
 
   @Override
-  public List<Table> discoverTables() {
-    return List.of();
+  public Discovery discoverRelations(RelationFilter filter) {
+    return new Discovery(List.of());
   }
 
   @Override

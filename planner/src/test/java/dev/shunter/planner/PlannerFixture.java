@@ -1,5 +1,7 @@
 package dev.shunter.planner;
 
+import dev.shunter.core.connector.Discovery;
+import dev.shunter.core.connector.RelationFilter;
 import dev.shunter.core.catalog.Catalog;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.catalog.TableColumn;
@@ -229,8 +231,8 @@ public final class PlannerFixture implements Catalog, Connector {
   }
 
   @Override
-  public List<Table> discoverTables() {
-    return List.copyOf(tables.values());
+  public Discovery discoverRelations(RelationFilter filter) {
+    return new Discovery(List.copyOf(tables.values()));
   }
 
   @Override

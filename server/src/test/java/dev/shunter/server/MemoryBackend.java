@@ -1,5 +1,7 @@
 package dev.shunter.server;
 
+import dev.shunter.core.connector.Discovery;
+import dev.shunter.core.connector.RelationFilter;
 import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Multiset;
 import dev.shunter.core.catalog.Table;
@@ -81,7 +83,7 @@ public final class MemoryBackend implements ConnectorFactory<MemoryBackend.Keys>
     }
 
     @Override
-    public List<Table> discoverTables() {
+    public Discovery discoverRelations(RelationFilter filter) {
       checkHealth();
       List<TableColumn> columns =
           List.of(
@@ -90,7 +92,7 @@ public final class MemoryBackend implements ConnectorFactory<MemoryBackend.Keys>
                   new TableColumn("amount", Type.createNumeric(12, 2), true),
                   new TableColumn("added", Type.INTEGER, true))
               .subList(0, hasAddedColumn ? 4 : 3);
-      return tableNames.stream()
+      return new Discovery(tableNames.stream()
           .map(
               table ->
                   new Table(
@@ -101,7 +103,7 @@ public final class MemoryBackend implements ConnectorFactory<MemoryBackend.Keys>
                       List.of(0),
                       indexedTableNames.contains(table) ? List.of(List.of(0)) : List.of(),
                       null))
-          .toList();
+          .toList());
     }
 
     @Override

@@ -26,9 +26,7 @@ public interface Connector extends AutoCloseable {
    * @param filter lets the connector skip work; the server also applies it to the result
    * @throws BackendUnavailableException if the backend is unreachable
    */
-  default Discovery discoverRelations(RelationFilter filter) {
-    return new Discovery(discoverTables());
-  }
+  Discovery discoverRelations(RelationFilter filter);
 
   /** Returns all tables that {@link #discoverRelations} serves. */
   default List<Table> discoverTables() {

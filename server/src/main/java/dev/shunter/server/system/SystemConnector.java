@@ -1,5 +1,7 @@
 package dev.shunter.server.system;
 
+import dev.shunter.core.connector.Discovery;
+import dev.shunter.core.connector.RelationFilter;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.connector.BackendSession;
 import dev.shunter.core.connector.Connector;
@@ -55,8 +57,8 @@ public final class SystemConnector implements Connector {
           .toList();
 
   @Override
-  public List<Table> discoverTables() {
-    return tables;
+  public Discovery discoverRelations(RelationFilter filter) {
+    return new Discovery(tables);
   }
 
   @Override

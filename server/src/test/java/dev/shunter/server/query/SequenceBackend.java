@@ -1,5 +1,7 @@
 package dev.shunter.server.query;
 
+import dev.shunter.core.connector.Discovery;
+import dev.shunter.core.connector.RelationFilter;
 import com.google.common.collect.Iterators;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.catalog.TableColumn;
@@ -92,8 +94,8 @@ public final class SequenceBackend
   }
 
   @Override
-  public List<Table> discoverTables() {
-    return rowCounts.keySet().stream().map(SequenceBackend::createTable).toList();
+  public Discovery discoverRelations(RelationFilter filter) {
+    return new Discovery(rowCounts.keySet().stream().map(SequenceBackend::createTable).toList());
   }
 
   @Override

@@ -1,5 +1,7 @@
 package dev.shunter.server.query;
 
+import dev.shunter.core.connector.Discovery;
+import dev.shunter.core.connector.RelationFilter;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.catalog.TableColumn;
 import dev.shunter.core.concurrent.CancellationToken;
@@ -89,14 +91,14 @@ final class StallingBackend implements ConnectorFactory<MemoryBackend.Keys>, Con
   }
 
   @Override
-  public List<Table> discoverTables() {
+  public Discovery discoverRelations(RelationFilter filter) {
     List<TableColumn> columns =
         List.of(
             new TableColumn("id", Type.BIGINT, false),
             new TableColumn("parent", Type.BIGINT, false));
-    return Stream.of("a", "b")
+    return new Discovery(Stream.of("a", "b")
         .map(name -> new Table("store", "store", name, columns, List.of(0), List.of(), null))
-        .toList();
+        .toList());
   }
 
   @Override

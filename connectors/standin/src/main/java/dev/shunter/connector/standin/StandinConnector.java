@@ -1,5 +1,7 @@
 package dev.shunter.connector.standin;
 
+import dev.shunter.core.connector.Discovery;
+import dev.shunter.core.connector.RelationFilter;
 import dev.shunter.connector.postgresql.wire.Login;
 import dev.shunter.connector.postgresql.wire.WireBackend;
 import dev.shunter.connector.postgresql.wire.WireConnector;
@@ -48,10 +50,10 @@ final class StandinConnector extends WireConnector {
   }
 
   @Override
-  public List<Table> discoverTables() {
+  public Discovery discoverRelations(RelationFilter filter) {
     StandinCatalog catalog = new StandinCatalog(backend);
     capabilities = catalog.readCapabilities();
-    return catalog.readTables();
+    return new Discovery(catalog.readTables());
   }
 
   @Override

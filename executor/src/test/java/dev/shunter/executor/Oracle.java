@@ -13,7 +13,7 @@ import dev.shunter.core.plan.JoinKind;
 import dev.shunter.core.plan.PlanNode.Aggregate;
 import dev.shunter.core.plan.PlanNode.Join;
 import dev.shunter.core.plan.SortKey;
-import dev.shunter.core.type.ValueOrdering;
+import dev.shunter.core.conversion.ValueOrdering;
 import dev.shunter.core.vector.Batch;
 import dev.shunter.core.vector.Vector;
 import dev.shunter.core.vector.VectorBuilder;

@@ -37,7 +37,7 @@ import dev.shunter.core.plan.WindowCall.Exclusion;
 import dev.shunter.core.plan.WindowCall.Frame;
 import dev.shunter.core.plan.WindowCall.Unit;
 import dev.shunter.core.type.Type;
-import dev.shunter.core.type.ValueOrdering;
+import dev.shunter.core.conversion.ValueOrdering;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;

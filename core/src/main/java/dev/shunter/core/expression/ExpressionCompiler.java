@@ -6,7 +6,7 @@ import dev.shunter.core.expression.Expression.Literal;
 import dev.shunter.core.expression.Expression.Parameter;
 import dev.shunter.core.expression.evaluator.Evaluators;
 import dev.shunter.core.function.EvaluationContext;
-import dev.shunter.core.type.Casts;
+import dev.shunter.core.conversion.Casts;
 import dev.shunter.core.vector.Batch;
 import java.util.ArrayList;
 import java.util.List;

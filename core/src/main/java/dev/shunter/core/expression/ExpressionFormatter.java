@@ -15,7 +15,7 @@ import dev.shunter.core.expression.Expression.Not;
 import dev.shunter.core.expression.Expression.Or;
 import dev.shunter.core.expression.Expression.Parameter;
 import dev.shunter.core.text.Texts;
-import dev.shunter.core.type.TextCodec;
+import dev.shunter.core.conversion.TextCodec;
 import dev.shunter.core.type.TypeCategory;
 import dev.shunter.core.type.TypeKind;
 import dev.shunter.core.type.Types;

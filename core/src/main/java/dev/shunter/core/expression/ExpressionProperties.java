@@ -10,7 +10,7 @@ import dev.shunter.core.expression.Expression.Comparison;
 import dev.shunter.core.expression.Expression.Literal;
 import dev.shunter.core.function.FailureMode;
 import dev.shunter.core.function.Volatility;
-import dev.shunter.core.type.Casts;
+import dev.shunter.core.conversion.Casts;
 import dev.shunter.core.type.CoercionContext;
 import dev.shunter.core.type.Type;
 import dev.shunter.core.type.TypeCategory;

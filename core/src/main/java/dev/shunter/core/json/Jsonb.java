@@ -14,7 +14,7 @@ import dev.shunter.core.number.BigDigits;
 import dev.shunter.core.text.Texts;
 import dev.shunter.core.type.Type;
 import dev.shunter.core.type.TypeKind;
-import dev.shunter.core.type.ValueOrdering;
+import dev.shunter.core.conversion.ValueOrdering;
 import java.math.BigDecimal;
 import java.util.Comparator;
 import java.util.HexFormat;
@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 public final class Jsonb {
   private static final Comparator<String> KEY_ORDER =
       Comparator.<String>comparingInt(key -> key.getBytes(UTF_8).length)
-          .thenComparing(ValueOrdering::compareText);
+          .thenComparing(Texts::compareText);
   private static final List<String> TYPE_ORDER =
       List.of("null", "string", "number", "boolean", "array", "object");
 
@@ -149,7 +149,7 @@ public final class Jsonb {
     }
     return switch (left) {
       case JsonString string ->
-          ValueOrdering.compareText(string.value(), ((JsonString) right).value());
+          Texts.compareText(string.value(), ((JsonString) right).value());
       case JsonNumber number -> number.getValue().compareTo(((JsonNumber) right).getValue());
       case JsonLiteral literal -> literal.compareTo((JsonLiteral) right);
       case JsonArray array ->
@@ -158,7 +158,7 @@ public final class Jsonb {
           compareLists(
               object.members(),
               ((JsonObject) right).members(),
-              Map.Entry.<String, JsonValue>comparingByKey(ValueOrdering::compareText)
+              Map.Entry.<String, JsonValue>comparingByKey(Texts::compareText)
                   .thenComparing(Map.Entry::getValue, Jsonb::compareValues));
     };
   }

@@ -1,10 +1,11 @@
 package dev.shunter.core.number;
 
+import dev.shunter.core.type.Types;
 import static dev.shunter.core.error.SqlState.NUMERIC_VALUE_OUT_OF_RANGE;
 
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.text.Texts;
-import dev.shunter.core.type.TextCodec;
+import dev.shunter.core.conversion.TextCodec;
 import dev.shunter.core.type.Type;
 import dev.shunter.core.type.TypeKind;
 import java.math.BigDecimal;
@@ -36,7 +37,7 @@ public final class Floats {
       case "nan", "+nan", "-nan" -> Double.NaN;
       case "inf", "+inf", "infinity", "+infinity" -> Double.POSITIVE_INFINITY;
       case "-inf", "-infinity" -> Double.NEGATIVE_INFINITY;
-      default -> throw TextCodec.createSyntaxError(type, text);
+      default -> throw Types.createSyntaxError(type, text);
     };
   }
 

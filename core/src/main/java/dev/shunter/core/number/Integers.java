@@ -1,11 +1,12 @@
 package dev.shunter.core.number;
 
+import dev.shunter.core.type.Types;
 import static dev.shunter.core.error.SqlState.DIVISION_BY_ZERO;
 import static dev.shunter.core.error.SqlState.NUMERIC_VALUE_OUT_OF_RANGE;
 
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.text.Texts;
-import dev.shunter.core.type.TextCodec;
+import dev.shunter.core.conversion.TextCodec;
 import dev.shunter.core.type.Type;
 import dev.shunter.core.type.TypeKind;
 import java.math.BigInteger;
@@ -53,7 +54,7 @@ public final class Integers {
             e);
       }
     }
-    throw TextCodec.createSyntaxError(type, text);
+    throw Types.createSyntaxError(type, text);
   }
 
   /** Parses an integer of any size in any supported radix, or returns null. */

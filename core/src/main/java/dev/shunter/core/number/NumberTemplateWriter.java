@@ -1,7 +1,8 @@
 package dev.shunter.core.number;
 
+import dev.shunter.core.type.Types;
 import dev.shunter.core.text.Texts;
-import dev.shunter.core.type.TextCodec;
+import dev.shunter.core.conversion.TextCodec;
 import dev.shunter.core.type.Type;
 import dev.shunter.core.type.TypeKind;
 import java.math.BigDecimal;
@@ -96,7 +97,7 @@ public final class NumberTemplateWriter {
     String name = Double.toString(Math.abs(value));
     boolean fits = name.length() <= template.integerDigitCount;
     if (fits && template.has("TH") && !template.has(".") && !(value < 0)) {
-      throw TextCodec.createSyntaxError(Type.INTEGER, name);
+      throw Types.createSyntaxError(Type.INTEGER, name);
     }
     int scale =
         type.kind() == TypeKind.NUMERIC

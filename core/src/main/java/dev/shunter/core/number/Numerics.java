@@ -1,5 +1,6 @@
 package dev.shunter.core.number;
 
+import dev.shunter.core.type.Types;
 import static dev.shunter.core.error.SqlState.FEATURE_NOT_SUPPORTED;
 import static dev.shunter.core.error.SqlState.NUMERIC_VALUE_OUT_OF_RANGE;
 import static dev.shunter.core.number.NonFiniteNumerics.apply;
@@ -7,7 +8,7 @@ import static dev.shunter.core.number.NonFiniteNumerics.isFinite;
 
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.text.Texts;
-import dev.shunter.core.type.TextCodec;
+import dev.shunter.core.conversion.TextCodec;
 import dev.shunter.core.type.Type;
 import dev.shunter.core.type.TypeKind;
 import java.math.BigDecimal;
@@ -58,7 +59,7 @@ public final class Numerics {
       return normalize(new BigDecimal(integer));
     }
     if (!NON_FINITE_SYNTAX.matcher(word).matches()) {
-      throw TextCodec.createSyntaxError(Type.NUMERIC, text);
+      throw Types.createSyntaxError(Type.NUMERIC, text);
     }
     return word.equalsIgnoreCase("nan")
         ? NonFiniteNumerics.NAN

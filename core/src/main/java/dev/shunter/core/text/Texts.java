@@ -185,4 +185,23 @@ public final class Texts {
     }
     return name;
   }
+
+  /** Compares by code point, which is the order of collation "C" over UTF-8. */
+  public static int compareText(String left, String right) {
+    int commonLength = Math.min(left.length(), right.length());
+    for (int index = 0; index < commonLength; index++) {
+      char leftUnit = left.charAt(index);
+      char rightUnit = right.charAt(index);
+      if (leftUnit != rightUnit) {
+        WorkMeter.chargeLoop(index / 8);
+        boolean isLeftSurrogate = Character.isSurrogate(leftUnit);
+        if (isLeftSurrogate != Character.isSurrogate(rightUnit)) {
+          return isLeftSurrogate ? 1 : -1;
+        }
+        return leftUnit - rightUnit;
+      }
+    }
+    WorkMeter.chargeLoop(commonLength / 8);
+    return left.length() - right.length();
+  }
 }

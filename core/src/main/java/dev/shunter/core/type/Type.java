@@ -101,7 +101,7 @@ public record Type(
     return getEnumeration().getLabels();
   }
 
-  TypeDefinition.Enumeration getEnumeration() {
+  public TypeDefinition.Enumeration getEnumeration() {
     return (TypeDefinition.Enumeration) Objects.requireNonNull(definition);
   }
 

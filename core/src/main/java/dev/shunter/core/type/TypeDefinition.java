@@ -35,7 +35,7 @@ public sealed interface TypeDefinition {
     }
 
     /** Returns the position of {@code label} in the type's order, or raises 22P02. */
-    int getIndex(String label) {
+    public int getIndex(String label) {
       Integer index = indexesByLabel.get(label);
       if (index == null) {
         throw new SqlException(

@@ -1,5 +1,6 @@
 package dev.shunter.core.type;
 
+import static dev.shunter.core.error.SqlState.INVALID_TEXT_REPRESENTATION;
 import static dev.shunter.core.error.SqlState.CANNOT_COERCE;
 import static dev.shunter.core.error.SqlState.DATATYPE_MISMATCH;
 import static dev.shunter.core.error.SqlState.INVALID_PARAMETER_VALUE;
@@ -369,7 +370,7 @@ public final class Types {
       // Drivers declare string parameters as varchar, and other backends store labels as text.
       common = Type.TEXT;
     }
-    if (common == null || !ValueOrdering.isOrderable(common)) {
+    if (common == null || !Types.isOrderable(common)) {
       throw addCastHint(
           new SqlException(
                   UNDEFINED_FUNCTION,
@@ -457,5 +458,21 @@ public final class Types {
       }
     }
     return null;
+  }
+
+  /** Creates the 22P02 error for {@code text}. */
+  public static SqlException createSyntaxError(Type type, String text) {
+    return new SqlException(
+        INVALID_TEXT_REPRESENTATION,
+        "invalid input syntax for type " + type + ": \"" + text + "\"");
+  }
+
+  /**
+   * Tests whether {@code type} can be compared, sorted and grouped; json and opaque types cannot.
+   */
+  public static boolean isOrderable(Type type) {
+    return type.kind() != TypeKind.JSON
+        && type.kind() != TypeKind.OPAQUE
+        && type.components().stream().allMatch(Types::isOrderable);
   }
 }

@@ -8,7 +8,7 @@ import dev.shunter.core.function.EvaluationContext;
 import dev.shunter.core.function.FunctionRegistry;
 import dev.shunter.core.function.Resolved;
 import dev.shunter.core.function.ScalarFunction;
-import dev.shunter.core.type.TextCodec;
+import dev.shunter.core.conversion.TextCodec;
 import dev.shunter.core.type.Type;
 import dev.shunter.core.vector.Vector;
 import dev.shunter.core.vector.VectorBuilder;

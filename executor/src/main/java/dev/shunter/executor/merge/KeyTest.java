@@ -9,7 +9,7 @@ import dev.shunter.core.expression.Expressions;
 import dev.shunter.core.function.EvaluationContext;
 import dev.shunter.core.type.Type;
 import dev.shunter.core.type.TypeKind;
-import dev.shunter.core.type.ValueOrdering;
+import dev.shunter.core.conversion.ValueOrdering;
 import java.util.Collection;
 import java.util.List;
 import java.util.SortedSet;

@@ -1,7 +1,7 @@
 package dev.shunter.executor.sort;
 
 import dev.shunter.core.concurrent.WorkMeter;
-import dev.shunter.core.type.ValueOrdering;
+import dev.shunter.core.conversion.ValueOrdering;
 import dev.shunter.core.vector.Batch;
 import dev.shunter.core.vector.DecimalVector;
 import dev.shunter.core.vector.DoubleVector;

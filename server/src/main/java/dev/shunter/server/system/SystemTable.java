@@ -2,7 +2,7 @@ package dev.shunter.server.system;
 
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.catalog.TableColumn;
-import dev.shunter.core.type.TextCodec;
+import dev.shunter.core.conversion.TextCodec;
 import dev.shunter.core.type.Type;
 import dev.shunter.core.type.TypeKind;
 import dev.shunter.core.type.ZeroBasedList;

@@ -14,12 +14,12 @@ import dev.shunter.core.expression.Expression.Constructor;
 import dev.shunter.core.expression.Expression.Literal;
 import dev.shunter.core.expression.Expression.Parameter;
 import dev.shunter.core.function.EvaluationContext;
-import dev.shunter.core.type.Casts;
+import dev.shunter.core.conversion.Casts;
 import dev.shunter.core.type.CoercionContext;
 import dev.shunter.core.type.Type;
 import dev.shunter.core.type.TypeKind;
 import dev.shunter.core.type.Types;
-import dev.shunter.core.type.ValueOrdering;
+import dev.shunter.core.conversion.ValueOrdering;
 import dev.shunter.sql.algebra.PlanFactory;
 import dev.shunter.sql.lexer.SqlErrors;
 import dev.shunter.sql.parameter.Constants;
@@ -143,7 +143,7 @@ public final class Coercer {
   }
 
   static void requireOrderable(Type type, String operator) {
-    if (!ValueOrdering.isOrderable(type)) {
+    if (!Types.isOrderable(type)) {
       throw Types.addCastHint(
           new SqlException(
               SqlState.UNDEFINED_FUNCTION,

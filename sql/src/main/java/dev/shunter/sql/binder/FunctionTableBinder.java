@@ -6,7 +6,7 @@ import static dev.shunter.sql.lexer.SqlErrors.locateErrors;
 
 import dev.shunter.core.expression.Column;
 import dev.shunter.core.expression.Expression;
-import dev.shunter.core.json.JsonRecordFunction;
+import dev.shunter.core.conversion.JsonRecordFunction;
 import dev.shunter.core.plan.PlanNode;
 import dev.shunter.core.plan.PlanNode.Expand;
 import dev.shunter.core.plan.PlanNode.Generator;

@@ -10,7 +10,7 @@ import dev.shunter.core.expression.ExpressionCompiler;
 import dev.shunter.core.expression.Expressions;
 import dev.shunter.core.expression.ValueBudget;
 import dev.shunter.core.function.EvaluationContext;
-import dev.shunter.core.type.Casts;
+import dev.shunter.core.conversion.Casts;
 import dev.shunter.core.type.Type;
 import dev.shunter.core.vector.Batch;
 import dev.shunter.sql.lexer.LiteralSlot;

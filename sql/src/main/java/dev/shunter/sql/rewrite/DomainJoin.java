@@ -1,5 +1,6 @@
 package dev.shunter.sql.rewrite;
 
+import dev.shunter.core.type.Types;
 import static dev.shunter.sql.algebra.PlanExpressions.isCorrelated;
 
 import dev.shunter.core.expression.Column;
@@ -26,7 +27,7 @@ import dev.shunter.core.plan.PlanNode.Window;
 import dev.shunter.core.plan.PlanNode.With;
 import dev.shunter.core.plan.Plans;
 import dev.shunter.core.type.Type;
-import dev.shunter.core.type.ValueOrdering;
+import dev.shunter.core.conversion.ValueOrdering;
 import dev.shunter.sql.algebra.Nodes;
 import dev.shunter.sql.algebra.OrderedPlan;
 import dev.shunter.sql.algebra.PlanCopier;
@@ -59,7 +60,7 @@ final class DomainJoin {
 
   /** Returns a plan with at least the columns of {@code join}, or null if this method fails. */
   static @Nullable PlanNode rewriteJoin(Join join, List<Column> correlation, PlanFactory factory) {
-    if (!correlation.stream().allMatch(column -> ValueOrdering.isOrderable(column.type()))
+    if (!correlation.stream().allMatch(column -> Types.isOrderable(column.type()))
         || !canPush(join.right(), correlation)) {
       return null;
     }

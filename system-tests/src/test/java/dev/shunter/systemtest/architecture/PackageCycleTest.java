@@ -28,12 +28,6 @@ class PackageCycleTest {
           "bench.report -> bench.load",
           "bench.trino -> bench.placement",
           "core.plan -> core.connector",
-          "core.text -> core.type",
-          "core.type -> core.datetime",
-          "core.type -> core.function",
-          "core.type -> core.json",
-          "core.type -> core.number",
-          "core.type -> core.vector",
           "server.system -> server.activity",
           "server.system -> server.monitoring");
 

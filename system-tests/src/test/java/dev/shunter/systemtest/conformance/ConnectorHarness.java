@@ -19,7 +19,7 @@ import dev.shunter.core.function.EvaluationContext;
 import dev.shunter.core.function.FunctionRegistry;
 import dev.shunter.core.plan.PlanNode;
 import dev.shunter.core.plan.Plans;
-import dev.shunter.core.type.TextCodec;
+import dev.shunter.core.conversion.TextCodec;
 import dev.shunter.core.vector.Batch;
 import dev.shunter.core.vector.BatchSink;
 import dev.shunter.core.vector.BatchSource;

@@ -2,7 +2,7 @@ package dev.shunter.systemtest.semantics;
 
 import dev.shunter.core.function.EvaluationContext;
 import dev.shunter.core.text.Quoting;
-import dev.shunter.core.type.TextCodec;
+import dev.shunter.core.conversion.TextCodec;
 import dev.shunter.core.type.Type;
 import dev.shunter.core.type.TypeKind;
 import dev.shunter.core.type.Types;

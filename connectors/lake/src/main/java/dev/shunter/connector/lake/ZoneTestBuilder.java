@@ -21,7 +21,7 @@ import dev.shunter.core.expression.Expressions;
 import dev.shunter.core.function.EvaluationContext;
 import dev.shunter.core.type.Type;
 import dev.shunter.core.type.TypeKind;
-import dev.shunter.core.type.ValueOrdering;
+import dev.shunter.core.conversion.ValueOrdering;
 import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.Comparator;

@@ -18,7 +18,7 @@ import dev.shunter.core.expression.Expression.Literal;
 import dev.shunter.core.function.EvaluationContext;
 import dev.shunter.core.plan.PlanNode;
 import dev.shunter.core.plan.PlanNode.Scan;
-import dev.shunter.core.type.TextCodec;
+import dev.shunter.core.conversion.TextCodec;
 import dev.shunter.core.type.Type;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -12,7 +12,7 @@ import dev.shunter.connector.sql.compensation.CalendarSyntax;
 import dev.shunter.connector.sql.compensation.CompensatingDialect;
 import dev.shunter.core.connector.FragmentArguments;
 import dev.shunter.core.plan.PlanNode.SentTable;
-import dev.shunter.core.type.TextCodec;
+import dev.shunter.core.conversion.TextCodec;
 import dev.shunter.core.type.Type;
 import dev.shunter.core.type.TypeKind;
 import java.math.BigDecimal;

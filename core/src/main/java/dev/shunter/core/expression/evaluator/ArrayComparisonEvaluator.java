@@ -10,7 +10,7 @@ import dev.shunter.core.expression.ComparisonOperator;
 import dev.shunter.core.expression.Expression.ArrayComparison;
 import dev.shunter.core.type.Type;
 import dev.shunter.core.type.TypeKind.Storage;
-import dev.shunter.core.type.ValueOrdering;
+import dev.shunter.core.conversion.ValueOrdering;
 import dev.shunter.core.vector.LongVector;
 import dev.shunter.core.vector.Vector;
 import dev.shunter.core.vector.VectorBuilder;

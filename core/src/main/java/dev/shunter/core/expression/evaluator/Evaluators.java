@@ -21,7 +21,7 @@ import dev.shunter.core.expression.Expressions;
 import dev.shunter.core.expression.ValueBudget;
 import dev.shunter.core.function.EvaluationContext;
 import dev.shunter.core.function.Volatility;
-import dev.shunter.core.type.Casts;
+import dev.shunter.core.conversion.Casts;
 import dev.shunter.core.type.Type;
 import dev.shunter.core.type.TypeKind.Storage;
 import dev.shunter.core.vector.Batch;

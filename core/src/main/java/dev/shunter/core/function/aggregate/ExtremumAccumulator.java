@@ -6,7 +6,7 @@ import dev.shunter.core.function.AggregateFunction.Accumulator;
 import dev.shunter.core.type.Type;
 import dev.shunter.core.type.TypeKind;
 import dev.shunter.core.type.TypeKind.Storage;
-import dev.shunter.core.type.ValueOrdering;
+import dev.shunter.core.conversion.ValueOrdering;
 import dev.shunter.core.vector.DoubleVector;
 import dev.shunter.core.vector.ObjectVector;
 import dev.shunter.core.vector.Vector;

@@ -1,5 +1,6 @@
 package dev.shunter.core.function.builtin;
 
+import dev.shunter.core.type.Types;
 import static dev.shunter.core.error.SqlState.ARRAY_SUBSCRIPT_ERROR;
 import static dev.shunter.core.error.SqlState.UNDEFINED_FUNCTION;
 
@@ -9,9 +10,9 @@ import dev.shunter.core.function.FunctionDefinitions;
 import dev.shunter.core.function.Volatility;
 import dev.shunter.core.text.TextJoiner;
 import dev.shunter.core.text.Texts;
-import dev.shunter.core.type.Casts;
+import dev.shunter.core.conversion.Casts;
 import dev.shunter.core.type.Type;
-import dev.shunter.core.type.ValueOrdering;
+import dev.shunter.core.conversion.ValueOrdering;
 import dev.shunter.core.type.ZeroBasedList;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -126,7 +127,7 @@ final class ArrayFunctions {
   }
 
   private static FunctionDefinitions.Body createMaximum(Type type, boolean isReversed) {
-    if (!ValueOrdering.isOrderable(type)) {
+    if (!Types.isOrderable(type)) {
       throw new SqlException(
           UNDEFINED_FUNCTION, "could not identify a comparison function for type " + type);
     }

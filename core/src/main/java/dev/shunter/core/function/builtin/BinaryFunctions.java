@@ -8,7 +8,7 @@ import dev.shunter.core.error.SqlException;
 import dev.shunter.core.function.FailureMode;
 import dev.shunter.core.function.FunctionDefinitions;
 import dev.shunter.core.function.Volatility;
-import dev.shunter.core.text.Bytes;
+import dev.shunter.core.conversion.Bytes;
 import dev.shunter.core.text.Texts;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;

@@ -14,7 +14,7 @@ import dev.shunter.core.json.JsonValue.JsonArray;
 import dev.shunter.core.json.JsonValue.JsonLiteral;
 import dev.shunter.core.json.JsonValue.JsonObject;
 import dev.shunter.core.json.JsonValue.JsonString;
-import dev.shunter.core.json.JsonWriter;
+import dev.shunter.core.conversion.JsonWriter;
 import dev.shunter.core.json.Jsonb;
 import dev.shunter.core.text.TextJoiner;
 import java.util.Arrays;

@@ -21,7 +21,7 @@ import dev.shunter.core.number.NonFiniteNumerics;
 import dev.shunter.core.number.NumericMath;
 import dev.shunter.core.number.Numerics;
 import dev.shunter.core.type.TypeKind;
-import dev.shunter.core.type.ValueOrdering;
+import dev.shunter.core.conversion.ValueOrdering;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.Comparator;

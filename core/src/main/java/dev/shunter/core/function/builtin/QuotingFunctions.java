@@ -11,7 +11,7 @@ import dev.shunter.core.function.Volatility;
 import dev.shunter.core.number.Integers;
 import dev.shunter.core.text.Quoting;
 import dev.shunter.core.text.Texts;
-import dev.shunter.core.type.Casts;
+import dev.shunter.core.conversion.Casts;
 import dev.shunter.core.type.Type;
 import java.util.ArrayList;
 import java.util.List;

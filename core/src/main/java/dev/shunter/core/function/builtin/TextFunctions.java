@@ -17,7 +17,7 @@ import dev.shunter.core.text.LikePattern;
 import dev.shunter.core.text.TextJoiner;
 import dev.shunter.core.text.Texts;
 import dev.shunter.core.text.UnicodeText;
-import dev.shunter.core.type.Casts;
+import dev.shunter.core.conversion.Casts;
 import dev.shunter.core.type.Type;
 import dev.shunter.core.type.TypeKind;
 import java.util.ArrayList;

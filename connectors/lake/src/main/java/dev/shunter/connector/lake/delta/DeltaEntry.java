@@ -16,7 +16,7 @@ import dev.shunter.connector.lake.table.LogEntry;
 import dev.shunter.connector.lake.table.MetadataFiles;
 import dev.shunter.core.catalog.TableColumn;
 import dev.shunter.core.error.SqlException;
-import dev.shunter.core.type.TextCodec;
+import dev.shunter.core.conversion.TextCodec;
 import dev.shunter.core.type.Type;
 import io.delta.kernel.Snapshot;
 import io.delta.kernel.data.Row;

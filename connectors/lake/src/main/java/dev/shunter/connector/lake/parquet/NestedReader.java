@@ -10,7 +10,7 @@ import dev.hardwood.metadata.RepetitionType;
 import dev.hardwood.schema.SchemaNode;
 import dev.hardwood.schema.SchemaNode.GroupNode;
 import dev.hardwood.schema.SchemaNode.PrimitiveNode;
-import dev.shunter.core.type.TextCodec;
+import dev.shunter.core.conversion.TextCodec;
 import dev.shunter.core.type.Type;
 import dev.shunter.core.type.TypeKind;
 import dev.shunter.core.vector.Vector;

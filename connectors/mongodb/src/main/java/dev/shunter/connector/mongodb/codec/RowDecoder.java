@@ -4,7 +4,7 @@ import dev.shunter.connector.mongodb.schema.BsonTypes;
 import dev.shunter.connector.mongodb.schema.Field;
 import dev.shunter.connector.mongodb.schema.Field.Encoding;
 import dev.shunter.core.error.SqlException;
-import dev.shunter.core.text.Bytes;
+import dev.shunter.core.conversion.Bytes;
 import dev.shunter.core.type.Type;
 import dev.shunter.core.type.TypeKind;
 import dev.shunter.core.vector.BatchSink;

@@ -1,6 +1,6 @@
 package dev.shunter.connector.mongodb.pipeline;
 
-import dev.shunter.core.type.ValueOrdering;
+import dev.shunter.core.conversion.ValueOrdering;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;

@@ -2,7 +2,7 @@ package dev.shunter.connector.mongodb.pipeline;
 
 import dev.shunter.connector.mongodb.pipeline.Command.Find;
 import dev.shunter.connector.mongodb.schema.Field;
-import dev.shunter.core.type.ValueOrdering;
+import dev.shunter.core.conversion.ValueOrdering;
 import dev.shunter.core.vector.Batch;
 import dev.shunter.core.vector.Vector;
 import java.util.Comparator;

@@ -3,7 +3,7 @@ package dev.shunter.connector.postgresql.wire;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.shunter.connector.sql.TextDictionary;
-import dev.shunter.core.type.BinaryCodec;
+import dev.shunter.core.conversion.BinaryCodec;
 import dev.shunter.core.type.Type;
 import dev.shunter.core.type.TypeKind;
 import dev.shunter.core.type.Types;

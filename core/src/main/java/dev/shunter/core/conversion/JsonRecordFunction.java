@@ -1,5 +1,7 @@
-package dev.shunter.core.json;
+package dev.shunter.core.conversion;
 
+import dev.shunter.core.json.JsonValue;
+import dev.shunter.core.json.JsonParser;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
 import dev.shunter.core.function.EvaluationContext;
@@ -8,7 +10,7 @@ import dev.shunter.core.json.JsonValue.JsonArray;
 import dev.shunter.core.json.JsonValue.JsonLiteral;
 import dev.shunter.core.json.JsonValue.JsonObject;
 import dev.shunter.core.json.JsonValue.JsonString;
-import dev.shunter.core.type.Casts;
+import dev.shunter.core.conversion.Casts;
 import dev.shunter.core.type.Type;
 import dev.shunter.core.type.TypeKind;
 import dev.shunter.core.type.Types;

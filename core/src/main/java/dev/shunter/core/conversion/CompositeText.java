@@ -1,5 +1,7 @@
-package dev.shunter.core.type;
+package dev.shunter.core.conversion;
 
+import dev.shunter.core.type.Type;
+import dev.shunter.core.type.TypeKind;
 import static dev.shunter.core.error.SqlState.INVALID_TEXT_REPRESENTATION;
 
 import dev.shunter.core.concurrent.WorkMeter;

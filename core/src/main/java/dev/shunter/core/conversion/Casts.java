@@ -1,5 +1,12 @@
-package dev.shunter.core.type;
+package dev.shunter.core.conversion;
 
+import dev.shunter.core.type.ZeroBasedList;
+import dev.shunter.core.type.Types;
+import dev.shunter.core.type.Type;
+import dev.shunter.core.type.TypeKind;
+import dev.shunter.core.type.TypeCategory;
+import dev.shunter.core.type.ObjectNameResolver;
+import dev.shunter.core.type.Interval;
 import static dev.shunter.core.datetime.DateTimes.MICROSECONDS_PER_DAY;
 import static dev.shunter.core.error.SqlState.CANNOT_COERCE;
 import static dev.shunter.core.error.SqlState.DATETIME_FIELD_OVERFLOW;

@@ -1,5 +1,9 @@
-package dev.shunter.core.type;
+package dev.shunter.core.conversion;
 
+import dev.shunter.core.type.Types;
+import dev.shunter.core.type.Type;
+import dev.shunter.core.type.TypeKind;
+import dev.shunter.core.type.ByteOutput;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
 import java.math.BigInteger;
@@ -38,7 +42,7 @@ public record NetworkAddress(int bitCount, BigInteger address, int prefixLength)
     boolean isCidr = type.kind() == TypeKind.CIDR;
     NetworkAddress value = text.indexOf(':') < 0 ? parseIpv4(text, isCidr) : parseIpv6(text);
     if (value == null || value.prefixLength > value.bitCount) {
-      throw TextCodec.createSyntaxError(type, text);
+      throw Types.createSyntaxError(type, text);
     }
     if (isCidr && !value.equals(value.getNetwork())) {
       throw new SqlException(

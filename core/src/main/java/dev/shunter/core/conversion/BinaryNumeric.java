@@ -1,5 +1,7 @@
-package dev.shunter.core.type;
+package dev.shunter.core.conversion;
 
+import dev.shunter.core.type.Type;
+import dev.shunter.core.type.ByteOutput;
 import dev.shunter.core.number.BigDigits;
 import dev.shunter.core.number.NonFiniteNumerics;
 import dev.shunter.core.number.Numerics;

@@ -1,12 +1,14 @@
-package dev.shunter.core.text;
+package dev.shunter.core.conversion;
 
+import dev.shunter.core.text.Texts;
+import dev.shunter.core.type.Types;
 import static dev.shunter.core.error.SqlState.CHARACTER_NOT_IN_REPERTOIRE;
 import static dev.shunter.core.error.SqlState.INVALID_PARAMETER_VALUE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.type.ByteOutput;
-import dev.shunter.core.type.TextCodec;
+import dev.shunter.core.conversion.TextCodec;
 import dev.shunter.core.type.Type;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
@@ -54,7 +56,7 @@ public final class Bytes {
         position = escape + 4;
         output.writeByte(Integer.parseInt(text, escape + 1, position, 8));
       } else {
-        throw TextCodec.createSyntaxError(Type.BYTEA, text);
+        throw Types.createSyntaxError(Type.BYTEA, text);
       }
     }
     output.writeUtf8(text.substring(position));

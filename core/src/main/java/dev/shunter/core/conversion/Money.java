@@ -1,5 +1,8 @@
-package dev.shunter.core.type;
+package dev.shunter.core.conversion;
 
+import dev.shunter.core.type.Types;
+import dev.shunter.core.type.Type;
+import dev.shunter.core.type.TypeKind;
 import dev.shunter.core.number.NonFiniteNumerics;
 import dev.shunter.core.number.Numerics;
 import java.math.BigDecimal;
@@ -19,7 +22,7 @@ final class Money {
   static long parse(String text) {
     Matcher matcher = SYNTAX.matcher(text);
     if (!matcher.matches()) {
-      throw TextCodec.createSyntaxError(Type.MONEY, text);
+      throw Types.createSyntaxError(Type.MONEY, text);
     }
     String sign = text.contains("-") || text.contains("(") ? "-" : "";
     String digits = "0" + matcher.group(1) + "." + Objects.toString(matcher.group(2), "");

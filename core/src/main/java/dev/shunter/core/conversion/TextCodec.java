@@ -1,5 +1,10 @@
-package dev.shunter.core.type;
+package dev.shunter.core.conversion;
 
+import dev.shunter.core.type.Types;
+import dev.shunter.core.type.Type;
+import dev.shunter.core.type.TypeKind;
+import dev.shunter.core.type.ByteOutput;
+import dev.shunter.core.type.Interval;
 import static dev.shunter.core.error.SqlState.INVALID_TEXT_REPRESENTATION;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
@@ -13,7 +18,7 @@ import dev.shunter.core.json.Jsonb;
 import dev.shunter.core.number.Floats;
 import dev.shunter.core.number.Integers;
 import dev.shunter.core.number.Numerics;
-import dev.shunter.core.text.Bytes;
+import dev.shunter.core.conversion.Bytes;
 import dev.shunter.core.text.Texts;
 import dev.shunter.core.vector.DecimalVector;
 import dev.shunter.core.vector.LongVector;
@@ -94,12 +99,6 @@ public final class TextCodec {
     }
   }
 
-  /** Creates the 22P02 error for {@code text}. */
-  public static SqlException createSyntaxError(Type type, String text) {
-    return new SqlException(
-        INVALID_TEXT_REPRESENTATION,
-        "invalid input syntax for type " + type + ": \"" + text + "\"");
-  }
 
   private static void writeLong(Type type, long value, ZoneId timeZone, ByteOutput output) {
     switch (type.kind()) {
@@ -142,7 +141,7 @@ public final class TextCodec {
         return false;
       }
     }
-    throw createSyntaxError(Type.BOOLEAN, text);
+    throw Types.createSyntaxError(Type.BOOLEAN, text);
   }
 
   /** Takes an octal escape, or else the first byte of the UTF-8 form. */
@@ -156,7 +155,7 @@ public final class TextCodec {
     String body =
         text.startsWith("{") && text.endsWith("}") ? text.substring(1, text.length() - 1) : text;
     if (!UUID_SYNTAX.matcher(body).matches()) {
-      throw createSyntaxError(Type.UUID, text);
+      throw Types.createSyntaxError(Type.UUID, text);
     }
     String digits = body.replace("-", "");
     return new UUID(

@@ -1,5 +1,7 @@
-package dev.shunter.core.type;
+package dev.shunter.core.conversion;
 
+import dev.shunter.core.type.Type;
+import dev.shunter.core.type.Interval;
 import dev.shunter.core.concurrent.WorkMeter;
 import dev.shunter.core.datetime.Intervals;
 import dev.shunter.core.json.Jsonb;
@@ -18,18 +20,10 @@ public final class ValueOrdering {
   private static final Comparator<Object> LONG_ORDER =
       (left, right) -> Long.compare((Long) left, (Long) right);
   private static final Comparator<Object> TEXT_ORDER =
-      (left, right) -> compareText((String) left, (String) right);
+      (left, right) -> Texts.compareText((String) left, (String) right);
 
   private ValueOrdering() {}
 
-  /**
-   * Tests whether {@code type} can be compared, sorted and grouped; json and opaque types cannot.
-   */
-  public static boolean isOrderable(Type type) {
-    return type.kind() != TypeKind.JSON
-        && type.kind() != TypeKind.OPAQUE
-        && type.components().stream().allMatch(ValueOrdering::isOrderable);
-  }
 
   public static Comparator<Object> getComparator(Type type) {
     return switch (type.kind()) {
@@ -56,7 +50,7 @@ public final class ValueOrdering {
       case INET, CIDR -> Comparator.comparing(value -> NetworkAddress.parse((String) value));
       case BPCHAR ->
           (left, right) ->
-              compareText(Texts.removePadding((String) left), Texts.removePadding((String) right));
+              Texts.compareText(Texts.removePadding((String) left), Texts.removePadding((String) right));
       case INTERVAL -> (left, right) -> Intervals.compare((Interval) left, (Interval) right);
       case UUID -> (left, right) -> compareUuids((UUID) left, (UUID) right);
       case BYTEA -> (left, right) -> Arrays.compareUnsigned((byte[]) left, (byte[]) right);
@@ -93,24 +87,6 @@ public final class ValueOrdering {
     };
   }
 
-  /** Compares by code point, which is the order of collation "C" over UTF-8. */
-  public static int compareText(String left, String right) {
-    int commonLength = Math.min(left.length(), right.length());
-    for (int index = 0; index < commonLength; index++) {
-      char leftUnit = left.charAt(index);
-      char rightUnit = right.charAt(index);
-      if (leftUnit != rightUnit) {
-        WorkMeter.chargeLoop(index / 8);
-        boolean isLeftSurrogate = Character.isSurrogate(leftUnit);
-        if (isLeftSurrogate != Character.isSurrogate(rightUnit)) {
-          return isLeftSurrogate ? 1 : -1;
-        }
-        return leftUnit - rightUnit;
-      }
-    }
-    WorkMeter.chargeLoop(commonLength / 8);
-    return left.length() - right.length();
-  }
 
   /** Orders NaN above all other values and equal to itself; the two zeros are equal. */
   public static int compareDoubles(double left, double right) {

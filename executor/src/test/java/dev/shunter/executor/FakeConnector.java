@@ -1,12 +1,11 @@
 package dev.shunter.executor;
 
-import dev.shunter.core.connector.Discovery;
-import dev.shunter.core.connector.RelationFilter;
-import dev.shunter.core.catalog.Table;
 import dev.shunter.core.connector.BackendSession;
 import dev.shunter.core.connector.Connector;
+import dev.shunter.core.connector.Discovery;
 import dev.shunter.core.connector.FragmentArguments;
 import dev.shunter.core.connector.PreparedFragment;
+import dev.shunter.core.connector.RelationFilter;
 import dev.shunter.core.connector.SessionOptions;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;

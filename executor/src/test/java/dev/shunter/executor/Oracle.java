@@ -1,5 +1,6 @@
 package dev.shunter.executor;
 
+import dev.shunter.core.conversion.ValueOrdering;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
 import dev.shunter.core.expression.Column;
@@ -13,7 +14,6 @@ import dev.shunter.core.plan.JoinKind;
 import dev.shunter.core.plan.PlanNode.Aggregate;
 import dev.shunter.core.plan.PlanNode.Join;
 import dev.shunter.core.plan.SortKey;
-import dev.shunter.core.conversion.ValueOrdering;
 import dev.shunter.core.vector.Batch;
 import dev.shunter.core.vector.Vector;
 import dev.shunter.core.vector.VectorBuilder;

@@ -6,6 +6,7 @@ import static dev.shunter.executor.PlanBuilder.referTo;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.shunter.core.conversion.ValueOrdering;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.expression.Column;
 import dev.shunter.core.expression.ComparisonOperator;
@@ -37,7 +38,6 @@ import dev.shunter.core.plan.WindowCall.Exclusion;
 import dev.shunter.core.plan.WindowCall.Frame;
 import dev.shunter.core.plan.WindowCall.Unit;
 import dev.shunter.core.type.Type;
-import dev.shunter.core.conversion.ValueOrdering;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;

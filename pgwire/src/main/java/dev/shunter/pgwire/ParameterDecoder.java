@@ -1,9 +1,9 @@
 package dev.shunter.pgwire;
 
-import dev.shunter.core.error.SqlException;
-import dev.shunter.core.function.EvaluationContext;
 import dev.shunter.core.conversion.BinaryCodec;
 import dev.shunter.core.conversion.Casts;
+import dev.shunter.core.error.SqlException;
+import dev.shunter.core.function.EvaluationContext;
 import dev.shunter.core.type.Type;
 import dev.shunter.core.type.Types;
 import java.util.ArrayList;

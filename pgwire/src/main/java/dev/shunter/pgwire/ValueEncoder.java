@@ -1,10 +1,10 @@
 package dev.shunter.pgwire;
 
-import dev.shunter.core.function.EvaluationContext;
 import dev.shunter.core.conversion.BinaryCodec;
-import dev.shunter.core.type.ByteOutput;
 import dev.shunter.core.conversion.Casts;
 import dev.shunter.core.conversion.TextCodec;
+import dev.shunter.core.function.EvaluationContext;
+import dev.shunter.core.type.ByteOutput;
 import dev.shunter.core.type.Type;
 import dev.shunter.core.type.Types;
 import dev.shunter.core.vector.Batch;

@@ -1,14 +1,14 @@
 package dev.shunter.planner;
 
-import dev.shunter.core.connector.Discovery;
-import dev.shunter.core.connector.RelationFilter;
 import dev.shunter.core.catalog.Catalog;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.catalog.TableColumn;
 import dev.shunter.core.catalog.View;
 import dev.shunter.core.connector.BackendSession;
 import dev.shunter.core.connector.Connector;
+import dev.shunter.core.connector.Discovery;
 import dev.shunter.core.connector.PreparedFragment;
+import dev.shunter.core.connector.RelationFilter;
 import dev.shunter.core.connector.SessionOptions;
 import dev.shunter.core.expression.Expressions;
 import dev.shunter.core.function.EvaluationContext;

@@ -1,7 +1,5 @@
 package dev.shunter.server;
 
-import dev.shunter.core.connector.Discovery;
-import dev.shunter.core.connector.RelationFilter;
 import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Multiset;
 import dev.shunter.core.catalog.Table;
@@ -10,9 +8,11 @@ import dev.shunter.core.connector.BackendSession;
 import dev.shunter.core.connector.BackendUnavailableException;
 import dev.shunter.core.connector.Connector;
 import dev.shunter.core.connector.ConnectorFactory;
+import dev.shunter.core.connector.Discovery;
 import dev.shunter.core.connector.FragmentArguments;
 import dev.shunter.core.connector.MaintenanceTask;
 import dev.shunter.core.connector.PreparedFragment;
+import dev.shunter.core.connector.RelationFilter;
 import dev.shunter.core.connector.SessionOptions;
 import dev.shunter.core.connector.SnapshotChangedException;
 import dev.shunter.core.error.SqlException;
@@ -92,18 +92,19 @@ public final class MemoryBackend implements ConnectorFactory<MemoryBackend.Keys>
                   new TableColumn("amount", Type.createNumeric(12, 2), true),
                   new TableColumn("added", Type.INTEGER, true))
               .subList(0, hasAddedColumn ? 4 : 3);
-      return new Discovery(tableNames.stream()
-          .map(
-              table ->
-                  new Table(
-                      name,
-                      name,
-                      table,
-                      columns,
-                      List.of(0),
-                      indexedTableNames.contains(table) ? List.of(List.of(0)) : List.of(),
-                      null))
-          .toList());
+      return new Discovery(
+          tableNames.stream()
+              .map(
+                  table ->
+                      new Table(
+                          name,
+                          name,
+                          table,
+                          columns,
+                          List.of(0),
+                          indexedTableNames.contains(table) ? List.of(List.of(0)) : List.of(),
+                          null))
+              .toList());
     }
 
     @Override

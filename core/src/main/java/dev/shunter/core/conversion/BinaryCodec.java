@@ -1,10 +1,5 @@
 package dev.shunter.core.conversion;
 
-import dev.shunter.core.type.Types;
-import dev.shunter.core.type.Type;
-import dev.shunter.core.type.TypeKind;
-import dev.shunter.core.type.ByteOutput;
-import dev.shunter.core.type.Interval;
 import static dev.shunter.core.datetime.DateTimes.EPOCH_2000_DAYS;
 import static dev.shunter.core.datetime.DateTimes.EPOCH_2000_MICROSECONDS;
 import static dev.shunter.core.datetime.DateTimes.INFINITY;
@@ -19,8 +14,12 @@ import static java.util.Objects.requireNonNull;
 
 import dev.shunter.core.datetime.DateTimes;
 import dev.shunter.core.error.SqlException;
-import dev.shunter.core.conversion.Bytes;
+import dev.shunter.core.type.ByteOutput;
+import dev.shunter.core.type.Interval;
+import dev.shunter.core.type.Type;
+import dev.shunter.core.type.TypeKind;
 import dev.shunter.core.type.TypeKind.Storage;
+import dev.shunter.core.type.Types;
 import dev.shunter.core.vector.DecimalVector;
 import dev.shunter.core.vector.DoubleVector;
 import dev.shunter.core.vector.LongVector;

@@ -1,10 +1,10 @@
 package dev.shunter.core.conversion;
 
-import dev.shunter.core.type.Type;
-import dev.shunter.core.type.ByteOutput;
 import dev.shunter.core.number.BigDigits;
 import dev.shunter.core.number.NonFiniteNumerics;
 import dev.shunter.core.number.Numerics;
+import dev.shunter.core.type.ByteOutput;
+import dev.shunter.core.type.Type;
 import dev.shunter.core.vector.VectorBuilder;
 import java.math.BigDecimal;
 import java.math.RoundingMode;

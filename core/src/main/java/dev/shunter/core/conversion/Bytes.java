@@ -1,15 +1,14 @@
 package dev.shunter.core.conversion;
 
-import dev.shunter.core.text.Texts;
-import dev.shunter.core.type.Types;
 import static dev.shunter.core.error.SqlState.CHARACTER_NOT_IN_REPERTOIRE;
 import static dev.shunter.core.error.SqlState.INVALID_PARAMETER_VALUE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.shunter.core.error.SqlException;
+import dev.shunter.core.text.Texts;
 import dev.shunter.core.type.ByteOutput;
-import dev.shunter.core.conversion.TextCodec;
 import dev.shunter.core.type.Type;
+import dev.shunter.core.type.Types;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.util.HexFormat;

@@ -1,12 +1,5 @@
 package dev.shunter.core.conversion;
 
-import dev.shunter.core.type.ZeroBasedList;
-import dev.shunter.core.type.Types;
-import dev.shunter.core.type.Type;
-import dev.shunter.core.type.TypeKind;
-import dev.shunter.core.type.TypeCategory;
-import dev.shunter.core.type.ObjectNameResolver;
-import dev.shunter.core.type.Interval;
 import static dev.shunter.core.datetime.DateTimes.MICROSECONDS_PER_DAY;
 import static dev.shunter.core.error.SqlState.CANNOT_COERCE;
 import static dev.shunter.core.error.SqlState.DATETIME_FIELD_OVERFLOW;
@@ -24,6 +17,13 @@ import dev.shunter.core.number.Integers;
 import dev.shunter.core.number.NonFiniteNumerics;
 import dev.shunter.core.number.Numerics;
 import dev.shunter.core.text.Texts;
+import dev.shunter.core.type.Interval;
+import dev.shunter.core.type.ObjectNameResolver;
+import dev.shunter.core.type.Type;
+import dev.shunter.core.type.TypeCategory;
+import dev.shunter.core.type.TypeKind;
+import dev.shunter.core.type.Types;
+import dev.shunter.core.type.ZeroBasedList;
 import java.math.BigDecimal;
 import java.time.ZoneId;
 import java.util.ArrayList;

@@ -1,13 +1,13 @@
 package dev.shunter.core.conversion;
 
-import dev.shunter.core.type.Type;
-import dev.shunter.core.type.TypeKind;
 import static dev.shunter.core.error.SqlState.INVALID_TEXT_REPRESENTATION;
 
 import dev.shunter.core.concurrent.WorkMeter;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.text.TextJoiner;
 import dev.shunter.core.text.Texts;
+import dev.shunter.core.type.Type;
+import dev.shunter.core.type.TypeKind;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;

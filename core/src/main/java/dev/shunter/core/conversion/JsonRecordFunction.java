@@ -1,16 +1,15 @@
 package dev.shunter.core.conversion;
 
-import dev.shunter.core.json.JsonValue;
-import dev.shunter.core.json.JsonParser;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
 import dev.shunter.core.function.EvaluationContext;
 import dev.shunter.core.function.TableFunction;
+import dev.shunter.core.json.JsonParser;
+import dev.shunter.core.json.JsonValue;
 import dev.shunter.core.json.JsonValue.JsonArray;
 import dev.shunter.core.json.JsonValue.JsonLiteral;
 import dev.shunter.core.json.JsonValue.JsonObject;
 import dev.shunter.core.json.JsonValue.JsonString;
-import dev.shunter.core.conversion.Casts;
 import dev.shunter.core.type.Type;
 import dev.shunter.core.type.TypeKind;
 import dev.shunter.core.type.Types;

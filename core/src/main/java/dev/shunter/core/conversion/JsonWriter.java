@@ -1,15 +1,14 @@
 package dev.shunter.core.conversion;
 
-import dev.shunter.core.json.Jsonb;
 import static dev.shunter.core.error.SqlState.INVALID_PARAMETER_VALUE;
 import static dev.shunter.core.error.SqlState.NULL_VALUE_NOT_ALLOWED;
 
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.function.EvaluationContext;
+import dev.shunter.core.json.Jsonb;
 import dev.shunter.core.number.NonFiniteNumerics;
 import dev.shunter.core.number.Numerics;
 import dev.shunter.core.text.TextJoiner;
-import dev.shunter.core.conversion.Casts;
 import dev.shunter.core.type.Type;
 import dev.shunter.core.type.TypeKind;
 import dev.shunter.core.type.Types;

@@ -1,10 +1,10 @@
 package dev.shunter.core.conversion;
 
-import dev.shunter.core.type.Types;
-import dev.shunter.core.type.Type;
-import dev.shunter.core.type.TypeKind;
 import dev.shunter.core.number.NonFiniteNumerics;
 import dev.shunter.core.number.Numerics;
+import dev.shunter.core.type.Type;
+import dev.shunter.core.type.TypeKind;
+import dev.shunter.core.type.Types;
 import java.math.BigDecimal;
 import java.util.Locale;
 import java.util.Objects;

@@ -1,11 +1,11 @@
 package dev.shunter.core.conversion;
 
-import dev.shunter.core.type.Types;
-import dev.shunter.core.type.Type;
-import dev.shunter.core.type.TypeKind;
-import dev.shunter.core.type.ByteOutput;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
+import dev.shunter.core.type.ByteOutput;
+import dev.shunter.core.type.Type;
+import dev.shunter.core.type.TypeKind;
+import dev.shunter.core.type.Types;
 import java.math.BigInteger;
 import java.net.Inet6Address;
 import java.nio.ByteBuffer;

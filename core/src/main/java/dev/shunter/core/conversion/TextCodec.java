@@ -1,25 +1,22 @@
 package dev.shunter.core.conversion;
 
-import dev.shunter.core.type.Types;
-import dev.shunter.core.type.Type;
-import dev.shunter.core.type.TypeKind;
-import dev.shunter.core.type.ByteOutput;
-import dev.shunter.core.type.Interval;
-import static dev.shunter.core.error.SqlState.INVALID_TEXT_REPRESENTATION;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import dev.shunter.core.datetime.DateTimeParser;
 import dev.shunter.core.datetime.DateTimeWriter;
 import dev.shunter.core.datetime.IntervalParser;
-import dev.shunter.core.error.SqlException;
 import dev.shunter.core.json.JsonParser;
 import dev.shunter.core.json.Jsonb;
 import dev.shunter.core.number.Floats;
 import dev.shunter.core.number.Integers;
 import dev.shunter.core.number.Numerics;
-import dev.shunter.core.conversion.Bytes;
 import dev.shunter.core.text.Texts;
+import dev.shunter.core.type.ByteOutput;
+import dev.shunter.core.type.Interval;
+import dev.shunter.core.type.Type;
+import dev.shunter.core.type.TypeKind;
+import dev.shunter.core.type.Types;
 import dev.shunter.core.vector.DecimalVector;
 import dev.shunter.core.vector.LongVector;
 import dev.shunter.core.vector.Vector;
@@ -98,7 +95,6 @@ public final class TextCodec {
       output.writeUtf8(format(type, requireNonNull(vector.getValue(row)), timeZone));
     }
   }
-
 
   private static void writeLong(Type type, long value, ZoneId timeZone, ByteOutput output) {
     switch (type.kind()) {

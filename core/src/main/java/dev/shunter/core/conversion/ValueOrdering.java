@@ -1,11 +1,11 @@
 package dev.shunter.core.conversion;
 
-import dev.shunter.core.type.Type;
-import dev.shunter.core.type.Interval;
 import dev.shunter.core.concurrent.WorkMeter;
 import dev.shunter.core.datetime.Intervals;
 import dev.shunter.core.json.Jsonb;
 import dev.shunter.core.text.Texts;
+import dev.shunter.core.type.Interval;
+import dev.shunter.core.type.Type;
 import java.math.BigDecimal;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -23,7 +23,6 @@ public final class ValueOrdering {
       (left, right) -> Texts.compareText((String) left, (String) right);
 
   private ValueOrdering() {}
-
 
   public static Comparator<Object> getComparator(Type type) {
     return switch (type.kind()) {
@@ -50,7 +49,8 @@ public final class ValueOrdering {
       case INET, CIDR -> Comparator.comparing(value -> NetworkAddress.parse((String) value));
       case BPCHAR ->
           (left, right) ->
-              Texts.compareText(Texts.removePadding((String) left), Texts.removePadding((String) right));
+              Texts.compareText(
+                  Texts.removePadding((String) left), Texts.removePadding((String) right));
       case INTERVAL -> (left, right) -> Intervals.compare((Interval) left, (Interval) right);
       case UUID -> (left, right) -> compareUuids((UUID) left, (UUID) right);
       case BYTEA -> (left, right) -> Arrays.compareUnsigned((byte[]) left, (byte[]) right);
@@ -86,7 +86,6 @@ public final class ValueOrdering {
       default -> value;
     };
   }
-
 
   /** Orders NaN above all other values and equal to itself; the two zeros are equal. */
   public static int compareDoubles(double left, double right) {

@@ -1,12 +1,12 @@
 package dev.shunter.core.expression;
 
+import dev.shunter.core.conversion.Casts;
 import dev.shunter.core.expression.Expression.Cast;
 import dev.shunter.core.expression.Expression.Constructor;
 import dev.shunter.core.expression.Expression.Literal;
 import dev.shunter.core.expression.Expression.Parameter;
 import dev.shunter.core.expression.evaluator.Evaluators;
 import dev.shunter.core.function.EvaluationContext;
-import dev.shunter.core.conversion.Casts;
 import dev.shunter.core.vector.Batch;
 import java.util.ArrayList;
 import java.util.List;

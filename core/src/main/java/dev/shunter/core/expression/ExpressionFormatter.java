@@ -1,5 +1,6 @@
 package dev.shunter.core.expression;
 
+import dev.shunter.core.conversion.TextCodec;
 import dev.shunter.core.expression.Expression.And;
 import dev.shunter.core.expression.Expression.ArrayComparison;
 import dev.shunter.core.expression.Expression.Call;
@@ -15,7 +16,6 @@ import dev.shunter.core.expression.Expression.Not;
 import dev.shunter.core.expression.Expression.Or;
 import dev.shunter.core.expression.Expression.Parameter;
 import dev.shunter.core.text.Texts;
-import dev.shunter.core.conversion.TextCodec;
 import dev.shunter.core.type.TypeCategory;
 import dev.shunter.core.type.TypeKind;
 import dev.shunter.core.type.Types;

@@ -1,5 +1,6 @@
 package dev.shunter.core.expression;
 
+import dev.shunter.core.conversion.Casts;
 import dev.shunter.core.datetime.DateTimeFields;
 import dev.shunter.core.datetime.DateTimeUnit;
 import dev.shunter.core.expression.Expression.Call;
@@ -10,7 +11,6 @@ import dev.shunter.core.expression.Expression.Comparison;
 import dev.shunter.core.expression.Expression.Literal;
 import dev.shunter.core.function.FailureMode;
 import dev.shunter.core.function.Volatility;
-import dev.shunter.core.conversion.Casts;
 import dev.shunter.core.type.CoercionContext;
 import dev.shunter.core.type.Type;
 import dev.shunter.core.type.TypeCategory;

@@ -14,7 +14,6 @@ import dev.shunter.core.number.BigDigits;
 import dev.shunter.core.text.Texts;
 import dev.shunter.core.type.Type;
 import dev.shunter.core.type.TypeKind;
-import dev.shunter.core.conversion.ValueOrdering;
 import java.math.BigDecimal;
 import java.util.Comparator;
 import java.util.HexFormat;
@@ -148,8 +147,7 @@ public final class Jsonb {
       return order;
     }
     return switch (left) {
-      case JsonString string ->
-          Texts.compareText(string.value(), ((JsonString) right).value());
+      case JsonString string -> Texts.compareText(string.value(), ((JsonString) right).value());
       case JsonNumber number -> number.getValue().compareTo(((JsonNumber) right).getValue());
       case JsonLiteral literal -> literal.compareTo((JsonLiteral) right);
       case JsonArray array ->

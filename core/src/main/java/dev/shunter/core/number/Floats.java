@@ -1,13 +1,12 @@
 package dev.shunter.core.number;
 
-import dev.shunter.core.type.Types;
 import static dev.shunter.core.error.SqlState.NUMERIC_VALUE_OUT_OF_RANGE;
 
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.text.Texts;
-import dev.shunter.core.conversion.TextCodec;
 import dev.shunter.core.type.Type;
 import dev.shunter.core.type.TypeKind;
+import dev.shunter.core.type.Types;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.math.RoundingMode;

@@ -1,14 +1,13 @@
 package dev.shunter.core.number;
 
-import dev.shunter.core.type.Types;
 import static dev.shunter.core.error.SqlState.DIVISION_BY_ZERO;
 import static dev.shunter.core.error.SqlState.NUMERIC_VALUE_OUT_OF_RANGE;
 
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.text.Texts;
-import dev.shunter.core.conversion.TextCodec;
 import dev.shunter.core.type.Type;
 import dev.shunter.core.type.TypeKind;
+import dev.shunter.core.type.Types;
 import java.math.BigInteger;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;

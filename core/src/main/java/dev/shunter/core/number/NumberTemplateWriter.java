@@ -1,10 +1,9 @@
 package dev.shunter.core.number;
 
-import dev.shunter.core.type.Types;
 import dev.shunter.core.text.Texts;
-import dev.shunter.core.conversion.TextCodec;
 import dev.shunter.core.type.Type;
 import dev.shunter.core.type.TypeKind;
+import dev.shunter.core.type.Types;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.math.RoundingMode;

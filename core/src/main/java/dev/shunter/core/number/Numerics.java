@@ -1,6 +1,5 @@
 package dev.shunter.core.number;
 
-import dev.shunter.core.type.Types;
 import static dev.shunter.core.error.SqlState.FEATURE_NOT_SUPPORTED;
 import static dev.shunter.core.error.SqlState.NUMERIC_VALUE_OUT_OF_RANGE;
 import static dev.shunter.core.number.NonFiniteNumerics.apply;
@@ -8,9 +7,9 @@ import static dev.shunter.core.number.NonFiniteNumerics.isFinite;
 
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.text.Texts;
-import dev.shunter.core.conversion.TextCodec;
 import dev.shunter.core.type.Type;
 import dev.shunter.core.type.TypeKind;
+import dev.shunter.core.type.Types;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.math.MathContext;

@@ -1,9 +1,9 @@
 package dev.shunter.core.type;
 
-import static dev.shunter.core.error.SqlState.INVALID_TEXT_REPRESENTATION;
 import static dev.shunter.core.error.SqlState.CANNOT_COERCE;
 import static dev.shunter.core.error.SqlState.DATATYPE_MISMATCH;
 import static dev.shunter.core.error.SqlState.INVALID_PARAMETER_VALUE;
+import static dev.shunter.core.error.SqlState.INVALID_TEXT_REPRESENTATION;
 import static dev.shunter.core.error.SqlState.SYNTAX_ERROR;
 import static dev.shunter.core.error.SqlState.UNDEFINED_FUNCTION;
 

@@ -1,9 +1,9 @@
 package dev.shunter.core.type;
 
-import dev.shunter.core.conversion.BinaryCodec;
-import dev.shunter.core.conversion.TextCodec;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.shunter.core.conversion.BinaryCodec;
+import dev.shunter.core.conversion.TextCodec;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
 import java.time.ZoneOffset;

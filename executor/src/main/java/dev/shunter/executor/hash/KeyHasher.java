@@ -1,7 +1,7 @@
 package dev.shunter.executor.hash;
 
-import dev.shunter.core.type.Type;
 import dev.shunter.core.conversion.ValueOrdering;
+import dev.shunter.core.type.Type;
 import dev.shunter.core.vector.Batch;
 import dev.shunter.core.vector.DoubleVector;
 import dev.shunter.core.vector.LongVector;

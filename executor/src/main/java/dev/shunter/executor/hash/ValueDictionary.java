@@ -1,8 +1,8 @@
 package dev.shunter.executor.hash;
 
 import dev.shunter.core.concurrent.WorkMeter;
-import dev.shunter.core.type.Type;
 import dev.shunter.core.conversion.ValueOrdering;
+import dev.shunter.core.type.Type;
 import dev.shunter.core.vector.ObjectVector;
 import dev.shunter.core.vector.Vector;
 import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;

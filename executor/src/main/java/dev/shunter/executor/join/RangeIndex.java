@@ -1,7 +1,7 @@
 package dev.shunter.executor.join;
 
-import dev.shunter.core.function.EvaluationContext;
 import dev.shunter.core.conversion.ValueOrdering;
+import dev.shunter.core.function.EvaluationContext;
 import dev.shunter.core.vector.Batch;
 import dev.shunter.core.vector.Vector;
 import dev.shunter.executor.sort.RowOrdering;

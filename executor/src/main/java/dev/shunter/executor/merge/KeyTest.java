@@ -1,5 +1,6 @@
 package dev.shunter.executor.merge;
 
+import dev.shunter.core.conversion.ValueOrdering;
 import dev.shunter.core.expression.ComparisonOperator;
 import dev.shunter.core.expression.Expression;
 import dev.shunter.core.expression.Expression.ArrayComparison;
@@ -9,7 +10,6 @@ import dev.shunter.core.expression.Expressions;
 import dev.shunter.core.function.EvaluationContext;
 import dev.shunter.core.type.Type;
 import dev.shunter.core.type.TypeKind;
-import dev.shunter.core.conversion.ValueOrdering;
 import java.util.Collection;
 import java.util.List;
 import java.util.SortedSet;

@@ -1,9 +1,9 @@
 package dev.shunter.executor.operator;
 
+import dev.shunter.core.conversion.ValueOrdering;
 import dev.shunter.core.type.Type;
 import dev.shunter.core.type.TypeKind;
 import dev.shunter.core.type.TypeKind.Storage;
-import dev.shunter.core.conversion.ValueOrdering;
 import dev.shunter.core.vector.Batch;
 import dev.shunter.core.vector.BatchSink;
 import dev.shunter.core.vector.LongVector;

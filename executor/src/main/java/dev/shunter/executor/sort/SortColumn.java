@@ -1,9 +1,9 @@
 package dev.shunter.executor.sort;
 
+import dev.shunter.core.conversion.ValueOrdering;
 import dev.shunter.core.expression.Column;
 import dev.shunter.core.plan.SortKey;
 import dev.shunter.core.type.Type;
-import dev.shunter.core.conversion.ValueOrdering;
 import dev.shunter.core.vector.DecimalVector;
 import dev.shunter.core.vector.DoubleVector;
 import dev.shunter.core.vector.LongVector;

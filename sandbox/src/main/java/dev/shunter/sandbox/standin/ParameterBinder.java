@@ -1,7 +1,7 @@
 package dev.shunter.sandbox.standin;
 
-import dev.shunter.core.error.SqlException;
 import dev.shunter.core.conversion.TextCodec;
+import dev.shunter.core.error.SqlException;
 import dev.shunter.core.type.Type;
 import dev.shunter.core.type.TypeKind;
 import java.math.BigDecimal;

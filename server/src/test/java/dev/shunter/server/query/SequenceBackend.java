@@ -1,15 +1,15 @@
 package dev.shunter.server.query;
 
-import dev.shunter.core.connector.Discovery;
-import dev.shunter.core.connector.RelationFilter;
 import com.google.common.collect.Iterators;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.catalog.TableColumn;
 import dev.shunter.core.connector.BackendSession;
 import dev.shunter.core.connector.Connector;
 import dev.shunter.core.connector.ConnectorFactory;
+import dev.shunter.core.connector.Discovery;
 import dev.shunter.core.connector.FragmentArguments;
 import dev.shunter.core.connector.PreparedFragment;
+import dev.shunter.core.connector.RelationFilter;
 import dev.shunter.core.connector.SessionOptions;
 import dev.shunter.core.expression.Column;
 import dev.shunter.core.expression.CompiledExpression;

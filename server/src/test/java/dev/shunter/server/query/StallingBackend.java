@@ -1,15 +1,15 @@
 package dev.shunter.server.query;
 
-import dev.shunter.core.connector.Discovery;
-import dev.shunter.core.connector.RelationFilter;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.catalog.TableColumn;
 import dev.shunter.core.concurrent.CancellationToken;
 import dev.shunter.core.connector.BackendSession;
 import dev.shunter.core.connector.Connector;
 import dev.shunter.core.connector.ConnectorFactory;
+import dev.shunter.core.connector.Discovery;
 import dev.shunter.core.connector.FragmentArguments;
 import dev.shunter.core.connector.PreparedFragment;
+import dev.shunter.core.connector.RelationFilter;
 import dev.shunter.core.connector.SessionOptions;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
@@ -96,9 +96,10 @@ final class StallingBackend implements ConnectorFactory<MemoryBackend.Keys>, Con
         List.of(
             new TableColumn("id", Type.BIGINT, false),
             new TableColumn("parent", Type.BIGINT, false));
-    return new Discovery(Stream.of("a", "b")
-        .map(name -> new Table("store", "store", name, columns, List.of(0), List.of(), null))
-        .toList());
+    return new Discovery(
+        Stream.of("a", "b")
+            .map(name -> new Table("store", "store", name, columns, List.of(0), List.of(), null))
+            .toList());
   }
 
   @Override

@@ -4,9 +4,9 @@ import static dev.shunter.sql.lexer.SqlErrors.createSyntaxError;
 import static dev.shunter.sql.lexer.SqlErrors.createUnsupported;
 import static dev.shunter.sql.lexer.SqlErrors.locateErrors;
 
+import dev.shunter.core.conversion.JsonRecordFunction;
 import dev.shunter.core.expression.Column;
 import dev.shunter.core.expression.Expression;
-import dev.shunter.core.conversion.JsonRecordFunction;
 import dev.shunter.core.plan.PlanNode;
 import dev.shunter.core.plan.PlanNode.Expand;
 import dev.shunter.core.plan.PlanNode.Generator;

@@ -1,5 +1,6 @@
 package dev.shunter.sql.parameter;
 
+import dev.shunter.core.conversion.TextCodec;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.expression.Expression;
 import dev.shunter.core.expression.Expression.Call;
@@ -12,7 +13,6 @@ import dev.shunter.core.expression.ExpressionProperties;
 import dev.shunter.core.expression.Expressions;
 import dev.shunter.core.function.EvaluationContext;
 import dev.shunter.core.function.Volatility;
-import dev.shunter.core.conversion.TextCodec;
 import dev.shunter.core.type.Type;
 import dev.shunter.core.type.TypeKind;
 import java.time.ZoneOffset;

@@ -1,5 +1,6 @@
 package dev.shunter.sql.parameter;
 
+import dev.shunter.core.conversion.Casts;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
 import dev.shunter.core.expression.CompiledExpression;
@@ -10,7 +11,6 @@ import dev.shunter.core.expression.ExpressionCompiler;
 import dev.shunter.core.expression.Expressions;
 import dev.shunter.core.expression.ValueBudget;
 import dev.shunter.core.function.EvaluationContext;
-import dev.shunter.core.conversion.Casts;
 import dev.shunter.core.type.Type;
 import dev.shunter.core.vector.Batch;
 import dev.shunter.sql.lexer.LiteralSlot;

@@ -1,6 +1,5 @@
 package dev.shunter.sql.rewrite;
 
-import dev.shunter.core.type.Types;
 import static dev.shunter.sql.algebra.PlanExpressions.isCorrelated;
 
 import dev.shunter.core.expression.Column;
@@ -27,7 +26,7 @@ import dev.shunter.core.plan.PlanNode.Window;
 import dev.shunter.core.plan.PlanNode.With;
 import dev.shunter.core.plan.Plans;
 import dev.shunter.core.type.Type;
-import dev.shunter.core.conversion.ValueOrdering;
+import dev.shunter.core.type.Types;
 import dev.shunter.sql.algebra.Nodes;
 import dev.shunter.sql.algebra.OrderedPlan;
 import dev.shunter.sql.algebra.PlanCopier;

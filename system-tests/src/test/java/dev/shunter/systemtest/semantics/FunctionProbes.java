@@ -1,5 +1,7 @@
 package dev.shunter.systemtest.semantics;
 
+import dev.shunter.core.conversion.Casts;
+import dev.shunter.core.conversion.ValueOrdering;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
 import dev.shunter.core.expression.Column;
@@ -16,10 +18,8 @@ import dev.shunter.core.function.ResolvedTable;
 import dev.shunter.core.function.ScalarFunction;
 import dev.shunter.core.plan.PlanNode;
 import dev.shunter.core.text.Texts;
-import dev.shunter.core.conversion.Casts;
 import dev.shunter.core.type.Type;
 import dev.shunter.core.type.Types;
-import dev.shunter.core.conversion.ValueOrdering;
 import dev.shunter.core.vector.Vector;
 import dev.shunter.core.vector.VectorBuilder;
 import dev.shunter.sql.algebra.PlanExpressions;

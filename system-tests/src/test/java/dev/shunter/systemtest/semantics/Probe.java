@@ -1,7 +1,7 @@
 package dev.shunter.systemtest.semantics;
 
-import dev.shunter.core.function.EvaluationContext;
 import dev.shunter.core.conversion.Casts;
+import dev.shunter.core.function.EvaluationContext;
 import dev.shunter.core.type.Type;
 import java.util.function.Function;
 

@@ -1,8 +1,8 @@
 package dev.shunter.systemtest.semantics;
 
+import dev.shunter.core.conversion.TextCodec;
 import dev.shunter.core.function.EvaluationContext;
 import dev.shunter.core.text.Quoting;
-import dev.shunter.core.conversion.TextCodec;
 import dev.shunter.core.type.Type;
 import dev.shunter.core.type.TypeKind;
 import dev.shunter.core.type.Types;

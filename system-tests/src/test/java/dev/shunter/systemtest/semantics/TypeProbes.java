@@ -1,5 +1,7 @@
 package dev.shunter.systemtest.semantics;
 
+import dev.shunter.core.conversion.BinaryCodec;
+import dev.shunter.core.conversion.TextCodec;
 import dev.shunter.core.error.SqlState;
 import dev.shunter.core.expression.ComparisonOperator;
 import dev.shunter.core.expression.Expression;
@@ -9,10 +11,8 @@ import dev.shunter.core.expression.Expression.Comparison;
 import dev.shunter.core.expression.Expression.Literal;
 import dev.shunter.core.expression.ExpressionCompiler;
 import dev.shunter.core.function.EvaluationContext;
-import dev.shunter.core.conversion.BinaryCodec;
 import dev.shunter.core.type.ByteOutput;
 import dev.shunter.core.type.CoercionContext;
-import dev.shunter.core.conversion.TextCodec;
 import dev.shunter.core.type.Type;
 import dev.shunter.core.type.TypeCategory;
 import dev.shunter.core.type.Types;

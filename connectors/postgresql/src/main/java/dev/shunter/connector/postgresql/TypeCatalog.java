@@ -2,8 +2,8 @@ package dev.shunter.connector.postgresql;
 
 import dev.shunter.connector.sql.RowCollector.Row;
 import dev.shunter.core.catalog.ColumnCollation;
-import dev.shunter.core.text.CaseMapping;
 import dev.shunter.core.conversion.Casts;
+import dev.shunter.core.text.CaseMapping;
 import dev.shunter.core.type.Type;
 import dev.shunter.core.type.TypeKind;
 import dev.shunter.core.type.Types;

@@ -1,7 +1,5 @@
 package dev.shunter.connector.standin;
 
-import dev.shunter.core.connector.Discovery;
-import dev.shunter.core.connector.RelationFilter;
 import dev.shunter.connector.postgresql.wire.Login;
 import dev.shunter.connector.postgresql.wire.WireBackend;
 import dev.shunter.connector.postgresql.wire.WireConnector;
@@ -12,13 +10,13 @@ import dev.shunter.connector.postgresql.wire.WireStatement;
 import dev.shunter.connector.sql.SqlStatement;
 import dev.shunter.connector.sql.StatementGenerator;
 import dev.shunter.connector.sql.network.Endpoint;
-import dev.shunter.core.catalog.Table;
+import dev.shunter.core.connector.Discovery;
 import dev.shunter.core.connector.FragmentArguments;
 import dev.shunter.core.connector.PreparedFragment;
+import dev.shunter.core.connector.RelationFilter;
 import dev.shunter.core.plan.PlanNode;
 import dev.shunter.core.plan.Plans;
 import dev.shunter.core.vector.BatchSink;
-import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 

@@ -1,10 +1,10 @@
 package dev.shunter.core.expression.evaluator;
 
+import dev.shunter.core.conversion.ValueOrdering;
 import dev.shunter.core.expression.ComparisonOperator;
 import dev.shunter.core.type.Type;
 import dev.shunter.core.type.TypeKind;
 import dev.shunter.core.type.Types;
-import dev.shunter.core.conversion.ValueOrdering;
 import dev.shunter.core.vector.DecimalVector;
 import dev.shunter.core.vector.DoubleVector;
 import dev.shunter.core.vector.LongVector;

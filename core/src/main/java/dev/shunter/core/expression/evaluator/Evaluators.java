@@ -1,5 +1,6 @@
 package dev.shunter.core.expression.evaluator;
 
+import dev.shunter.core.conversion.Casts;
 import dev.shunter.core.expression.Column;
 import dev.shunter.core.expression.CompiledExpression;
 import dev.shunter.core.expression.Expression;
@@ -21,7 +22,6 @@ import dev.shunter.core.expression.Expressions;
 import dev.shunter.core.expression.ValueBudget;
 import dev.shunter.core.function.EvaluationContext;
 import dev.shunter.core.function.Volatility;
-import dev.shunter.core.conversion.Casts;
 import dev.shunter.core.type.Type;
 import dev.shunter.core.type.TypeKind.Storage;
 import dev.shunter.core.vector.Batch;

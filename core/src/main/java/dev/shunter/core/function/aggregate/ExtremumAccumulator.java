@@ -2,11 +2,11 @@ package dev.shunter.core.function.aggregate;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.shunter.core.conversion.ValueOrdering;
 import dev.shunter.core.function.AggregateFunction.Accumulator;
 import dev.shunter.core.type.Type;
 import dev.shunter.core.type.TypeKind;
 import dev.shunter.core.type.TypeKind.Storage;
-import dev.shunter.core.conversion.ValueOrdering;
 import dev.shunter.core.vector.DoubleVector;
 import dev.shunter.core.vector.ObjectVector;
 import dev.shunter.core.vector.Vector;

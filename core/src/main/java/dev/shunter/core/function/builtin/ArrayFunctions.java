@@ -1,18 +1,18 @@
 package dev.shunter.core.function.builtin;
 
-import dev.shunter.core.type.Types;
 import static dev.shunter.core.error.SqlState.ARRAY_SUBSCRIPT_ERROR;
 import static dev.shunter.core.error.SqlState.UNDEFINED_FUNCTION;
 
+import dev.shunter.core.conversion.Casts;
+import dev.shunter.core.conversion.ValueOrdering;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.function.FailureMode;
 import dev.shunter.core.function.FunctionDefinitions;
 import dev.shunter.core.function.Volatility;
 import dev.shunter.core.text.TextJoiner;
 import dev.shunter.core.text.Texts;
-import dev.shunter.core.conversion.Casts;
 import dev.shunter.core.type.Type;
-import dev.shunter.core.conversion.ValueOrdering;
+import dev.shunter.core.type.Types;
 import dev.shunter.core.type.ZeroBasedList;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -4,11 +4,11 @@ import static dev.shunter.core.error.SqlState.ARRAY_SUBSCRIPT_ERROR;
 import static dev.shunter.core.error.SqlState.INVALID_PARAMETER_VALUE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.shunter.core.conversion.Bytes;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.function.FailureMode;
 import dev.shunter.core.function.FunctionDefinitions;
 import dev.shunter.core.function.Volatility;
-import dev.shunter.core.conversion.Bytes;
 import dev.shunter.core.text.Texts;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;

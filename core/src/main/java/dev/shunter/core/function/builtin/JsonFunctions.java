@@ -3,6 +3,7 @@ package dev.shunter.core.function.builtin;
 import static dev.shunter.core.error.SqlState.INVALID_PARAMETER_VALUE;
 import static dev.shunter.core.function.FunctionDefinitions.getArgument;
 
+import dev.shunter.core.conversion.JsonWriter;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.function.FailureMode;
 import dev.shunter.core.function.FunctionDefinitions;
@@ -14,7 +15,6 @@ import dev.shunter.core.json.JsonValue.JsonArray;
 import dev.shunter.core.json.JsonValue.JsonLiteral;
 import dev.shunter.core.json.JsonValue.JsonObject;
 import dev.shunter.core.json.JsonValue.JsonString;
-import dev.shunter.core.conversion.JsonWriter;
 import dev.shunter.core.json.Jsonb;
 import dev.shunter.core.text.TextJoiner;
 import java.util.Arrays;

@@ -11,6 +11,7 @@ import static dev.shunter.core.number.NonFiniteNumerics.isFinite;
 import static dev.shunter.core.number.NonFiniteNumerics.toDouble;
 
 import dev.shunter.core.concurrent.WorkMeter;
+import dev.shunter.core.conversion.ValueOrdering;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.function.FailureMode;
 import dev.shunter.core.function.FunctionDefinitions;
@@ -21,7 +22,6 @@ import dev.shunter.core.number.NonFiniteNumerics;
 import dev.shunter.core.number.NumericMath;
 import dev.shunter.core.number.Numerics;
 import dev.shunter.core.type.TypeKind;
-import dev.shunter.core.conversion.ValueOrdering;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.Comparator;

@@ -1,10 +1,10 @@
 package dev.shunter.core.function.builtin;
 
+import dev.shunter.core.conversion.NetworkAddress;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
 import dev.shunter.core.function.FailureMode;
 import dev.shunter.core.function.FunctionDefinitions;
-import dev.shunter.core.conversion.NetworkAddress;
 import dev.shunter.core.type.Type;
 import java.util.function.Function;
 import java.util.function.IntPredicate;

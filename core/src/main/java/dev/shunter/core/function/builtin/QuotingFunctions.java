@@ -3,6 +3,7 @@ package dev.shunter.core.function.builtin;
 import static dev.shunter.core.error.SqlState.INVALID_PARAMETER_VALUE;
 import static dev.shunter.core.error.SqlState.NULL_VALUE_NOT_ALLOWED;
 
+import dev.shunter.core.conversion.Casts;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.function.EvaluationContext;
 import dev.shunter.core.function.FailureMode;
@@ -11,7 +12,6 @@ import dev.shunter.core.function.Volatility;
 import dev.shunter.core.number.Integers;
 import dev.shunter.core.text.Quoting;
 import dev.shunter.core.text.Texts;
-import dev.shunter.core.conversion.Casts;
 import dev.shunter.core.type.Type;
 import java.util.ArrayList;
 import java.util.List;

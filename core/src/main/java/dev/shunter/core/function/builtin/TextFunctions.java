@@ -7,6 +7,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import dev.shunter.core.concurrent.WorkMeter;
+import dev.shunter.core.conversion.Casts;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.function.EvaluationContext;
 import dev.shunter.core.function.FailureMode;
@@ -17,7 +18,6 @@ import dev.shunter.core.text.LikePattern;
 import dev.shunter.core.text.TextJoiner;
 import dev.shunter.core.text.Texts;
 import dev.shunter.core.text.UnicodeText;
-import dev.shunter.core.conversion.Casts;
 import dev.shunter.core.type.Type;
 import dev.shunter.core.type.TypeKind;
 import java.util.ArrayList;

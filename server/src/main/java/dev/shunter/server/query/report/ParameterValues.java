@@ -1,10 +1,10 @@
 package dev.shunter.server.query.report;
 
+import dev.shunter.core.conversion.TextCodec;
 import dev.shunter.core.expression.Expression;
 import dev.shunter.core.expression.Expressions;
 import dev.shunter.core.plan.PlanNode;
 import dev.shunter.core.text.Quoting;
-import dev.shunter.core.conversion.TextCodec;
 import dev.shunter.core.type.Type;
 import dev.shunter.sql.algebra.PlanExpressions;
 import java.math.BigDecimal;

@@ -5,8 +5,8 @@ import static dev.shunter.connector.sql.compensation.Calendars.MICROSECONDS_PER_
 import dev.shunter.connector.clickhouse.format.NativeType;
 import dev.shunter.connector.sql.SqlExpression;
 import dev.shunter.connector.sql.compensation.CalendarSyntax;
-import dev.shunter.core.expression.ComparisonOperator;
 import dev.shunter.core.conversion.TextCodec;
+import dev.shunter.core.expression.ComparisonOperator;
 import dev.shunter.core.type.Type;
 import dev.shunter.core.type.TypeKind;
 import java.time.LocalDate;

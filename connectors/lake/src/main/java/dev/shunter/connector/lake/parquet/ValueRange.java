@@ -1,7 +1,7 @@
 package dev.shunter.connector.lake.parquet;
 
-import dev.shunter.core.type.Type;
 import dev.shunter.core.conversion.ValueOrdering;
+import dev.shunter.core.type.Type;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -5,9 +5,9 @@ import static java.util.Objects.requireNonNull;
 
 import dev.shunter.connector.lake.store.StoredObject;
 import dev.shunter.core.catalog.TableColumn;
+import dev.shunter.core.conversion.TextCodec;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
-import dev.shunter.core.conversion.TextCodec;
 import dev.shunter.core.type.Type;
 import dev.shunter.core.type.TypeKind;
 import java.net.URLDecoder;

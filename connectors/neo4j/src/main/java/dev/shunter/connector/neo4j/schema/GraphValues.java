@@ -2,9 +2,9 @@ package dev.shunter.connector.neo4j.schema;
 
 import dev.shunter.connector.neo4j.bolt.Structure;
 import dev.shunter.connector.sql.IntegerRange;
+import dev.shunter.core.conversion.TextCodec;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.type.Interval;
-import dev.shunter.core.conversion.TextCodec;
 import dev.shunter.core.type.Type;
 import dev.shunter.core.type.TypeKind;
 import java.math.BigDecimal;

@@ -9,6 +9,7 @@ import dev.shunter.core.connector.FragmentArguments;
 import dev.shunter.core.connector.InferredSchema;
 import dev.shunter.core.connector.MaintenanceTask;
 import dev.shunter.core.connector.PreparedFragment;
+import dev.shunter.core.connector.RangeCopies;
 import dev.shunter.core.connector.RelationFilter;
 import dev.shunter.core.connector.SessionOptions;
 import dev.shunter.core.connector.SnapshotChangedException;
@@ -118,6 +119,12 @@ public final class FailoverConnector implements Connector {
   @Override
   public boolean hasTableVersions(Table table) {
     return getConnector().hasTableVersions(table);
+  }
+
+  /** Copies of ranges are identified by one host's parts, so there are none. */
+  @Override
+  public @Nullable RangeCopies findRangeCopies() {
+    return null;
   }
 
   @Override

@@ -34,8 +34,8 @@ code of its time; [docs/](../docs) describes the present. A partly superseded en
 
 ## Changing plans
 
-- [one-race](one-race.md): Racing one challenger against the best-known plan.
-- [promotion](promotion.md): The sequential test that replaces a plan.
+- [one-race](one-race.md): Racing one challenger against the best-known plan. *Partly superseded.*
+- [promotion](promotion.md): The sequential test that replaces a plan. *Partly superseded.*
 - [slowdown-causes](slowdown-causes.md): Why the 3x bound failed under overload.
 - [exploration-losses](exploration-losses.md): False drift, and ending exploration by its losses.
 - [plan-changes](plan-changes.md): Shadow runs and the first guard. **Superseded** by [one-race](one-race.md).
@@ -51,7 +51,7 @@ code of its time; [docs/](../docs) describes the present. A partly superseded en
 - [isolation](isolation.md): Metering CPU, cancellation and memory per thread.
 - [statement-merging](statement-merging.md): Sharing a statement between concurrent queries. *Partly superseded.*
 - [table-copies](table-copies.md): Validated copies of small tables.
-- [site-queue](site-queue.md): One queue per backend for fairness and overload.
+- [site-queue](site-queue.md): One queue per backend for fairness and overload. *Partly superseded.*
 - [shedding](shedding.md): When to refuse queries, measured on real engines; acknowledged leases and role shares.
 - [backend-health](backend-health.md): Telling a frozen backend from a busy one. *Partly superseded.*
 - [connection-slots](connection-slots.md): Connection slots; its argument against deadlock still holds. **Superseded** by [site-queue](site-queue.md).
@@ -68,6 +68,7 @@ code of its time; [docs/](../docs) describes the present. A partly superseded en
 - [configuration-reload](configuration-reload.md): Rejecting a reload that would break a backend.
 - [query-history](query-history.md): One view of all planners' queries.
 - [planner-cpu](planner-cpu.md): CPU per query, and the JVM's options. *Partly superseded.*
+- [waits-per-query](waits-per-query.md): What a query waits for, and the cost of thread wake-ups.
 - [resident-memory](resident-memory.md): A heap that follows its live data.
 - [cold-start](cold-start.md): The first seconds of a new planner.
 
@@ -92,11 +93,12 @@ code of its time; [docs/](../docs) describes the present. A partly superseded en
 - [clickhouse-statements](clickhouse-statements.md): The cheapest statements, and zone maps. *Partly superseded.*
 - [clickhouse-semantics](clickhouse-semantics.md): Settings, table engines, types and time zones.
 - [clickhouse-snapshot-cuts](clickhouse-snapshot-cuts.md): Snapshots from lists of parts.
+- [clickhouse-copies](clickhouse-copies.md): Validated copies of the most read key ranges.
 - [clickhouse-snapshots](clickhouse-snapshots.md): Snapshots from change tokens. **Superseded** by [clickhouse-snapshot-cuts](clickhouse-snapshot-cuts.md).
 - [mongodb-connector](mongodb-connector.md): Exact SQL semantics in MongoDB's two languages. *Partly superseded.*
 - [mongodb-snapshots](mongodb-snapshots.md): Detecting writes on a standalone server.
 - [neo4j-connector](neo4j-connector.md): The Bolt client and exact Cypher. *Partly superseded.*
-- [neo4j-snapshots](neo4j-snapshots.md): Reading one state of a graph that is written.
+- [neo4j-snapshots](neo4j-snapshots.md): Reading one state of a graph that is written. *Partly superseded.*
 - [neo4j-compilation](neo4j-compilation.md): Why Neo4j compiles more under a backlog.
 - [neo4j-repeat-queue](neo4j-repeat-queue.md): Repeats of graph reads under a backlog.
 - [mongodb-cpu](mongodb-cpu.md): Where MongoDB's CPU goes, and why look-ups queue.
@@ -115,6 +117,7 @@ code of its time; [docs/](../docs) describes the present. A partly superseded en
 - [differential-testing](differential-testing.md): Comparing values and random queries with PostgreSQL.
 - [postgresql-regression-suite](postgresql-regression-suite.md): What PostgreSQL's own tests found. *Partly superseded.*
 - [promise-check](promise-check.md): Checking the promises under faults. *Partly superseded.*
+- [overlapping-faults](overlapping-faults.md): Checking the promises under overlapping faults.
 - [slowdown-check](slowdown-check.md): The check of the 3x bound.
 - [answers-check](answers-check.md): Answers on new inputs.
 - [protocol-review](protocol-review.md): The wire clients against their servers' documentation. *Partly superseded.*

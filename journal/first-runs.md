@@ -7,7 +7,7 @@ schedule. On the held-out suite with stand-ins slowed 20 times, first runs took 
 on seeds 1 to 4, and at worst 32 times.
 
 I expected wrong row counts to be the main cause. Printing each slow run's predictions showed that wrong
-costs were at least as frequent. All runs below shared a machine with other builds, so only differences
+costs were at least as frequent. All runs below used a busy machine, so only differences
 well above 10% mean anything, and the changes were measured in groups, not singly.
 
 ## Causes

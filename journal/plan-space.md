@@ -1,7 +1,7 @@
 # Closing holes in the plan space
 
 Several ordinary queries had no good plan at all, so no learning could help them. Times are from two
-PostgreSQL databases on a machine shared with other builds: they show orders of magnitude only.
+PostgreSQL databases on a busy machine: they show orders of magnitude only.
 
 | Query | Before | After | One PostgreSQL |
 |---|---|---|---|

@@ -40,7 +40,7 @@ overestimate the sustainable rate, and the driver and the refusals take CPU from
 
 ## Old against new
 
-With writers, 1,400 queries/s for 60 s; the searched sustainable rate was 750. Commit `014f85ca` ran between the three new runs, which also contain that day's other changes.
+With writers, 1,400 queries/s for 60 s; the searched sustainable rate was 750. Commit `014f85ca` ran between the three new runs, which also contain other changes.
 
 | Connections | Version | Answers within 1 s per second, over 700 | p99 from 5 s afterwards, over before | Errors other than 53000 |
 |---|---|---|---|---|

@@ -66,3 +66,69 @@ available". Readiness is therefore a read of a real table.
 The reference is a new cluster trained on the changed state. With 20 s of training at 90 queries/s
 the adapted cluster looked 1.5 to 1.7 times *faster* than that reference although at most one plan
 had changed: the new JVMs were still compiling. The default training is 120 s at the full rate.
+
+## Definitions at commit 4f668420
+
+**Load** is open-loop: arrivals are Poisson, and latency counts from the scheduled arrival to the
+last row. An arrival takes the pgJDBC connection that has been idle longest, or waits in the driver.
+An error, or 60 s without a connection or a response, counts as infinite latency; only the mean
+leaves errors out. Quantiles are exact. A lost connection is reopened at any planner.
+
+**Answers** are compared after the run with one PostgreSQL 18 server that holds all the data:
+column names, types, row order, values and numeric scale. Floating-point values may differ by a
+relative 1e-9. Trino's answers are compared by value, with decimals within one unit of the coarser
+scale.
+
+| Figure | How it is measured |
+|---|---|
+| CPU, statements and rows per query, in total | Process trees and `shunter.backends`, before and after the measurement, so exploration, replication and JIT compilation count |
+| The same per template and class | Each template afterwards runs alone on 4 connections for `--profile` seconds, and idle usage is subtracted. CPU is read in ticks of 10 ms, so longer is more precise |
+| `planner_cpu_ms_per_query`, `BACKEND_cpu_ms` | CPU per query of the planners and of each backend. The backends' work for writers and ledger queries counts too |
+| `planner_rss_mb`, `planner_peak_rss_mb` | The largest planner's resident memory after the measurement, and at its peak |
+| `max_rate` | The highest rate with p99 <= 1 s. Steps of 8 s double the rate and bisect it to within 8%. It must then hold for 60 s, or it is lowered until it does. The answers of those 60 s are checked, and the keys `max_rate_*` describe them |
+| `write_lag_ms` | The longest time from a commit's scheduled time to its end. Several seconds mean that a writer fell below its rate |
+| Saturation and roofline | With `--saturate SECONDS`, a closed loop of 10 connections per core runs the mix, and then its look-ups alone. The roofline rate is the cores divided by the CPU per query of the backends and the driver, plus 0.5 ms |
+
+The target `postgresql` is the reference server, with the schema's indexes and one on each sort key
+and partition column. Its writers write to that server.
+
+## The placement benchmark at commit 4f668420
+
+For each suite but the [held-out one](held-out-suite.md):
+
+1. Every query runs once under `prior`, which warms caches and trains nothing, and then once under
+   `learned`: the **first run**. By then the model has seen only other templates: `--train`
+   seconds of the peak mix, or only its generated queries before the suite `peak`. TPC-H starts untrained.
+2. The suite repeats for `--learn` seconds, on the freight data beside the peak mix.
+3. Each query runs under every `candidate:N` up to `--candidates`, cut off at 1.5 times the best
+   time so far plus 50 ms. The three fastest candidates and the policies then alternate.
+4. The fastest of those other than `learned` is the **oracle**. It alternates with `learned` once
+   more, because the minimum of several noisy medians is too low.
+
+A time marked `>` was cut off, and enters the means at that value. `traps_10x` counts the queries on
+which one of `--policies` is at least 10 times slower than the oracle. The oracle is chosen on noisy
+times, so a ratio can fall below 1. The predictions of each first run, and of one run after learning, are
+compared with their measurements. `--no-reference` takes the expected answers from `prior`, which saves
+the reference's disk space and checks only that all plans agree.
+
+On stand-ins the run ends with each backend's learned and true cost of six operations.
+`backend_pairs_ranked_right` counts the pairs of backends that the model orders correctly, among those whose
+true costs differ by at least a factor of two. `--profile-seed` draws the true costs at random.
+
+`bench convergence` sends the full rate to a new cluster, and compares the mean latency of seconds 60 to 70
+with that of the last 30. Then `learned` and each of `--policies` take three turns under the same load,
+with writers. `--candidates N` then times each template alone under N candidates, with its CPU.
+
+## Limits of the other benchmarks at commit 4f668420
+
+| Command | Limits |
+|---|---|
+| `exploration` | No P3 violation in any phase, and no error at the cold start. The budget holds in every interval. p99 is within 10% of paused exploration. Experiments and probes end below 1% of backend time. No class changes its plan more than twice in the steady phases |
+| `exploration`, with joins 20 and 10,000 times slower | p99 stays within 3x, and no query fails or takes over 1 s. The report also gives when the last such query arrived, with a limit of 10 s |
+| `drift` | 30 s after a change, mean latency is within 1.25x of a cluster trained from scratch |
+| `overload`, parts `cold_start`, `cluster_restart`, `backend_restart`, `backend_pause` | No error, except HV00N until 2 s after the backend's return, and p99 under 1 s from the fifth second. `--part` selects parts; writers run on real engines |
+| `overload`, other parts | Four analysts move the dashboards' p99 by at most 1.5x, also through a shared pool. Thirty concurrent 12 s queries all finish. At twice the sustainable rate for 60 s, behind 640 and 5,000 connections, answers within 1 s stay above 90% of that rate, and p99 is within 2x from 5 s afterwards |
+
+The busy time, duration and rows of experiments come from the SQL stand-ins' own accounting, where an
+experiment or probe is recognized by its short timeout. Reads of the lake cannot be told apart. On real
+engines only the share of queries is checked, and the steps that slow a backend are omitted.

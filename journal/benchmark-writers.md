@@ -47,3 +47,39 @@ planned queries are late. Each failed confirmation lowers the rate by a growing 
 
 Its 49 templates were written from the schema alone, and none was changed after a run. One weight was
 lowered from 4.5 to 3.5 so that the weights sum to 98%.
+
+## The ledger check at commit 4f668420
+
+The writers change every table that the mixes read, but no row that a template selects, so each
+answer is still compared exactly. Ledger queries check freshness: 12 per second, on connections of
+their own, each of which counts a table's latest written rows or reads its updated row. The answer
+must be a state between the last commit acknowledged before the query and the last one started before
+its end. Orders and their lines must show the same commit.
+
+`ledger_violations` counts wrong states, and `failed_writers` the writers with a failed commit. The last lines describe each.
+`ledger_unanswered` counts failed ledger queries, also those during the rate search. Trino gets no
+ledger queries.
+
+## The writers at commit 4f668420
+
+`write` changes the freight tables directly in the backends, and prints its commits every 10 s. It
+works with `--data` and `--backends`, and continues when a stopped backend returns.
+
+| Tables | Commits | Each commit |
+|---|---|---|
+| `orders` with `order_lines` | 200 per second, at random times | Inserts an order and its 3 lines in one transaction |
+| `shipments`, `shipment_charges` | 1 per second each | Inserts 300 and 900 rows |
+| `carrier_events` | 50 per second, at random times | Inserts 10 events |
+| `shipment_stops` | 20 per second, at random times | Inserts the 4 stops of a shipment |
+| `invoices`, `sensor_readings` | 1 per 10 s each | Adds a file of 2,000 rows |
+| `customers`, `carriers`, `hubs`, `lanes`, `fuel_prices` | 1 per 5 s each | Updates one row, which the first commit inserted. In the lake this overwrites a file |
+
+A written row is a copy of a sampled row with a new key, dated in the month after the dataset's last.
+It refers to existing carriers, hubs, lanes and customers, except that new orders belong to the new
+customer. A query about the dataset's own keys or periods therefore keeps its answer, while a count
+of a whole table grows. The written rows are not saved in `DIR/added`.
+
+One process at a time can write to a sandbox. `DIR/writers.state` records the used keys, so a later
+one continues above them. Once that file exists, `grow` leaves 100 million keys free for writers. A
+stand-in does not charge scans for written rows until its next `grow` or restart. Stand-ins can fall
+several seconds behind these rates, so measure with writers on real engines.

@@ -44,3 +44,44 @@ Scale 0.3, three planners, writers on all backends, on a machine with four times
   ten minutes. The interval is now capped.
 - At 5 queries/s, experiments took every token of the query share, and five tripled tables were noticed after 15 to 64 s.
   Probes now need no such token; the busy share and the concurrency limit still bound them.
+
+## Cost of probes
+
+Measured on a busy 32-core machine, before commit `014f85ca`.
+
+Real engines at scale 0.2 with three planners. The first two rows are from `bench peak --rate 200`, with writers
+on all backends. The machine was overloaded, which lengthened both the probes and the queries.
+
+| Figure | Value |
+|---|---|
+| Probes' share of the time in backend statements, in the second minute of traffic | 0.14% |
+| The same over the cluster's first 150 s, with the first samples and operator timings | 2.2% |
+| From the end of `sandbox grow --factor 3` to the new size, in each of five backends, at 5 queries/s through one follower | 5 to 13 s |
+
+`TableProbeTest` checks that a probe reads as many rows of a computed table of 10 billion rows as of 10 million.
+The largest real table that was probed has 283 million rows.
+
+## Methods and intervals at commit 4f668420
+
+Probes are short background statements under the [exploration budget](../docs/exploration.md#the-budget).
+They read a bounded number of rows, whatever the size of the table.
+
+| Backend | Row count | Sample of up to 20,000 rows |
+|---|---|---|
+| PostgreSQL | The rows in 16 page ranges, times the table's length | Page ranges |
+| ClickHouse | The rows of its parts | Runs by row position, or key ranges |
+| MongoDB | A count without a query | Key ranges |
+| Neo4j | The count store | The first rows |
+| Lake | The footers of 16 files, times the size of the listing | Runs in 16 row groups |
+| Stand-ins, and others with an index on an integer or a time | Interpolated between short runs of keys | Key ranges |
+| Views, and all others | A count up to one million rows; above that, only a lower bound | The first rows |
+
+- Any planner measures a table that it reads every 10 to 25 s. A change of 1.5 times, beyond the sampling
+  error, starts a new epoch. The leader measures unused tables hourly, in a catalog of up to 200.
+- The sample is renewed after 15 minutes, or after the size has changed by a fifth. It gives the column
+  statistics. A planner keeps up to 64 MB of sampled rows in memory, and never stores or shares them.
+- The leader times look-ups, scans, transfers, aggregates, sorts and joins in each backend, on inputs that grow
+  until they take about 10 ms. That repeats after one minute, and at doubling intervals up to 15, or 5 if a statement has changed its speed.
+
+Growth of a table that has only a lower bound is learned from its queries' row counts, and starts no epoch.
+A probe's cost does grow with the number of PostgreSQL partitions, and with a lake table's listing.

@@ -77,3 +77,23 @@ scale 10 pulled 15 million shipments that keys would have avoided. At scale 1 th
 went from 1.58 to 1.50 times the oracle on stand-ins, and from 1.43 to 1.53 on real engines. It still scans
 a 2-million-row collection in two ad hoc queries, because a scan of the supposedly large dimension looks no
 cheaper and no cap is exceeded. That lasts until the first probes, some seconds after a start.
+
+## Parts and capacities at commit 4f668420
+
+| Part | Content | Capacity |
+|---|---|---|
+| Tables | Row count with its uncertainty, and per column the distinct count, range, histogram, keyed hashes of frequent values, and whether it follows the storage order | 8,192 |
+| Factors | Corrections to row counts, from one table or join down to one literal value | 131,072 |
+| Sites | Fifteen unit costs with uncertainty, and a load factor, per backend and for Shunter | 1,024 |
+| Summaries | The measured time of each statement shape and size | 16,384 |
+| Histories | The measured plans of each query class | 32,768 |
+
+A full table evicts the entries that describe the least time, and the oldest among equals. The leader
+trains about twice a second.
+
+**Classes.** A query class is a [template](../docs/sql.md#templates), the [epochs](../docs/placement.md#probes) of its tables, and the expected rows of each
+filtered table, in buckets of a factor of five. A frequent key and a rare key therefore have separate
+plans, and a table's growth gives every dependent template a new class, whether or not it is running.
+
+A new class is served by the plan with the lowest predicted cost. [exploration.md](../docs/exploration.md) describes
+how faster plans replace it. A plan is tried only if the work that it avoids could save a fifth of the time.

@@ -41,3 +41,15 @@ A commit's median wait was 6.5 to 7.5 ms, for a round trip of 2 ms and a sync of
 
 So appends and acknowledgements now have fixed layouts after all, which a peer accepts in its `Hello`. Segments are opened with `O_DSYNC`, and rounds are fully spaced from 3,000 queries/s instead of 5,000.
 These changes were not compared with their predecessor, singly or together. The profile bounds the first at 0.07 ms per query.
+
+## Behaviour at commit 4f668420
+
+A planner sends its waiting observations as one batch: to the leader and the fastest members, and to the others only if
+those are late. Above 1,500 queries/s in the cluster, planners space their batches to save CPU. From 3,000 queries/s, that
+adds up to 4 ms + 0.2 ms per member to a query. The observations of a dead planner are trained while any copy survives,
+and none is trained twice.
+
+The same round trip keeps model versions from going backwards. Versions increase, but not always by one. A new version
+plans queries once every reachable member has it, or after 3 s if one is slow.
+
+A member is `SLOW` if an empty statement takes it over 50 ms plus three times the others' median. That lasts at least 15 s.

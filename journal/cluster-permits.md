@@ -37,3 +37,10 @@ probes are exactly such requests. The cost of renewing is two small entries ever
 `PermitLedgerTest`: at 1,200 queries/s and a share of 5%, 655 to 660 short experiments in the first 10 s; a two-second experiment is granted while
 short ones exhaust the bucket. The simulation checks the busy time of every interval between two experiments, and catches a successor that keeps
 full buckets in 708 of 1,000 seeds. With 48 planners on separate machines, a run of 88,344 queries was granted 4,145 permits, or 4.7%.
+
+## Behaviour at commit 4f668420
+
+An experiment reserves its whole timeout, and gets back what it did not use; one whose planner dies gets nothing back. A
+bucket grants only while it could afford the longest experiment, so short experiments cannot starve a long one. A new
+cluster starts with full buckets. A new leader grants nothing for 15 s, or until the longest permit of its predecessor has expired,
+and then starts with empty ones.

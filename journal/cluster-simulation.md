@@ -98,3 +98,11 @@ The next run passed all 100,000: 2.0 billion events and 35 million committed rec
 That run still missed a fork, since no cluster began with fewer than three members. With clusters that grow from one or two, further runs found it, and
 [two more faults](cluster-restart-rule.md#attempts-to-break-it). The last failure, at 1 of 100,000 seeds, was a node that had stepped aside while it had the only log that could win; it now
 campaigns again after 8 s without a leader. All 100,000 seeds then passed, with 36 million committed records.
+
+## Running more seeds
+
+`SimulationTest` runs the replication, recovery, membership and permit code on a simulated clock, network and disk, with a
+small Raft in place of Ratis. `RandomScheduleTest` injects seeded faults into real Ratis servers, sockets and files.
+
+    ./mvnw -pl cluster test -Dtest=SimulationTest -Dsimulation.seedCount=100000
+    ./mvnw -pl cluster test -Dtest=RandomScheduleTest -Dschedule.seedCount=100

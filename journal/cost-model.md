@@ -123,3 +123,13 @@ The first measurement of coverage gave 48% for the 90% interval of a repeated st
 engines, with a deviation of 0.15. It is now 0.35, which gives 93 to 100% on stand-ins and 53 to 98% on real
 engines, where the measured pass follows a loaded phase. The intervals of learned row counts are too wide
 (99%), since their noise term is meant for classes whose literals vary.
+
+## Accuracy of the learned costs
+
+On stand-ins, the held-out run compares six operations in four backends with their true costs. Of 30 pairs of backends that
+differ by 2 times or more, 23 to 27 are ranked correctly. Aggregates are underestimated by up to 5 times and top-N by up to 16,
+because the scan below them takes most of a statement's time. The warehouse scans when that is cheaper than its look-ups, so their true cost never shows.
+
+After `sandbox slow warehouse --operator transfer --factor 100` at 40 queries/s, the learned cost of a value
+went from 100 to 2,900 ns within 10 s; the true cost is 3,500. That backend's learned costs of joins and
+aggregates also doubled, which is wrong. This run is from a busy 32-core machine, before commit `014f85ca`.

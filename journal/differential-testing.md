@@ -120,3 +120,34 @@ were being made faster. None of their differences came from that work.
 | d7cc2d6 to e512e45 | Real engines | 85,000 | 3: `rtrim` twice, and ClickHouse's rewrite |
 | c0aefd8 | Stand-ins, seed 18000000, 48 rows | 18,000 | 0 in 89,865 executions |
 | c0aefd8 | Real engines, seeds 18500000 and 19000000, 48 and 120 rows | 32,000 | 0 in 159,677 executions |
+
+## Running the tests
+
+The tests in `dev.shunter.systemtest.sql` send each query to a real PostgreSQL 18 and to Shunter, and
+compare column names, types, rows and SQLSTATEs. `bin/test` runs all of them, the last two as samples.
+
+| Test | Queries | Policies |
+|---|---|---|
+| `SqlFileTest` | The [SQL files](../system-tests/src/test/resources/sql) over the freight schema | All six on stand-ins; `bind` and `random` on real engines |
+| `TpchTest` | TPC-H's 22 at scale 0.01, with the tables in five backends | All six |
+| `SqlLogicTest`, `-Dsqllogictest.stride=1` | Fifteen scripts of SQLite's public-domain sqllogictest: `select1` to `select5`, and the first of each of ten read-only directories, held in a PostgreSQL backend | `pull`, `push` |
+| `NestedQueryTest`, `-Dnested.count=4000 -Dnested.seed=19000000` | Random joins, correlated subqueries, grouping, windows and set operations over five backends | `pull`, `bind`, `random` |
+
+    ./mvnw -pl system-tests -am package -Dtest=SqlLogicTest -Dsqllogictest.stride=1
+
+`FuzzTest` in the `sql` module mutates valid statements. Each must give a well-formed plan or an error
+with a SQLSTATE.
+
+The next two tests run in `bin/test` and start their own PostgreSQL.
+
+`ValueSemanticsTest` evaluates every overload, cast and wire form on the awkward values in
+[samples.txt](../system-tests/src/test/resources/dev/shunter/systemtest/semantics/samples.txt), in Shunter
+and in PostgreSQL, and compares type, value and SQLSTATE. A new overload is covered as soon as it is
+defined. `-Dshunter.semantics.combinations=2500` draws more arguments per overload.
+
+`RandomQueryTest` generates queries over small freight tables with awkward data. Each runs under three
+random placements and one other policy, and once more with other literals, on stand-ins and on real
+engines. A mismatch is shrunk and printed as SQL, with bound parameters in `«»`. For a long run:
+
+    ./mvnw -pl system-tests -am package -Dtest='RandomQueryTest#standins*' \
+        -Dshunter.differential.queries=100000 -Dshunter.differential.seed=7 -Dshunter.differential.threads=8

@@ -63,3 +63,12 @@ A fourth run gave the backends machines of their own. The plans changed within 5
 were right (1.08), yet the mean of all queries was 1.72 times the scratch model's. Three high ratios in four
 runs may be more than noise. The slowdown also makes other classes drift and measure their plans again, which
 could cost that much; this was not tested.
+
+## Detection at commit 4f668420
+
+| Change | Detected by | Effect |
+|---|---|---|
+| A table grows or shrinks 1.5 times | [Probes](../docs/placement.md#probes), within about 30 s for a table in use | Every template on the table is planned again before its next run |
+| A class's best-known plan becomes twice as costly | Its own runs | Its other plans are measured again. A displaced plan is [tested again](../docs/exploration.md#promotion), in case the slowdown ends |
+| Two or more statement shapes change 3 times, and one unit cost explains it | The trainer | That cost and all shapes that contain it are rescaled. A class that was idle meanwhile searches at its next run, and races the result |
+| Most shapes of a backend change together | The trainer | Only the backend's load factor changes, so a spike erases nothing |

@@ -76,3 +76,48 @@ would have accumulated 5 * 10^11 rows.
 memory limits from 100 bytes to 256 MiB. Every test ends by asserting that no memory, file, slot or
 session is left. They found no wrong answer; the faults that did appear were all about memory, and
 are in [spilling.md](spilling.md).
+
+## Behaviour at commit 4f668420
+
+A statement computes for its first 2 ms at once, so a look-up never queues for the CPU. After that,
+planning and execution take slices of 2 ms from a [queue](../docs/load.md) that is fair between users, and
+then between a user's queries. One user gets at most one slot per two cores, and one more slot is kept for other users.
+
+A cancellation or timeout is noticed within a slice, also inside functions such as `~` and `strpos`.
+A single call on a value near its size limit, such as a numeric of 100,000 digits, can take 200 ms more.
+With the extended protocol, `statement_timeout` applies to Parse and to Execute separately.
+
+Operators work on columnar batches of up to 4,096 rows or about 2 MiB.
+After 16,384 rows, a source processes its batches in parallel, unless their order matters.
+One thread builds a join table, merges the runs of a sort that exceeds
+a quarter of the query's memory, and evaluates a window partition. A join in a recursion indexes its
+invariant input once. A join compares all pairs unless its condition has an equality, an inequality such as `<`,
+or a disjunction of these.
+
+| Situation | Behaviour |
+|---|---|
+| Independent fragments | Run concurrently, each as soon as its keys and tables are ready |
+| A [bind join](../docs/placement.md#what-a-plan-can-do) without keys | Sends no statement |
+| More than 1,000,000 keys | Several statements in one snapshot, if the fragment allows it |
+| A subtree in a recursion or a correlated subquery that does not depend on the iteration | Runs once |
+| A correlated subquery | Runs once per distinct set of parameter values, while memory lasts |
+| A limit is reached, or a join input is empty | The statement is aborted at its next full batch. One that has returned nothing is cancelled after 20 ms, if it is the query's only statement in that backend |
+| A fragment moves [far more rows than expected](../docs/placement.md#adaptive-execution) | The run stops and the server plans again. Finished results are reused if they belong to the same snapshot as everything else from their backend |
+
+A statement takes a slot of its backend's [queue](../docs/load.md) while it runs. A query with several statements
+in one backend holds a slot there from the first of them to the last, or from its start if that is so in
+several backends.
+
+All queries share 32 spill files, which are unlinked when they are opened.
+
+## Measuring operators
+
+`ExecutorBenchmark` runs plans over fragments that only generate numbers. Its arguments are `lookup`, or one of
+`join`, `few-groups`, `many-groups`, `sort`, `top` and `window` with a row count.
+
+```sh
+./mvnw -q -pl executor -am package -DskipTests dependency:build-classpath -Dmdep.outputFile=target/test-classpath.txt
+java -Xmx2g -XX:MaxGCPauseMillis=25 -XX:+UseCompactObjectHeaders \
+  -cp executor/target/classes:executor/target/test-classes:$(cat executor/target/test-classpath.txt) \
+  dev.shunter.executor.ExecutorBenchmark join 100000000
+```

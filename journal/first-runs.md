@@ -67,3 +67,16 @@ ends in 10 ms, while parsing, searching and a cold statement take 30 ms or more.
 
 Seed 137 ran once before and once after all changes, at size factor 100. First runs went from 1.68 (at worst 41)
 to 1.28 (3.1), and third runs from 1.17 (3.0) to 1.06 (1.4). The machine was several times busier during the first.
+
+## Thresholds at commit 4f668420
+
+A plan is revised when a row count contradicts its estimate. Shorter plans skip the costlier steps.
+
+| Step | Applies to | Effect |
+|---|---|---|
+| Sample | A class's first run, predicted above 15 ms | Each table's filter is evaluated on the rows of its last probe, in memory |
+| Count | A plan above 50 ms; 250 ms after the first run | Filtered inputs are counted first, from the cheapest up, if each takes under 5% of the plan's time; 1% after the first run. The plan is searched again after each stage |
+| Check | As for counts | When a statement ends with half or twice its expected rows, the run is abandoned if a new plan is predicted to end 1.2 times sooner |
+| Cap | Every plan with alternatives | A statement that moves 12 times its expected rows (at least 20,000, at most 2.5 times plus 2 million) is cancelled, unless those rows take under half of its time, and the query is planned again. A first run may send only 4 times its expected keys, or 10,000 |
+
+`EXPLAIN ANALYZE` counts the last two as `Plans abandoned during execution`.

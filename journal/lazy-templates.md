@@ -44,3 +44,27 @@ The price: a query whose error is real may run twice, the second time with less 
 
 The same queries showed the reverse fault. DuckDB rewrites `x * 2000000000 > 0` to `x > 0`, so a stand-in
 answered where PostgreSQL overflows; the operation is now computed in a wider type and cast back.
+
+## The rules at commit 4f668420
+
+An expression that can fail on ordinary values, such as a division by a column or a cast from text, is
+evaluated after the other conditions and the joins of its query block. `WHERE b <> 0 AND a / b > 1`
+never divides by zero, in either order and under any placement. Such a condition therefore does not
+reduce the rows of a join; `a / NULLIF(b, 0)` and a division by a literal do. The exception is an
+equality that alone connects two relations (`ON a.id = b.code::bigint`): it is the join key, and sees
+every row that passes its own relation's conditions.
+
+An expression without columns is evaluated once before the query starts, unless a constant condition
+rules it out, as in `$1 = '' OR id = $1::bigint`.
+
+The fastest plan can still compute a value that no row needs. So after an error of class 22, or 21000,
+a query runs once more in a lazy form, if that differs, and the outcome of that run counts:
+
+| Evaluated only for the rows that need it | Example |
+|---|---|
+| An uncorrelated subquery, and the check that a scalar subquery has one row | `CASE WHEN id < 0 THEN (SELECT sum(a / b) FROM t) END` |
+| A constant that arises from merging query blocks | `SELECT 1 / c FROM (SELECT 0 AS c FROM t LIMIT 3) s` |
+| Arithmetic and casts that can overflow, in a condition or under `FILTER` | `sum(x::int) FILTER (WHERE abs(x) < 1e9)` |
+| A join key that can fail: it follows the joins that are written before it | `a JOIN b USING (k) JOIN c ON c.id = b.code::bigint` |
+
+A query that has run and calls a volatile function is not repeated.

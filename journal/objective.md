@@ -66,3 +66,20 @@ one minute and at doubling intervals.
 | Compilation | The median excess of a shape's first execution. Only a class's first run pays it, and it trains no unit cost | A further work feature, which the released format cannot hold |
 
 Not built: copies as a site that the search knows. Only measured plans show their gain.
+
+## Constants at commit 4f668420
+
+The search is exhaustive up to about five tables, and follows only the most promising partial plans beyond that.
+
+The search minimizes a plan's **cost**: the mean of its latency and its work, with each site's work at that site's price.
+
+| Part | How it is learned |
+|---|---|
+| Price | From 0.25 in an idle site to 2.25, by the mean number of short statements that ran there at once in the last 20 s. `shunter.backends.price` shows it |
+| Sharing | A query pays its recent share of a statement that concurrent queries share |
+| Snapshot retries | Several statements in one backend pay for the time between them, at that backend's recent rate of lost snapshots |
+| Compilation | A class's first run pays a backend's usual extra time for each statement shape that is new to it |
+
+The search does not know which statements table copies will serve; only measured plans show that.
+A statement that is predicted above 16 ms gets one parallel range per 8 ms, if
+its backend can split it. `EXPLAIN` gives each predicted row count and time with its 90% interval.

@@ -126,3 +126,13 @@ The model's tables have [fixed capacities](../docs/placement.md#the-model), whic
 java -cp planner/target/classes:planner/target/test-classes:$(cat planner/target/test-classpath.txt) \
   dev.shunter.planner.PlanningBenchmark new cached memory
 ```
+
+## Running the planning benchmark
+
+`PlanningBenchmark` times text to plan on random join trees.
+
+```sh
+./mvnw -q -pl planner -am package -DskipTests dependency:build-classpath -Dmdep.outputFile=target/test-classpath.txt
+java -cp planner/target/classes:planner/target/test-classes:$(cat planner/target/test-classpath.txt) \
+  dev.shunter.planner.PlanningBenchmark new cached memory
+```

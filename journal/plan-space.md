@@ -62,3 +62,17 @@ b.status`. The first rule declined joins that were expected to multiply rows. On
 pushed that join and timed out: the estimate of the join with its keys was below the size of the other input. A
 join without an equality is now always declined, and one on unindexed columns is judged without its keys.
 A fan-out on an indexed foreign key is still pushed, as a rule without statistics would.
+
+## All techniques at commit 4f668420
+
+| Technique | Meaning | In `EXPLAIN`'s placement line |
+|---|---|---|
+| Pushdown | Joins, aggregates, windows, sorts and limits run in a backend, or are declined | `sales(orders+customers aggregate)` |
+| Central join | Inputs are fetched concurrently, large ones in parallel ranges. Equalities, inequalities and disjunctions of them use an index in memory | `sales(carriers) warehouse(shipments)` |
+| Bind join | The distinct keys of one or more results restrict the next statement, also inside subqueries. Keys for a cast column are converted to its own type | `events(carrier_events keys)` |
+| Key range | Dense keys are sent as their lowest and highest value | `warehouse(shipments range)` |
+| Implied filter | Without an equality, an inequality sends the other side's extreme value, such as a scalar subquery's, and a disjunction sends keys or bounds for each arm | `range` or `keys` |
+| Search per row | A subquery that needs only the first rows in an index's order runs once for each outer row; in PostgreSQL, as one lateral join | `sales(orders sent limit sort)` |
+| Data movement | A result is sent to a backend, where the join and what follows it run | `warehouse(shipments sent aggregate)` |
+| Partial aggregation | One input is aggregated below the remaining joins, or loses its duplicates below a semi or anti join. A key or filter that the backend cannot compute is replaced by its largest parts that it can, or by a truncated timestamp | `warehouse(shipments aggregate)` |
+| Top-N below a join | One input is cut to its first rows; if too few survive the joins, the query runs again uncut | `sales(orders limit sort)` |

@@ -45,3 +45,13 @@ remembered. A rejected value in a plain comparison still ends in a bare scan.
 Neo4j declines more than 64 operands, and the SQL dialects more than 256. The planner asked about each
 conjunct alone, pushed them all, and then had no valid plan: the query failed with XX000. It now asks
 about the conjunction as well, and halves it, equalities first, until it translates.
+
+## The levels at commit 4f668420
+
+A backend rejects a statement that it cannot evaluate exactly for one execution's values or time
+zone. The query then runs again, with the next of these limits on that backend:
+
+1. No expression that depends on the session's time zone. An aggregate groups by its column instead.
+2. One table per statement, with its filters and the keys of bind joins.
+3. Of those filters, only plain comparisons; then also no keys.
+4. Bare scans.

@@ -41,3 +41,23 @@ runs, the data move to /var/tmp instead.
 - SeaweedFS's first write takes 14 s. Probing it too early was the wrong guess: the master waits a
   fixed time for volume servers after it becomes leader. Neo4j's start and load take longer and run
   beside it, so this stays. Its orderly shutdown took 15 s and gains nothing, so it is killed.
+
+## The data and the Java interface at commit 4f668420
+
+- Customers, carriers, lanes and busy hubs follow Zipf's law with exponent 1. The seed decides which keys are hot.
+- Ids increase with time, the daily volume grows, and an order's status depends on its age.
+- 0.2% of most foreign keys match no row.
+- Text includes quotes, backslashes, empty strings, trailing spaces and supplementary characters.
+
+`grow` copies existing rows, so it works on any data. Each copy shifts the integer primary keys of
+the backend's growing tables, and the columns of the same name. Keys of other backends stay: after
+`grow warehouse --factor 3`, every order has three times as many shipments. The copies keep their
+dates. `DIR/data` holds the generated rows, and `DIR/added` those that `grow` added.
+
+In Neo4j, a relationship whose key matches no node ends at a node with the extra label
+`Placeholder`, which the node table excludes.
+
+`Sandbox.up(SandboxOptions.createBuilder(directory)...build())` does the same, and adds `kill`,
+`pause`, `resume`, `openWriteSession` and `setNetworkConditions`. Its processes stop when the JVM exits.
+`DatasetSchema.withKind` and `moveTable` put tables into other backends. `ReferenceDatabase` starts
+the PostgreSQL reference for a dataset.

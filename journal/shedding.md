@@ -88,3 +88,65 @@ MongoDB's driver has no call that closes idle connections, so leases still do no
 A role's share divides the user's slot count, rounded down, and multiplies the turns since its last grant. Exact division would starve
 ordinary users wherever a share exceeds the number of slots. Weighting the time since the last grant gave three ordinary users 18% beside a share of 100, not 3%,
 because simultaneous grants have no time between them.
+
+## Rules and constants at commit 4f668420
+
+### Order
+
+A statement needs a **slot** of the queue to run. A free slot goes to the user who has the fewest, and within that user to the plan that has the fewest.
+One slow query therefore cannot starve the others, even if all arrive through one pool.
+
+A user whose [role](../docs/security.md) has `queue_share: 20` counts as 20 users, in the backends' queues and for the planner's CPU.
+Give it to the account of a pool that serves many people. A share has no effect while nobody waits.
+
+| Lane | Statements | How many run at once |
+|---|---|---|
+| Short | Expected to take under 100 ms | As many as keep the median statement within twice its time at low concurrency |
+| Long | All others | An eighth of `max_connections` in the cluster. A planner leaves its last long slot for a user who has none, and runs one hedge beyond its share |
+
+A short statement that is still running after 200 ms takes a free long slot. If there is none, or if
+later statements have stopped completing, it is cancelled and its query waits for one, once. Long statements wait until their
+`statement_timeout`, but a plan's waiting statements start early if its other statements prove short.
+While three quarters of a backend's short statements take over 100 ms, the 200 ms grow to between 2 and 3 s.
+
+A large scan can use further connections for parallel ranges. While short statements are running, all
+ranges together get a quarter of `max_connections`. Raise `max_connections` if a backend can run more
+long statements at once, and lower it if they slow the short ones down.
+
+A query with several statements for one backend keeps its slot between them. Such queries leave a quarter of the slots free,
+and take none while another of their backends has stalled.
+
+### Connections
+
+Planners tell each other their demand, and each leases a fair share of `max_connections`. An idle
+planner keeps two connections, or one if the limit is below twice the number of members. A planner
+closes idle connections when its lease shrinks, and uses a larger lease only after all reachable planners have acknowledged it.
+While long slots are free, planners take them without asking, so simultaneous queries can exceed the eighth.
+
+The lease bounds the statements in progress in every backend. It also bounds the open connections of
+PostgreSQL, ClickHouse and Neo4j, apart from health checks, discovery and cancel requests, which do not wait for a
+slot, and the connections of an unreachable planner. MongoDB's driver closes idle connections after 60 s, and one lake statement can make several requests at once.
+
+### Overload
+
+A refusal is SQLSTATE 53000. It names the backend, comes before the query has caused any work there, and can
+be retried after a short delay. A planner starts to refuse queries for a backend when either backlog lasts:
+
+| Backlog | Sign | Duration |
+|---|---|---|
+| In the planner | More short statements wait than the lease has slots, one for over 500 ms, and the queue is not draining | 2 s |
+| In the client's pool | Three quarters of a user's connections are busy, and they number over four times the planner's lease | 5 s |
+
+It then refuses a query that would wait over 25 ms, or that finds any queue while its pool is that busy. This ends after a second in which
+under a tenth were refused. Hundreds of closed-loop clients with one user name look like an exhausted pool.
+
+A query with a long statement is also refused if its user has 32 waiting on that planner, and the lane's delay exceeds 3 s.
+
+### Recovery
+
+A planner **recovers** after its start, after a backend's outage, and after a stall of a client's pool. Cold processes get faster and a backlog
+drains, so until 5,000 queries have been answered without a backlog:
+
+- The three durations above are 60 s.
+- The short lane may use the whole lease.
+- A plan's statements get 3 s instead of 200 ms, until one of them is short.

@@ -18,7 +18,7 @@ Capabilities are checked on the syntax tree (`json_serialize_sql`), not on the p
 DuckDB turns `= ANY($1)` into a semi-join, which a store without joins must still accept, and a
 rejection must not depend on what the optimizer happened to remove.
 
-The unit costs in docs/sandbox.md were estimated from these measurements of the real engines:
+The unit costs [below](#profiles-at-commit-4f668420) were estimated from these measurements of the real engines:
 
 | Engine | 1 key, ms | 100 keys, ms | Scan, M rows/s of 4-5 columns | Join with 10,000 sent rows, ms |
 |---|---|---|---|---|
@@ -83,3 +83,60 @@ file, a look-up cost the process 3.4-5.5 ms of CPU. It was not measured on a qui
 - Under overload, planners declared a stand-in dead. Logins opened a DuckDB connection, and native
   calls pinned the few carrier threads. Connections now open on first use, and there are up to 128
   carriers.
+
+## Profiles at commit 4f668420
+
+Four stand-ins are DuckDB behind the PostgreSQL protocol. A statement holds one of the workers for
+its modelled time, or for DuckDB's real time if that is longer. The model multiplies the actual row
+count of each operator by a unit cost. A scan is charged for the whole table, unless a predicate or
+a join key leads an access path. Clients get rows only, never the costs.
+
+| Profile | Row store | Warehouse | Document store | Graph store |
+|---|---|---|---|---|
+| Backend | `sales` | `warehouse` | `events` | `routes` |
+| Workers | 16 | 16 | 16 | 12 |
+| Rejected operators | | | join, window, sent table | window, union |
+| Statement, µs | 100 | 3,000 | 300 | 700 |
+| Key looked up | 4 | 100 | 10 | 15 |
+| Row read by access path | 0.3 | 0.006 | 1.5 | 1.5 |
+| Row scanned | 0.06 | 0.006 | 0.4 | 0.8 |
+| Row filtered | 0.02 | 0.002 | 0.1 | 0.3 |
+| Row into or out of a join | 0.1 | 0.02 | 25, if enabled | 0.4 |
+| Row into or out of an aggregate | 0.1 | 0.008 | 1 | 0.8 |
+| Row sorted | 0.2 | 0.02 | 1 | 1 |
+| Value transferred | 0.15 | 0.035 | 0.3 | 0.6 |
+
+The `lake` stand-in serves Hive-partitioned, sorted Parquet files through S3's ListObjectsV2 and
+ranged GetObject, on 64 workers. A read costs 1 ms (`scan`) plus its bytes at 530 MB/s (`transfer`).
+
+The HTTP port after a stand-in's own port gives its accounting, and changes its profile:
+
+| Request | Result |
+|---|---|
+| `GET /activity` | The running and waiting statements with their timeouts, and totals of statements, busy time and rows |
+| `GET /statements?after=SEQUENCE` | Up to 10,000 of the latest million records: arrival, start, end, modelled time, rows, timeout, outcome and text |
+| `GET /profile`, `POST /profile` | Reads or replaces the profile |
+| `POST /reload` | Applies an edited `NAME/profile.json` |
+
+## The connector at commit 4f668420
+
+A stand-in has neither authentication nor TLS. The connector reads the DuckDB schema that has the
+backend's name, the keys in `standin.access_paths`, and the operators in `standin.capabilities`.
+
+### Types
+
+Booleans, `SMALLINT` to `BIGINT`, floats, `DECIMAL`, `VARCHAR`, `DATE`, timestamps and `UUID` keep
+their type. Any other type is `text`.
+
+### What is pushed
+
+Of the operators that the stand-in lists, the same as for [ClickHouse](../docs/connectors/clickhouse.md#what-is-pushed),
+and also float keys, joins without an equality, `EXISTS` and uncorrelated `IN` in any expression, and `GROUPS` frames,
+but not `dense_rank`.
+Any error of DuckDB makes Shunter run the query again with less pushed, so clients see only
+PostgreSQL's errors.
+
+### Snapshots and cancellation
+
+The statements of a query take turns in one transaction on one connection. Cancellation and deadlines
+work as for [PostgreSQL](../docs/connectors/postgresql.md), through CancelRequest and `statement_timeout`.

@@ -133,3 +133,20 @@ Superseded by [one-race](one-race.md) in that measured costs now reflect sharing
 - On 32 cores PostgreSQL's statements stay fast under load, so they do not gather: 1% were saved.
 - Sharing identical reports would need seconds of waiting. With 24 months drawn from a Zipf
   distribution and four executions a second, one second would save 15% of one template. Not built.
+
+## Rules and constants at commit 4f668420
+
+Under load, concurrent queries share backend statements: equal statements, look-ups in one table by the
+same column, and small scans that restrict the sort key of one ClickHouse table. Each query applies its own
+filter, grouping, sort and limit to the shared rows, and keeps its own timeout and cancellation.
+`shunter.backends` counts the statements that this saved.
+
+- A query joins only a statement that has not started, so it never gets stale rows.
+- The statement must be the query's only one in that backend. In Neo4j any statement qualifies, except
+  for 30 s after two statements saw different data.
+- Queries gather while the statement waits for a slot. When load makes statements over 3 times slower,
+  a query can also wait for others: for 1.5 times the last statement's duration, and at most 50 ms.
+  The same wait spaces the lake's listings and the readings of ClickHouse's parts.
+- Under such load, equal long statements run one at a time, each for all the queries that waited.
+- A statement serves at most 64 queries and 4 MiB of rows. Above that size, or after an error, each query
+  runs its own. Then, or if sharing proves slower, it pauses for 2 s, and twice as long each further time.

@@ -58,3 +58,10 @@ not use is not evaluated.
 
 Derived values exist before the executor accounts for memory: 1,000 calls of `repeat('x', 16000000)`
 filled the heap. They now share one budget, and only arithmetic and casts are folded into the cached plan.
+
+## Literals that belong to the template
+
+- positions in `GROUP BY`, `ORDER BY` and `DISTINCT ON`, and type modifiers;
+- a divisor, the second argument of `NULLIF`, the scale of `round` and `trunc`;
+- the unit of `date_trunc`, `extract` and `date_part`, a time zone, the format of `to_char`;
+- the value of `INTERVAL '3' DAY` (but not of `INTERVAL '3 days'`), frame offsets, `jsonb` subscripts, a scalar subquery's `LIMIT`.

@@ -90,3 +90,34 @@ Wrong guess: that the executor would limit large queries. A profile at scale 2 h
 for the whole TPC-H run, 16% of them in hash look-ups. The slow cases at scale 10 are first plans.
 Query 3 sent its customers' keys to PostgreSQL and took 18 to 23 s, against a prediction of 6.3 s;
 its third run tried a plan without keys and took 3.6 s. The table has the 18 s.
+
+## Method and settings at commit 4f668420
+
+`bench analytics` runs the queries in turn for `--warm-up` seconds, on Shunter under `prior`. Each query then has a first run
+and `--repetitions` more, alternating between the systems; a run of Trino above `--repeat-below`
+seconds counts at once. `speedup` takes the faster of Trino's two configurations for each query.
+
+| | |
+|---|---|
+| Heap | 38% of the machine's memory; a planner has at most 25% |
+| Graph | Trino has no graph connector, so it reads a copy of the graph's tables in a PostgreSQL server of its own |
+| Statistics | PostgreSQL's, and `ANALYZE` of the lake. Its ClickHouse and MongoDB connectors have none |
+| Caches | Metadata and the lake's file lists, for an hour |
+| Dynamic filters | Up to 10,000 values reach PostgreSQL and ClickHouse as a list |
+
+| Benchmark | Settings and queries |
+|---|---|
+| `analytics`, column `trino` | Defaults, and the queries as written |
+| `analytics`, column `trino tuned` | Broadcast joins, a single-stage sort, and the rewritten queries; in TPC-H, `lineitem` comes first |
+| `peak --target trino` | One thread per task, broadcast joins, a single-stage sort and no dynamic row filtering, after `--trino-warm-up` seconds of saturating load |
+| `peak --target trino_reordered` | The same with the rewritten queries, and with automatic join reordering off |
+
+The rewritten queries are in `bench/src/main/resources/workload/trino-reordered.sql`. They make the
+selective input the innermost build side, repeat constants across outer joins, and aggregate in a
+form that the connectors push down. The peak mix's generated queries get the same join order by a
+rule. A test checks on PostgreSQL that every rewrite gives the original's answer.
+
+```sh
+bin/shunter bench peak --engines real --target trino_reordered --rate 100 --connections 256 \
+  --warm-up 0 --duration 15 --profile 0 --find-max-rate --step-duration 12 --saturate 12
+```

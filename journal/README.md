@@ -1,7 +1,8 @@
 # Journal
 
 Each entry records one decision: the problem, the options, the measurements and the wrong guesses. It describes the
-code of its time; [docs/](../docs) describes the present. A partly superseded entry says which claims no longer hold.
+code of its time; [docs/](../docs) describes the present. Sections titled "... at commit X" give the exact rules and constants of that commit.
+A partly superseded entry says which claims no longer hold.
 
 ## SQL and answers
 

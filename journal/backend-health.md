@@ -47,3 +47,10 @@ promise to report a frozen backend within 5 s, and their conformance test failed
 A stand-in was stopped for 2.6 s, to make it count as busy, and then stopped again. Its query failed
 after 4.70 to 4.75 s in five trials. The cost: a live backend that is silent for longer than 4.7 s is now
 declared unreachable.
+
+## Behaviour at commit 4f668420
+
+A planner checks each backend twice a second. Queries that need a dead or frozen backend fail with
+HV00N within four seconds, and work again when a check succeeds. A backend that still returns rows
+for any query counts as alive, however slow its health checks are; after it has proved overloaded in
+this way, its failure takes up to five seconds to detect. A planner also starts while backends are down.

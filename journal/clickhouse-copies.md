@@ -77,3 +77,21 @@ A check by another model found two lasting wrong answers in the first version. Z
 - Copies for a query with several statements or tables, which are about 30% of ClickHouse's remaining time.
 - Top-N per key in merged statements. A look-up by an uncorrelated column with a limit still scans by itself.
 - A cheaper listing of a whole table. S3 has no other proof that no partition gained a file.
+
+## Rules and limits at commit 4f668420
+
+Each planner keeps the most read columns of the most read sort key ranges, such as the last weeks of a
+table that is sorted by date, within the backend's `table_copy_memory`. If a query's only ClickHouse
+fragment reads one table, and its filter or a zone map confines it to such ranges, the planner
+evaluates it. It first reads the table's parts, definition and row policies, with one statement for all
+waiting queries. After an insert it loads only the new part's rows in those ranges.
+
+| Limit | Value |
+|---|---|
+| Engines | `MergeTree` and `ReplicatedMergeTree` in an `Atomic` database |
+| Leading sort key | A date, a time or an integer of up to `Int64`, not nullable. Other tables are copied whole, if they fit |
+| One fragment | A quarter of the memory, and 128 ranges of 1,000 rows or more |
+| Never copied | Tables with a row policy, a pending lightweight `UPDATE` or an unfinished `ALTER` of columns, and columns with a default expression |
+| The user | Needs `SELECT` on `system.parts` and `system.row_policies`, and the right to change settings |
+| `failover_hosts` | Turns copies off |
+| Connections | The shared reading, one load and the extension of each zone map take no slot of `max_connections` |

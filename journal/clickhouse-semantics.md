@@ -51,3 +51,21 @@ days wider for each conversion.
 
 PostgreSQL rounds a numeric quotient to at least 16 digits, so `floor(x / c)` equals an integer division while the
 unscaled `x` is below 2e16. That covers epochs in microseconds until 2603; the statement fails beyond it.
+
+## Pushdown at commit 4f668420
+
+| Construct | Pushed | Evaluated in Shunter |
+|---|---|---|
+| Conditions | Comparisons, `IN`, `CASE`, `COALESCE`; `LIKE`, `ILIKE` and `~` with a constant pattern | Lists of floats; back references, lookarounds and POSIX classes; `~*`, `\w` and `\s` on text that is not ASCII |
+| Numbers | `+ - *`, integer `/ %`, float `/`, `round`, `floor`, `ceil`, `trunc`, `abs`, `floor(x / constant)`, casts between numbers | Other division of numerics, other functions |
+| Text | `\|\|`, `concat`, `length`, `upper`, `lower`, `trim`, `left`, `right`, `substring`, `split_part`, `strpos`, `replace`, `starts_with`, `reverse`, `md5` | Parsing text, other functions |
+| Dates | Arithmetic, `date_trunc`, `date_bin`, `extract`, `AT TIME ZONE`, `to_char` with `YYYY`, `MM` and `DD`, in any session time zone | Adding days or months to a `timestamptz` outside UTC; zone abbreviations; calendar fields outside 1900 to 2299 |
+| Arrays and maps | Of text or integers: `= ANY`, `<> ALL`, `@>`, `&&`, `cardinality`, `->>` | Other operators |
+| Aggregates | `count`, `sum`, `min`, `max`, `bool_and`, `bool_or`, `avg`, variance and `stddev`; `DISTINCT` and `FILTER` | Percentiles, ordered aggregates, grouping by floats |
+| Joins | Inner, outer, semi and anti joins with an equality, also with sent tables; cross joins | Float keys; outer joins that would pad an array |
+| Others | Sorting, limits, `UNION ALL`, ranking and aggregate window functions | `lag`, `lead`, `GROUPS` frames |
+
+Where PostgreSQL would raise an error, such as an overflow, the statement fails in ClickHouse, and
+Shunter runs the query again with [less pushed](../docs/placement.md#rejected-statements). Each statement
+checks the types of its columns, and a query that meets a changed one is planned again. A small
+statement runs on one thread, and a large one on more.

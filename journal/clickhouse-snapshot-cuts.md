@@ -99,3 +99,29 @@ passed without my fix, because `ZoneMap` never returns an empty list of ranges.
   in that time, and dropped before the final reading, is unseen.
 - An exchange for a `SummingMergeTree` that is reversed between a statement's start and the final reading is unseen.
 - Lightweight updates on a shard whose definition is not on this server are unseen.
+
+## Retries at commit 4f668420
+
+ClickHouse has a snapshot only for one table in one statement. For any other query, the connector
+lists the parts that all its tables had at one moment, and restricts each statement to them. It
+follows views, and the row policies that the user may list, to their tables.
+
+| Table | A query is retried after |
+|---|---|
+| MergeTree family | Dropped parts or a lightweight `UPDATE`. Between two of the query's statements, also a mutation or a merge with a later insert |
+| `Distributed` over MergeTree tables | Any merge or mutation |
+| With a `version_columns` entry | Nothing |
+| `Memory`, `Set`, the Log family | An insert, or a statement on the server that is neither `SELECT` nor `INSERT`. Needs `SELECT` on `system.events` and `system.processes` |
+| Read by a row policy, by `IN table`, by a `Merge` table that needs `FINAL`, or by a view under `readonly = 1` | As for its engine, and also an insert between two of the query's statements |
+
+A `Memory`, `Set` or Log table may change freely if one statement reads it and no other table changes.
+The same holds for a table whose changes are invisible: `Buffer`, `Join`, `EmbeddedRocksDB`, or one
+for which a grant is missing. A query of two such tables is refused.
+
+A retry runs a statement that came too late first, and then prefers a plan with one statement.
+SQLSTATE 40001 is the last resort. Two keys avoid it:
+
+- `version_columns` names an integer or timestamp column of an append-only table or view. Every
+  insert must be atomic, and have higher values than all earlier ones.
+- `external_tables` lists relations that need not agree with the backend's other tables. Like another
+  backend, each has a snapshot of its own. Dictionaries and engines such as `MySQL` or `S3` always do.

@@ -136,3 +136,11 @@ disjunction of their filters and the union of their columns. Replayed from the t
 
 An aggregate's input size is unknown until it is merged, and a large one would fail the whole statement. So a
 fragment takes part from its fourth statement, and sits out a thousand after it needed over 4,096 rows.
+
+## Zone maps at commit 4f668420
+
+ClickHouse reads a whole column to find a value or a range in it. After 32 such statements on an
+integer, date or time column, the connector builds a zone map under the
+[exploration budget](../docs/exploration.md#the-budget): the bounds of that column and of the leading sort
+key, for about 4,000 runs of rows and their outliers. If the column grows with the sort key, as an id does with a date,
+later look-ups read only the matching ranges. A look-up that meets a new or merged part maps it first.

@@ -6,7 +6,7 @@ planner that is ready within 10 s of its start, and then has no error and a p99 
 ## Method
 
 Three planners and the real engines at scale 0.1. The peak mix starts at its full rate, over 640 connections, as soon as all
-planners answer. The 32 cores were shared with builds and tests, at a load average of 50 to 330. **Every row is a single run, and
+planners answer. The 32 cores were busy, at a load average of 50 to 330. **Every row is a single run, and
 latencies are only indicative.** Answers were not checked. At 1,200 queries/s the old version had a median of 12 to 24 s there,
 so the runs use 400 or 300. The target itself was not measured. A series of three alternations was abandoned when starting a planner took 15 s.
 
@@ -102,3 +102,13 @@ real backends. Writing it took 15 s more. A cache recorded during the build, wit
 ## What remains
 
 The target of a p99 under 1 s from the fifth second is missed with writers. The compilers take 27% of a cold planner's CPU and 31% of a cold Neo4j's.
+
+## The warm-up at commit 4f668420
+
+A planner warms up before it opens its SQL port and reports ready, which it does 9 s after the process started at the latest. It plans queries that it generates
+from the table definitions, and runs some of them, so that its JVM and the backends have compiled the code that the
+first clients need. If the cluster gets no queries, the warm-up goes on for up to 45 s in all.
+
+A planner sends each backend up to 3,000 such queries, one at a time. Each reads at
+most 50 rows per table, and only tables that have an index, sort key or partition key. A table
+is not read again after a failure or timeout. These queries train nothing and appear in no view or audit log.

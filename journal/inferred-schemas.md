@@ -73,3 +73,20 @@ All columns are nullable to the optimizer, which would otherwise fold `x IS NULL
 
 After that fix, 25 rounds from seed 100 had no mismatch in 9,642 executions on MongoDB and 10,587 on
 Neo4j. They generate no values that do not fit, and no sharded cluster.
+
+## Sampling at commit 4f668420
+
+| | MongoDB | Neo4j |
+|---|---|---|
+| Sample that decides a new column's type | The first and last documents, `sample_size` in all | The first 1,000 elements |
+| Several types in that sample | `jsonb`, unless one number type holds all | The most frequent type |
+| Further search for fields | Up to 100,000 new documents per refresh | About 50,000 of the first 2 million elements, whenever the table has grown by 10% |
+| Search for fractions in integer columns, for up to 5 s | All new documents | All of those 2 million elements |
+
+A query that reads all columns of a table, as `SELECT *` does, first samples the rows that the table has
+gained. A table that was discovered empty thus gets its columns with the first query after it is filled.
+
+If a query names a column that does not exist, Shunter searches the tables that the user may read for
+that field, for up to 5 s, and adds the column if it finds one. In MongoDB the name may also be that
+of a flattened subdocument, which becomes `jsonb`. Declare the columns of a table in which a field is
+too rare to be found.

@@ -99,3 +99,18 @@ The first three were reproduced by a test before the fix.
 
 A declared primary key is still trusted. Nothing is declared by default, the planner relies on it as
 well, and verifying it would read the key of every file after each change.
+
+## Pushdown at commit 4f668420
+
+Filters and projections with any non-volatile expression, and LIMIT with OFFSET.
+
+| Level | Skipped by |
+|---|---|
+| Partition | Any predicate on partition columns alone that cannot fail, and the predicates below |
+| File, row group, and page if the file has page indexes | Comparisons, IN lists, bind-join keys and IS [NOT] NULL, combined with AND and OR |
+| Row group, by an unsorted column | Equality on an integer, text, UUID, date or timestamp. A look-up that finds nothing in a row group remembers hashes of its keys, in up to 1/32 of the heap |
+| Column | A column is decoded only for pages in which a row passed the earlier conjuncts |
+
+Look-ups are fastest on files that are sorted by the key and have page indexes or row groups of a few
+thousand rows. A scan of many files sends up to 16 requests at once, while half of the backend's
+connections are free.

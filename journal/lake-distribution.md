@@ -60,3 +60,13 @@ rows in a loop, while two peers served 400 PostgreSQL look-ups per second. Each 
 The idle figures are too noisy to establish 1.5 times. The price is clear: long work has half of the cores, so a scan on an
 otherwise idle cluster takes 1.5 to 2.3 times as long. Slots were chosen because the look-ups' p99 is the main goal. Lending the other
 cores to long work while no short statement runs should recover that, and is untried.
+
+## Behaviour at commit 4f668420
+
+For a table of 64 MB or more, the planner can choose to aggregate on all planners; `EXPLAIN` then shows
+`AGGREGATE ON ALL PLANNERS`. Each planner reads some of the query's files, joins them with small inputs
+that are sent along, and returns partial `count`, `sum`, `avg`, `min` and `max` results. The work of a
+planner that fails or is late runs again elsewhere, and counts once.
+
+The planner that received the query does all the work if the others cannot read the same files, or if
+a sent input or a partial result exceeds 32 MB.

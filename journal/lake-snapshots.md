@@ -84,3 +84,17 @@ directory, and afterwards they did not.
 | Narrow only by columns that directories define: declared in `partitioned_by`, or absent from a file | Chosen. Spark, Hive, Arrow and DuckDB omit the column by default, so their tables stay narrowed. A contradicting file is then an error, and never changes the column's meaning. Other tables are listed whole, and pruned by their footers |
 
 The sandbox's files store their partition column, so its configuration declares it.
+
+## Rules at commit 4f668420
+
+A query lists the tables that it reads, so it sees every change that preceded it, including new
+columns. A new column in a partition that it does not list takes effect within `refresh_interval`.
+
+All tables of a query are read as they were at one instant. Listings are repeated until each one agrees
+with the one before it, and each read asserts the listed version of its file. If a file is replaced
+meanwhile, the query is retried.
+
+S3 has no atomic listing and keeps no trace of a deleted object, so agreeing listings prove a state
+only if objects live longer than a second. Once a planner sees a shorter life, it requires 18 equal
+listings, and fails with 40001 if the files keep changing. It cannot detect an object that no listing
+has shown. Names that start with `_`, Delta Lake, Iceberg and local directories are not affected.

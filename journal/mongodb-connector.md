@@ -94,3 +94,27 @@ A count over a join with 100,000 sent rows exceeded 40 s, and took under 1 s in 
 `$lookup` has a pipeline, for the validation, which MongoDB plans for each outer row. A sent table of
 more than 1,000 rows is now rejected before anything is sent; the two plans that were rejected then
 ended in 1.1 s each. The limit was not tuned. It keeps the case that pays: a few rows with many matches each.
+
+## Pushdown at commit 4f668420
+
+| Construct | Pushed |
+|---|---|
+| Filters | Comparisons, `IN`, `IS NULL`, `LIKE`, `ILIKE` and their combinations as index-friendly queries; the rest as `$expr` |
+| Containment | `@>` on `jsonb` and arrays, and `= ANY (array column)`, search an index. Operators above them run in Shunter |
+| Numbers | `+ - *`, `abs` and casts; integer `/` and `%`; numeric `round` and `trunc`; double `/`, `floor`, `ceil`, `sqrt` |
+| Text | `\|\|`, `length`, `trim`, `left`, `right`, `substring`, `strpos`, `starts_with`, `replace` |
+| Times | Adding a constant interval or number of days, date differences, `date_trunc`, `extract` (for `timestamptz`, only in time zone UTC); `date_bin`, `AT TIME ZONE 'UTC'` |
+| Conditionals | `CASE`, `COALESCE`; `greatest` and `least` except of doubles and numerics |
+| Aggregates | `count`, `count(DISTINCT)`, `sum`, `avg`, `min`, `max`, `bool_and`, `bool_or`, with `FILTER` |
+| Sort, limit, `UNION ALL` | Yes. A top-N reads an index on its first key even if it has tie-breakers |
+| Joins | Inner, left, semi and anti as `$lookup`, if one input is a filtered collection with an index on a join key |
+| Keys | Any number as `$in`; above 8 MiB as several commands, unless the fragment aggregates or sorts |
+| Sent tables | As `$documents`, up to 1,000 rows and MongoDB's 16 MiB per command |
+| Parallel ranges | On a replica set, for filters, joins and aggregates: by an indexed range of integers or times, by indexed keys, or without an indexed condition by `_id`. A last command merges partial groups of up to 4 MiB; beyond that, one command aggregates |
+
+MongoDB may admit as few as four reads at once. For 10 s after parallel ranges have overlapped another query, a planner
+therefore splits a read only while it runs no other ranges, and only in two.
+
+Window functions, full joins, `lower`, `upper` and other operations on arrays, `jsonb` and `bytea` run in Shunter. If a
+pushed expression overflows, would be rounded or meets a decimal NaN or infinity, the query runs again with less pushed. Text is
+compared bytewise whatever the collection's collation; a view with a collation is only scanned.

@@ -25,3 +25,22 @@ for more than a round trip before it commits, and its command then neither write
 after the last reading. That one commit could fall between two reads of the document. No reading that
 the role `read` allows shows it, but that role may run `dbHash`, whose shared lock on the database waits for every
 open write. The connector runs it over no collection after the first reading. We did not provoke the race.
+
+## Rules at commit 4f668420
+
+On a replica set or a sharded cluster, every command is a snapshot read, and all commands of a query
+read at one cluster time. That is the time of the primary's latest write when the query began, so it sees
+every acknowledged write, also on a secondary. It waits until a majority has committed that write: up to 100 ms after a write with `w: 1`. MongoDB keeps snapshots
+for 300 s by default (`minSnapshotHistoryWindowInSeconds`), and a query that reads for longer fails
+with 40001 after its retries. Before version 8.0, MongoDB refuses snapshot reads of a capped
+collection, so queries on one fail.
+
+A standalone server has no snapshots, and even one command can see a concurrent write in part.
+Shunter compares the write counters of the collections, and of those that a view reads, before and
+after each query, which needs the privileges `collStats` and `dbHash` of the role `read`. The latter locks the database until running writes yield. On a change it runs the query again, and
+finally raises 40001. If writes never pause, make the server a replica set of one member.
+`allow_torn_reads: true` skips the check instead, which saves three commands per query and gives up
+consistent answers.
+
+Every command carries the query's deadline as `maxTimeMS`. Cancellation closes the socket and sends
+`killSessions`. A server that refuses a command as overloaded raises 53000.

@@ -75,3 +75,29 @@ on the inner key that is quadratic, so those joins are declined although they wo
   Neo4j uses UTF-16 order in some comparisons. Ordered text is now checked for U+E000 to U+FFFF,
   unless it is compared with a constant below U+D800.
 - A filter of 5,000 conjuncts was still being planned after 60 s. More than 64 operands are declined.
+
+## Pushdown at commit 4f668420
+
+Operators are pushed on booleans, integers, floats, `numeric` of up to 15 digits, text, dates and
+timestamps. Columns of other types are only returned.
+
+| Operator | Pushed |
+|---|---|
+| Filters | Comparisons, lists of any length, AND, OR, NOT, IS NULL, LIKE, ILIKE; up to 64 operands, and Shunter evaluates the other conditions |
+| Expressions | Arithmetic except `numeric` division, `round`, CASE, `coalesce`, `greatest`, `least`, concatenation, `length`, `left`, `right`, `substring`, `trim`, adding intervals, `date_trunc`, `extract`, and casts between numbers and between dates and timestamps. Alternative `numeric` values must have one scale |
+| Inner joins | Between tables, as one pattern. A join on a node's unique key or element id follows the relationship |
+| Left, semi and anti joins, and joins with a sent table (`UNWIND`) or a derived table | If the inner side is a pattern that is joined on an indexed property or an element id |
+| Aggregates | `count`, `sum`, `min`, `max`, `bool_and`, `bool_or`, with DISTINCT and FILTER; `avg` of floats, and otherwise as sum and count |
+| Others | ORDER BY, LIMIT, OFFSET, UNION ALL. Not windows or full joins |
+
+Range indexes on a single property are used, also within OR. The statement checks each value on which Cypher and
+PostgreSQL could differ: another type, NaN, an overflow, a zero divisor, or ordered text with a
+character from U+E000 to U+FFFF. If it meets one, Shunter runs the query again and evaluates the
+operator itself.
+
+## Cancellation and failures at commit 4f668420
+
+Cancelling closes the connection, which terminates the transaction in Neo4j. Each statement also
+carries its deadline as a transaction timeout, which Neo4j checks every
+`db.transaction.monitor.check.interval` (2 s by default). A refused connection or login, and a
+stream that is cut, raise HV00N. A server at its limit of threads or transactions raises 53000.

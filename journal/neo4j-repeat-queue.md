@@ -48,3 +48,25 @@ A fourth run had 3 errors, all in one report, with 7.4 ms and waits of over 20 s
 The aim of 0.5 ms per query was not reached. At 350 queries/s, 55% of Neo4j's CPU read data, 13% started statements, 13% was
 the JIT compiler and 4% compiled Cypher. Merging the checks of indexes into one statement would save under a tenth of the
 statements, and less at higher rates, so it was not built.
+
+## Rules at commit 4f668420
+
+Neo4j has no snapshots, not even within a statement. Bookmarks show whether any transaction
+committed during a read. If a query's reads did not all see one state, the connector repeats them
+together until no commit overlaps them. If their rows have not changed, the query succeeds.
+Otherwise it runs again on the repeated rows.
+
+A query therefore needs one interval without commits that is as long as its reads from Neo4j, however
+long it spends elsewhere. Commits to any label count.
+A search for 3,000 keys or more, or a scan of 10,000 elements or more, runs as up to
+eight concurrent parts, on spare connections, to shorten that interval.
+
+| The reads take | They are repeated |
+|---|---|
+| Up to 150 ms | For up to 1 s, but at least 30 times |
+| Longer | Once, and up to three more times if writers are seen to pause |
+| Up to 200 times the delay that a cold or busy server adds to `RETURN 1` | For up to 30 s |
+
+From their third repeat on, reads that take over two round trips queue on each planner, the shortest first, and share the results of
+equal statements. Beyond 64 waiting reads, a query gets 53000. After the last repeat, a long read of tables with up to 50,000 elements runs again with less
+pushed, and any other query fails with 40001.

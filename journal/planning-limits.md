@@ -28,8 +28,7 @@ substitutions are discarded.
 
 ## Figures
 
-First run through a client, with execution, over two PostgreSQL databases on a machine that other builds
-shared, so these are upper bounds.
+First run through a client, with execution, over two PostgreSQL databases on a busy machine, so these are upper bounds.
 
 | Query | Time | Reply to a 50 ms timeout |
 |---|---|---|

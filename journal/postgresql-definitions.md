@@ -85,3 +85,24 @@ fix the rows, but not missing statements or leaked settings. A pooler is recogni
 cancellation key does not hold `pg_backend_pid()`. It gets unnamed statements and `SET LOCAL`, at the
 unprepared costs above. A pooler drops the CancelRequest of a closed client, so those transactions set
 `client_connection_check_interval`.
+
+## Rules at commit 4f668420
+
+- A query with one statement runs in one round trip. Several statements share a `REPEATABLE READ`
+  transaction, and further connections join it through an exported snapshot. Foreign tables are read
+  on the first connection only.
+- Each statement verifies its tables' columns, types, enum labels, primary keys and `NOT NULL`
+  constraints in the same round trip. After a change, Shunter reads the catalog again and retries.
+- A query is also retried if DDL such as `TRUNCATE` or `ATTACH PARTITION` commits between its snapshot
+  and one of its statements. This check reads `pg_locks`, which every role may by default. On a
+  standby, a query may wait for an exclusive lock on a partition that it does not read.
+- A transaction on several connections waits at most 1 s for a lock, since DDL that queues between
+  them would be a deadlock that the server cannot see. The query is then retried on one connection.
+- The server enforces each query's deadline through `statement_timeout` and `transaction_timeout`
+  (before version 17: `idle_in_transaction_session_timeout`).
+- Cancelling sends a CancelRequest and discards the connection.
+
+Shunter recognizes a pooler such as PgBouncer when it connects, and works in session and transaction
+mode. It then leaves no setting or prepared statement in a server session. A direct connection is
+faster: behind a pooler, PostgreSQL plans every statement and its checks afresh, and a query uses one
+connection.

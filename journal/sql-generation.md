@@ -72,3 +72,21 @@ of `'infinity'`, and a `timestamp` column against `now()` in a session whose zon
 time, as pgJDBC's sessions often do. Infinities now pass in comparisons. For the second, only the
 offsets near the constant matter, so Shunter converts the constant instead of the column.
 `date_trunc` of a `date` in such a zone is still rejected; the filters below it remain pushed.
+
+## Pushdown at commit 4f668420
+
+This is what the PostgreSQL connector pushes.
+
+Filters, projections, aggregates, window functions, sorting, limits, `UNION ALL`, and inner, outer,
+semi and anti joins, also with tables that Shunter sends as `unnest` parameters. Keys travel as one
+array parameter. A large scan of an ordinary table is read as concurrent page ranges.
+
+Shunter evaluates these itself:
+
+- Functions that read the session, the catalog or the clock; `WITH TIES`; `RANGE` frames with an offset;
+  scalar subqueries that may return several rows; operations on records.
+- Conversions to and from text that the database's `DateStyle` or a similar setting would change, and
+  `to_char` templates that depend on the locale.
+- Before PostgreSQL 17: case functions, `ILIKE` with a pattern that is not ASCII, and regular expressions
+  with flags or character classes.
+- In a database whose encoding is not UTF-8: text functions and text order.

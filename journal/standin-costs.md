@@ -130,7 +130,7 @@ their type. Any other type is `text`.
 
 ### What is pushed
 
-Of the operators that the stand-in lists, the same as for [ClickHouse](../docs/connectors/clickhouse.md#what-is-pushed),
+Of the operators that the stand-in lists, the same as for [ClickHouse](clickhouse-semantics.md#pushdown-at-commit-4f668420),
 and also float keys, joins without an equality, `EXISTS` and uncorrelated `IN` in any expression, and `GROUPS` frames,
 but not `dense_rank`.
 Any error of DuckDB makes Shunter run the query again with less pushed, so clients see only

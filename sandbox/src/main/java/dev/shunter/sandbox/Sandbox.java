@@ -215,7 +215,12 @@ public final class Sandbox implements AutoCloseable {
 
   /** Opens a session that writes directly to a backend, on any machine. */
   public WriteSession openWriteSession(String backend) throws SQLException {
-    return layout.getServer(layout.getBackends(), "backend", backend).openWriteSession();
+    return getBackendServer(backend).openWriteSession();
+  }
+
+  /** Returns a backend of any machine. Only its own machine can control its process. */
+  public BackendServer getBackendServer(String backend) {
+    return layout.getServer(layout.getBackends(), "backend", backend);
   }
 
   /** Returns the file in which writers record the keys that they have used. */
@@ -230,7 +235,7 @@ public final class Sandbox implements AutoCloseable {
 
   /** Returns the controls and the accounting of a running stand-in, on any machine. */
   public StandinServer getStandin(String backend) {
-    BackendServer server = layout.getServer(layout.getBackends(), "backend", backend);
+    BackendServer server = getBackendServer(backend);
     if (!((isLocal(backend) ? getRunningBackend(backend) : server)
         instanceof StandinServer standin)) {
       throw new SandboxException(

@@ -11,7 +11,6 @@ import dev.shunter.sandbox.Engines;
 import dev.shunter.sandbox.Sandbox;
 import dev.shunter.sandbox.data.BackendKind;
 import dev.shunter.sandbox.data.Sql;
-import dev.shunter.sandbox.engine.BackendServer;
 import dev.shunter.sandbox.engine.MongoDbServer;
 import dev.shunter.sandbox.engine.Neo4jServer;
 import dev.shunter.sandbox.engine.PostgresServer;
@@ -22,28 +21,19 @@ import java.sql.Connection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Function;
-import java.util.stream.Collectors;
 import org.bson.Document;
 import org.jspecify.annotations.Nullable;
 import org.neo4j.driver.Driver;
 
 /**
- * Writes to the backends' {@link Ledger}s, directly. In a real engine with transactions on this
- * machine, a new entry of the first table takes its amount of 1 from an old entry. Any other amount
- * is 0.
+ * Writes to the backends' {@link Ledger}s, directly. In a real engine with transactions, a new
+ * entry of the first table takes its amount of 1 from an old entry. Any other amount is 0.
  */
 final class LedgerStore {
   private final Sandbox sandbox;
-  private final Map<String, BackendServer> servers;
 
   LedgerStore(Sandbox sandbox) {
     this.sandbox = sandbox;
-    servers =
-        sandbox.getServers().stream()
-            .filter(BackendServer.class::isInstance)
-            .map(BackendServer.class::cast)
-            .collect(Collectors.toMap(server -> server.getAddress().name(), Function.identity()));
   }
 
   boolean hasTransactions(String backend) {
@@ -60,13 +50,13 @@ final class LedgerStore {
     Tasks.runStep(
         "write entry " + entryId + " to " + backend,
         () -> {
-          switch (servers.get(backend)) {
+          switch (sandbox.getBackendServer(backend)) {
             case PostgresServer server when isTransfer ->
                 transferInPostgres(server, backend, entryId, hasCopy);
             case MongoDbServer server when isTransfer ->
                 transferInMongoDb(server, backend, entryId, hasCopy);
             case Neo4jServer server when isTransfer -> transferInNeo4j(server, entryId, hasCopy);
-            case null, default -> insertEntry(backend, tables, entryId);
+            default -> insertEntry(backend, tables, entryId);
           }
         });
   }

@@ -140,15 +140,21 @@ class PromisesTest {
         """
         SELECT count(*), sum(x.amount) FROM warehouse.shipment_charges x
         JOIN warehouse.shipments s ON s.shipment_id = x.shipment_id""";
-    try (Connection reference = SharedFixtures.getReference().openConnection();
-        Connection connection = connect(0)) {
-      sandbox.slow("warehouse", "join", 1e6);
+    // Without probes, the first plan depends on no measured time.
+    try (Sandbox untrained =
+            Sandbox.up(
+                SharedFixtures.createSandboxOptions("first-run")
+                    .plannerCount(1)
+                    .backends("warehouse")
+                    .explorationShare(0)
+                    .build());
+        Connection reference = SharedFixtures.getReference().openConnection();
+        Connection connection = SharedFixtures.openConnection(untrained, 0)) {
+      untrained.slow("warehouse", "join", 1e6);
       connection.createStatement().execute("SET statement_timeout = '60s'");
       assertThat(readRows(connection, "EXPLAIN " + query).toString())
           .containsPattern("Placement: warehouse\\(\\w+\\+");
       assertThat(readRows(connection, query)).isEqualTo(readRows(reference, query));
-    } finally {
-      sandbox.slow("warehouse", "join", 1);
     }
   }
 

@@ -120,6 +120,7 @@ A partly superseded entry says which claims no longer hold.
 - [promise-check](promise-check.md): Checking the promises under faults. *Partly superseded.*
 - [overlapping-faults](overlapping-faults.md): Checking the promises under overlapping faults.
 - [slowdown-check](slowdown-check.md): The check of the 3x bound.
+- [two-core-fault-history](two-core-fault-history.md): The short fault run fails on two cores; measurements and rejected fixes.
 - [answers-check](answers-check.md): Answers on new inputs.
 - [protocol-review](protocol-review.md): The wire clients against their servers' documentation. *Partly superseded.*
 - [review](review.md): The review of the first release. *Partly superseded.*

@@ -118,7 +118,8 @@ A partly superseded entry says which claims no longer hold.
 - [differential-testing](differential-testing.md): Comparing values and random queries with PostgreSQL.
 - [postgresql-regression-suite](postgresql-regression-suite.md): What PostgreSQL's own tests found. *Partly superseded.*
 - [promise-check](promise-check.md): Checking the promises under faults. *Partly superseded.*
-- [overlapping-faults](overlapping-faults.md): Checking the promises under overlapping faults.
+- [overlapping-faults](overlapping-faults.md): Checking the promises under overlapping faults. *Partly superseded.*
+- [fault-check-review](fault-check-review.md): A second reading of that check, and real engines on separate machines.
 - [slowdown-check](slowdown-check.md): The check of the 3x bound.
 - [two-core-fault-history](two-core-fault-history.md): The short fault run fails on two cores; measurements and rejected fixes.
 - [answers-check](answers-check.md): Answers on new inputs.

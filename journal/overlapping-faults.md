@@ -1,5 +1,7 @@
 # Overlapping faults, two tables and upgrades
 
+Partly superseded by [fault-check-review](fault-check-review.md).
+
 ## Problem
 
 `bench faults` injected one fault at a time, wrote one table per backend, and kept clocks and release
@@ -43,7 +45,9 @@ No run lost an observation or lowered a version.
 | 7103 | Real, 600, four groups | 0 of 96,198 | 365 of 73,577 | No collapse after restarts, with a changed queue and a quieter machine. Waits of 26 s for a cold Neo4j |
 | 7104 | Upgrade, 150 | 0 of 17,010 | 0 of 5,950 | None |
 | 7203 | VMs, 1,200 | 0 of 244,735 | 216 of 218,163 | 633 refusals after a full disk. One ledger write failed on a connection from before a power loss |
-| 7105, 7204, 7106 | [Results](../docs/promises.md#results) | | | |
+| 7105 | Real, 1,200, load average 150, `c34ac5a7` | 0 of 366,833 | 14,770 of 273,056 | 278 refusals with 53000 of queries that did not read the failed backend |
+| 7204 | VMs, 1,200 | 0 of 205,975 | 38 of 169,282 | 108 refusals after a full disk |
+| 7106 | Upgrade, 600 | 4 of 77,925, from 0.1.0's `upper` | 119 of 26,577 | None |
 | 7204 | VMs, 1,200, pair 3 only, `1bad7f8c` | 0 of 181,416 | Not replayed | None |
 
 ## Bugs
@@ -58,7 +62,7 @@ No run lost an observation or lowered a version.
 
 ## Corrections to the checks
 
-The first three relax a rule where faults overlap. No second reader has reviewed them.
+The first three relax a rule where faults overlap.
 
 - A client of a planner that lost power waits for its own timeout. That is no late refusal of a concurrent backend fault.
 - A full disk and two dead planners of five leave no majority, so that time is no training lag.

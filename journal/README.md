@@ -135,7 +135,8 @@ A partly superseded entry says which claims no longer hold.
 - [held-out-suite](held-out-suite.md): A placement suite that nothing was tuned to.
 - [throughput-with-writers](throughput-with-writers.md): The peak mix beside writers.
 - [baseline](baseline.md): The baseline 656da06, and the first runs against it.
-- [release-comparison](release-comparison.md): The rate, latency and cold start with writers, against 1b18e1a.
+- [release-comparison](release-comparison.md): The rate, latency and cold start with writers, against 1b18e1a. Superseded.
+- [second-release-comparison](second-release-comparison.md): The same after the changes to shedding and copies, the validation mix, and Trino with writers.
 - [peak-results](peak-results.md): The peak mix on static data, on 32 cores. *Partly superseded.*
 - [trino](trino.md): Tuning Trino, and the comparison at scale 10.
 - [placement-parts](placement-parts.md): What each part of the planner gains. *Partly superseded.*

@@ -1,5 +1,7 @@
 # With writers, against 1b18e1a on static data
 
+Superseded by [second-release-comparison](second-release-comparison.md).
+
 **Question.** Does 61aa83c0, with writers on all five backends, reach twice the rate that 1b18e1a reaches without them?
 It reaches 0.69 times that rate. The method is in [docs/performance.md](../docs/performance.md). Runs are in the order in which they ran.
 

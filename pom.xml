@@ -16,6 +16,7 @@
   </licenses>
 
   <modules>
+    <module>test-support</module>
     <module>core</module>
     <module>sql</module>
     <module>model</module>
@@ -65,6 +66,11 @@
         <version>2.0.20</version>
         <type>pom</type>
         <scope>import</scope>
+      </dependency>
+      <dependency>
+        <groupId>dev.shunter</groupId>
+        <artifactId>shunter-test-support</artifactId>
+        <version>${project.version}</version>
       </dependency>
       <dependency>
         <groupId>ch.qos.logback</groupId>

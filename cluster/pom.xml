@@ -16,6 +16,11 @@
 
   <dependencies>
     <dependency>
+      <groupId>dev.shunter</groupId>
+      <artifactId>shunter-test-support</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
       <groupId>org.apache.ratis</groupId>
       <artifactId>ratis-server</artifactId>
       <version>${ratis.version}</version>

@@ -22,22 +22,36 @@ public final class SharedCheck {
    */
   public record Reading(@Nullable Object state, long nanos) {}
 
+  /** One execution of the check. {@code outage} is set before {@code completion} is signalled. */
+  private static final class CheckRun {
+    final CountDownLatch completion = new CountDownLatch(1);
+    volatile @Nullable BackendUnavailableException outage;
+  }
+
   /** A lock would make covered sessions queue behind the one that starts the next check. */
-  private final AtomicReference<@Nullable CountDownLatch> runningCheck = new AtomicReference<>();
+  private final AtomicReference<@Nullable CheckRun> runningCheck = new AtomicReference<>();
 
   private volatile @Nullable Reading latestCheck;
 
   /**
-   * Runs {@code check} unless a successful one covers {@code reading}.
+   * Runs {@code check} unless a successful one covers {@code reading}. A {@link
+   * BackendUnavailableException} of a check is thrown to all sessions that wait for it. Any other
+   * failure may be specific to its session, so a waiter then runs its own check. {@code check}
+   * needs a timeout of its own, since it delays all waiters.
    *
    * @param cancellationCheck throws to end the wait for another session's check
    */
   public void runUnlessCovered(Reading reading, Runnable cancellationCheck, Runnable check) {
     while (!isCovered(reading)) {
       cancellationCheck.run();
-      CountDownLatch completion = new CountDownLatch(1);
-      if (runningCheck.compareAndExchange(null, completion) instanceof CountDownLatch other) {
-        waitForCheck(other);
+      CheckRun run = new CheckRun();
+      if (runningCheck.compareAndExchange(null, run) instanceof CheckRun other) {
+        while (!waitForCheck(other.completion)) {
+          cancellationCheck.run();
+        }
+        if (other.outage instanceof BackendUnavailableException outage) {
+          throw outage;
+        }
         continue;
       }
       try {
@@ -47,16 +61,19 @@ public final class SharedCheck {
           latestCheck = new Reading(reading.state, startNanos);
         }
         return;
+      } catch (BackendUnavailableException exception) {
+        run.outage = exception;
+        throw exception;
       } finally {
         runningCheck.set(null);
-        completion.countDown();
+        run.completion.countDown();
       }
     }
   }
 
-  private static void waitForCheck(CountDownLatch completion) {
+  private static boolean waitForCheck(CountDownLatch completion) {
     try {
-      var _ = completion.await(CANCELLATION_POLL_MILLIS, TimeUnit.MILLISECONDS);
+      return completion.await(CANCELLATION_POLL_MILLIS, TimeUnit.MILLISECONDS);
     } catch (InterruptedException exception) {
       Thread.currentThread().interrupt();
       throw new SqlException(SqlState.QUERY_CANCELED, "the statement was interrupted", exception);

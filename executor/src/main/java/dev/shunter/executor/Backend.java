@@ -11,6 +11,7 @@ import dev.shunter.executor.queue.SlotLimits;
 import dev.shunter.executor.queue.SlotRequest;
 import java.time.Duration;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -140,6 +141,14 @@ public final class Backend {
 
   public SiteQueue getQueue() {
     return queue;
+  }
+
+  /** Fails {@code task} with HV00N if the backend is or becomes unavailable before it completes. */
+  public void failOnOutage(CompletableFuture<?> task) {
+    CancellationToken token = new CancellationToken();
+    token.addListener(task::completeExceptionally);
+    addExecution(token);
+    var _ = task.whenComplete((_, _) -> removeExecution(token));
   }
 
   /** Cancels {@code execution} if the backend is or becomes unavailable before it is removed. */

@@ -1,6 +1,8 @@
 package dev.shunter.core.connector;
 
 import dev.shunter.core.catalog.Table;
+import dev.shunter.core.plan.PlanNode;
+import dev.shunter.core.plan.Plans;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.NavigableSet;
@@ -45,6 +47,15 @@ public final class InferredSchema {
 
     /** Tests whether the facts now give other columns than those of {@code table}. */
     boolean isOutdated(Table table);
+  }
+
+  /**
+   * Tests whether {@code plan} scans an engine without a schema. An integer column there may hold a
+   * fraction, so an integer bound or key that is derived from another type could hide a row.
+   */
+  public static boolean mayHoldFractions(PlanNode plan) {
+    return (plan instanceof PlanNode.Scan scan && scan.table().handle() instanceof Handle)
+        || Plans.getChildren(plan).stream().anyMatch(InferredSchema::mayHoldFractions);
   }
 
   /** No engine allows this character in a name. */

@@ -1,7 +1,6 @@
 package dev.shunter.sql;
 
 import dev.shunter.core.catalog.Catalog;
-import dev.shunter.core.catalog.Table;
 import dev.shunter.core.type.Type;
 import java.time.ZoneId;
 import java.util.List;
@@ -13,30 +12,26 @@ import java.util.function.Predicate;
  * @param searchPath schema names; {@code pg_catalog} is searched first unless it is listed
  * @param parameterTypes the declared types of {@code $1}, {@code $2} and so on; a type that is
  *     missing or {@link Type#UNKNOWN} is inferred
- * @param isGranted whether the user may read a table directly, and not only through views
+ * @param hasHiddenRows whether the reader of a query, or the owner of one of its views, may read
+ *     one of its tables only through views
  */
 public record AnalysisContext(
     Catalog catalog,
     List<String> searchPath,
     ZoneId timeZone,
     List<Type> parameterTypes,
-    Predicate<Table> isGranted) {
+    Predicate<QueryTemplate> hasHiddenRows) {
   /** Creates the context of a user who may read every table. */
   public AnalysisContext(
       Catalog catalog, List<String> searchPath, ZoneId timeZone, List<Type> parameterTypes) {
-    this(catalog, searchPath, timeZone, parameterTypes, _ -> true);
+    this(catalog, searchPath, timeZone, parameterTypes, _ -> false);
   }
 
   public AnalysisContext withParameterTypes(List<Type> newTypes) {
-    return new AnalysisContext(catalog, searchPath, timeZone, newTypes, isGranted);
+    return new AnalysisContext(catalog, searchPath, timeZone, newTypes, hasHiddenRows);
   }
 
   boolean needsViewBarriers(QueryTemplate template) {
-    for (Table table : template.getTables()) {
-      if (!isGranted.test(table)) {
-        return true;
-      }
-    }
-    return false;
+    return hasHiddenRows.test(template);
   }
 }

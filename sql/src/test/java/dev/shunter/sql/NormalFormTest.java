@@ -115,7 +115,7 @@ class NormalFormTest {
     TestDatabase database = new TestDatabase();
     database.defineView("visible", "select o.* from orders o join customers c on c.id = customer");
     AnalysisContext context =
-        new AnalysisContext(database, List.of("sales"), ZoneOffset.UTC, List.of(), _ -> false);
+        new AnalysisContext(database, List.of("sales"), ZoneOffset.UTC, List.of(), _ -> true);
     Function<String, String> describer =
         text ->
             describePlan(
@@ -127,9 +127,10 @@ class NormalFormTest {
     assertThat(describer.apply("select 1 from visible where id = 3 and quantity * 2 > 1"))
         .isEqualTo(
             "Project(Filter[(quantity * $) > $](Limit(INNER(Filter[id = $](orders[id, customer, quantity]), customers[id]))))");
+    // USER1: the barrier stays, also if nothing above it can fail.
     assertThat(describer.apply("select sum(quantity) * 2 from visible where id = 3"))
         .isEqualTo(
-            "Project(Aggregate(INNER(Filter[id = $](orders[id, customer, quantity]), customers[id])))");
+            "Project(Aggregate(Limit(INNER(Filter[id = $](orders[id, customer, quantity]), customers[id]))))");
   }
 
   private static String describePlan(PlanNode node) {

@@ -33,6 +33,30 @@ public final class GrantCheck {
     }
   }
 
+  /** Tests whether {@code template} reads a table that {@code user} may not read as a whole. */
+  public static boolean readsUngrantedTable(User user, QueryTemplate template) {
+    return template.getTables().stream()
+        .anyMatch(table -> !user.canReadRelation(table.schema(), table.name()));
+  }
+
+  /**
+   * Tests whether an author of the expressions of {@code template}, which is {@code reader} or the
+   * owner of a view, lacks the grant on one of its tables.
+   */
+  public static boolean hasHiddenRows(User reader, QueryTemplate template, UserDirectory users) {
+    if (readsUngrantedTable(reader, template)) {
+      return true;
+    }
+    for (RelationUse use : template.getRelationUses()) {
+      if (use.viewOwner() instanceof String name
+          && !(users.findUser(name) instanceof User owner
+              && !readsUngrantedTable(owner, template))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   private static void requireGrant(
       User user, RelationUse use, CatalogSnapshot catalog, String messageSuffix) {
     RelationName relation = use.relation();

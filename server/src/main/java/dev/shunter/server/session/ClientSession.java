@@ -26,6 +26,7 @@ import dev.shunter.server.catalog.CatalogSnapshot;
 import dev.shunter.server.query.QueryResult;
 import dev.shunter.server.query.execution.SessionProfile;
 import dev.shunter.server.query.report.QueryProgress;
+import dev.shunter.server.security.GrantCheck;
 import dev.shunter.server.security.User;
 import dev.shunter.server.settings.SessionSettings;
 import dev.shunter.server.settings.Setting;
@@ -268,7 +269,7 @@ final class ClientSession implements Session, SessionContext {
         values.getSearchPath(),
         values.getTimeZone(),
         parameterTypes,
-        table -> user.canReadRelation(table.schema(), table.name()));
+        template -> GrantCheck.hasHiddenRows(user, template, services.configuration().getUsers()));
   }
 
   void recordResult(QueryResult result) {

@@ -7,24 +7,15 @@ import dev.shunter.core.expression.Expression.Cast;
 import dev.shunter.core.expression.Expression.ColumnReference;
 import dev.shunter.core.expression.Expression.Literal;
 import dev.shunter.core.expression.Expressions;
-import dev.shunter.core.plan.AggregateCall;
 import dev.shunter.core.plan.Assignment;
-import dev.shunter.core.plan.JoinKind;
 import dev.shunter.core.plan.PlanNode;
-import dev.shunter.core.plan.PlanNode.Aggregate;
-import dev.shunter.core.plan.PlanNode.Apply;
-import dev.shunter.core.plan.PlanNode.Expand;
-import dev.shunter.core.plan.PlanNode.Join;
 import dev.shunter.core.plan.PlanNode.Limit;
 import dev.shunter.core.plan.PlanNode.Project;
-import dev.shunter.core.plan.PlanNode.Recursion;
 import dev.shunter.core.plan.PlanNode.Scan;
 import dev.shunter.core.plan.PlanNode.Union;
-import dev.shunter.core.plan.PlanNode.Window;
 import dev.shunter.core.plan.Plans;
 import dev.shunter.core.type.CoercionContext;
 import dev.shunter.core.type.Type;
-import dev.shunter.core.type.TypeKind;
 import dev.shunter.core.type.Types;
 import dev.shunter.sql.parameter.Constants;
 import java.util.HashSet;
@@ -64,56 +55,8 @@ public final class ViewBarriers {
     return isBarrier(node) && isLeakproof(filter, findFallibleColumns(node));
   }
 
-  /**
-   * Removes all barriers if nothing above them could reveal a row, so that joins can be reordered.
-   */
-  public static PlanNode removeUnneededBarriers(PlanNode plan) {
-    // The final projection is evaluated by Shunter, on the rows of the result.
-    PlanNode input = plan instanceof Project project ? project.input() : plan;
-    return isLeakproofAboveBarriers(input, findFallibleColumns(input))
-        ? removeBarriers(plan)
-        : plan;
-  }
-
-  private static PlanNode removeBarriers(PlanNode plan) {
-    return isBarrier(plan)
-        ? ((Limit) plan).input()
-        : Plans.mapChildren(plan, ViewBarriers::removeBarriers);
-  }
-
   private static boolean hidesRows(PlanNode view) {
     return view instanceof Project project ? hidesRows(project.input()) : !(view instanceof Scan);
-  }
-
-  private static boolean isLeakproofAboveBarriers(PlanNode node, Set<Column> fallibleColumns) {
-    boolean canOperatorFail =
-        switch (node) {
-          case Join join -> join.kind() == JoinKind.SINGLE;
-          case Aggregate aggregate ->
-              aggregate.calls().stream().anyMatch(ViewBarriers::canAggregateFail);
-          case Limit limit ->
-              Constants.hasColumns(limit.count()) || Constants.hasColumns(limit.offset());
-          case Window _, Expand _, Apply _, Recursion _ -> true;
-          default -> false;
-        };
-    return isBarrier(node)
-        || (!canOperatorFail
-            && PlanExpressions.getOwn(node).stream()
-                .allMatch(each -> isLeakproof(each, fallibleColumns))
-            && Plans.getChildren(node).stream()
-                .allMatch(child -> isLeakproofAboveBarriers(child, fallibleColumns)));
-  }
-
-  private static boolean canAggregateFail(AggregateCall call) {
-    return switch (call.function().getName()) {
-      case "count", "min", "max", "bool_and", "bool_or", "every" -> false;
-      case "sum", "avg" -> {
-        Type type = call.arguments().getFirst().type();
-        yield !Types.isInteger(type)
-            && !(type.kind() == TypeKind.NUMERIC && type.precision() != Type.UNCONSTRAINED);
-      }
-      default -> true;
-    };
   }
 
   /**

@@ -78,6 +78,9 @@ final class CommandProcessor {
   private void processCommand(Message message) throws IOException {
     boolean isWholeRequest = message.getType() == 'Q' || message.getType() == 'F';
     try {
+      if ("QPBDE".indexOf(message.getType()) >= 0) {
+        session.beginMessage();
+      }
       switch (message.getType()) {
         case 'Q' -> processQuery(message);
         case 'P' -> processParse(message);

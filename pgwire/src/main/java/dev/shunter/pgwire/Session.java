@@ -48,6 +48,9 @@ public interface Session extends AutoCloseable {
     return TransactionStatus.IDLE;
   }
 
+  /** Called before each message of a request is processed, to start the implicit transaction. */
+  default void beginMessage() {}
+
   /** Called for every error that is sent to the client, to fail the current transaction. */
   default void handleError() {}
 

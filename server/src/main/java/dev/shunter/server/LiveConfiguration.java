@@ -1,65 +1,61 @@
 package dev.shunter.server;
 
-import dev.shunter.server.backend.ReloadRejectedException;
+import com.google.common.base.Joiner;
+import com.google.common.base.Strings;
 import dev.shunter.server.configuration.ConfigurationException;
 import dev.shunter.server.configuration.ConfigurationLoader;
+import dev.shunter.server.configuration.FileWatcher;
 import dev.shunter.server.configuration.LdapConfiguration;
 import dev.shunter.server.configuration.ServerConfiguration;
 import dev.shunter.server.security.LdapUsers;
 import dev.shunter.server.security.UserDirectory;
-import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.BasicFileAttributes;
 import java.time.Duration;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * The current configuration and users of a node, which follow their files. A file with a problem
- * changes nothing, and a valid users file takes effect even while the configuration is invalid, so
- * that access can always be revoked.
+ * changes nothing. The users file, the configuration and the LDAP groups are loaded independently,
+ * so that access can be revoked whatever the others are waiting for.
  */
 public final class LiveConfiguration implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(LiveConfiguration.class);
-  private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
+
   private static final Duration GROUP_REFRESH_INTERVAL = Duration.ofMinutes(1);
-  private static final Duration RETRY_INTERVAL = Duration.ofSeconds(15);
 
   private final ConfigurationLoader loader;
   private final ServerConfiguration startConfiguration;
   private final List<Consumer<ServerConfiguration>> configurationListeners =
       new CopyOnWriteArrayList<>();
   private final List<Runnable> userListeners = new CopyOnWriteArrayList<>();
-  private final PeriodicTask watcher = new PeriodicTask("configuration-watcher");
+  private final PeriodicTask groupTask = new PeriodicTask("ldap-groups");
+  private final FileWatcher configurationWatcher;
+  private final FileWatcher usersWatcher;
   private final @Nullable LdapUsers ldapUsers;
   private volatile ServerConfiguration configuration;
   private volatile UserDirectory users;
-  private volatile @Nullable String reloadError;
-  private Map<Path, List<Object>> loadedFileStates;
-  private Map<Path, List<Object>> polledFileStates;
-
-  /** When to repeat a reload that a backend's state may have caused to fail; otherwise null. */
-  private @Nullable Long retryNanos;
 
   /** Reads both files, or throws {@link ConfigurationException}. */
   public LiveConfiguration(ConfigurationLoader loader) {
     this.loader = loader;
     startConfiguration = loader.loadConfiguration();
     configuration = startConfiguration;
-    loadedFileStates = readFileStates(loader);
-    polledFileStates = loadedFileStates;
+    configurationWatcher =
+        new FileWatcher("configuration", loader::getSourceFiles, this::reloadConfiguration);
+    Path usersFile = startConfiguration.security().usersFile();
+    usersWatcher =
+        new FileWatcher(
+            "users", () -> usersFile == null ? Set.of() : Set.of(usersFile), this::reloadUsers);
     LdapConfiguration ldap = startConfiguration.security().ldap();
     ldapUsers = ldap == null ? null : new LdapUsers(ldap);
-    users = UserDirectory.load(startConfiguration.security().usersFile(), ldapUsers);
+    users = UserDirectory.load(usersFile, ldapUsers);
   }
 
   public ServerConfiguration getConfiguration() {
@@ -72,7 +68,7 @@ public final class LiveConfiguration implements AutoCloseable {
 
   /** Returns the problems that the last reload found, or null if there were none. */
   public @Nullable String getReloadError() {
-    return reloadError;
+    return joinProblems(usersWatcher.getProblem(), configurationWatcher.getProblem());
   }
 
   /** Calls {@code listener} now, and with every valid configuration that is loaded later. */
@@ -86,45 +82,31 @@ public final class LiveConfiguration implements AutoCloseable {
     userListeners.add(listener);
   }
 
-  /** Reloads whenever a file has changed and then stayed unchanged for one poll interval. */
+  /** Reloads a file whenever it has changed. */
   public void startWatching() {
-    watcher.start(POLL_INTERVAL, this::pollFiles);
-    watcher.start(GROUP_REFRESH_INTERVAL, this::refreshGroups);
+    usersWatcher.startWatching();
+    configurationWatcher.startWatching();
+    groupTask.start(GROUP_REFRESH_INTERVAL, this::refreshGroups);
   }
 
-  /** Reads both files again, and returns their problems or null. */
-  public synchronized @Nullable String reload() {
-    loadedFileStates = readFileStates(loader);
-    retryNanos = null;
-    List<String> problems =
-        Stream.<Runnable>of(this::reloadUsers, this::reloadConfiguration)
-            .flatMap(this::captureProblem)
-            .toList();
-    reloadError = problems.isEmpty() ? null : String.join("\n", problems);
-    if (problems.isEmpty()) {
-      LOGGER.info("Reloaded the configuration");
-    } else {
-      LOGGER.error("A changed file was not applied:\n{}", reloadError);
-    }
-    return reloadError;
+  /** Reads both files and the LDAP groups again, and returns the files' problems or null. */
+  public @Nullable String reload() {
+    String problems = joinProblems(usersWatcher.loadFiles(), configurationWatcher.loadFiles());
+    refreshGroups();
+    return problems;
   }
 
-  private synchronized void pollFiles() {
-    Map<Path, List<Object>> states = readFileStates(loader);
-    boolean isRetryDue = retryNanos != null && System.nanoTime() - retryNanos > 0;
-    if (states.equals(polledFileStates) && (isRetryDue || !states.equals(loadedFileStates))) {
-      reload();
-    }
-    polledFileStates = states;
+  private static @Nullable String joinProblems(@Nullable String first, @Nullable String second) {
+    return Strings.emptyToNull(Joiner.on('\n').skipNulls().join(first, second));
   }
 
   private void reloadUsers() {
     users = UserDirectory.load(startConfiguration.security().usersFile(), ldapUsers);
     userListeners.forEach(Runnable::run);
-    refreshGroups();
+    Thread.startVirtualThread(this::refreshGroups);
   }
 
-  private void refreshGroups() {
+  private synchronized void refreshGroups() {
     if (ldapUsers != null) {
       ldapUsers.refreshMemberships();
       userListeners.forEach(Runnable::run);
@@ -142,21 +124,6 @@ public final class LiveConfiguration implements AutoCloseable {
     configuration = next;
   }
 
-  private Stream<String> captureProblem(Runnable action) {
-    try {
-      action.run();
-      return Stream.empty();
-    } catch (ReloadRejectedException exception) {
-      retryNanos = System.nanoTime() + RETRY_INTERVAL.toNanos();
-      return Stream.of(String.valueOf(exception.getMessage()));
-    } catch (RuntimeException exception) {
-      return Stream.of(
-          exception instanceof ConfigurationException
-              ? String.valueOf(exception.getMessage())
-              : exception.toString());
-    }
-  }
-
   private static List<@Nullable Object> getRestartOnlyValues(ServerConfiguration root) {
     return Arrays.asList(
         root.node(),
@@ -171,23 +138,10 @@ public final class LiveConfiguration implements AutoCloseable {
         root.exploration().rowCap());
   }
 
-  private static Map<Path, List<Object>> readFileStates(ConfigurationLoader loader) {
-    Map<Path, List<Object>> states = new HashMap<>();
-    for (Path file : loader.getSourceFiles()) {
-      try {
-        BasicFileAttributes attributes = Files.readAttributes(file, BasicFileAttributes.class);
-        states.put(
-            file,
-            Arrays.asList(attributes.fileKey(), attributes.lastModifiedTime(), attributes.size()));
-      } catch (IOException _) {
-        states.put(file, List.of());
-      }
-    }
-    return states;
-  }
-
   @Override
   public void close() {
-    watcher.close();
+    usersWatcher.close();
+    configurationWatcher.close();
+    groupTask.close();
   }
 }

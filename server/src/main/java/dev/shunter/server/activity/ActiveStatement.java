@@ -27,6 +27,7 @@ public record ActiveStatement(
         snapshot.awaitedBackends(),
         snapshot.completedStatementCount(),
         snapshot.statementCount(),
-        snapshot.receivedRows());
+        snapshot.receivedRows(),
+        progress.isPlanVisible());
   }
 }

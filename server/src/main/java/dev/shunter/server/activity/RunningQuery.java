@@ -1,5 +1,6 @@
 package dev.shunter.server.activity;
 
+import dev.shunter.server.query.report.NoColumn;
 import dev.shunter.server.query.report.QueryProgress;
 import java.time.Instant;
 import java.util.List;
@@ -16,4 +17,5 @@ public record RunningQuery(
     List<String> awaitedBackends,
     int completedStatementCount,
     int statementCount,
-    long receivedRows) {}
+    long receivedRows,
+    @NoColumn boolean isPlanVisible) {}

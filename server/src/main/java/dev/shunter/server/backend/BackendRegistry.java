@@ -1,8 +1,10 @@
 package dev.shunter.server.backend;
 
+import com.google.common.base.Throwables;
 import com.google.common.collect.Iterables;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.catalog.View;
+import dev.shunter.core.concurrent.WorkMeter;
 import dev.shunter.core.connector.BackendUnavailableException;
 import dev.shunter.core.connector.Connector;
 import dev.shunter.core.connector.Discovery;
@@ -40,6 +42,7 @@ public final class BackendRegistry implements BackendDirectory, AutoCloseable {
   private static final Duration SAMPLING_REFRESH_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration COLUMN_SEARCH_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration AVAILABILITY_INTERVAL = Duration.ofMillis(100);
+  private static final int CANCELLATION_POLL_MILLIS = 20;
   private static final int SYSTEM_CONNECTION_LIMIT = 4096;
 
   private final SchemaFactStore factStore;
@@ -143,13 +146,41 @@ public final class BackendRegistry implements BackendDirectory, AutoCloseable {
             : REFRESH_TIMEOUT);
   }
 
+  /**
+   * As {@link #refreshTables}, but waits for each backend that has a declared schema.
+   *
+   * @throws BackendUnavailableException if the tables of such a backend cannot be read
+   */
+  public void requireCurrentTables(List<String> names) {
+    for (String name : names) {
+      ManagedBackend managed = backends.get(name);
+      if (managed == null || managed.discovery.infersSchema()) {
+        refreshTables(List.of(name));
+        continue;
+      }
+      CompletableFuture<?> run = managed.discovery.requestRun();
+      while (!run.isDone() && managed.backend.isAvailable()) {
+        waitForRuns(Stream.of(run), AVAILABILITY_INTERVAL);
+      }
+      String failure =
+          run.isDone() ? managed.discovery.getFailureReason() : managed.describeUnavailability();
+      if (failure != null) {
+        throw new BackendUnavailableException(name, failure, null);
+      }
+    }
+  }
+
   /** Searches those of {@code tables} whose columns are inferred; a refresh shows the result. */
   public void searchColumn(List<Table> tables, String columnName) {
     long deadlineNanos = System.nanoTime() + COLUMN_SEARCH_TIMEOUT.toNanos();
-    for (Table table : tables) {
-      findDiscovery(table.backend())
-          .forEach(one -> one.searchColumn(table, columnName, deadlineNanos));
-    }
+    Runnable search =
+        () -> {
+          for (Table table : tables) {
+            findDiscovery(table.backend())
+                .forEach(one -> one.searchColumn(table, columnName, deadlineNanos));
+          }
+        };
+    waitInStatement(CompletableFuture.runAsync(search, Thread::startVirtualThread));
   }
 
   /** Waits until the catalog has the columns that the cluster inferred before this node started. */
@@ -280,8 +311,25 @@ public final class BackendRegistry implements BackendDirectory, AutoCloseable {
   }
 
   private static void waitForRuns(Stream<CompletableFuture<?>> runs, Duration timeout) {
-    CompletableFuture.allOf(runs.toArray(CompletableFuture<?>[]::new))
-        .completeOnTimeout(null, timeout.toMillis(), TimeUnit.MILLISECONDS)
-        .join();
+    waitInStatement(
+        CompletableFuture.allOf(runs.toArray(CompletableFuture<?>[]::new))
+            .completeOnTimeout(null, timeout.toMillis(), TimeUnit.MILLISECONDS));
+  }
+
+  /** Throws if this thread's statement, if it has one, is cancelled or times out meanwhile. */
+  private static void waitInStatement(CompletableFuture<?> task) {
+    WorkMeter meter = WorkMeter.getCurrent();
+    meter.runBlocking(
+        () -> {
+          while (!task.isDone()) {
+            meter.checkLimits();
+            task.handle((_, _) -> true)
+                .completeOnTimeout(false, CANCELLATION_POLL_MILLIS, TimeUnit.MILLISECONDS)
+                .join();
+          }
+        });
+    if (task.isCompletedExceptionally()) {
+      Throwables.throwIfUnchecked(task.exceptionNow());
+    }
   }
 }

@@ -113,6 +113,8 @@ final class TableDiscovery implements AutoCloseable {
         waitForRequest(failureReason == null ? refreshInterval.get() : RETRY_INTERVAL);
       }
     } catch (InterruptedException _) {
+      // The discovery was closed.
+    } finally {
       nextRun.complete(null);
     }
   }

@@ -43,7 +43,7 @@ public final class ConfigurationLoader {
     connectorFactories.forEach(factory -> factories.put(factory.getType(), factory));
   }
 
-  /** Returns every file that a call of {@link #loadConfiguration} has read or referred to. */
+  /** Returns the file, and every secret file that a call of {@link #loadConfiguration} has read. */
   public synchronized Set<Path> getSourceFiles() {
     return Set.copyOf(sourceFiles);
   }
@@ -58,9 +58,6 @@ public final class ConfigurationLoader {
       configuration = binder.bindFile(ServerConfiguration.class);
     } finally {
       sourceFiles.addAll(binder.getReferencedFiles());
-    }
-    if (configuration.security().usersFile() != null) {
-      sourceFiles.add(configuration.security().usersFile());
     }
     validateAddress(binder, "listen.host", configuration.listen().getAddress(), configuration);
     validateAddress(binder, "console.host", configuration.console().getAddress(), configuration);

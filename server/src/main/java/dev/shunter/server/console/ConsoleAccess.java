@@ -5,8 +5,10 @@ import com.sun.net.httpserver.HttpsExchange;
 import dev.shunter.pgwire.ScramVerifier;
 import dev.shunter.server.LiveConfiguration;
 import dev.shunter.server.security.User;
+import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.Base64;
+import java.util.Objects;
 import java.util.UUID;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -26,13 +28,21 @@ final class ConsoleAccess {
     this.configuration = configuration;
   }
 
-  /** Returns the response that refuses the request, or null if it may proceed. */
-  @Nullable Response findRefusal(HttpExchange exchange, boolean isAdministratorRequired) {
+  /** Answers the request of an authenticated user. */
+  @FunctionalInterface
+  interface RequestHandler {
+    Response createResponse(User user) throws IOException;
+  }
+
+  /** Returns the response of {@code handler}, or one that refuses the request. */
+  Response handleRequest(
+      HttpExchange exchange, boolean isAdministratorRequired, RequestHandler handler)
+      throws IOException {
     if (!configuration.getUsers().isPasswordRequired()) {
       // A web page can reach a loopback port through a DNS name that it rebinds.
       String host = exchange.getRequestHeaders().getFirst("Host");
       return host != null && host.matches(LOOPBACK_HOST_PATTERN)
-          ? null
+          ? handler.createResponse(Objects.requireNonNull(configuration.getUsers().findUser("")))
           : Response.createText(403, "Without a users file, open the console as localhost.");
     }
     if (!(exchange instanceof HttpsExchange)
@@ -48,7 +58,7 @@ final class ConsoleAccess {
       return Response.createText(401, "A user name and password are required.");
     }
     return user.isAdministrator() || !isAdministratorRequired
-        ? null
+        ? handler.createResponse(user)
         : Response.createText(403, "Only administrators may use the console.");
   }
 

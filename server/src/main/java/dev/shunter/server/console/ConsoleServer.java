@@ -127,13 +127,17 @@ public final class ConsoleServer implements AutoCloseable {
           : Response.createText(503, "not ready");
     }
     boolean isMetrics = path.equals("/metrics");
-    Response refusal = access.findRefusal(exchange, !isMetrics);
-    if (refusal != null) {
-      return refusal;
-    }
-    if (isMetrics) {
-      return new Response(200, "text/plain; version=0.0.4", metrics.formatMetrics());
-    }
+    return access.handleRequest(
+        exchange,
+        !isMetrics,
+        user ->
+            isMetrics
+                ? new Response(200, "text/plain; version=0.0.4", metrics.formatMetrics(user))
+                : createConsoleResponse(exchange, path, isCancel));
+  }
+
+  private Response createConsoleResponse(HttpExchange exchange, String path, boolean isCancel)
+      throws IOException {
     Map<String, String> parameters = parseParameters(exchange.getRequestURI().getRawQuery());
     Consumer<String> warningListener =
         warning -> exchange.getResponseHeaders().add("Shunter-Warning", warning);

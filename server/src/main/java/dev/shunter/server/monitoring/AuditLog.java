@@ -8,13 +8,17 @@ import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
 import dev.shunter.server.configuration.ConfigurationException;
 import dev.shunter.server.session.StatementOutcome;
+import java.io.FileOutputStream;
 import java.io.IOException;
-import java.io.RandomAccessFile;
+import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,7 +35,10 @@ public final class AuditLog implements AutoCloseable {
   private final String nodeName;
 
   /** Unlike a channel, it survives the interruption of a writing thread. */
-  private @Nullable RandomAccessFile output;
+  private @Nullable FileOutputStream output;
+
+  /** Identifies the open file, which another program may rename. */
+  private @Nullable Object fileKey;
 
   private LocalDate fileDate = LocalDate.now(ZoneOffset.UTC);
 
@@ -61,7 +68,7 @@ public final class AuditLog implements AutoCloseable {
 
   @Override
   public synchronized void close() throws IOException {
-    RandomAccessFile closing = output;
+    FileOutputStream closing = output;
     output = null;
     if (closing != null) {
       closing.close();
@@ -87,31 +94,63 @@ public final class AuditLog implements AutoCloseable {
   }
 
   private synchronized void appendLine(byte[] line) throws IOException {
-    RandomAccessFile target = output == null || !Files.exists(file) ? openFile() : output;
-    long length = target.length();
+    BasicFileAttributes attributes = readAttributes();
+    FileOutputStream target = output;
+    if (target == null || !Objects.equals(attributes.fileKey(), fileKey)) {
+      target = openFile();
+    }
+    long length = attributes.size();
     if (length >= ROTATION_BYTE_COUNT || !fileDate.equals(LocalDate.now(ZoneOffset.UTC))) {
       rotateFile();
       target = openFile();
       length = 0;
     }
     try {
-      target.seek(length);
       target.write(line);
     } catch (IOException failure) {
       // A full disk can take a part of the line.
-      target.setLength(length);
+      try {
+        target.getChannel().truncate(length);
+      } finally {
+        close();
+      }
       throw failure;
     }
   }
 
-  private RandomAccessFile openFile() throws IOException {
+  /** Creates the file if it is missing. */
+  private BasicFileAttributes readAttributes() throws IOException {
+    try {
+      return Files.readAttributes(file, BasicFileAttributes.class);
+    } catch (NoSuchFileException _) {
+      Files.createDirectories(requireNonNull(file.getParent()));
+      new FileOutputStream(file.toFile(), true).close();
+      return Files.readAttributes(file, BasicFileAttributes.class);
+    }
+  }
+
+  private FileOutputStream openFile() throws IOException {
     close();
-    Files.createDirectories(requireNonNull(file.getParent()));
-    output = new RandomAccessFile(file.toFile(), "rw");
+    BasicFileAttributes attributes = readAttributes();
+    FileOutputStream opened = new FileOutputStream(file.toFile(), true);
+    if (!tryLock(opened)) {
+      opened.close();
+      throw new IOException(file + " (another planner writes it)");
+    }
+    output = opened;
+    fileKey = attributes.fileKey();
     Instant modificationTime =
-        output.length() == 0 ? Instant.now() : Files.getLastModifiedTime(file).toInstant();
+        attributes.size() == 0 ? Instant.now() : attributes.lastModifiedTime().toInstant();
     fileDate = LocalDate.ofInstant(modificationTime, ZoneOffset.UTC);
-    return output;
+    return opened;
+  }
+
+  private static boolean tryLock(FileOutputStream stream) throws IOException {
+    try {
+      return stream.getChannel().tryLock() != null;
+    } catch (OverlappingFileLockException _) {
+      return false;
+    }
   }
 
   private void rotateFile() throws IOException {

@@ -6,6 +6,7 @@ import dev.shunter.server.PeriodicTask;
 import dev.shunter.server.activity.NodeQueries;
 import dev.shunter.server.backend.BackendStatus;
 import dev.shunter.server.query.report.BackendMetrics;
+import dev.shunter.server.security.User;
 import dev.shunter.server.session.SessionManager;
 import dev.shunter.server.session.StatementOutcome;
 import io.micrometer.core.instrument.Counter;
@@ -120,8 +121,11 @@ public final class NodeMetrics implements AutoCloseable {
     return learning;
   }
 
-  /** Returns all metrics in Prometheus's text format. */
-  public synchronized String formatMetrics() {
+  /**
+   * Returns the metrics in Prometheus's text format. The use of the backends depends on rows that
+   * views hide, so it needs the grant on {@code shunter.backends}, which shows the same.
+   */
+  public synchronized String formatMetrics(User user) {
     List<BackendStatus> statuses = services.backends().listStatuses();
     backendGauges.forEach(
         (gauge, value) ->
@@ -133,7 +137,10 @@ public final class NodeMetrics implements AutoCloseable {
                                 Tags.of("backend", status.name()), value.apply(status)))
                     .toList(),
                 true));
-    return registry.scrape();
+    String text = registry.scrape();
+    return user.canReadRelation("shunter", "backends")
+        ? text
+        : text.replaceAll("(?m)^(# \\w+ )?shunter_backend_(?!available).*\n", "");
   }
 
   private void addGauge(String name, String description, Supplier<Number> value) {

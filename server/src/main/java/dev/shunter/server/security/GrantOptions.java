@@ -1,5 +1,6 @@
 package dev.shunter.server.security;
 
+import dev.shunter.server.configuration.ConfigurationException;
 import java.util.List;
 import picocli.CommandLine.Option;
 
@@ -20,6 +21,11 @@ final class GrantOptions {
   private List<String> removals = List.of();
 
   List<String> applyTo(List<String> grants) {
+    for (String grant : additions) {
+      if (GrantSyntax.findProblem(grant) instanceof String problem) {
+        throw new ConfigurationException(problem);
+      }
+    }
     return UsersFileEditor.editList(grants, additions, removals);
   }
 }

@@ -58,8 +58,18 @@ public record UsersFile(
                     role ->
                         binder.addProblem(
                             "users." + name + ".roles", "role \"" + role + "\" does not exist")));
+    content.users.forEach((name, user) -> checkGrants(binder, "users." + name, user.grants));
+    content.roles.forEach((name, role) -> checkGrants(binder, "roles." + name, role.grants));
     binder.throwIfInvalid();
     return content;
+  }
+
+  private static void checkGrants(RecordBinder binder, String path, List<String> grants) {
+    for (String grant : grants) {
+      if (GrantSyntax.findProblem(grant) instanceof String problem) {
+        binder.addProblem(path + ".grants", problem);
+      }
+    }
   }
 
   /** Replaces {@code file} atomically, keeping its ownership and mode; a new file has mode 600. */

@@ -46,9 +46,15 @@ final class ActivityTracker {
 
   /** Records the start of a statement, and returns its time in microseconds since 1970. */
   long beginStatement(String text) {
-    long nowMicros = getCurrentMicros();
+    long nowMicros = markActive();
     queryText = text.length() > QUERY_LENGTH_LIMIT ? text.substring(0, QUERY_LENGTH_LIMIT) : text;
     queryStartMicros = nowMicros;
+    return nowMicros;
+  }
+
+  /** Records that a request is in progress, and returns the time in microseconds since 1970. */
+  long markActive() {
+    long nowMicros = getCurrentMicros();
     stateChangeMicros = nowMicros;
     isActive = true;
     return nowMicros;

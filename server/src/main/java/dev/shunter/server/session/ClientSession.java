@@ -4,7 +4,6 @@ import static dev.shunter.server.settings.SettingDefinitions.ISOLATION;
 import static dev.shunter.server.settings.SettingDefinitions.LAST_OBSERVATION_ID;
 import static dev.shunter.server.settings.SettingDefinitions.MODEL_VERSION;
 
-import dev.shunter.core.catalog.Table;
 import dev.shunter.core.concurrent.CancellationToken;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
@@ -39,15 +38,11 @@ import dev.shunter.sql.AnalysisContext;
 import dev.shunter.sql.Statement;
 import dev.shunter.sql.StatementAnalyzer;
 import dev.shunter.sql.StatementText;
-import dev.shunter.sql.UndefinedColumnException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Locale;
 import java.util.Queue;
-import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -59,18 +54,8 @@ final class ClientSession implements Session, SessionContext {
   final Transaction transaction;
   final SessionViews views;
   final ActivityTracker activity;
+  final SessionAnalysis analysis;
   final SessionProfile profile = new SessionProfile();
-
-  /** The errors that a new table, column, column type or enum label causes until its discovery. */
-  private static final Set<SqlState> STALE_CATALOG_STATES =
-      Set.of(
-          SqlState.UNDEFINED_TABLE,
-          SqlState.UNDEFINED_COLUMN,
-          SqlState.UNDEFINED_FUNCTION,
-          SqlState.UNDEFINED_OBJECT,
-          SqlState.DATATYPE_MISMATCH,
-          SqlState.CANNOT_COERCE,
-          SqlState.INVALID_TEXT_REPRESENTATION);
 
   private final SessionManager manager;
   private final NodeServices services;
@@ -97,6 +82,7 @@ final class ClientSession implements Session, SessionContext {
     settings = new SessionSettings(defaults, connection.getStartupParameters(), user);
     transaction = new Transaction(settings, views, connection);
     activity = new ActivityTracker(services.nodeName(), connection, settings, transaction);
+    analysis = new SessionAnalysis(this, services);
     reportSettings();
   }
 
@@ -135,7 +121,7 @@ final class ClientSession implements Session, SessionContext {
     try {
       Statement statement =
           connection.runCancellable(
-              token -> runMetered(token, () -> analyzeStatement(text, parameterTypes)));
+              token -> runMetered(token, () -> analysis.analyzeStatement(text, parameterTypes)));
       requireUsableTransaction(statement);
       return new SessionStatement(this, statement, text.getText(), parameterTypes);
     } catch (SqlException error) {
@@ -145,44 +131,6 @@ final class ClientSession implements Session, SessionContext {
               && error.getState() != SqlState.SYNTAX_ERROR;
       throw isMasked ? new FailedTransactionException() : error;
     }
-  }
-
-  /** A name that is missing from the catalog may have been created since the last discovery. */
-  Statement analyzeStatement(StatementText text, List<Type> parameterTypes) {
-    Set<String> errorMessages = new HashSet<>();
-    while (true) {
-      AnalysisContext context = createAnalysisContext(parameterTypes);
-      try {
-        return services.analyzer().analyze(text, context);
-      } catch (SqlException error) {
-        if (!STALE_CATALOG_STATES.contains(error.getState())
-            || !errorMessages.add(String.valueOf(error.getMessage()))) {
-          throw error;
-        }
-        if (error instanceof UndefinedColumnException undefined) {
-          List<Table> readableTables =
-              undefined.getCandidateTables().stream()
-                  .filter(table -> getUser().canReadRelation(table.schema(), table.name()))
-                  .distinct()
-                  .toList();
-          services.backends().searchColumn(readableTables, undefined.getColumnName());
-        }
-        services.backends().refreshTables(findMentionedBackends(text.getText()));
-        if (services.cluster().isReady()) {
-          // Activates the views that other planners have created.
-          services.engine().readModelVersion();
-        }
-        if (getCatalog().getVersion() == context.catalog().getVersion()) {
-          throw error;
-        }
-      }
-    }
-  }
-
-  /** Over-approximates the backends that a text names; an excess costs only a discovery run. */
-  private List<String> findMentionedBackends(String text) {
-    String names = text.toLowerCase(Locale.ROOT) + getSearchPath();
-    return getCatalog().getBackendNames().stream().filter(names::contains).toList();
   }
 
   /** Runs a statement that the client sent, as opposed to one that EXECUTE names. */
@@ -337,6 +285,11 @@ final class ClientSession implements Session, SessionContext {
   }
 
   @Override
+  public void beginMessage() {
+    transaction.ensureStarted(activity.markActive());
+  }
+
+  @Override
   public void handleError() {
     transaction.handleError();
   }
@@ -420,6 +373,10 @@ final class ClientSession implements Session, SessionContext {
 
   @Override
   public void setSetting(String name, @Nullable String value, boolean isLocal) {
+    if (value == null && name.equalsIgnoreCase(ISOLATION)) {
+      throw new SqlException(
+          SqlState.FEATURE_NOT_SUPPORTED, "parameter \"" + ISOLATION + "\" cannot be reset");
+    }
     settings.setValue(name, value, isLocal, user);
     if (name.equalsIgnoreCase(ISOLATION)) {
       transaction.setIsolationLevel(settings.getValues().getValue(ISOLATION));

@@ -12,7 +12,6 @@ import dev.shunter.server.inference.InferredColumnCheck;
 import dev.shunter.server.query.BackendDirectory;
 import dev.shunter.server.query.QueryResult;
 import dev.shunter.server.security.GrantCheck;
-import dev.shunter.server.security.User;
 import dev.shunter.sql.Laziness;
 import dev.shunter.sql.PreparedQuery;
 import dev.shunter.sql.QueryTemplate;
@@ -118,6 +117,9 @@ final class QueryHandle {
       throw new SqlException(
           SqlState.INSUFFICIENT_PRIVILEGE, "EXPLAIN of a view needs grants on the view's tables");
     }
+    if (isAnalyze) {
+      registerBackendReads();
+    }
     QueryResult result =
         session.runCounted(
             () ->
@@ -161,10 +163,8 @@ final class QueryHandle {
         : error;
   }
 
-  private boolean readsUngrantedTable() {
-    User user = session.getUser();
-    return query.getTemplate().getTables().stream()
-        .anyMatch(table -> !user.canReadRelation(table.schema(), table.name()));
+  boolean readsUngrantedTable() {
+    return GrantCheck.readsUngrantedTable(session.getUser(), query.getTemplate());
   }
 
   void refreshQuery() {
@@ -213,9 +213,10 @@ final class QueryHandle {
   }
 
   boolean hasSchemaChanged(long catalogVersion) {
-    List<String> backends =
-        query.getTemplate().getTables().stream().map(Table::backend).distinct().toList();
-    session.getServices().backends().refreshTables(backends);
+    session
+        .getServices()
+        .backends()
+        .refreshTables(SessionAnalysis.listBackends(query.getTemplate()));
     return session.getCatalog().getVersion() != catalogVersion;
   }
 

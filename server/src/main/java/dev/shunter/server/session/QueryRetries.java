@@ -69,11 +69,16 @@ final class QueryRetries implements RequestSource {
     isBound = false;
     var context = query.bindParameters(parameters, session.getEvaluationContext());
     isBound = true;
+    boolean isPlanVisible = !handle.readsUngrantedTable();
+    if (!isPlanVisible) {
+      getProgress().hidePlan();
+    }
     return new QueryRequest(
         query.getTemplate(),
         context,
         handle.getText(),
         session.getUser().name(),
+        isPlanVisible,
         session.profile,
         settings.getPolicy(),
         deadlineNanos,

@@ -109,9 +109,7 @@ final class SessionStatement implements PreparedStatement {
               commands ->
                   commands.createView(
                       create,
-                      ((Statement.Query) session.analyzeStatement(create.query(), List.of()))
-                          .query()
-                          .getTemplate(),
+                      session.analysis.analyzeViewQuery(create.query()),
                       session.getEvaluationContext()));
       case Statement.DropView drop ->
           changeViews("DROP VIEW", commands -> commands.dropViews(drop));

@@ -38,7 +38,7 @@ final class Transaction {
   private SessionViews.State startViews;
   private volatile TransactionStatus status = TransactionStatus.IDLE;
   private volatile long startMicros;
-  private @Nullable String isolationLevel;
+  private String isolationLevel = "";
 
   Transaction(SessionSettings settings, SessionViews views, ClientConnection connection) {
     this.views = views;
@@ -60,6 +60,7 @@ final class Transaction {
     if (startSettings == null) {
       startSettings = settings.getSnapshot();
       startMicros = nowMicros;
+      isolationLevel = settings.getValues().getValue(SettingDefinitions.DEFAULT_ISOLATION);
     }
   }
 
@@ -108,9 +109,7 @@ final class Transaction {
   }
 
   String getIsolationLevel() {
-    return isolationLevel != null
-        ? isolationLevel
-        : settings.getValues().getValue(SettingDefinitions.DEFAULT_ISOLATION);
+    return isolationLevel;
   }
 
   /** READ WRITE is accepted because drivers send it by default; each write is refused. */
@@ -220,7 +219,7 @@ final class Transaction {
     startSettings = null;
     savepoints.clear();
     reserveMemory();
-    isolationLevel = null;
+
     readBackends.clear();
     status = TransactionStatus.IDLE;
   }

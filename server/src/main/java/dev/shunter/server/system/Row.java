@@ -4,6 +4,8 @@ import java.lang.reflect.Method;
 import java.lang.reflect.RecordComponent;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** A row of a system table by column name. A column that is not set has its default value. */
@@ -36,10 +38,22 @@ final class Row {
     return this;
   }
 
+  /** Sets the record's columns other than {@code columns} to NULL. */
+  Row retainColumns(Set<String> columns) {
+    for (String column : ACCESSORS.get(Objects.requireNonNull(source).getClass()).keySet()) {
+      if (!columns.contains(column)) {
+        values.put(column, null);
+      }
+    }
+    return this;
+  }
+
   @Nullable Object getValue(String column, @Nullable Object defaultValue) {
     Method accessor = source == null ? null : ACCESSORS.get(source.getClass()).get(column);
     try {
-      return accessor == null ? values.getOrDefault(column, defaultValue) : accessor.invoke(source);
+      return accessor == null || values.containsKey(column)
+          ? values.getOrDefault(column, defaultValue)
+          : accessor.invoke(source);
     } catch (ReflectiveOperationException exception) {
       throw new IllegalStateException("cannot read " + accessor, exception);
     }

@@ -28,25 +28,33 @@ final class ShunterTables {
 
   static List<SystemTable> createTables() {
     return List.of(
-        SystemTable.createFromRecords(
+        SystemTable.createFromRows(
             "shunter.queries",
             14_001,
             QueryRecord.class,
-            session -> getQueries(session).listRecent(createFilter(session), session::addWarning)),
-        SystemTable.createFromRecords(
+            session ->
+                QueryRows.createFinishedRows(
+                    session.getUser(),
+                    getQueries(session).listRecent(createFilter(session), session::addWarning))),
+        SystemTable.createFromRows(
             "shunter.local_queries",
             14_020,
             QueryRecord.class,
             session ->
-                getQueries(session)
-                    .getLocal()
-                    .listRecent(createFilter(session, CLUSTER_ROW_LIMIT))
-                    .reversed()),
-        SystemTable.createFromRecords(
+                QueryRows.createFinishedRows(
+                    session.getUser(),
+                    getQueries(session)
+                        .getLocal()
+                        .listRecent(createFilter(session, CLUSTER_ROW_LIMIT))
+                        .reversed())),
+        SystemTable.createFromRows(
             "shunter.running_queries",
             14_021,
             RunningQuery.class,
-            session -> getQueries(session).listRunning(createFilter(session), session::addWarning)),
+            session ->
+                QueryRows.createRunningRows(
+                    session.getUser(),
+                    getQueries(session).listRunning(createFilter(session), session::addWarning))),
         SystemTable.createFromRecords(
             "shunter.query_history",
             14_022,

@@ -12,6 +12,7 @@ import dev.shunter.pgwire.CatalogVectors;
 import dev.shunter.server.catalog.FixedOid;
 import dev.shunter.server.configuration.RecordBinder;
 import dev.shunter.server.query.BackendDirectory;
+import dev.shunter.server.query.report.NoColumn;
 import java.lang.reflect.RecordComponent;
 import java.time.Instant;
 import java.time.ZoneOffset;
@@ -81,16 +82,24 @@ final class SystemTable implements FixedOid {
       long oid,
       Class<R> recordClass,
       Function<SessionContext, List<R>> records) {
-    List<SystemColumn> columns = new ArrayList<>();
-    for (RecordComponent component : recordClass.getRecordComponents()) {
-      Type type = COMPONENT_TYPES.getOrDefault(component.getType(), Type.TEXT);
-      columns.add(new SystemColumn(getColumnName(component), type, null));
-    }
-    return new SystemTable(
+    return createFromRows(
         qualifiedName,
         oid,
-        columns,
+        recordClass,
         session -> records.apply(session).stream().map(Row::createFromRecord));
+  }
+
+  /** As {@link #createFromRecords}, with the rows of {@code source}. */
+  static SystemTable createFromRows(
+      String qualifiedName, long oid, Class<? extends Record> recordClass, RowSource source) {
+    List<SystemColumn> columns = new ArrayList<>();
+    for (RecordComponent component : recordClass.getRecordComponents()) {
+      if (!component.isAnnotationPresent(NoColumn.class)) {
+        Type type = COMPONENT_TYPES.getOrDefault(component.getType(), Type.TEXT);
+        columns.add(new SystemColumn(getColumnName(component), type, null));
+      }
+    }
+    return new SystemTable(qualifiedName, oid, columns, source);
   }
 
   static String getColumnName(RecordComponent component) {

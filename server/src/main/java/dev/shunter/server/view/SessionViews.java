@@ -7,9 +7,11 @@ import dev.shunter.core.error.SqlState;
 import dev.shunter.server.catalog.CatalogSnapshot;
 import dev.shunter.sql.RelationName;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -26,10 +28,12 @@ public final class SessionViews {
    *
    * @param expectedViews the cluster's views that {@code changes} replace or depend on, as the
    *     session saw them
+   * @param droppedViews the cluster's views that were dropped, even if they were created again
    */
   public record State(
       Map<RelationName, Optional<View>> changes,
       Map<RelationName, Optional<View>> expectedViews,
+      Set<RelationName> droppedViews,
       long definitionByteCount,
       int visibleViewCount) {
     /** Estimates the memory of the views and of the session's own catalog. */
@@ -43,7 +47,7 @@ public final class SessionViews {
   private record CachedCatalog(CatalogSnapshot shared, State state, CatalogSnapshot catalog) {}
 
   private final ViewStore store;
-  private volatile State state = new State(Map.of(), Map.of(), 0, 0);
+  private volatile State state = new State(Map.of(), Map.of(), Set.of(), 0, 0);
   private volatile @Nullable CachedCatalog cache;
 
   public SessionViews(ViewStore store) {
@@ -121,7 +125,11 @@ public final class SessionViews {
     } else {
       changes.put(name, Optional.ofNullable(view));
     }
-    restoreState(new State(changes, expectedViews, byteCount, seenViews.size()));
+    Set<RelationName> droppedViews = new HashSet<>(state.droppedViews());
+    if (view == null && !isTemporary(name)) {
+      droppedViews.add(name);
+    }
+    restoreState(new State(changes, expectedViews, droppedViews, byteCount, seenViews.size()));
   }
 
   static boolean isTemporary(RelationName name) {
@@ -143,9 +151,9 @@ public final class SessionViews {
                         .equals(Optional.ofNullable(sharedViews.get(expected.getKey()))))
             .map(Map.Entry::getKey);
     Stream<RelationName> droppedDependencies =
-        applyChanges(sharedViews).values().stream()
+        Maps.filterKeys(sharedViews, name -> !state.changes().containsKey(name)).values().stream()
             .flatMap(SessionViews::streamDependencies)
-            .filter(name -> Optional.empty().equals(state.changes().get(name)));
+            .filter(state.droppedViews()::contains);
     if (Stream.concat(changedViews, droppedDependencies).findFirst().orElse(null)
         instanceof RelationName name) {
       throw new SqlException(
@@ -169,6 +177,7 @@ public final class SessionViews {
         new State(
             changes,
             expectedViews,
+            expectedViews.isEmpty() ? Set.of() : state.droppedViews(),
             changes.values().stream().mapToLong(SessionViews::countBytes).sum(),
             state.visibleViewCount()));
   }

@@ -58,6 +58,7 @@ class TemplateHistoryTest {
         0,
         0,
         null,
-        "planner1");
+        "planner1",
+        true);
   }
 }

@@ -2,6 +2,7 @@ package dev.shunter.server.security;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.shunter.server.ServerMain;
 import java.io.ByteArrayInputStream;
@@ -11,9 +12,12 @@ import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class UserCommandTest {
   @TempDir Path directory;
@@ -84,5 +88,30 @@ class UserCommandTest {
     } finally {
       System.setIn(standardInput);
     }
+  }
+
+  /** USER19 = ADM16. */
+  @ParameterizedTest
+  @ValueSource(strings = {"hr.staff(id,sales,name)", "hr.staff(id, name)", "hr(id)", "hr.", "a:b"})
+  void refusesAMalformedGrant(String grant) throws Exception {
+    assertThat(runCommand("secret\n", "user", "add", "ana", "--grant", grant)).isOne();
+    assertThat(runCommand("", "role", "set", "analysts", "--grant", grant)).isOne();
+    assertThat(output.toString()).contains("is malformed", "one grant per column");
+    assertThat(getFile()).doesNotExist();
+    for (String list : List.of("[" + grant + "]", "['" + grant + "']")) {
+      Files.writeString(getFile(), "{format_version: 1, roles: {clerks: {grants: " + list + "}}}");
+      assertThatThrownBy(() -> UsersFile.read(getFile()))
+          .hasMessageContainingAll("roles.clerks.grants", "is malformed");
+    }
+  }
+
+  @Test
+  void acceptsGrantsOnNamesWithPunctuation() {
+    String grants = "hr:create,lake.sales (2024) v1.2,lake.prices(net (EUR))";
+    assertThat(runCommand("secret\n", "user", "add", "ana", "--grant", grants)).isZero();
+    User user = UserDirectory.load(getFile(), null).findUser("ana");
+    assertThat(user.canCreateIn("hr")).isTrue();
+    assertThat(user.canReadRelation("lake", "sales (2024) v1.2")).isTrue();
+    assertThat(user.canReadColumn("lake", "prices", "net (EUR)")).isTrue();
   }
 }

@@ -9,6 +9,7 @@ import dev.shunter.sql.QueryTemplate;
  * One execution of a query.
  *
  * @param context holds the value of every parameter of the template
+ * @param isPlanVisible whether {@code user} may read every table, and so may learn about the plan
  * @param deadlineNanos the {@link System#nanoTime} at which the statement times out
  */
 public record QueryRequest(
@@ -16,6 +17,7 @@ public record QueryRequest(
     EvaluationContext context,
     String text,
     String user,
+    boolean isPlanVisible,
     SessionProfile session,
     Policy policy,
     long deadlineNanos,

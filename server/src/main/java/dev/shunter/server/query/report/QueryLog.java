@@ -41,6 +41,7 @@ public final class QueryLog {
       long queryId,
       long finishTime,
       String user,
+      boolean isPlanVisible,
       String text,
       String policy,
       long templateId,
@@ -96,6 +97,7 @@ public final class QueryLog {
               ids.createId(),
               System.currentTimeMillis(),
               request.user(),
+              request.isPlanVisible(),
               truncateText(request.text()),
               policy,
               decision.subject().templateId(),
@@ -194,6 +196,7 @@ public final class QueryLog {
         entry.usage().transferredRows(),
         Math.max(0, entry.runCount() - 1),
         completion.error() == null ? null : completion.error().getCode(),
-        nodeName);
+        nodeName,
+        entry.isPlanVisible());
   }
 }

@@ -28,8 +28,18 @@ public final class QueryProgress {
       long receivedRows) {}
 
   private volatile Phase phase = Phase.PLANNING;
+  private volatile boolean isPlanVisible = true;
   private volatile @Nullable Attempt attempt;
   private volatile QueryLog.@Nullable Entry logEntry;
+
+  /** Records that the statement's user may not learn about its plan. */
+  public void hidePlan() {
+    isPlanVisible = false;
+  }
+
+  public boolean isPlanVisible() {
+    return isPlanVisible;
+  }
 
   public void setPhase(Phase newPhase) {
     phase = newPhase;

@@ -12,6 +12,8 @@ import org.jspecify.annotations.Nullable;
  * @param executionMs the part of it spent running plans, without waits for connections
  * @param bestKnownMs the expected execution time of the class's best-known plan, if there was one
  * @param replanCount how often the plan was changed while the query ran
+ * @param isPlanVisible whether the query's user may learn about its plan; false in the record of a
+ *     peer that does not send it
  */
 public record QueryRecord(
     @JsonFormat(shape = JsonFormat.Shape.STRING) long queryId,
@@ -38,4 +40,5 @@ public record QueryRecord(
     long transferredRows,
     int replanCount,
     @Nullable String errorCode,
-    String node) {}
+    String node,
+    @NoColumn boolean isPlanVisible) {}

@@ -1,0 +1,119 @@
+package dev.shunter.server.configuration;
+
+import com.google.common.collect.Maps;
+import dev.shunter.server.PeriodicTask;
+import dev.shunter.server.backend.ReloadRejectedException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Loads a set of files again when they change, on its own thread and lock. Thread-safe. */
+public final class FileWatcher implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(FileWatcher.class);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
+  private static final Duration RETRY_INTERVAL = Duration.ofSeconds(15);
+
+  /** How long changed files must stay unchanged, so that no partial write is loaded. */
+  private static final Duration QUIET_PERIOD = Duration.ofMillis(500);
+
+  private final String name;
+  private final Supplier<Set<Path>> files;
+  private final Runnable loadAction;
+  private final PeriodicTask task;
+  private volatile @Nullable String problem;
+  private Map<Path, Map<String, Object>> loadedStates;
+  private Map<Path, Map<String, Object>> polledStates;
+  private long changeNanos = System.nanoTime();
+  private long loadNanos;
+
+  /** Takes the current state of {@code files} as loaded. */
+  public FileWatcher(String name, Supplier<Set<Path>> files, Runnable loadAction) {
+    this.name = name;
+    this.files = files;
+    this.loadAction = loadAction;
+    task = new PeriodicTask(name + "-watcher");
+    loadedStates = readStates();
+    polledStates = loadedStates;
+  }
+
+  public void startWatching() {
+    task.start(POLL_INTERVAL, this::pollFiles);
+  }
+
+  /** Returns why the last load failed, or null if it did not. */
+  public @Nullable String getProblem() {
+    return problem;
+  }
+
+  /** Loads the files now, and returns the problem or null. */
+  public synchronized @Nullable String loadFiles() {
+    loadedStates = readStates();
+    try {
+      loadAction.run();
+      problem = null;
+      LOGGER.info("Reloaded the {}", name);
+    } catch (RuntimeException exception) {
+      problem =
+          exception instanceof ConfigurationException
+                  || exception instanceof ReloadRejectedException
+              ? String.valueOf(exception.getMessage())
+              : exception.toString();
+      LOGGER.error("A changed file was not applied:\n{}", problem);
+    }
+    loadNanos = System.nanoTime();
+    return problem;
+  }
+
+  /** A load can fail for a cause outside the files, such as a backend's state, so it is retried. */
+  private synchronized void pollFiles() {
+    Map<Path, Map<String, Object>> states = readStates();
+    long nowNanos = System.nanoTime();
+    if (!states.equals(polledStates)) {
+      // A replaced file is complete, so a series of replacements does not restart the period.
+      if (polledStates.equals(loadedStates) || hasChangeInPlace(states)) {
+        changeNanos = nowNanos;
+      }
+      polledStates = states;
+    }
+    boolean isRetryDue = problem != null && nowNanos - loadNanos > RETRY_INTERVAL.toNanos();
+    if (nowNanos - changeNanos >= QUIET_PERIOD.toNanos()
+        && (isRetryDue || !states.equals(loadedStates))) {
+      loadFiles();
+    }
+  }
+
+  private boolean hasChangeInPlace(Map<Path, Map<String, Object>> states) {
+    return Maps.difference(polledStates, states).entriesDiffering().values().stream()
+        .anyMatch(
+            change ->
+                Objects.equals(
+                    change.leftValue().get("fileKey"), change.rightValue().get("fileKey")));
+  }
+
+  /** A change of the mode or the owner shows only in {@code ctime}. */
+  private Map<Path, Map<String, Object>> readStates() {
+    Map<Path, Map<String, Object>> states = new HashMap<>();
+    for (Path file : files.get()) {
+      try {
+        states.put(file, Files.readAttributes(file, "unix:fileKey,lastModifiedTime,ctime,size"));
+      } catch (IOException _) {
+        states.put(file, Map.of());
+      }
+    }
+    return states;
+  }
+
+  @Override
+  public void close() {
+    task.close();
+  }
+}

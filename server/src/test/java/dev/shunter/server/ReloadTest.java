@@ -1,0 +1,76 @@
+package dev.shunter.server;
+
+import static dev.shunter.server.TestNode.BASE_CONFIGURATION;
+import static dev.shunter.server.TestNode.BASE_USERS;
+import static dev.shunter.server.TestNode.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.shunter.server.configuration.ConfigurationLoader;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The automatic reload of the users file and the configuration. */
+class ReloadTest {
+  @TempDir Path directory;
+  private Path configurationFile;
+  private Path usersFile;
+  private LiveConfiguration live;
+
+  @BeforeEach
+  void startWatching() throws Exception {
+    configurationFile = Files.writeString(directory.resolve("shunter.yaml"), BASE_CONFIGURATION);
+    usersFile = Files.writeString(directory.resolve("users.yaml"), BASE_USERS);
+    live =
+        new LiveConfiguration(
+            new ConfigurationLoader(configurationFile, List.of(new MemoryBackend())));
+    live.startWatching();
+  }
+
+  @AfterEach
+  void stopWatching() {
+    live.close();
+  }
+
+  /** USER15 = ADM10. */
+  @Test
+  void appliesTheUsersFileWhileAConfigurationReloadIsBlocked() throws Exception {
+    CompletableFuture<Boolean> reloadStart = new CompletableFuture<>();
+    CompletableFuture<Boolean> reloadEnd = new CompletableFuture<>();
+    live.addConfigurationListener(
+        configuration -> {
+          if (configuration.backends().containsKey("archive")) {
+            reloadStart.complete(true);
+            reloadEnd.join();
+          }
+        });
+    try {
+      Files.writeString(configurationFile, BASE_CONFIGURATION + "  archive: {type: memory}\n");
+      reloadStart.join();
+      Files.writeString(usersFile, BASE_USERS.replace("ana:", "bob:"));
+      waitUntil(() -> assertThat(live.getUsers().findUser("ana")).isNull());
+    } finally {
+      reloadEnd.complete(true);
+    }
+  }
+
+  /**
+   * ADM5. File modes do not restrict root, so this repairs the content, and leaves what {@code
+   * chmod} leaves: the inode, the size and the modification time.
+   */
+  @Test
+  void noticesARepairThatChangesOnlyTheStatusTime() throws Exception {
+    String users = BASE_USERS.replace("ana:", "bob:");
+    Files.writeString(usersFile, users.replace("format_version: 1", "format_version: 9"));
+    waitUntil(() -> assertThat(live.getReloadError()).contains("format_version"));
+    FileTime modificationTime = Files.getLastModifiedTime(usersFile);
+    Files.setLastModifiedTime(Files.writeString(usersFile, users), modificationTime);
+    waitUntil(() -> assertThat(live.getUsers().findUser("ana")).isNull());
+  }
+}

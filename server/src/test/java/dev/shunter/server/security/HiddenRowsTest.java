@@ -1,0 +1,135 @@
+package dev.shunter.server.security;
+
+import static dev.shunter.server.TestNode.BASE_CONFIGURATION;
+import static dev.shunter.server.TestNode.BASE_USERS;
+import static dev.shunter.server.TestNode.PASSWORD;
+import static dev.shunter.server.TestNode.catchState;
+import static dev.shunter.server.TestNode.runSql;
+import static dev.shunter.server.TestNode.waitUntil;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.shunter.server.MemoryBackend;
+import dev.shunter.server.TestNode;
+import java.io.InputStream;
+import java.net.URI;
+import java.net.URLConnection;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.util.Base64;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The view {@code reports.visible} has the rows 1 and 2 of {@code sales.salaries}. */
+class HiddenRowsTest {
+  private TestNode node;
+  private Connection administrator;
+  private Connection analyst;
+
+  @BeforeEach
+  void startNode(@TempDir Path directory) throws Exception {
+    String views =
+        """
+        views:
+          reports.visible: SELECT s.* FROM sales.salaries s JOIN sales.orders o ON o.id = s.id + 8
+        """;
+    node =
+        new TestNode(directory, BASE_CONFIGURATION.replace("views:\n", views), new MemoryBackend());
+    administrator = node.connect("admin");
+    analyst = node.connect("ana");
+  }
+
+  @AfterEach
+  void stopNode() throws Exception {
+    administrator.close();
+    analyst.close();
+    node.close();
+  }
+
+  /** USER1. */
+  @Test
+  void hidesRowsFromTheOwnerOfAViewThatAnAdministratorReads() throws Exception {
+    addGrant("'reports:create'");
+    runSql(
+        analyst,
+        "CREATE VIEW reports.probe AS SELECT id FROM reports.visible"
+            + " JOIN (VALUES (1), (2)) s(x) ON x = 1 / (id - 5)");
+    assertThat(runSql(administrator, "SELECT random() FROM reports.probe WHERE id = 5")).isEmpty();
+  }
+
+  /** USER2. */
+  @Test
+  void hidesThePlanOfAFinishedQuery() throws Exception {
+    runSql(analyst, "TABLE reports.visible", "TABLE sales.orders");
+    catchState(analyst, "SELECT 1 / (id - 1) FROM reports.visible");
+    for (String view : new String[] {"shunter.queries", "shunter.local_queries"}) {
+      String query =
+          """
+          SELECT text, row_count, num_nonnulls(class_id, plan_id, placement, reason, planning_ms,
+            execution_ms, durability_ms, predicted_ms, statement_count, transferred_rows, replan_count)
+          FROM %s WHERE user_name = 'ana' AND NOT is_exploration"""
+              .formatted(view);
+      assertThat(runSql(analyst, query))
+          .containsExactly("TABLE reports.visible|2|0", "TABLE sales.orders|10|11");
+      assertThat(runSql(administrator, query)).contains("TABLE reports.visible|2|11");
+    }
+  }
+
+  /** USER2. */
+  @Test
+  void hidesTheProgressOfARunningQuery() throws Exception {
+    String query =
+        """
+        SELECT num_nonnulls(phase, awaited_backends, completed_statement_count, statement_count,
+          received_rows)
+        FROM shunter.running_queries WHERE text = 'TABLE reports.visible'""";
+    node.backend.statementStart = new CompletableFuture<>();
+    try (Connection observer = node.connect("ana")) {
+      var running =
+          CompletableFuture.supplyAsync(
+              () -> catchState(analyst, "TABLE reports.visible"), Thread::startVirtualThread);
+      try {
+        waitUntil(
+            () ->
+                assertThat(runSql(administrator, query + " AND statement_count > 0"))
+                    .containsExactly("5"));
+        assertThat(runSql(observer, query)).containsExactly("0");
+      } finally {
+        node.backend.statementStart.complete(true);
+      }
+      assertThat(running.join()).isNull();
+    }
+  }
+
+  /** USER2. */
+  @Test
+  void showsTheMetricsOfStatementsOnlyWithAGrant() throws Exception {
+    runSql(analyst, "TABLE reports.visible");
+    String metric = "shunter_backend_statement_duration_seconds_count";
+    waitUntil(() -> assertThat(fetchMetrics("admin")).contains(metric));
+    assertThat(fetchMetrics("ana")).contains("shunter_backend_available").doesNotContain(metric);
+    addGrant("shunter.backends");
+    assertThat(fetchMetrics("ana")).contains(metric);
+  }
+
+  private void addGrant(String grant) throws Exception {
+    node.writeUsers(BASE_USERS.replace("reports]", "reports, " + grant + "]"));
+    runSql(administrator, "SELECT pg_reload_conf()");
+  }
+
+  private String fetchMetrics(String user) throws Exception {
+    URLConnection request =
+        URI.create("http://127.0.0.1:" + node.node.getConsolePort() + "/metrics")
+            .toURL()
+            .openConnection();
+    request.setRequestProperty(
+        "Authorization",
+        "Basic " + Base64.getEncoder().encodeToString((user + ":" + PASSWORD).getBytes(UTF_8)));
+    try (InputStream body = request.getInputStream()) {
+      return new String(body.readAllBytes(), UTF_8);
+    }
+  }
+}

@@ -1,0 +1,84 @@
+package dev.shunter.server.session;
+
+import static dev.shunter.server.TestNode.catchState;
+import static dev.shunter.server.TestNode.readRows;
+import static dev.shunter.server.TestNode.runSql;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.shunter.server.TestNode;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.SQLException;
+import java.sql.Types;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The message at which the state of a session changes. */
+class TransactionStateTest {
+  private static TestNode node;
+
+  private Connection connection;
+
+  @BeforeAll
+  static void startNode(@TempDir Path directory) throws Exception {
+    node = new TestNode(directory);
+  }
+
+  @AfterAll
+  static void stopNode() {
+    node.close();
+  }
+
+  @BeforeEach
+  void openConnection() throws SQLException {
+    connection = node.connect("admin");
+  }
+
+  @AfterEach
+  void closeConnection() throws SQLException {
+    connection.close();
+  }
+
+  /** USER3. */
+  @Test
+  void convertsAParameterWithTheTimeOfItsOwnTransaction() throws SQLException {
+    try (PreparedStatement statement =
+        connection.prepareStatement("SELECT ?::timestamptz = now(), ?::date = current_date - 1")) {
+      statement.setObject(1, "now", Types.OTHER);
+      statement.setObject(2, "yesterday", Types.OTHER);
+      for (int index = 0; index < 8; index++) {
+        assertThat(readRows(statement.executeQuery())).containsExactly("t|t");
+      }
+    }
+  }
+
+  /** USER8. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "TABLE sales.orders; RESET ALL; TABLE sales.orders",
+        "TABLE sales.orders; SET default_transaction_isolation = 'read committed'; TABLE sales.orders",
+        "TABLE sales.orders; EXPLAIN ANALYZE TABLE sales.orders",
+        "RESET transaction_isolation"
+      })
+  void keepsTheIsolationLevelOfTheRunningTransaction(String script) throws SQLException {
+    runSql(connection, "SET default_transaction_isolation = 'repeatable read'", "BEGIN");
+    assertThat(catchState(connection, script)).isEqualTo("0A000");
+  }
+
+  /** USER8. */
+  @Test
+  void appliesARaisedDefaultLevelToTheNextTransaction() throws SQLException {
+    runSql(connection, "BEGIN", "SET default_transaction_isolation = 'serializable'");
+    assertThat(runSql(connection, "TABLE sales.orders", "TABLE sales.orders")).hasSize(10);
+    assertThat(runSql(connection, "COMMIT", "SHOW transaction_isolation"))
+        .containsExactly("serializable");
+  }
+}

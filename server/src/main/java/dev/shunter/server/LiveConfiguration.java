@@ -4,7 +4,6 @@ import com.google.common.base.Joiner;
 import com.google.common.base.Strings;
 import dev.shunter.server.configuration.ConfigurationException;
 import dev.shunter.server.configuration.ConfigurationLoader;
-import dev.shunter.server.configuration.FileWatcher;
 import dev.shunter.server.configuration.LdapConfiguration;
 import dev.shunter.server.configuration.ServerConfiguration;
 import dev.shunter.server.security.LdapUsers;

@@ -1,8 +1,7 @@
-package dev.shunter.server.configuration;
+package dev.shunter.server;
 
-import com.google.common.collect.Maps;
-import dev.shunter.server.PeriodicTask;
 import dev.shunter.server.backend.ReloadRejectedException;
+import dev.shunter.server.configuration.ConfigurationException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -17,7 +16,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Loads a set of files again when they change, on its own thread and lock. Thread-safe. */
-public final class FileWatcher implements AutoCloseable {
+final class FileWatcher implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(FileWatcher.class);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
   private static final Duration RETRY_INTERVAL = Duration.ofSeconds(15);
@@ -36,7 +35,7 @@ public final class FileWatcher implements AutoCloseable {
   private long loadNanos;
 
   /** Takes the current state of {@code files} as loaded. */
-  public FileWatcher(String name, Supplier<Set<Path>> files, Runnable loadAction) {
+  FileWatcher(String name, Supplier<Set<Path>> files, Runnable loadAction) {
     this.name = name;
     this.files = files;
     this.loadAction = loadAction;
@@ -45,17 +44,17 @@ public final class FileWatcher implements AutoCloseable {
     polledStates = loadedStates;
   }
 
-  public void startWatching() {
+  void startWatching() {
     task.start(POLL_INTERVAL, this::pollFiles);
   }
 
   /** Returns why the last load failed, or null if it did not. */
-  public @Nullable String getProblem() {
+  @Nullable String getProblem() {
     return problem;
   }
 
   /** Loads the files now, and returns the problem or null. */
-  public synchronized @Nullable String loadFiles() {
+  synchronized @Nullable String loadFiles() {
     loadedStates = readStates();
     try {
       loadAction.run();
@@ -92,11 +91,15 @@ public final class FileWatcher implements AutoCloseable {
   }
 
   private boolean hasChangeInPlace(Map<Path, Map<String, Object>> states) {
-    return Maps.difference(polledStates, states).entriesDiffering().values().stream()
-        .anyMatch(
-            change ->
-                Objects.equals(
-                    change.leftValue().get("fileKey"), change.rightValue().get("fileKey")));
+    for (Map.Entry<Path, Map<String, Object>> state : states.entrySet()) {
+      Map<String, Object> previous = polledStates.getOrDefault(state.getKey(), Map.of());
+      if (!previous.equals(state.getValue())
+          && (previous.isEmpty()
+              || Objects.equals(previous.get("fileKey"), state.getValue().get("fileKey")))) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** A change of the mode or the owner shows only in {@code ctime}. */

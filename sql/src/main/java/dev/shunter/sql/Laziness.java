@@ -1,6 +1,9 @@
 package dev.shunter.sql;
 
 import dev.shunter.core.error.SqlState;
+import dev.shunter.core.expression.Expression;
+import dev.shunter.core.expression.ExpressionProperties;
+import dev.shunter.core.function.FailureMode;
 
 /**
  * What a template leaves unevaluated until a row needs it. An eager plan is the fastest, but it can
@@ -14,6 +17,12 @@ public enum Laziness {
   CONSTANTS,
   /** Also the conditions that can overflow, which otherwise move below joins. */
   OVERFLOWS;
+
+  /** Tests whether {@code expression} can fail in a way that this laziness must avoid. */
+  public boolean needsGuard(Expression expression) {
+    FailureMode toleratedMode = this == OVERFLOWS ? FailureMode.NEVER : FailureMode.OVERFLOW;
+    return ExpressionProperties.getFailureMode(expression).compareTo(toleratedMode) > 0;
+  }
 
   /** Returns the laziness that may avoid a data error of a running plan. */
   public static Laziness selectFor(SqlState error) {

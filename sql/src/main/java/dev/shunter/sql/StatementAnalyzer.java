@@ -119,7 +119,7 @@ public final class StatementAnalyzer {
     boolean hasRun = laziness != Laziness.CONSTANTS;
     boolean isUseless =
         variant.getTemplate().getPlan().equals(plan)
-            || (hasRun && PlanProperties.isVolatile(plan))
+            || (hasRun && PlanProperties.hasSideEffects(plan))
             || !variant.getTemplate().getOutputTypes().equals(query.getTemplate().getOutputTypes());
     return isUseless ? null : variant;
   }

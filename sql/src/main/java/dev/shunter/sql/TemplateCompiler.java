@@ -41,7 +41,8 @@ final class TemplateCompiler {
     BoundQuery bound = new QueryBinder(binding).bindQuery(query);
     PlanNormalizer.NormalForms forms =
         PlanNormalizer.normalizePlan(
-            CollationResolver.resolveCollations(bound.projectOutputs(binding)),
+            CollationResolver.resolveCollations(
+                binding.defineStatementRelations(bound.projectOutputs(binding))),
             factory,
             environment.hasFixedOffset());
     PlanNode plan = forms.plan();

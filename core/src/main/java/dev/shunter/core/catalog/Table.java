@@ -40,6 +40,15 @@ public record Table(
    */
   public interface UnenforcedKey {}
 
+  /** A handle of an engine that can tell stored rows from those that it computes for each scan. */
+  public interface Stored {
+    /**
+     * Tests whether all scans on one snapshot return identical rows. Those of a view need not,
+     * since it can call a volatile function.
+     */
+    boolean isStored();
+  }
+
   /** A handle of an engine in which a column can have a collation other than the default. */
   public interface Collated {
     /** Returns each such collation, by column name. */

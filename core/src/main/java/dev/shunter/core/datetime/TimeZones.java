@@ -15,7 +15,6 @@ import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
-import org.joda.time.DateTimeZone;
 import org.jspecify.annotations.Nullable;
 
 /** Time zone names, and conversions between instants and local timestamps. */
@@ -139,21 +138,13 @@ public final class TimeZones {
         localTimestamp - offset.getTotalSeconds() * MICROSECONDS_PER_SECOND);
   }
 
-  /** Returns the zone database's abbreviation, which Joda-Time retains and the JDK does not. */
+  /** Returns the zone database's abbreviation at a finite instant. */
   static String getAbbreviation(long instant, ZoneId zone) {
-    ZoneOffset offset = ZoneOffset.ofTotalSeconds(getOffsetSeconds(instant, zone));
-
-    long instantMillis = Math.floorDiv(instant, 1000);
-    if (DateTimeZone.getAvailableIDs().contains(zone.getId())) {
-      DateTimeZone rules = DateTimeZone.forID(zone.getId());
-      if (rules.getOffset(instantMillis) == offset.getTotalSeconds() * 1000) {
-        String name = rules.getNameKey(instantMillis);
-        // Joda-Time inverts Namibia's negative daylight saving time, and its names with it.
-        return name.equals("WAT") && offset.equals(ZoneOffset.ofHours(2)) ? "CAT" : name;
-      }
+    ZoneFile file = ZoneDatabase.Archive.findZone(zone.getId());
+    if (file == null) {
+      throw SqlException.createUnsupported("the abbreviation of time zone \"%s\"".formatted(zone))
+          .withHint("Use OF in place of TZ.");
     }
-    throw SqlException.createUnsupported(
-            "the abbreviation of time zone \"%s\" at offset %s".formatted(zone, offset))
-        .withHint("Use OF in place of TZ.");
+    return file.getAbbreviation(Math.floorDiv(instant, MICROSECONDS_PER_SECOND));
   }
 }

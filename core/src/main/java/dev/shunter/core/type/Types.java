@@ -475,4 +475,14 @@ public final class Types {
         && type.kind() != TypeKind.OPAQUE
         && type.components().stream().allMatch(Types::isOrderable);
   }
+
+  /** Tests whether equal values of {@code type} can differ, as 1.0 and 1.00 or 0 and -0 do. */
+  public static boolean hasSeveralSpellings(Type type) {
+    return switch (type.kind()) {
+      case NUMERIC -> type.scale() == Type.UNCONSTRAINED;
+      case BPCHAR -> type.precision() == Type.UNCONSTRAINED;
+      case REAL, DOUBLE, INTERVAL, CITEXT, OPAQUE, JSON, JSONB -> true;
+      default -> type.components().stream().anyMatch(Types::hasSeveralSpellings);
+    };
+  }
 }

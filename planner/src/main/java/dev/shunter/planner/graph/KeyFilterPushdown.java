@@ -15,6 +15,7 @@ import dev.shunter.core.plan.PlanNode.Scan;
 import dev.shunter.core.plan.PlanNode.Sort;
 import dev.shunter.core.plan.PlanNode.Union;
 import dev.shunter.core.plan.PlanNode.Window;
+import dev.shunter.sql.algebra.InexactKeys;
 import dev.shunter.sql.algebra.ViewBarriers;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -49,9 +50,11 @@ public final class KeyFilterPushdown {
       case PlanNode.Limit limit when ViewBarriers.admitsFilter(limit, filter) ->
           pushThrough(node, limit.input(), filter);
       case Sort(PlanNode input, _) -> pushThrough(node, input, filter);
-      case Aggregate aggregate when aggregate.keys().containsAll(columns) ->
+      case Aggregate aggregate
+          when aggregate.keys().containsAll(columns) && keepsWholeGroups(filter, node) ->
           pushThrough(node, aggregate.input(), filter);
-      case Window window when window.partitionKeys().containsAll(columns) ->
+      case Window window
+          when window.partitionKeys().containsAll(columns) && keepsWholeGroups(filter, node) ->
           pushThrough(node, window.input(), filter);
       case Project project -> {
         Map<Column, Expression> definitions = new HashMap<>();
@@ -62,6 +65,10 @@ public final class KeyFilterPushdown {
       case Union union -> pushIntoUnion(union, filter);
       default -> null;
     };
+  }
+
+  private static boolean keepsWholeGroups(Expression filter, PlanNode node) {
+    return !new InexactKeys(node).areDistinguishedBy(filter);
   }
 
   private static @Nullable PlanNode pushThrough(PlanNode node, PlanNode input, Expression filter) {

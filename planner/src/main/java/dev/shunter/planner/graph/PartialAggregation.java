@@ -176,12 +176,9 @@ public final class PartialAggregation {
   }
 
   private static boolean isExactType(Type type) {
-    return switch (type.kind()) {
-      case NUMERIC -> type.scale() != Type.UNCONSTRAINED;
-      case BPCHAR -> type.precision() != Type.UNCONSTRAINED;
-      case REAL, DOUBLE, INTERVAL, CITEXT, OPAQUE, JSON, JSONB, ARRAY, RECORD -> false;
-      default -> true;
-    };
+    return type.kind() != TypeKind.ARRAY
+        && type.kind() != TypeKind.RECORD
+        && !Types.hasSeveralSpellings(type);
   }
 
   private @Nullable Expression splitCall(AggregateCall call) {

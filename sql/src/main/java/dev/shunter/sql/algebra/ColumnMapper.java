@@ -43,6 +43,14 @@ public final class ColumnMapper {
     return columns;
   }
 
+  /** Replaces each of {@code columns} in {@code keys} by the replacement at the same index. */
+  public static List<SortKey> renameSortKeys(
+      List<SortKey> keys, List<Column> columns, List<Column> replacements) {
+    return new ColumnMapper(
+            column -> replacements.get(columns.indexOf(column)), UnaryOperator.identity())
+        .mapOrdering(keys);
+  }
+
   /** Rebuilds {@code node}; keys that become the same column are merged. */
   public PlanNode mapNode(PlanNode node) {
     return switch (node) {

@@ -21,31 +21,52 @@ import dev.shunter.core.plan.Plans;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntSupplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Copies a plan with new ids for the columns and relations that it defines. */
 public final class PlanCopier {
-  private final PlanFactory factory;
+  private final UnaryOperator<Column> columnCopier;
+  private final IntSupplier relationIdSupplier;
   private final Map<Column, Column> copies = new HashMap<>();
   private final Map<Column, Expression> references = new HashMap<>();
   private final Map<Integer, Integer> relationIds = new HashMap<>();
 
-  private PlanCopier(PlanFactory factory) {
-    this.factory = factory;
+  private PlanCopier(UnaryOperator<Column> columnCopier, IntSupplier relationIdSupplier) {
+    this.columnCopier = columnCopier;
+    this.relationIdSupplier = relationIdSupplier;
   }
 
   /** Returns a copy whose output columns correspond to those of {@code plan} by position. */
   public static PlanNode copyPlan(PlanNode plan, PlanFactory factory) {
-    return new PlanCopier(factory).copyNode(plan);
+    Plans.visitAll(
+        plan,
+        node -> {
+          factory.countRepeatedNodes(1);
+          PlanExpressions.getOwn(node).forEach(factory::repeatExpression);
+        });
+    return new PlanCopier(factory::copyColumn, factory::createRelationId).copyNode(plan);
+  }
+
+  /**
+   * Returns a copy for comparisons only, whose negative ids depend on nothing but the structure of
+   * {@code plan}.
+   */
+  public static PlanNode createCanonicalCopy(PlanNode plan) {
+    IntSupplier idSupplier = new AtomicInteger()::decrementAndGet;
+    return new PlanCopier(
+            column -> new Column(idSupplier.getAsInt(), "", column.type()), idSupplier)
+        .copyNode(plan);
   }
 
   private PlanNode copyNode(PlanNode original) {
-    factory.countRepeatedNodes(1);
-    PlanExpressions.getOwn(original).forEach(factory::repeatExpression);
+
     if (original instanceof With with) {
-      relationIds.put(with.relationId(), factory.createRelationId());
+      relationIds.put(with.relationId(), relationIdSupplier.getAsInt());
     } else if (original instanceof Recursion recursion) {
-      relationIds.put(recursion.relationId(), factory.createRelationId());
+      relationIds.put(recursion.relationId(), relationIdSupplier.getAsInt());
     }
     PlanNode node =
         PlanExpressions.replaceOwn(Plans.mapChildren(original, this::copyNode), references);
@@ -97,7 +118,7 @@ public final class PlanCopier {
   }
 
   private Column copyColumn(Column column) {
-    Column copy = copies.computeIfAbsent(column, factory::copyColumn);
+    Column copy = copies.computeIfAbsent(column, columnCopier);
     references.put(column, new ColumnReference(copy));
     return copy;
   }

@@ -1,5 +1,6 @@
 package dev.shunter.sql.algebra;
 
+import dev.shunter.core.catalog.Table;
 import dev.shunter.core.expression.Column;
 import dev.shunter.core.expression.Expression;
 import dev.shunter.core.expression.Expression.ColumnReference;
@@ -7,6 +8,7 @@ import dev.shunter.core.expression.Expression.Comparison;
 import dev.shunter.core.expression.Expression.Literal;
 import dev.shunter.core.expression.ExpressionProperties;
 import dev.shunter.core.expression.Expressions;
+import dev.shunter.core.function.Volatility;
 import dev.shunter.core.plan.AggregateCall;
 import dev.shunter.core.plan.Assignment;
 import dev.shunter.core.plan.JoinKind;
@@ -40,6 +42,10 @@ public final class PlanProperties {
           "jsonb_agg",
           "json_object_agg",
           "jsonb_object_agg");
+
+  /** The volatile functions whose calls leave no trace. */
+  private static final Set<String> EFFECT_FREE_FUNCTIONS =
+      Set.of("random", "tablesample", "gen_random_uuid", "uuidv4", "clock_timestamp");
 
   private PlanProperties() {}
 
@@ -173,18 +179,40 @@ public final class PlanProperties {
     return PlanExpressions.getAll(plan).stream().anyMatch(ExpressionProperties::isVolatile);
   }
 
-  /** Tests whether two copies of {@code plan} give the same rows, wherever each of them runs. */
+  /**
+   * Tests whether a failed execution of {@code plan} can have changed anything, as set_config does.
+   */
+  public static boolean hasSideEffects(PlanNode plan) {
+    return PlanExpressions.getAll(plan).stream()
+        .anyMatch(expression -> Expressions.containsMatch(expression, PlanProperties::isCommand));
+  }
+
+  private static boolean isCommand(Expression node) {
+    return node instanceof Expression.Call call
+        && call.function().getVolatility() == Volatility.VOLATILE
+        && !EFFECT_FREE_FUNCTIONS.contains(call.function().getName());
+  }
+
+  /**
+   * Tests whether two copies of {@code plan} give identical rows, wherever each of them runs. Any
+   * other plan must be shared, not copied.
+   */
   public static boolean isRepeatable(PlanNode plan) {
     boolean isNodeRepeatable =
         switch (plan) {
           case Limit _, Window _, Recursion _ -> false;
+          case Scan scan ->
+              scan.table().handle() instanceof Table.Stored stored && stored.isStored();
+          // A group's key or extremum is the first of several equal values that arrives.
           case Aggregate aggregate ->
-              aggregate.calls().stream()
-                  .noneMatch(
-                      call ->
-                          isOrderSensitive(call)
-                              || call.function().getName().equals("any_value")
-                              || Types.isFloat(call.output().type()));
+              Nodes.concatenate(aggregate.columns(), ColumnMapper.getInputColumns(aggregate))
+                      .stream()
+                      .noneMatch(column -> Types.hasSeveralSpellings(column.type()))
+                  && aggregate.calls().stream()
+                      .noneMatch(
+                          call ->
+                              isOrderSensitive(call)
+                                  || call.function().getName().equals("any_value"));
           default ->
               PlanExpressions.getOwn(plan).stream().noneMatch(ExpressionProperties::isVolatile);
         };

@@ -8,12 +8,10 @@ import dev.shunter.core.expression.Expression;
 import dev.shunter.core.expression.Expression.ColumnReference;
 import dev.shunter.core.expression.ExpressionProperties;
 import dev.shunter.core.function.AggregateFunction;
-import dev.shunter.core.function.FailureMode;
 import dev.shunter.core.function.FunctionRegistry;
 import dev.shunter.core.function.Resolved;
 import dev.shunter.core.type.Type;
 import dev.shunter.core.type.Types;
-import dev.shunter.sql.Laziness;
 import dev.shunter.sql.algebra.Nodes;
 import dev.shunter.sql.algebra.PlanExpressions;
 import dev.shunter.sql.algebra.PlanFactory;
@@ -77,10 +75,16 @@ final class AggregateBinder {
       ordering = List.of(replaceValue(ordering.getFirst(), arguments.getLast()));
     }
     Expression filter = bindFilter(call, Clause.FILTER);
+    int directCount = isOrderedSet ? written.size() : 0;
     AggregateUse use =
         new AggregateUse(
             resolved.function(),
-            arguments.stream().map(argument -> guardArgument(argument, filter)).toList(),
+            Nodes.concatenate(
+                arguments.subList(0, directCount),
+                arguments.stream()
+                    .skip(directCount)
+                    .map(argument -> guardArgument(argument, filter))
+                    .toList()),
             isDistinct,
             filter,
             ordering.stream()
@@ -144,11 +148,10 @@ final class AggregateBinder {
    */
   Expression guardArgument(Expression argument, @Nullable Expression filter) {
     PlanFactory factory = terms.context.getFactory();
-    FailureMode toleratedMode =
-        factory.getLaziness() == Laziness.OVERFLOWS ? FailureMode.NEVER : FailureMode.OVERFLOW;
+
     return (filter == null
             || !Constants.hasColumns(argument)
-            || ExpressionProperties.getFailureMode(argument).compareTo(toleratedMode) <= 0
+            || !factory.getLaziness().needsGuard(argument)
             || ExpressionProperties.isVolatile(filter))
         ? argument
         : Predicates.createGuarded(factory.repeatExpression(filter), argument);
@@ -162,7 +165,7 @@ final class AggregateBinder {
     return ordering.stream().map(item -> replaceValue(item, Expression.Literal.TRUE)).toList();
   }
 
-  private static OrderItem replaceValue(OrderItem item, Expression value) {
+  static OrderItem replaceValue(OrderItem item, Expression value) {
     return new OrderItem(value, item.isDescending(), item.isNullsFirst());
   }
 
@@ -172,8 +175,8 @@ final class AggregateBinder {
           argument instanceof Expression.Cast cast && Types.isString(cast.operand().type())
               ? cast.operand()
               : argument;
-      if (terms.context.getParameters().areEquivalent(argument, item.value())
-          || terms.context.getParameters().areEquivalent(uncast, item.value())) {
+      if (terms.matcher.areEquivalent(argument, item.value())
+          || terms.matcher.areEquivalent(uncast, item.value())) {
         return replaceValue(item, argument);
       }
     }

@@ -7,10 +7,13 @@ import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
 import dev.shunter.core.expression.Column;
 import dev.shunter.core.expression.Expression;
+import dev.shunter.core.plan.PlanNode;
 import dev.shunter.core.type.Type;
 import dev.shunter.sql.AnalysisContext;
 import dev.shunter.sql.RelationName;
 import dev.shunter.sql.RelationUse;
+import dev.shunter.sql.algebra.Nodes;
+import dev.shunter.sql.algebra.PlanCopier;
 import dev.shunter.sql.algebra.PlanFactory;
 import dev.shunter.sql.lexer.SqlErrors;
 import dev.shunter.sql.lexer.SqlLimit;
@@ -18,9 +21,11 @@ import dev.shunter.sql.parameter.ParameterTable;
 import dev.shunter.sql.syntax.Term;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -43,6 +48,10 @@ public final class BindingContext {
   private final Map<Term, String> outputNames = new IdentityHashMap<>();
   private final Set<View> views = new LinkedHashSet<>();
   private final Map<Expression, List<NameResolver.NamedValue>> rowFields = new IdentityHashMap<>();
+  private final Map<Integer, PlanNode> statementRelations = new LinkedHashMap<>();
+  private final Set<Expression> generatedExpressions =
+      Collections.newSetFromMap(new IdentityHashMap<>());
+  private final Map<Column, Expression> placeholderDefinitions = new HashMap<>();
   private int queryBlockCount;
 
   public BindingContext(AnalysisContext analysis, PlanFactory factory, boolean hasViewBarriers) {
@@ -172,6 +181,44 @@ public final class BindingContext {
 
   @Nullable List<NameResolver.NamedValue> findRowFields(Expression row) {
     return rowFields.get(row);
+  }
+
+  /** Returns a reference with the columns of {@code plan}, which the statement evaluates once. */
+  PlanNode addStatementRelation(PlanNode plan) {
+    int relationId = factory.createRelationId();
+    statementRelations.put(relationId, PlanCopier.copyPlan(plan, factory));
+    return Nodes.createReference(relationId, plan.columns());
+  }
+
+  /** Returns the plan of the whole statement, below the relations that it evaluates once. */
+  public PlanNode defineStatementRelations(PlanNode body) {
+    PlanNode plan = body;
+    for (Map.Entry<Integer, PlanNode> relation : statementRelations.entrySet()) {
+      plan = new PlanNode.With(relation.getKey(), relation.getValue(), plan);
+    }
+    return plan;
+  }
+
+  /**
+   * Records that this instance of an expression is no node of PostgreSQL's form of the query, as
+   * the comparison in NULLIF. A grouping key does not stand for it.
+   */
+  Expression markGenerated(Expression expression) {
+    generatedExpressions.add(expression);
+    return expression;
+  }
+
+  boolean isGenerated(Expression expression) {
+    return generatedExpressions.contains(expression);
+  }
+
+  /** Caches the form in which {@link ExpressionMatcher} compares {@code placeholder}. */
+  void recordPlaceholderDefinition(Column placeholder, Expression definition) {
+    placeholderDefinitions.put(placeholder, definition);
+  }
+
+  @Nullable Expression findPlaceholderDefinition(Column placeholder) {
+    return placeholderDefinitions.get(placeholder);
   }
 
   void countQueryBlock() {

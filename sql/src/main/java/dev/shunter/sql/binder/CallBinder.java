@@ -169,24 +169,21 @@ final class CallBinder {
 
   private Expression createNullIf(Expression value, Expression excluded) {
     List<Type> types = Types.resolveComparison("=", value.type(), excluded.type());
-    Expression result =
-        terms
-            .context
-            .getFactory()
-            .repeatExpression(
-                terms.coercer.coerce(
-                    value,
-                    types.getFirst().kind() == TypeKind.VARCHAR ? Type.TEXT : types.getFirst()));
+    Type type = types.getFirst().kind() == TypeKind.VARCHAR ? Type.TEXT : types.getFirst();
+    Expression operand =
+        terms.context.getFactory().repeatExpression(terms.coercer.coerceOperand(value, type));
+    Expression result = Coercer.isComparedWithoutCast(value.type(), type) ? value : operand;
     // The excluded value is pinned so that x / nullif(y, 0) is known not to fail.
-    Expression other = terms.coercer.coerce(excluded, types.getLast());
+    Expression other = terms.coercer.coerceOperand(excluded, types.getLast());
     Expression isExcluded =
         new Comparison(
             ComparisonOperator.EQUAL,
-            result,
+            operand,
             Constants.hasColumns(value) && !Constants.hasColumns(other)
                 ? terms.context.getParameters().pinLiterals(other)
                 : other);
-    return Predicates.createIf(isExcluded, new Literal(null, result.type()), result);
+    return Predicates.createIf(
+        terms.context.markGenerated(isExcluded), new Literal(null, result.type()), result);
   }
 
   /**

@@ -119,6 +119,22 @@ public final class Coercer {
     };
   }
 
+  /**
+   * Converts an operand of a comparison. PostgreSQL compares dates and timestamps of different
+   * types without a cast, so such a cast is marked as generated.
+   */
+  Expression coerceOperand(Expression operand, Type type) {
+    Expression converted = coerce(operand, type);
+    return isComparedWithoutCast(operand.type(), type)
+        ? context.markGenerated(converted)
+        : converted;
+  }
+
+  static boolean isComparedWithoutCast(Type operandType, Type comparisonType) {
+    return operandType.kind() != comparisonType.kind()
+        && (operandType.kind() == TypeKind.DATE || operandType.kind() == TypeKind.TIMESTAMP);
+  }
+
   List<Expression> coerceEach(List<Expression> expressions, List<Type> types) {
     return IntStream.range(0, expressions.size())
         .mapToObj(index -> coerce(expressions.get(index), types.get(index)))

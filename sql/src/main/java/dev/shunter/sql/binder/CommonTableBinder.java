@@ -10,9 +10,13 @@ import dev.shunter.core.expression.Column;
 import dev.shunter.core.plan.PlanNode;
 import dev.shunter.core.plan.PlanNode.Project;
 import dev.shunter.core.plan.PlanNode.Recursion;
+import dev.shunter.core.plan.PlanNode.Sort;
 import dev.shunter.core.plan.PlanNode.With;
+import dev.shunter.core.plan.SortKey;
+import dev.shunter.sql.algebra.ColumnMapper;
 import dev.shunter.sql.algebra.CommonTables;
 import dev.shunter.sql.algebra.Nodes;
+import dev.shunter.sql.algebra.OrderedPlan;
 import dev.shunter.sql.algebra.PlanExpressions;
 import dev.shunter.sql.algebra.PlanFactory;
 import dev.shunter.sql.algebra.PlanProperties;
@@ -92,13 +96,16 @@ final class CommonTableBinder {
           table.offset(),
           "SEARCH and CYCLE need a recursive query without a WITH clause of its own");
     }
+    OrderedPlan ordered = OrderedPlan.exposeOrder(query.projectOutputs(context));
     Definition definition =
-        new Definition(
-            factory.createRelationId(), query.projectOutputs(context), table.isNeverMaterialized());
+        new Definition(factory.createRelationId(), ordered.plan(), table.isNeverMaterialized());
     definitions.add(definition);
     CommonTableBinding binding =
         createBinding(
-            definition.relationId(), definition.plan().columns(), getColumnNames(table, query));
+            definition.relationId(),
+            definition.plan().columns(),
+            getColumnNames(table, query),
+            ordered.keys());
     scope.commonTables().put(table.name(), binding);
     return binding;
   }
@@ -117,11 +124,19 @@ final class CommonTableBinder {
         : CommonTables.inlineDefinition(body, definition.relationId(), plan, factory);
   }
 
-  /** Binds a name to a relation; columns beyond {@code names} are read but cannot be named. */
-  CommonTableBinding createBinding(int relationId, List<Column> columns, List<String> names) {
-    return _ ->
-        new CommonTableBinding.Use(
-            Nodes.createReference(relationId, factory.copyColumns(columns)), names);
+  /**
+   * Binds a name to a relation; columns beyond {@code names} are read but cannot be named. Each use
+   * sorts by {@code ordering}, so that the order is known before the definition is inlined; a sort
+   * that nothing depends on is removed later.
+   */
+  CommonTableBinding createBinding(
+      int relationId, List<Column> columns, List<String> names, List<SortKey> ordering) {
+    return _ -> {
+      PlanNode reference = Nodes.createReference(relationId, factory.copyColumns(columns));
+      List<SortKey> keys = ColumnMapper.renameSortKeys(ordering, columns, reference.columns());
+      return new CommonTableBinding.Use(
+          keys.isEmpty() ? reference : new Sort(reference, keys), names);
+    };
   }
 
   static List<String> getColumnNames(CommonTable table, BoundQuery query) {

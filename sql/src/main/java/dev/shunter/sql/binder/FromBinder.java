@@ -21,6 +21,7 @@ import dev.shunter.core.plan.PlanNode.Join;
 import dev.shunter.core.plan.PlanNode.Scan;
 import dev.shunter.core.type.Type;
 import dev.shunter.sql.RelationName;
+import dev.shunter.sql.algebra.CommonTables;
 import dev.shunter.sql.algebra.Nodes;
 import dev.shunter.sql.algebra.ViewBarriers;
 import dev.shunter.sql.lexer.Lexer;
@@ -131,7 +132,12 @@ final class FromBinder {
             table.percentage().offset());
     PlanBuilder builder = new PlanBuilder(context, block, source.plan());
     builder.addFilter(context.getFactory().createCall("tablesample", percentage));
-    return new Source(builder.getPlan(), source.variables(), source.fields());
+    PlanNode sample = builder.getPlan();
+    // As in PostgreSQL, a subquery sees the same sample for each outer row.
+    return new Source(
+        CommonTables.isSelfContained(sample) ? context.addStatementRelation(sample) : sample,
+        source.variables(),
+        source.fields());
   }
 
   private Source bindFunctions(

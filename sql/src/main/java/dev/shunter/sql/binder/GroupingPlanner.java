@@ -3,6 +3,7 @@ package dev.shunter.sql.binder;
 import static dev.shunter.sql.lexer.SqlErrors.createError;
 import static dev.shunter.sql.lexer.SqlErrors.quote;
 
+import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
 import dev.shunter.core.expression.Column;
 import dev.shunter.core.expression.Expression;
@@ -30,6 +31,7 @@ import java.util.Map;
 final class GroupingPlanner {
   private final BindingContext context;
   private final Scope scope;
+  private final ExpressionMatcher matcher;
   private final boolean hasSeveralSets;
   private final Map<Column, Field> inputFields = new HashMap<>();
   private final List<Expression> keys = new ArrayList<>();
@@ -40,6 +42,7 @@ final class GroupingPlanner {
     this.hasSeveralSets = hasSeveralSets;
     this.context = context;
     this.scope = scope;
+    matcher = new ExpressionMatcher(context, scope);
     scope.source().getAllFields().forEach(field -> inputFields.putIfAbsent(field.column(), field));
   }
 
@@ -72,6 +75,7 @@ final class GroupingPlanner {
                         entry.pending().arguments().stream().map(this::requireKey).toList()))
             .toList();
     addDependentKeys();
+    builder.attachGenerators(keys);
     List<Column> keyColumns = builder.computeColumns(keys);
     List<AggregateCall> calls =
         scope.block().getPending(AggregateUse.class).stream()
@@ -80,22 +84,49 @@ final class GroupingPlanner {
     Aggregate finest = new Aggregate(builder.getPlan(), keyColumns, calls);
     boolean isPlain = sets.size() == 1 && masks.isEmpty();
     keyOutputs.addAll(isPlain ? keyColumns : context.getFactory().copyColumns(keyColumns));
+    Map<Column, List<Expression>> directArguments = translateDirectArguments();
     builder.setPlan(
         isPlain
             ? new Aggregate(finest.input(), Nodes.removeDuplicates(keyColumns), calls)
-            : new GroupingSets(context.getFactory(), finest, masks).lowerSets(sets, keyOutputs));
+            : new GroupingSets(
+                    context.getFactory(),
+                    finest,
+                    masks,
+                    keyOutputs,
+                    hasSeveralSets ? directArguments : Map.of())
+                .lowerSets(sets));
     builder.setTranslator(this::translate);
-    checkDirectArguments();
   }
 
-  /** The direct arguments of an ordered-set aggregate must be the same for all rows of a group. */
-  private void checkDirectArguments() {
+  /**
+   * Returns the direct arguments of each ordered-set aggregate in terms of the keys' outputs, which
+   * also checks that they are the same for all rows of a group.
+   */
+  private Map<Column, List<Expression>> translateDirectArguments() {
+    Map<Column, List<Expression>> argumentsByOutput = new HashMap<>();
     for (Pending.Entry<AggregateUse> entry : scope.block().getPending(AggregateUse.class)) {
       AggregateUse use = entry.pending();
       if (context.getFactory().getFunctions().isOrderedSetAggregate(use.function().getName())) {
-        use.arguments().subList(0, use.arguments().size() - 1).forEach(this::translate);
+        List<Expression> arguments =
+            use.arguments().subList(0, use.arguments().size() - 1).stream()
+                .map(this::translate)
+                .toList();
+        if (hasSeveralSets && arguments.stream().anyMatch(this::hasCorrelatedSubquery)) {
+          throw SqlException.createUnsupported(
+              "a correlated subquery as a direct argument of an aggregate over grouping sets");
+        }
+        argumentsByOutput.put(entry.column(), arguments);
       }
     }
+    return argumentsByOutput;
+  }
+
+  private boolean hasCorrelatedSubquery(Expression translated) {
+    return scope
+        .block()
+        .expandSubqueries(Expressions.collectColumns(translated), new HashMap<>())
+        .stream()
+        .anyMatch(inputFields::containsKey);
   }
 
   private static AggregateCall createCall(
@@ -158,13 +189,13 @@ final class GroupingPlanner {
     int index = keys.indexOf(expression);
     // A constant key differs from that constant only where a set omits it, and makes it NULL.
     if (index >= 0
-        || expression instanceof ColumnReference
         || keys.isEmpty()
+        || (expression instanceof ColumnReference && !matcher.hasPlaceholder(expression))
         || !(hasSeveralSets || Constants.hasColumns(expression))) {
       return index;
     }
     for (int candidate = 0; candidate < keys.size(); candidate++) {
-      if (context.getParameters().areEquivalent(keys.get(candidate), expression)) {
+      if (matcher.areEquivalent(keys.get(candidate), expression)) {
         return candidate;
       }
     }
@@ -185,7 +216,7 @@ final class GroupingPlanner {
   /** A key without columns stands only for its own select-list entry, not for equal constants. */
   @SuppressWarnings("ReferenceEquality")
   private Expression translate(Expression expression) {
-    int index = findKey(expression);
+    int index = hasSeveralSets && context.isGenerated(expression) ? -1 : findKey(expression);
     if (index >= 0
         && (!hasSeveralSets || Constants.hasColumns(expression) || keys.get(index) == expression)) {
       return new ColumnReference(keyOutputs.get(index));

@@ -5,7 +5,9 @@ import dev.shunter.core.expression.Expression;
 import dev.shunter.core.expression.Expression.Coalesce;
 import dev.shunter.core.expression.Expression.ColumnReference;
 import dev.shunter.core.expression.Expression.Literal;
+import dev.shunter.core.expression.Expressions;
 import dev.shunter.core.plan.AggregateCall;
+import dev.shunter.core.plan.Assignment;
 import dev.shunter.core.plan.PlanNode;
 import dev.shunter.core.plan.PlanNode.Aggregate;
 import dev.shunter.core.plan.PlanNode.Union;
@@ -16,11 +18,14 @@ import dev.shunter.sql.algebra.Nodes;
 import dev.shunter.sql.algebra.PlanCopier;
 import dev.shunter.sql.algebra.PlanFactory;
 import dev.shunter.sql.algebra.PlanProperties;
+import dev.shunter.sql.algebra.Predicates;
 import dev.shunter.sql.parameter.Constants;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -43,9 +48,23 @@ final class GroupingSets {
   private final PlanFactory factory;
   private final Aggregate finest;
   private final List<Mask> masks;
+  private final List<Column> keyOutputs;
+  private final Map<Column, List<Expression>> directArguments;
 
-  /** Creates the lowering for {@code finest}, which has the keys of all sets. */
-  GroupingSets(PlanFactory factory, Aggregate finest, List<Mask> masks) {
+  /**
+   * Creates the lowering for {@code finest}, which has the keys of all sets.
+   *
+   * @param directArguments those of each ordered-set aggregate over {@code keyOutputs}, by its
+   *     output
+   */
+  GroupingSets(
+      PlanFactory factory,
+      Aggregate finest,
+      List<Mask> masks,
+      List<Column> keyOutputs,
+      Map<Column, List<Expression>> directArguments) {
+    this.keyOutputs = keyOutputs;
+    this.directArguments = directArguments;
     this.factory = factory;
     this.finest = finest;
     this.masks = masks;
@@ -54,7 +73,7 @@ final class GroupingSets {
   /**
    * Returns a plan with the columns {@code keyOutputs}, the outputs of the calls, and the masks.
    */
-  PlanNode lowerSets(List<BitSet> sets, List<Column> keyOutputs) {
+  PlanNode lowerSets(List<BitSet> sets) {
     List<Column> columns =
         Nodes.concatenate(keyOutputs, finest.calls().stream().map(AggregateCall::output).toList());
     masks.forEach(mask -> columns.add(mask.output()));
@@ -116,11 +135,38 @@ final class GroupingSets {
         .toList();
   }
 
+  /** A direct argument sees the keys that {@code set} omits as NULL. */
   private PlanNode aggregateInput(BitSet set, PlanNode input) {
+    Map<Column, Expression> keyValues = new HashMap<>();
+    for (int index = 0; index < keyOutputs.size(); index++) {
+      keyValues.put(keyOutputs.get(index), getKeyValue(set, index));
+    }
+    List<Assignment> assignments = new ArrayList<>();
+    List<AggregateCall> calls = new ArrayList<>();
+    for (AggregateCall call : finest.calls()) {
+      List<Column> arguments = new ArrayList<>(call.arguments());
+      List<Expression> values = directArguments.getOrDefault(call.output(), List.of());
+      for (int index = 0; index < values.size(); index++) {
+        if (Predicates.usesAny(values.get(index), keyOutputs)) {
+          arguments.set(index, factory.copyColumn(arguments.get(index)));
+          assignments.add(
+              new Assignment(
+                  arguments.get(index), Expressions.replaceColumns(values.get(index), keyValues)));
+        }
+      }
+      calls.add(
+          new AggregateCall(
+              call.output(),
+              call.function(),
+              arguments,
+              call.isDistinct(),
+              call.filter(),
+              call.ordering()));
+    }
     return createBranch(
         set,
-        input,
-        finest.calls(),
+        Nodes.addColumns(input, assignments),
+        calls,
         Nodes.createReferences(finest.calls().stream().map(AggregateCall::output).toList()));
   }
 
@@ -157,12 +203,17 @@ final class GroupingSets {
     return createBranch(set, partial, calls, values);
   }
 
+  private Expression getKeyValue(BitSet set, int keyIndex) {
+    Column key = finest.keys().get(keyIndex);
+    return set.get(keyIndex) ? new ColumnReference(key) : new Literal(null, key.type());
+  }
+
   /** Returns the input of the union for {@code set}, with columns of its own. */
   private PlanNode createBranch(
       BitSet set, PlanNode input, List<AggregateCall> calls, List<Expression> callValues) {
     List<Expression> values = new ArrayList<>();
-    for (Column key : finest.keys()) {
-      values.add(set.get(values.size()) ? new ColumnReference(key) : new Literal(null, key.type()));
+    for (int index = 0; index < keyOutputs.size(); index++) {
+      values.add(getKeyValue(set, index));
     }
     values.addAll(callValues);
     for (Mask mask : masks) {

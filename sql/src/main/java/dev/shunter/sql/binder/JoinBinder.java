@@ -16,8 +16,10 @@ import dev.shunter.core.plan.PlanNode.Join;
 import dev.shunter.core.type.Type;
 import dev.shunter.core.type.Types;
 import dev.shunter.sql.UndefinedColumnException;
+import dev.shunter.sql.algebra.CommonTables;
 import dev.shunter.sql.algebra.Nodes;
 import dev.shunter.sql.algebra.PlanExpressions;
+import dev.shunter.sql.algebra.PlanProperties;
 import dev.shunter.sql.syntax.FromItem.JoinType;
 import dev.shunter.sql.syntax.FromItem.JoinedTable;
 import java.util.ArrayList;
@@ -149,8 +151,7 @@ final class JoinBinder {
     List<Expression> values = coercer.coerceAll(pair, type);
     return switch (joinType) {
       case INNER ->
-          values.getFirst() instanceof ColumnReference
-                  || !(values.getLast() instanceof ColumnReference)
+          pair.getFirst().type().equals(type) || !pair.getLast().type().equals(type)
               ? values.getFirst()
               : values.getLast();
       case LEFT -> values.getFirst();
@@ -203,16 +204,26 @@ final class JoinBinder {
       builder.addFilter(condition);
       return builder.getPlan();
     }
+    if (type == JoinType.LEFT
+        && PlanProperties.isVolatile(right)
+        && !PlanExpressions.isCorrelated(right, left.columns())) {
+      // The condition makes the right input correlated, which must not evaluate it for each left
+      // row.
+      return CommonTables.shareRelation(
+          right, context.getFactory(), reference -> createJoin(type, left, reference, condition));
+    }
     if (type == JoinType.LEFT) {
 
       builder.addFilter(condition);
       return new Join(JoinKind.LEFT, left, builder.getPlan(), Literal.TRUE);
     }
+    builder.omitFromGuards(left.columns());
     builder.prepareValue(condition);
     if (PlanExpressions.findCorrelation(left, builder.getPlan()).isEmpty()) {
       return new Join(JoinKind.FULL, left, builder.getPlan(), condition);
     }
     PlanBuilder leftBuilder = new PlanBuilder(context, block, left);
+    leftBuilder.omitFromGuards(right.columns());
     leftBuilder.prepareValue(condition);
     if (!PlanExpressions.findCorrelation(right, leftBuilder.getPlan()).isEmpty()) {
       throw SqlException.createUnsupported(

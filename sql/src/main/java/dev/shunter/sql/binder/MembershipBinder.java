@@ -184,7 +184,7 @@ final class MembershipBinder {
     return new ArrayComparison(
         operator,
         isAll,
-        terms.coercer.coerce(value, types.getFirst()),
+        terms.coercer.coerceOperand(value, types.getFirst()),
         terms.coercer.coerce(array, CompositeBinder.createArrayType(types.getLast())));
   }
 }

@@ -22,6 +22,7 @@ import dev.shunter.sql.syntax.Term;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Binds binary operators, among them the comparisons of values and of rows. */
@@ -109,8 +110,8 @@ final class OperatorBinder {
         Types.resolveComparison(isNullSafe ? "=" : operator.getSymbol(), left.type(), right.type());
     return new Comparison(
         operator,
-        terms.coercer.coerce(left, types.getFirst()),
-        terms.coercer.coerce(right, types.getLast()));
+        terms.coercer.coerceOperand(left, types.getFirst()),
+        terms.coercer.coerceOperand(right, types.getLast()));
   }
 
   /**
@@ -163,23 +164,19 @@ final class OperatorBinder {
   private Expression compareLexicographically(
       List<Expression> comparisons, ComparisonOperator strict, ComparisonOperator inclusive) {
     SqlLimit.NESTING_DEPTH.checkCount(2L * comparisons.size());
-    Expression result = comparisons.getLast();
+    Expression result = terms.context.markGenerated(comparisons.getLast());
     for (Expression field : comparisons.subList(0, comparisons.size() - 1).reversed()) {
       Comparison pair = (Comparison) terms.context.getFactory().repeatExpression(field);
-      Expression isDecided = new Comparison(strict, pair.left(), pair.right());
-
+      Expression left = terms.shareValue(pair.left());
+      Expression right = terms.shareValue(pair.right());
+      Function<ComparisonOperator, Expression> compare =
+          operator -> terms.context.markGenerated(new Comparison(operator, left, right));
+      Expression isDecidedLater = new And(List.of(compare.apply(ComparisonOperator.EQUAL), result));
       result =
           new And(
               List.of(
-                  new Comparison(inclusive, pair.left(), pair.right()),
-                  new Or(
-                      List.of(
-                          isDecided,
-                          new And(
-                              List.of(
-                                  new Comparison(
-                                      ComparisonOperator.EQUAL, pair.left(), pair.right()),
-                                  result))))));
+                  compare.apply(inclusive),
+                  new Or(List.of(compare.apply(strict), isDecidedLater))));
     }
     return result;
   }
@@ -214,7 +211,13 @@ final class OperatorBinder {
     List<Expression> values =
         operand.type().kind() == TypeKind.RECORD
             ? new CompositeBinder(terms)
-                .extractFields(operand).stream().map(NamedValue::value).toList()
+                    .extractFields(
+                        operand instanceof Expression.Constructor
+                            ? operand
+                            : terms.shareValue(operand))
+                    .stream()
+                    .map(NamedValue::value)
+                    .toList()
             : List.of(operand);
     return Expressions.combineConjuncts(
         values.stream()

@@ -8,6 +8,7 @@ import dev.shunter.core.plan.PlanNode.Generator;
 import dev.shunter.core.plan.WindowCall.BoundKind;
 import dev.shunter.core.plan.WindowCall.Exclusion;
 import dev.shunter.core.plan.WindowCall.Unit;
+import dev.shunter.sql.algebra.Nodes;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -47,7 +48,11 @@ sealed interface Pending {
       WindowFrame frame)
       implements Pending {}
 
-  record WindowKeys(List<Expression> partitioning, List<OrderItem> ordering) {}
+  record WindowKeys(List<Expression> partitioning, List<OrderItem> ordering) {
+    List<Expression> getValues() {
+      return Nodes.concatenate(partitioning, ordering.stream().map(OrderItem::value).toList());
+    }
+  }
 
   record WindowFrame(Unit unit, FrameEnd start, FrameEnd end, Exclusion exclusion) {}
 

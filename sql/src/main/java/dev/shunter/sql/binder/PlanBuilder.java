@@ -2,17 +2,13 @@ package dev.shunter.sql.binder;
 
 import dev.shunter.core.expression.Column;
 import dev.shunter.core.expression.Expression;
-import dev.shunter.core.expression.Expression.And;
-import dev.shunter.core.expression.Expression.Case;
-import dev.shunter.core.expression.Expression.Coalesce;
 import dev.shunter.core.expression.Expression.ColumnReference;
 import dev.shunter.core.expression.Expression.Comparison;
-import dev.shunter.core.expression.Expression.IsNull;
 import dev.shunter.core.expression.Expression.Literal;
 import dev.shunter.core.expression.Expression.Not;
-import dev.shunter.core.expression.Expression.Or;
 import dev.shunter.core.expression.ExpressionProperties;
 import dev.shunter.core.expression.Expressions;
+import dev.shunter.core.function.FailureMode;
 import dev.shunter.core.plan.Assignment;
 import dev.shunter.core.plan.JoinKind;
 import dev.shunter.core.plan.PlanNode;
@@ -33,10 +29,13 @@ import dev.shunter.sql.binder.Pending.OrderItem;
 import dev.shunter.sql.binder.Pending.ScalarSubquery;
 import dev.shunter.sql.binder.Pending.SetReturningCall;
 import dev.shunter.sql.binder.Pending.SharedValue;
+import dev.shunter.sql.parameter.Constants;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -54,6 +53,7 @@ final class PlanBuilder {
   private final Map<Expression, Column> computedValues = new HashMap<>();
   private final Set<Column> available = new HashSet<>();
   private final Set<Column> attached = new HashSet<>();
+  private final Set<Column> invisibleColumns = new HashSet<>();
   private PlanNode plan;
   private UnaryOperator<Expression> translator = UnaryOperator.identity();
 
@@ -87,9 +87,26 @@ final class PlanBuilder {
    * Adds the nodes that {@code expression} needs, and returns it in terms of the plan's columns.
    */
   Expression prepareValue(Expression expression) {
+    return prepareValue(expression, () -> Literal.TRUE);
+  }
+
+  /** Keeps {@code columns}, which belong to the other input of a join, out of all guards. */
+  void omitFromGuards(List<Column> columns) {
+    invisibleColumns.addAll(columns);
+  }
+
+  /** Prepares an expression that is evaluated only for the rows that satisfy {@code guard}. */
+  private Expression prepareValue(Expression expression, Supplier<Expression> guard) {
     Expression translated = translator.apply(expression);
-    attachPending(translated, () -> Literal.TRUE);
+    Occurrences occurrences = new Occurrences(this::isUnavailable);
+    occurrences
+        .addExpression(translated, guard)
+        .forEach(column -> attachColumn(column, occurrences));
     return translated;
+  }
+
+  private boolean isUnavailable(Expression expression) {
+    return hasPending(expression) || Predicates.usesAny(expression, invisibleColumns);
   }
 
   /** Returns a column of the plan with the value of {@code expression}. */
@@ -129,28 +146,61 @@ final class PlanBuilder {
     setPlan(
         Nodes.addFilter(
             getPlan(), conjuncts.stream().filter(conjunct -> !hasPending(conjunct)).toList()));
-    for (Expression conjunct : conjuncts.stream().filter(this::hasPending).toList()) {
+    List<Expression> remaining = conjuncts.stream().filter(this::hasPending).toList();
+    Occurrences occurrences = new Occurrences(this::isUnavailable);
+    List<Set<Column>> columnSets =
+        remaining.stream()
+            .map(each -> occurrences.addExpression(each, () -> Literal.TRUE))
+            .toList();
+    for (int index = 0; index < remaining.size(); index++) {
+      Expression conjunct = remaining.get(index);
       if (!attachFilteringJoin(conjunct)) {
-        attachPending(conjunct, () -> Literal.TRUE);
+        columnSets.get(index).forEach(column -> attachColumn(column, occurrences));
         setPlan(Nodes.addFilter(getPlan(), List.of(conjunct)));
       }
     }
   }
 
-  /** Adds the set-returning calls: first all those that use no other one, in step, and so on. */
+  /** Adds all set-returning calls of the block. */
   void attachGenerators() {
-    for (List<Generator> ready = findReadyGenerators();
+    attachByLevel(
+        block.getPending(SetReturningCall.class).stream()
+            .map(entry -> entry.pending().generator())
+            .toList());
+  }
+
+  /** Adds the set-returning calls that {@code expressions} use. */
+  void attachGenerators(List<Expression> expressions) {
+    Set<Generator> generators = new LinkedHashSet<>();
+    collectGenerators(expressions, generators);
+    attachByLevel(generators);
+  }
+
+  private void collectGenerators(List<Expression> expressions, Set<Generator> generators) {
+    Set<Column> columns = PlanExpressions.collectColumns(expressions);
+    for (Column column : block.expandSubqueries(columns, new HashMap<>())) {
+      if (findUnattached(column) instanceof SetReturningCall(var generator)
+          && generators.add(generator)) {
+        collectGenerators(generator.arguments(), generators);
+      }
+    }
+  }
+
+  /**
+   * Adds first all the calls that use no other one, in step, then those that use these, and so on.
+   */
+  private void attachByLevel(Collection<Generator> generators) {
+    for (List<Generator> ready = findReadyGenerators(generators);
         !ready.isEmpty();
-        ready = findReadyGenerators()) {
+        ready = findReadyGenerators(generators)) {
       attachInStep(ready);
     }
   }
 
-  private List<Generator> findReadyGenerators() {
+  private List<Generator> findReadyGenerators(Collection<Generator> generators) {
     List<Generator> waiting =
-        block.getPending(SetReturningCall.class).stream()
-            .filter(entry -> !attached.contains(entry.column()))
-            .map(entry -> entry.pending().generator())
+        generators.stream()
+            .filter(generator -> !attached.containsAll(generator.outputs()))
             .distinct()
             .toList();
     List<Column> outputs =
@@ -192,7 +242,7 @@ final class PlanBuilder {
         || !(findUnattached(column) instanceof MarkSubquery(var subquery, var written))) {
       return false;
     }
-    Expression test = prepareValue(written);
+    Expression test = prepareTest(written, subquery.columns(), () -> Literal.TRUE);
     PlanNode right = prepareSubquery(subquery, () -> Literal.TRUE);
     if (isNegated && !isTwoValued(test, right)) {
       return false;
@@ -213,62 +263,12 @@ final class PlanBuilder {
                     && Predicates.isNeverNull(second, nonNull));
   }
 
-  /**
-   * Attaches what {@code expression} waits for; {@code guard} gives the condition for reaching it.
-   */
-  private void attachPending(Expression expression, Supplier<Expression> guard) {
-    switch (expression) {
-      case ColumnReference(var column) -> attachColumn(column, guard);
-      case Case searched -> {
-        for (int index = 0; index < searched.conditions().size(); index++) {
-          Expression condition = searched.conditions().get(index);
-          Supplier<Expression> reached =
-              narrowGuard(
-                  guard, searched.conditions().subList(0, index), Predicates::createIsNotTrue);
-          attachPending(condition, reached);
-          attachPending(
-              searched.results().get(index),
-              narrowGuard(reached, List.of(condition), UnaryOperator.identity()));
-        }
-        attachPending(
-            searched.otherwise(),
-            narrowGuard(guard, searched.conditions(), Predicates::createIsNotTrue));
-      }
-      case Coalesce coalesce -> attachInOrder(coalesce.operands(), guard, IsNull::new);
-      case Or or -> attachInOrder(or.operands(), guard, Predicates::createIsNotTrue);
-      case And and ->
-          attachInOrder(
-              and.operands(),
-              guard,
-              operand -> Predicates.createIsNotTrue(Predicates.negate(operand)));
-      default -> Expressions.getChildren(expression).forEach(child -> attachPending(child, guard));
-    }
-  }
-
-  private void attachInOrder(
-      List<Expression> operands,
-      Supplier<Expression> guard,
-      UnaryOperator<Expression> continuation) {
-    for (int index = 0; index < operands.size(); index++) {
-      attachPending(
-          operands.get(index), narrowGuard(guard, operands.subList(0, index), continuation));
-    }
-  }
-
-  private static Supplier<Expression> narrowGuard(
-      Supplier<Expression> guard, List<Expression> earlier, UnaryOperator<Expression> test) {
-    return () ->
-        Predicates.conjoin(
-            guard.get(),
-            Expressions.combineConjuncts(
-                earlier.stream()
-                    .filter(each -> !ExpressionProperties.isVolatile(each))
-                    .map(test)
-                    .toList()));
-  }
-
-  private void attachColumn(Column column, Supplier<Expression> guard) {
-    switch (findUnattached(column)) {
+  private void attachColumn(Column column, Occurrences occurrences) {
+    Pending pending = findUnattached(column);
+    List<Column> outputs =
+        pending instanceof ScalarSubquery(var subquery) ? subquery.columns() : List.of(column);
+    Supplier<Expression> guard = () -> occurrences.computeGuard(outputs);
+    switch (pending) {
       case ScalarSubquery(var subquery) -> {
         PlanNode right = prepareSubquery(subquery, guard);
         // A subquery in an arm that a row does not reach must not raise 21000 for that row.
@@ -276,17 +276,17 @@ final class PlanBuilder {
             PlanProperties.isUnique(right, Set.of())
                 ? Literal.TRUE
                 : context.getFactory().repeatExpression(guard.get());
-        attached.addAll(right.columns());
         attachJoin(new Join(JoinKind.SINGLE, getPlan(), right, condition), guard);
+        attached.addAll(outputs);
       }
       case MarkSubquery(var subquery, var test) -> {
-        Mark mark = new Mark(column, prepareValue(test));
+        Mark mark = new Mark(column, prepareTest(test, subquery.columns(), guard));
         PlanNode right = prepareSubquery(subquery, guard);
-        attached.add(column);
         attachJoin(new Join(JoinKind.MARK, getPlan(), right, Literal.TRUE, mark), guard);
+        attached.add(column);
       }
       case SharedValue(var value) -> {
-        addAssignment(column, prepareValue(value));
+        addAssignment(column, addGuard(prepareValue(value, guard), guard));
         attached.add(column);
       }
       case SetReturningCall(var generator) -> attachInStep(List.of(generator));
@@ -294,12 +294,37 @@ final class PlanBuilder {
     }
   }
 
+  /**
+   * Prepares the left operands of {@code test}, that is its parts without {@code subqueryColumns}.
+   * The join evaluates them for every row, so those that can fail get the guard.
+   */
+  private Expression prepareTest(
+      Expression test, List<Column> subqueryColumns, Supplier<Expression> guard) {
+    if (Predicates.usesAny(test, subqueryColumns)) {
+      return Expressions.mapChildren(test, part -> prepareTest(part, subqueryColumns, guard));
+    }
+    Expression operand = prepareValue(test, guard);
+    return Constants.hasColumns(operand)
+            && ExpressionProperties.getFailureMode(operand) != FailureMode.NEVER
+        ? addGuard(operand, guard)
+        : operand;
+  }
+
+  private Expression addGuard(Expression value, Supplier<Expression> guard) {
+    return Predicates.createGuarded(context.getFactory().repeatExpression(guard.get()), value);
+  }
+
+  private boolean needsGuard(PlanNode subquery) {
+    Laziness laziness = context.getFactory().getLaziness();
+    return PlanExpressions.getAll(subquery).stream()
+        .anyMatch(each -> laziness.needsGuard(each) || ExpressionProperties.isVolatile(each));
+  }
+
   private void attachJoin(Join join, Supplier<Expression> guard) {
     boolean isDeferred =
         context.getFactory().getLaziness() != Laziness.NONE
             && PlanExpressions.collectFreeColumns(join.right()).isEmpty()
-            && !PlanExpressions.getAll(join.right()).stream()
-                .allMatch(ExpressionProperties::isSafe);
+            && needsGuard(join.right());
     setPlan(
         isDeferred ? LazyEvaluation.deferSubquery(join, guard.get(), context.getFactory()) : join);
   }
@@ -310,16 +335,11 @@ final class PlanBuilder {
    * sum(y / x) ...)}.
    */
   private PlanNode prepareSubquery(PlanNode subquery, Supplier<Expression> guard) {
-    Expression condition =
-        PlanExpressions.getAll(subquery).stream().allMatch(ExpressionProperties::isSafe)
-            ? Literal.TRUE
-            : guard.get();
+    Expression condition = needsGuard(subquery) ? guard.get() : Literal.TRUE;
     Map<Column, Expression> replacements = new HashMap<>();
     for (Column column : PlanExpressions.collectFreeColumns(subquery)) {
       Expression reference = new ColumnReference(column);
-      Expression value =
-          Predicates.createGuarded(
-              context.getFactory().repeatExpression(condition), prepareValue(reference));
+      Expression value = addGuard(prepareValue(reference, guard), () -> condition);
       if (!value.equals(reference)) {
         replacements.put(column, value);
       }

@@ -97,13 +97,14 @@ final class QueryBlock {
         .toList();
   }
 
-  /** Tests whether the block has pending parts, all of which are subqueries. */
+  /** Tests whether the block has pending parts, none of which defines an order of its own. */
   boolean hasOnlyOrderPreservingParts() {
     return !pendingParts.isEmpty()
         && pendingParts.values().stream()
             .allMatch(
                 part ->
                     part instanceof Pending.ScalarSubquery
+                        || part instanceof Pending.SharedValue
                         || part instanceof Pending.MarkSubquery
                         || (part instanceof Pending.WindowUse window
                             && window.keys().partitioning().isEmpty()

@@ -78,7 +78,7 @@ final class RecursionBinder {
     List<Column> columns = setOperations.createColumns(allNames, allTypes);
     int relationId = context.getFactory().createRelationId();
     CommonTableBinding self =
-        new CommonTableBinder(context).createBinding(relationId, columns, names);
+        new CommonTableBinder(context).createBinding(relationId, columns, names, List.of());
     BoundQuery step =
         queries.bindQuery(union.operands().getLast(), scope.addCommonTable(table.name(), self));
     List<Reference> references = CommonTables.findReferences(step.input(), relationId);

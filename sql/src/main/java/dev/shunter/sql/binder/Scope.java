@@ -37,6 +37,14 @@ record Scope(
     return binding != null || parent == null ? binding : parent.findCommonTable(name);
   }
 
+  /**
+   * Returns what {@code column} stands for in this or an enclosing block, if it is a placeholder.
+   */
+  @Nullable Pending findPending(Column column) {
+    Pending pending = block.findPending(column);
+    return pending != null || parent == null ? pending : parent.findPending(column);
+  }
+
   /** Returns the innermost block that provides one of {@code columns}; by default this scope's. */
   QueryBlock findProvidingBlock(Collection<Column> columns) {
     for (Scope level : getLevels()) {

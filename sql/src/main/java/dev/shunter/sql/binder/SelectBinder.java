@@ -35,10 +35,12 @@ import dev.shunter.sql.syntax.SortItem;
 import dev.shunter.sql.syntax.Term;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -195,6 +197,10 @@ final class SelectBinder {
   /** Adds one node for each distinct partitioning and ordering. */
   private void addWindows(List<SortKey> inputOrder) {
     record Keys(List<Column> partitioning, List<SortKey> ordering) {}
+    builder.attachGenerators(
+        block.getPending(WindowUse.class).stream()
+            .flatMap(entry -> entry.pending().keys().getValues().stream())
+            .toList());
     Map<Keys, List<WindowCall>> windows = new LinkedHashMap<>();
     for (Pending.Entry<WindowUse> entry : block.getPending(WindowUse.class)) {
       WindowUse use = entry.pending();
@@ -235,11 +241,11 @@ final class SelectBinder {
     }
     WindowCall rowNumber = context.getFactory().createNumbering("row_number");
     boolean inheritsOrder =
-        sortKeys.isEmpty()
-            && builder.getPlan().columns().containsAll(Nodes.getKeyColumns(input.keys()));
+        builder.getPlan().columns().containsAll(Nodes.getKeyColumns(input.keys()));
+    Set<Column> seenColumns = new HashSet<>(keys);
     List<SortKey> ordering =
-        (inheritsOrder ? input.keys() : sortKeys)
-            .stream().filter(key -> !keys.contains(key.column())).toList();
+        (inheritsOrder ? Nodes.concatenate(sortKeys, input.keys()) : sortKeys)
+            .stream().filter(key -> seenColumns.add(key.column())).toList();
     Expression isFirst =
         new Comparison(
             ComparisonOperator.EQUAL,

@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 
 /**
  * The entries of a select list, followed by the hidden entries that ORDER BY and DISTINCT ON add.
@@ -97,8 +98,15 @@ final class SelectList {
         index = findEquivalentEntry(key);
       }
       if (index < 0) {
-        if (values.contains(key)) {
-          groupedIndexes.add(values.indexOf(key));
+        int equalIndex =
+            hasSeveralSets && terms.matcher.hasPlaceholder(key)
+                ? IntStream.range(0, values.size())
+                    .filter(each -> terms.matcher.areEquivalent(values.get(each), key))
+                    .findFirst()
+                    .orElse(-1)
+                : values.indexOf(key);
+        if (equalIndex >= 0) {
+          groupedIndexes.add(equalIndex);
         }
         return key;
       }
@@ -123,8 +131,7 @@ final class SelectList {
     if (hasSeveralSets
         && !groupedIndexes.contains(index)
         && groupedIndexes.stream()
-            .anyMatch(
-                other -> terms.context.getParameters().areEquivalent(values.get(other), key))) {
+            .anyMatch(other -> terms.matcher.areEquivalent(values.get(other), key))) {
       values.set(
           index, terms.addPending(names.get(index), key.type(), new Pending.SharedValue(key)));
     }
@@ -153,7 +160,7 @@ final class SelectList {
     int first = names.indexOf(parts.getFirst());
     for (int index = first + 1; first >= 0 && index < names.size(); index++) {
       if (names.get(index).equals(parts.getFirst())
-          && !terms.context.getParameters().areEquivalent(values.get(first), values.get(index))) {
+          && !terms.matcher.areEquivalent(values.get(first), values.get(index))) {
         throw createError(
             SqlState.AMBIGUOUS_COLUMN,
             offset,
@@ -164,11 +171,13 @@ final class SelectList {
   }
 
   private int findEquivalentEntry(Expression value) {
+    // Elsewhere a second evaluation gives the same value, so the template need not depend on
+    // literals.
+    boolean isMatchingLiterals =
+        terms.scope.block().isMatchingLiterals() || terms.matcher.isVolatile(value);
     for (int index = 0; index < values.size(); index++) {
       Expression entry = values.get(index);
-      if (terms.scope.block().isMatchingLiterals()
-          ? terms.context.getParameters().areEquivalent(entry, value)
-          : entry.equals(value)) {
+      if (isMatchingLiterals ? terms.matcher.areEquivalent(entry, value) : entry.equals(value)) {
         return index;
       }
     }

@@ -37,7 +37,9 @@ final class SetOperationBinder {
     List<Type> types = resolveTypes(operation, operands);
     List<String> names = operands.getFirst().names();
     List<PlanNode> inputs =
-        operands.stream().map(operand -> operand.projectOutputs(types, context)).toList();
+        convertStepByStep(operation, operands).stream()
+            .map(operand -> operand.projectOutputs(types, context))
+            .toList();
     List<Column> columns = createColumns(names, types);
     if (operation.operator() == SetOperator.UNION) {
       PlanNode union = new Union(inputs, columns);
@@ -56,24 +58,50 @@ final class SetOperationBinder {
 
   /** Returns the common type of each column, resolved from left to right as in PostgreSQL. */
   List<Type> resolveTypes(SetOperation operation, List<BoundQuery> operands) {
-    String construct = operation.operator().name();
-    List<Type> types = new ArrayList<>(Coercer.getTypes(operands.getFirst().outputs()));
+    List<Type> types = Coercer.getTypes(operands.getFirst().outputs());
     for (BoundQuery operand : operands.subList(1, operands.size())) {
-      if (operand.outputs().size() != types.size()) {
-        throw createSyntaxError(
-            operation.offset(),
-            "each " + construct + " query must have the same number of columns");
-      }
-      for (int index = 0; index < types.size(); index++) {
-        List<Type> pair = List.of(types.get(index), operand.outputs().get(index).type());
-        types.set(
-            index, locateErrors(operation.offset(), () -> Types.findCommonType(pair, construct)));
-      }
+      types = mergeTypes(operation, types, operand);
     }
     if (!operation.isAll() || operation.operator() != SetOperator.UNION) {
       types.forEach(type -> Coercer.requireOrderable(type, "equality"));
     }
     return types;
+  }
+
+  /**
+   * Converts the operands of a chain to the common types of each of its steps. An intermediate type
+   * can round: {@code numeric UNION real UNION float8} passes through real.
+   */
+  private List<BoundQuery> convertStepByStep(SetOperation operation, List<BoundQuery> operands) {
+    List<BoundQuery> converted = new ArrayList<>(operands.subList(0, 1));
+    List<Type> types = Coercer.getTypes(operands.getFirst().outputs());
+    for (BoundQuery operand : operands.subList(1, operands.size())) {
+      List<Type> merged = mergeTypes(operation, types, operand);
+      if (!merged.equals(types)) {
+        converted.replaceAll(each -> convertOutputs(each, merged));
+      }
+      converted.add(convertOutputs(operand, merged));
+      types = merged;
+    }
+    return converted;
+  }
+
+  private BoundQuery convertOutputs(BoundQuery query, List<Type> types) {
+    return new BoundQuery(
+        query.input(), query.names(), new Coercer(context).coerceEach(query.outputs(), types));
+  }
+
+  private static List<Type> mergeTypes(
+      SetOperation operation, List<Type> types, BoundQuery operand) {
+    String construct = operation.operator().name();
+    if (operand.outputs().size() != types.size()) {
+      throw createSyntaxError(
+          operation.offset(), "each " + construct + " query must have the same number of columns");
+    }
+    return IntStream.range(0, types.size())
+        .mapToObj(index -> List.of(types.get(index), operand.outputs().get(index).type()))
+        .map(pair -> locateErrors(operation.offset(), () -> Types.findCommonType(pair, construct)))
+        .toList();
   }
 
   List<Column> createColumns(List<String> names, List<Type> types) {

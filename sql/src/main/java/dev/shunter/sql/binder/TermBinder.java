@@ -47,12 +47,14 @@ final class TermBinder {
   final Scope scope;
   final Coercer coercer;
   final NameResolver names;
+  final ExpressionMatcher matcher;
 
   TermBinder(BindingContext context, Scope scope) {
     this.context = context;
     this.scope = scope;
     coercer = new Coercer(context);
     names = new NameResolver(context, scope);
+    matcher = new ExpressionMatcher(context, scope);
   }
 
   Expression bindTerm(Term term) {
@@ -99,11 +101,9 @@ final class TermBinder {
 
   /** Like {@link #areSameInputs}, but always compares the values of literals. */
   boolean areEquivalentInputs(List<Expression> first, List<Expression> second) {
-    return first.stream().noneMatch(ExpressionProperties::isVolatile)
-        && context
-            .getParameters()
-            .areEquivalent(
-                new Constructor(first, Type.UNKNOWN), new Constructor(second, Type.UNKNOWN));
+    return first.stream().noneMatch(matcher::isVolatile)
+        && matcher.areEquivalent(
+            new Constructor(first, Type.UNKNOWN), new Constructor(second, Type.UNKNOWN));
   }
 
   boolean hasGenerators(Expression expression) {
@@ -260,11 +260,12 @@ final class TermBinder {
               : locateErrors(
                   condition.offset(),
                   () ->
-                      new OperatorBinder(this)
-                          .createOperation(
-                              "=",
-                              context.getFactory().repeatExpression(operand),
-                              bindTerm(condition))));
+                      context.markGenerated(
+                          new OperatorBinder(this)
+                              .createOperation(
+                                  "=",
+                                  context.getFactory().repeatExpression(operand),
+                                  bindTerm(condition)))));
       results.add(bindTerm(term.results().get(results.size())));
     }
     Expression otherwise = term.otherwise() == null ? UNTYPED_NULL : bindTerm(term.otherwise());

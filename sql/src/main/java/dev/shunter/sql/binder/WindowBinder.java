@@ -9,6 +9,7 @@ import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
 import dev.shunter.core.expression.Expression;
 import dev.shunter.core.expression.Expression.ColumnReference;
+import dev.shunter.core.expression.ExpressionProperties;
 import dev.shunter.core.function.AggregateFunction;
 import dev.shunter.core.function.FunctionRegistry;
 import dev.shunter.core.function.Resolved;
@@ -207,9 +208,25 @@ final class WindowBinder {
   private WindowKeys bindKeys(WindowDefinition definition) {
     return new WindowKeys(
         terms.bindTerms(definition.partitioning()).stream()
-            .map(key -> terms.coercer.requireOrderable(key, "equality"))
+            .map(key -> shareKey(terms.coercer.requireOrderable(key, "equality")))
             .toList(),
-        aggregates.bindOrdering(definition.ordering()));
+        aggregates.bindOrdering(definition.ordering()).stream()
+            .map(item -> AggregateBinder.replaceValue(item, shareKey(item.value())))
+            .toList());
+  }
+
+  /** A volatile key has one value for each row, in its frame's bounds and in all of the windows. */
+  private Expression shareKey(Expression key) {
+    if (!ExpressionProperties.isVolatile(key)) {
+      return key;
+    }
+    Expression shared = terms.shareValue(key);
+    return block.getPending(WindowUse.class).stream()
+        .map(entry -> entry.pending().keys().getValues())
+        .flatMap(List::stream)
+        .filter(known -> terms.matcher.areEquivalent(known, shared))
+        .findFirst()
+        .orElse(shared);
   }
 
   /** Returns everything about {@code use} but its input expressions. */
@@ -228,8 +245,7 @@ final class WindowBinder {
 
   private static List<Expression> getInputs(WindowUse use) {
     List<Expression> inputs = new ArrayList<>(use.arguments());
-    inputs.addAll(use.keys().partitioning());
-    inputs.addAll(AggregateBinder.getValues(use.keys().ordering()));
+    inputs.addAll(use.keys().getValues());
     Stream.of(use.filter(), use.frame().start().value(), use.frame().end().value())
         .filter(Objects::nonNull)
         .forEach(inputs::add);

@@ -1,7 +1,5 @@
 package dev.shunter.sql.rewrite;
 
-import static dev.shunter.sql.algebra.PlanExpressions.isCorrelated;
-
 import dev.shunter.core.expression.Column;
 import dev.shunter.core.expression.Expression;
 import dev.shunter.core.expression.Expression.Cast;
@@ -19,6 +17,7 @@ import dev.shunter.core.plan.PlanNode.Join;
 import dev.shunter.core.plan.PlanNode.Limit;
 import dev.shunter.core.plan.PlanNode.Project;
 import dev.shunter.core.plan.PlanNode.Recursion;
+import dev.shunter.core.plan.PlanNode.Reference;
 import dev.shunter.core.plan.PlanNode.Sort;
 import dev.shunter.core.plan.PlanNode.Union;
 import dev.shunter.core.plan.PlanNode.Values;
@@ -27,6 +26,7 @@ import dev.shunter.core.plan.PlanNode.With;
 import dev.shunter.core.plan.Plans;
 import dev.shunter.core.type.Type;
 import dev.shunter.core.type.Types;
+import dev.shunter.sql.algebra.CommonTables;
 import dev.shunter.sql.algebra.Nodes;
 import dev.shunter.sql.algebra.OrderedPlan;
 import dev.shunter.sql.algebra.PlanCopier;
@@ -35,7 +35,11 @@ import dev.shunter.sql.algebra.PlanFactory;
 import dev.shunter.sql.algebra.PlanProperties;
 import dev.shunter.sql.algebra.Predicates;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -51,6 +55,9 @@ final class DomainJoin {
   private final PlanNode domain;
   private final PlanFactory factory;
 
+  /** The indexes of the keys in each common table that is evaluated for the whole domain. */
+  private final Map<Integer, List<Integer>> keyIndexesByRelation = new HashMap<>();
+
   private DomainJoin(List<Column> correlation, PlanNode domain, PlanFactory factory) {
     this.correlation = correlation;
     this.domain = domain;
@@ -60,12 +67,13 @@ final class DomainJoin {
   /** Returns a plan with at least the columns of {@code join}, or null if this method fails. */
   static @Nullable PlanNode rewriteJoin(Join join, List<Column> correlation, PlanFactory factory) {
     if (!correlation.stream().allMatch(column -> Types.isOrderable(column.type()))
-        || !canPush(join.right(), correlation)) {
+        || !canPush(join.right(), correlation, Set.of())) {
       return null;
     }
+    // The domain keeps equal values with different texts apart.
     List<Assignment> spellings =
         correlation.stream()
-            .filter(column -> hasSeveralSpellings(column.type()))
+            .filter(column -> Types.hasSeveralSpellings(column.type()))
             .map(
                 column ->
                     new Assignment(
@@ -83,42 +91,47 @@ final class DomainJoin {
         new Join(join.kind(), left, join.right(), join.condition(), join.mark()), keys, factory);
   }
 
-  /**
-   * Tests whether equal values can differ, as 1.0 and 1.00 do; the domain then keeps their texts
-   * apart.
-   */
-  private static boolean hasSeveralSpellings(Type type) {
-    return switch (type.kind()) {
-      case NUMERIC, BPCHAR -> type.precision() == Type.UNCONSTRAINED;
-      case REAL, DOUBLE, INTERVAL, CITEXT, JSONB -> true;
-      default -> type.components().stream().anyMatch(DomainJoin::hasSeveralSpellings);
-    };
-  }
-
   private static PlanNode joinDomain(Join join, List<Column> correlation, PlanFactory factory) {
     PlanNode source = findDomainSource(join.left(), correlation);
     if (PlanProperties.isRepeatable(source)) {
       return new DomainJoin(correlation, new Aggregate(source, correlation, List.of()), factory)
           .joinTo(join.left(), join);
     }
-    int relationId = factory.createRelationId();
-    PlanNode left = Nodes.createReference(relationId, join.left().columns());
-    PlanNode body =
-        new DomainJoin(correlation, new Aggregate(left, correlation, List.of()), factory)
-            .joinTo(left, join);
-    return new With(relationId, PlanCopier.copyPlan(join.left(), factory), body);
+    return CommonTables.shareRelation(
+        join.left(),
+        factory,
+        left ->
+            new DomainJoin(correlation, new Aggregate(left, correlation, List.of()), factory)
+                .joinTo(left, join));
   }
 
-  private static boolean canPush(PlanNode node, List<Column> correlation) {
-    if (!isCorrelated(node, correlation)) {
+  private static boolean canPush(
+      PlanNode node, List<Column> correlation, Set<Integer> relationIds) {
+    if (!isCorrelated(node, correlation, relationIds)) {
       return true;
     }
     return switch (node) {
       case Recursion _, Apply _ -> false;
-      case With with ->
-          !isCorrelated(with.definition(), correlation) && canPush(with.body(), correlation);
-      default -> Plans.getChildren(node).stream().allMatch(child -> canPush(child, correlation));
+      case With(var id, var definition, var body)
+          when isCorrelated(definition, correlation, relationIds) ->
+          canPush(definition, correlation, relationIds)
+              && canPush(
+                  body, correlation, Set.copyOf(Nodes.concatenate(relationIds, List.of(id))));
+      default ->
+          Plans.getChildren(node).stream()
+              .allMatch(child -> canPush(child, correlation, relationIds));
     };
+  }
+
+  /** {@code relationIds} are those of the common tables whose definitions are correlated. */
+  private static boolean isCorrelated(
+      PlanNode node, List<Column> correlation, Set<Integer> relationIds) {
+    return PlanExpressions.isCorrelated(node, correlation)
+        || (!relationIds.isEmpty() && CommonTables.containsReference(node, relationIds::contains));
+  }
+
+  private boolean isCorrelated(PlanNode node) {
+    return isCorrelated(node, correlation, keyIndexesByRelation.keySet());
   }
 
   /**
@@ -157,7 +170,7 @@ final class DomainJoin {
   }
 
   private Pushed push(PlanNode node) {
-    if (!isCorrelated(node, correlation)) {
+    if (!isCorrelated(node)) {
       Pushed copy = copyDomain();
       return new Pushed(new Join(JoinKind.INNER, copy.plan(), node, Literal.TRUE), copy.keys());
     }
@@ -183,8 +196,19 @@ final class DomainJoin {
                 PerGroupOperators.limitGroups(
                     (Limit) bindKeys(node, keys), input, keys, ordered.keys(), factory));
       }
-      case With(var id, var definition, var body) ->
-          pushThrough(body, (input, _) -> new With(id, definition, input));
+      case With(var id, var definition, var body) -> {
+        PlanNode relation =
+            isCorrelated(definition) ? pushIntoDefinition(id, definition) : definition;
+        yield pushThrough(body, (input, _) -> new With(id, relation, input));
+      }
+      case Reference(var id, var columns, var indexes) -> {
+        List<Column> keys = factory.copyColumns(correlation);
+        List<Integer> keyIndexes = Objects.requireNonNull(keyIndexesByRelation.get(id));
+        yield new Pushed(
+            new Reference(
+                id, Nodes.concatenate(columns, keys), Nodes.concatenate(indexes, keyIndexes)),
+            keys);
+      }
       case Join join -> pushIntoJoin(join);
       case Union union -> pushIntoUnion(union);
       case Values(var columns, var rows) ->
@@ -208,15 +232,22 @@ final class DomainJoin {
     return new Pushed(builder.apply(pushed.plan(), pushed.keys()), pushed.keys());
   }
 
+  private PlanNode pushIntoDefinition(int relationId, PlanNode definition) {
+    Pushed pushed = push(definition);
+    List<Column> columns = Nodes.concatenate(definition.columns(), pushed.keys());
+    keyIndexesByRelation.put(relationId, pushed.keys().stream().map(columns::indexOf).toList());
+    return Plans.selectColumns(pushed.plan(), columns);
+  }
+
   private Pushed pushIntoJoin(Join join) {
     JoinKind kind = join.kind();
-    if (kind != JoinKind.FULL && !isCorrelated(join.right(), correlation)) {
+    if (kind != JoinKind.FULL && !isCorrelated(join.right())) {
       return pushThrough(
           join.left(),
           (left, keys) ->
               bindKeys(new Join(kind, left, join.right(), join.condition(), join.mark()), keys));
     }
-    if (kind == JoinKind.INNER && !isCorrelated(join.left(), correlation)) {
+    if (kind == JoinKind.INNER && !isCorrelated(join.left())) {
       return pushThrough(
           join.right(),
           (right, keys) -> bindKeys(new Join(kind, join.left(), right, join.condition()), keys));

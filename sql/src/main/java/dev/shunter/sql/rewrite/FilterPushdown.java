@@ -158,7 +158,7 @@ final class FilterPushdown {
     Set<Column> leftColumns = Set.copyOf(join.left().columns());
     List<Expression> above = new ArrayList<>(conjuncts);
     List<Expression> toLeft = extract(above, each -> Predicates.usesOnly(each, leftColumns));
-    toLeft.addAll(ImpliedFilters.projectDisjunctions(above, leftColumns));
+    toLeft.addAll(ImpliedFilters.projectDisjunctions(above, join.left()));
     List<Expression> condition =
         new ArrayList<>(ConditionSimplifier.splitCondition(join.condition()));
     ImpliedFilters implied = collectImplied(join, Nodes.concatenate(condition, toLeft));
@@ -218,7 +218,7 @@ final class FilterPushdown {
                     && isMovable.test(each)
                     && !ExpressionProperties.isVolatile(each));
     selected.addAll(implied.propagateConstants(columns));
-    selected.addAll(ImpliedFilters.projectDisjunctions(condition, columnSet));
+    selected.addAll(ImpliedFilters.projectDisjunctions(condition, input));
     return Nodes.removeDuplicates(selected);
   }
 

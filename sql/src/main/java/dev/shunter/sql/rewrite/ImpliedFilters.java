@@ -22,6 +22,7 @@ import dev.shunter.core.plan.PlanNode.Window;
 import dev.shunter.core.plan.PlanNode.With;
 import dev.shunter.core.plan.Plans;
 import dev.shunter.sql.algebra.ConditionSimplifier;
+import dev.shunter.sql.algebra.InexactKeys;
 import dev.shunter.sql.algebra.Nodes;
 import dev.shunter.sql.algebra.Predicates;
 import dev.shunter.sql.parameter.Constants;
@@ -86,8 +87,17 @@ final class ImpliedFilters {
     };
   }
 
-  /** Returns what the ORs among {@code conjuncts} require of {@code columns} in every arm. */
-  static List<Expression> projectDisjunctions(List<Expression> conjuncts, Set<Column> columns) {
+  /** Returns what the ORs among {@code conjuncts} require of {@code input} in every arm. */
+  static List<Expression> projectDisjunctions(List<Expression> conjuncts, PlanNode input) {
+    List<Expression> implied = projectDisjunctions(conjuncts, Set.copyOf(input.columns()));
+    if (!implied.isEmpty()) {
+      implied.removeIf(new InexactKeys(input)::areDistinguishedBy);
+    }
+    return implied;
+  }
+
+  private static List<Expression> projectDisjunctions(
+      List<Expression> conjuncts, Set<Column> columns) {
     List<Expression> implied = new ArrayList<>();
     for (Expression conjunct : conjuncts) {
       if (conjunct instanceof Or(var arms) && !Predicates.usesOnly(conjunct, columns)) {

@@ -1,6 +1,5 @@
 package dev.shunter.sql.rewrite;
 
-import dev.shunter.core.expression.Column;
 import dev.shunter.core.expression.ComparisonOperator;
 import dev.shunter.core.expression.Expression;
 import dev.shunter.core.expression.Expression.Coalesce;
@@ -24,7 +23,6 @@ import dev.shunter.sql.algebra.Predicates;
 import dev.shunter.sql.algebra.ViewBarriers;
 import dev.shunter.sql.parameter.Constants;
 import java.util.List;
-import java.util.function.UnaryOperator;
 
 /**
  * Repeats a limit, with its sort, in the inputs of a union and in the preserved input of a join.
@@ -86,7 +84,12 @@ public final class LimitPushdown {
     if (plan instanceof Union(var inputs, var columns)) {
       return new Union(
           inputs.stream()
-              .map(input -> limitInOrder(input, mapKeys(keys, columns, input.columns()), count))
+              .map(
+                  input ->
+                      limitInOrder(
+                          input,
+                          ColumnMapper.renameSortKeys(keys, columns, input.columns()),
+                          count))
               .toList(),
           columns);
     }
@@ -108,12 +111,5 @@ public final class LimitPushdown {
 
   static PlanNode limitInOrder(PlanNode input, List<SortKey> keys, Expression count) {
     return limitRows(keys.isEmpty() ? input : new Sort(input, keys), count);
-  }
-
-  private static List<SortKey> mapKeys(
-      List<SortKey> keys, List<Column> columns, List<Column> replacements) {
-    return new ColumnMapper(
-            column -> replacements.get(columns.indexOf(column)), UnaryOperator.identity())
-        .mapOrdering(keys);
   }
 }

@@ -25,6 +25,8 @@ record PostgresCalls(PostgresValues values, StatementRequirements requirements) 
   SqlExpression translateCall(String functionName, List<SqlExpression> arguments, Type type) {
     String name = functionName.replace(AsciiOnlyFunction.NAME_SUFFIX, "");
     boolean isAsciiOnly = !name.equals(functionName);
+    requireSupport(
+        !(Types.isFloat(type) && PostgresFunctions.TRANSCENDENTAL_FUNCTIONS.contains(name)), name);
     requirements.recordOperand(type);
     for (SqlExpression argument : arguments) {
       Type argumentType = argument.type();

@@ -43,7 +43,7 @@ final class PostgresCatalog {
   private static final String RELATION_QUERY =
       """
       SELECT oid::int8, nspname::text, relname::text, relkind::text, %s,
-             relrowsecurity OR relhassubclass, relispartition, has_usage
+             relrowsecurity OR relhassubclass, relispartition, has_usage, relrowsecurity
       FROM relations c ORDER BY c.nspname, c.relname
       """
           .formatted(TableDefinition.RELATION_DIGEST);
@@ -130,6 +130,7 @@ final class PostgresCatalog {
                         Type.BIGINT,
                         Type.BOOLEAN,
                         Type.BOOLEAN,
+                        Type.BOOLEAN,
                         Type.BOOLEAN)),
                 createQuery(
                     COLUMN_QUERY,
@@ -202,6 +203,10 @@ final class PostgresCatalog {
     if (!isSelfContained) {
       collectSources(oid, sourceOids);
     }
+    boolean isStored =
+        (PostgresTable.HEAP_KINDS.contains(kind) || kind.equals("p"))
+            && !relation.getBoolean(8)
+            && Collections.disjoint(foreignTableOids, sourceOids);
     TableDefinition definition =
         new TableDefinition(
             sqlName,
@@ -210,7 +215,7 @@ final class PostgresCatalog {
             usage.enumDigests,
             isSelfContained,
             sourceOids,
-            foreignTableOids.contains(oid) || !Collections.disjoint(foreignTableOids, sourceOids));
+            isStored);
     Map<String, ColumnCollation> collationsByColumn = new HashMap<>();
     for (Row column : columns) {
       ColumnCollation collation =

@@ -92,9 +92,9 @@ final class PostgresFragment implements WireFragment {
   @Override
   public void executeIn(WireSession session, FragmentArguments arguments, BatchSink sink) {
     requirements.checkParameters(arguments, backendName);
-    boolean readsForeignTable = false;
+    boolean needsFirstConnection = false;
     for (PostgresTable handle : tables) {
-      readsForeignTable |= handle.definition().readsForeignTable();
+      needsFirstConnection |= !handle.isStored();
       if (!handle.definition().isSelfContained()) {
         // The check of the partitions needs the statement's snapshot.
         session.requireTransaction();
@@ -109,7 +109,7 @@ final class PostgresFragment implements WireFragment {
                 ? formatTimeZone(arguments.context().timeZone())
                 : null,
             getCheck(),
-            readsForeignTable);
+            needsFirstConnection);
     int splitCount = Math.min(arguments.splitCount(), session.getConnectionCount());
     PostgresTable table = splitCount > 1 && !hasManyKeys ? findHeapTable(plan) : null;
     if (table != null) {
@@ -229,7 +229,7 @@ final class PostgresFragment implements WireFragment {
 
   /** PostgreSQL reads a fixed offset as POSIX does, with positive values west of Greenwich. */
   private static String formatTimeZone(ZoneId zone) {
-    if (!(zone.normalized() instanceof ZoneOffset offset)) {
+    if (!(zone instanceof ZoneOffset offset)) {
       return zone.getId();
     }
     return offset.getTotalSeconds() == 0

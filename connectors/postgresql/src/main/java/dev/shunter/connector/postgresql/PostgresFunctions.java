@@ -10,9 +10,8 @@ final class PostgresFunctions {
   static final Set<String> SCALAR_FUNCTIONS =
       splitNames(
           """
-          abs cbrt ceil ceiling degrees div exp floor gcd lcm ln log log10 mod power pow radians
+          abs ceil ceiling degrees div exp floor gcd lcm ln log log10 mod power pow radians
           round scale sign sqrt trunc trim_scale width_bucket
-          acos asin atan atan2 cos cot sin tan sinh cosh tanh
           ascii bit_length btrim char_length character_length chr concat concat_ws initcap left
           length lower lpad ltrim md5 octet_length overlay position repeat replace reverse right
           rpad rtrim split_part starts_with strpos substr substring to_hex translate upper
@@ -25,6 +24,14 @@ final class PostgresFunctions {
           jsonb_extract_path json_extract_path_text jsonb_extract_path_text
           host masklen family network broadcast hostmask netmask set_masklen
           """);
+
+  /**
+   * In floating point, the last digit of these depends on the platform, as that of the
+   * trigonometric functions does. Equal arguments must give equal results, so only Shunter
+   * evaluates them.
+   */
+  static final Set<String> TRANSCENDENTAL_FUNCTIONS =
+      splitNames("exp ln log log10 power pow ^ ||/");
 
   /** These depend on the case mappings and character classes of their arguments' collation. */
   static final Set<String> CHARACTER_CLASS_FUNCTIONS =

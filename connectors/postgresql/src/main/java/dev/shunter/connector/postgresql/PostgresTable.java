@@ -28,7 +28,7 @@ record PostgresTable(
     @Nullable String citextSchema,
     boolean isPartition,
     Map<String, ColumnCollation> collationsByColumn)
-    implements Table.Collated, Table.InheritanceMember, Table.Indexable {
+    implements Table.Collated, Table.InheritanceMember, Table.Indexable, Table.Stored {
 
   /** The values of {@code pg_class.relkind} whose rows lie in pages of their own. */
   static final Set<String> HEAP_KINDS = Set.of("r", "m");
@@ -48,6 +48,11 @@ record PostgresTable(
           }
         });
     return tables;
+  }
+
+  @Override
+  public boolean isStored() {
+    return definition.isStored();
   }
 
   @Override

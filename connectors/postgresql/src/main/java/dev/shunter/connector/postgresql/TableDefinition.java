@@ -12,6 +12,7 @@ import java.util.Set;
  * @param enumDigests the value of {@link #ENUM_DIGEST} for each enum type of a column, by its OID
  * @param isSelfContained whether a scan reads no other relation and evaluates no expression
  * @param sourceOids the relations behind its partitions, children, view definition and policies
+ * @param isStored whether a scan evaluates no view definition or policy, and reads no foreign table
  */
 record TableDefinition(
     String sqlName,
@@ -20,7 +21,7 @@ record TableDefinition(
     Map<Long, Long> enumDigests,
     boolean isSelfContained,
     Set<Long> sourceOids,
-    boolean readsForeignTable) {
+    boolean isStored) {
 
   /** An expression over the {@code pg_class} row {@code c}. */
   static final String RELATION_DIGEST =

@@ -61,8 +61,8 @@ public final class WireSession implements BackendSession {
    *
    * @param isSlow whether other statements should get their own connections meanwhile
    * @param timeZone the value of the TimeZone setting, if the statement depends on it
-   * @param needsFirstConnection whether the statement reads a foreign table, whose state an
-   *     exported snapshot does not include
+   * @param needsFirstConnection whether the statement may depend on state that an exported snapshot
+   *     does not include: a foreign table, or {@code now()} in a view or a row policy
    */
   public record RunOptions(
       boolean isSlow,

@@ -1,0 +1,399 @@
+package dev.shunter.systemtest.sql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.shunter.bench.workload.Query;
+import dev.shunter.sandbox.Engines;
+import dev.shunter.sandbox.ReferenceDatabase;
+import dev.shunter.sandbox.Sandbox;
+import dev.shunter.sandbox.SandboxOptions;
+import dev.shunter.sandbox.data.BackendKind;
+import dev.shunter.sandbox.data.DatasetSchema;
+import dev.shunter.sandbox.data.Sql;
+import dev.shunter.sandbox.engine.ManagedServer;
+import dev.shunter.sandbox.engine.PostgresServer;
+import dev.shunter.sandbox.support.LocalFiles;
+import dev.shunter.systemtest.support.Queries;
+import dev.shunter.systemtest.support.SharedFixtures;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Compares with PostgreSQL the queries whose lowering repeats, moves or derives an expression or a
+ * subplan. They run on two PostgreSQL backends, under every policy.
+ */
+class QueryLoweringTest {
+  private static ReferenceDatabase reference;
+  private static Sandbox sandbox;
+
+  @BeforeAll
+  static void startServers() throws SQLException {
+    reference = ReferenceDatabase.startEmpty(SharedFixtures.createDirectory("lowering-reference"));
+    sandbox =
+        Sandbox.up(
+            SandboxOptions.createBuilder(SharedFixtures.createDirectory("lowering"))
+                .schema(
+                    new DatasetSchema(
+                        Map.of("sales", BackendKind.ROW_STORE, "billing", BackendKind.ROW_STORE),
+                        List.of()))
+                .dataDirectory(SharedFixtures.createDirectory("lowering-data"))
+                .engines(Engines.REAL)
+                .plannerCount(1)
+                .build());
+    createTables(reference.openConnection());
+    for (ManagedServer server : sandbox.getServers()) {
+      if (server instanceof PostgresServer backend) {
+        createTables(backend.openConnection());
+      }
+    }
+  }
+
+  @AfterAll
+  static void stopServers() {
+    sandbox.close();
+    reference.close();
+  }
+
+  /** QRY1. */
+  @Test
+  void evaluatesARepeatedSubqueryForEveryOccurrence() throws SQLException {
+    assertSameOutcomes(
+        "UTC",
+        1,
+        """
+        SELECT order_id FROM sales.orders o WHERE (region, (SELECT status FROM billing.invoices i WHERE i.order_id = o.order_id)) IN ((1, 'paid'), (2, 'paid'), (3, 'open'))
+        SELECT order_id FROM sales.orders o WHERE quantity BETWEEN SYMMETRIC 6 AND (SELECT amount FROM billing.invoices i WHERE i.order_id = o.order_id)
+        SELECT order_id FROM sales.orders o WHERE (region, (SELECT amount FROM billing.invoices i WHERE i.order_id = o.order_id)) BETWEEN (1, 5) AND (2, 11)
+        SELECT order_id, (region, (SELECT amount FROM billing.invoices i WHERE i.order_id = o.order_id)) NOT BETWEEN (1, 5) AND (2, 11) FROM sales.orders o
+        SELECT order_id, (region, EXISTS (SELECT FROM billing.invoices i WHERE amount / o.region > 1)) IN ((1, true), (2, true)) FROM sales.orders o
+        SELECT order_id, (region, 10 / order_id IN (SELECT amount FROM billing.invoices)) IN ((1, true), (2, true)) FROM sales.orders o
+        SELECT order_id, (region, (SELECT amount FROM billing.invoices i WHERE i.order_id = o.order_id OR o.region = 3)) IN ((1, 10), (2, 12)) FROM sales.orders o
+        """);
+  }
+
+  /** QRY2. */
+  @Test
+  void bindsSubqueriesInTheOperandOfASubqueryTest() throws SQLException {
+    assertSameOutcomes(
+        "UTC",
+        1,
+        """
+        SELECT order_id FROM sales.orders o WHERE (order_id, (SELECT status FROM billing.invoices i WHERE i.order_id = o.order_id)) IN (SELECT invoice_id, status FROM billing.invoices)
+        SELECT order_id, (order_id, (SELECT amount FROM billing.invoices i WHERE i.order_id = o.order_id)) <= ALL (SELECT invoice_id, amount FROM billing.invoices) FROM sales.orders o
+        SELECT o.order_id, i.amount FROM sales.orders o FULL JOIN billing.invoices i ON o.order_id = i.order_id AND i.amount > (SELECT depot_id FROM billing.depots WHERE depot_id > 3)
+        """);
+  }
+
+  /** QRY3. */
+  @Test
+  void correlatesWithEqualValuesOfDifferentTexts() throws SQLException {
+    assertSameOutcomes(
+        "UTC",
+        8,
+        """
+        SELECT price::integer, (SELECT count(*) FROM sales.prices p WHERE p.price <= u.price) FROM (SELECT price FROM sales.prices UNION SELECT price FROM billing.prices) u
+        SELECT (SELECT count(*) FROM sales.prices p WHERE p.price <= u.price) FROM (SELECT max(price) AS price FROM (TABLE sales.prices UNION ALL TABLE billing.prices) a) u
+        SELECT order_id, (SELECT sum((SELECT count(*) FROM billing.prices p WHERE p.price < u.price)) FROM (SELECT price FROM sales.prices WHERE price <= o.region UNION SELECT price FROM billing.prices WHERE price > o.quantity) u) FROM sales.orders o
+        """);
+  }
+
+  /** QRY4. */
+  @Test
+  void readsABackendViewOnceAndAtOneTime() throws SQLException {
+    assertSameOutcomes(
+        "UTC",
+        5,
+        """
+        SELECT order_id AS UNIQUE_ALIAS, (SELECT count(*) FROM billing.depots d WHERE depot_id * interval '1 day' < a.age) FROM sales.order_ages a
+        SELECT order_id, (SELECT count(*) FROM billing.invoices WHERE length(status) < length(t.token)) FROM sales.order_tokens t
+        SELECT count(DISTINCT read_at) AS UNIQUE_ALIAS FROM (SELECT read_at FROM sales.order_ages UNION ALL SELECT read_at FROM sales.order_ages WHERE order_id > 1) u
+        SELECT count(DISTINCT token) FROM (SELECT token, count(DISTINCT order_id) FROM sales.order_tokens GROUP BY GROUPING SETS ((token), (token, region))) g
+        """);
+  }
+
+  /** QRY5. */
+  @Test
+  void keepsWholeGroupsUnderDerivedFilters() throws SQLException {
+    assertSameOutcomes(
+        "UTC",
+        1,
+        """
+        SELECT user_id, copy_count FROM billing.domains d JOIN (SELECT user_id, email, count(*) OVER (PARTITION BY email) AS copy_count FROM sales.users) u ON split_part(u.email::text, '@', 2) = d.domain
+        SELECT user_id, copy_count FROM billing.domains d JOIN (SELECT user_id, email, count(*) OVER (PARTITION BY email) AS copy_count FROM sales.users) u ON (u.email::text = 'ann@example.com' AND d.domain <> '') OR (u.email::text = 'bob@example.com' AND d.domain = '')
+        SELECT user_id, copy_count FROM billing.domains d JOIN (SELECT user_id, email, count(*) OVER (PARTITION BY email) AS copy_count FROM sales.users) u ON split_part(u.email::text, '@', 2) >= d.domain AND user_id < 4
+        SELECT count(*) FILTER (WHERE u.email = 'ann@example.com' AND copy_count <> 2) FROM billing.domains d JOIN (SELECT email, count(*) AS copy_count FROM sales.users GROUP BY email) u ON split_part(u.email::text, '@', 2) = d.domain
+        SELECT address, copy_count FROM billing.domains d JOIN (SELECT email::text AS address, count(*) OVER (PARTITION BY email) AS copy_count FROM sales.users UNION ALL SELECT 'x', 0) u ON (address = 'ann@example.com' AND d.domain <> '') OR (address = 'x' AND d.domain = '')
+        """);
+  }
+
+  /** QRY7. */
+  @Test
+  void avoidsOverflowsOfSubqueriesThatNoRowReaches() throws SQLException {
+    assertSameOutcomes(
+        "UTC",
+        1,
+        """
+        SELECT order_id, CASE WHEN external_id < 1000 THEN (SELECT status FROM billing.invoices WHERE invoice_id = o.external_id::integer) END FROM sales.orders o
+        SELECT order_id, CASE WHEN order_id < 0 THEN (SELECT sum(amount * 1000000000) FROM billing.invoices) END FROM sales.orders o
+        """);
+  }
+
+  /** QRY8. */
+  @Test
+  void guardsTheOperandOfASubqueryTest() throws SQLException {
+    assertSameOutcomes(
+        "UTC",
+        1,
+        """
+        SELECT order_id, CASE WHEN reference ~ '^[0-9]+$' THEN reference::integer IN (SELECT amount FROM billing.invoices) END FROM sales.orders o
+        SELECT order_id FROM sales.orders o WHERE CASE WHEN quantity = 0 THEN true ELSE 10 / quantity > ALL (SELECT order_id FROM billing.invoices) END
+        SELECT order_id FROM sales.orders o WHERE external_id > 1000 OR external_id::integer IN (SELECT amount FROM billing.invoices)
+        SELECT order_id, CASE WHEN quantity <> 0 THEN (10 / quantity)::text LIKE ANY (items) END FROM sales.orders o
+        SELECT order_id, CASE WHEN quantity <> 0 THEN NULLIF(10 / quantity + random(), -1) >= 0 END FROM sales.orders o
+        """);
+  }
+
+  /** QRY9. */
+  @Test
+  void matchesRepeatedExpressionsWithSubqueries() throws SQLException {
+    assertSameOutcomes(
+        "UTC",
+        1,
+        """
+        SELECT region, order_id, (SELECT status FROM billing.invoices i WHERE i.order_id = o.order_id), count(*) FROM sales.orders o GROUP BY region, order_id, ROLLUP ((SELECT status FROM billing.invoices i WHERE i.order_id = o.order_id))
+        SELECT CASE WHEN order_id IN (SELECT order_id FROM billing.invoices WHERE status = 'paid') THEN 'paid' ELSE 'unpaid' END, count(*) FROM sales.orders o GROUP BY CASE WHEN order_id IN (SELECT order_id FROM billing.invoices WHERE status = 'paid') THEN 'paid' ELSE 'unpaid' END
+        SELECT CASE WHEN order_id IN (SELECT order_id FROM billing.invoices WHERE status = 'open') THEN 'paid' ELSE 'unpaid' END, count(*) FROM sales.orders o GROUP BY CASE WHEN order_id IN (SELECT order_id FROM billing.invoices WHERE status = 'paid') THEN 'paid' ELSE 'unpaid' END
+        SELECT upper((SELECT status FROM billing.invoices i WHERE i.order_id = o.order_id)), GROUPING((SELECT status FROM billing.invoices i WHERE i.order_id = o.order_id)), count(*) FROM sales.orders o GROUP BY CUBE ((SELECT status FROM billing.invoices i WHERE i.order_id = o.order_id)) HAVING (SELECT status FROM billing.invoices i WHERE i.order_id = o.order_id) IS DISTINCT FROM 'open'
+        SELECT DISTINCT (SELECT status FROM billing.invoices i WHERE i.order_id = o.order_id) FROM sales.orders o ORDER BY (SELECT status FROM billing.invoices i WHERE i.order_id = o.order_id)
+        SELECT DISTINCT ON ((SELECT status FROM billing.invoices i WHERE i.order_id = o.order_id)) order_id FROM sales.orders o ORDER BY (SELECT status FROM billing.invoices i WHERE i.order_id = o.order_id), order_id
+        SELECT string_agg(DISTINCT (SELECT status FROM billing.invoices i WHERE i.order_id = o.order_id), ',' ORDER BY (SELECT status FROM billing.invoices i WHERE i.order_id = o.order_id) DESC) FROM sales.orders o
+        SELECT DISTINCT sum((SELECT amount FROM billing.invoices i WHERE i.order_id = o.order_id)) FROM sales.orders o GROUP BY region ORDER BY sum((SELECT amount FROM billing.invoices i WHERE i.order_id = o.order_id))
+        SELECT (SELECT max(amount) FROM billing.invoices), count(*) FROM sales.orders o GROUP BY ROLLUP ((SELECT max(amount) FROM billing.invoices))
+        SELECT reference LIKE ANY ('{1%,2%}'), count(*) FROM sales.orders o GROUP BY reference LIKE ANY ('{1%,2%}')
+        SELECT array_agg(r) = array_agg(r ORDER BY r) FROM (SELECT random() * 10 AS r FROM sales.scans ORDER BY random() * 10) s
+        """);
+  }
+
+  /** QRY10. */
+  @Test
+  void expandsSetReturningKeysInStep() throws SQLException {
+    assertSameOutcomes(
+        "UTC",
+        1,
+        """
+        SELECT unnest(items), unnest(counts), count(*) FROM sales.orders o GROUP BY 1, 2
+        SELECT unnest(items) || unnest(counts), generate_series(1, unnest(counts)), count(*) FROM sales.orders o GROUP BY ROLLUP (1, 2)
+        SELECT unnest(items), generate_series(1, 2), count(*) FROM sales.orders o GROUP BY 1
+        SELECT order_id, count(*) OVER (PARTITION BY unnest(items), unnest(counts)) FROM sales.orders o
+        SELECT order_id, count(*) OVER (PARTITION BY unnest(items)), rank() OVER (ORDER BY unnest(counts)) FROM sales.orders o
+        """);
+  }
+
+  /** QRY11. */
+  @Test
+  void doesNotMatchGeneratedExpressionsWithGroupingKeys() throws SQLException {
+    assertSameOutcomes(
+        "UTC",
+        1,
+        """
+        SELECT NULLIF(region, 1), count(*) FROM sales.orders o GROUP BY GROUPING SETS ((region = 1), (region))
+        SELECT CASE region WHEN 1 THEN 'one' END, count(*) FROM sales.orders o GROUP BY GROUPING SETS ((region = 1), (region))
+        SELECT (region, quantity) < (2, 5), count(*) FROM sales.orders o GROUP BY GROUPING SETS ((region < 2), (region, quantity))
+        SELECT ordered_on < timestamp '2024-03-02', ordered_on = ANY (ARRAY[timestamp '2024-03-02']), count(*) FROM sales.orders o GROUP BY GROUPING SETS ((ordered_on::timestamp), (ordered_on))
+        """);
+  }
+
+  /** QRY12. */
+  @Test
+  void passesTheOrderOfACommonTableOn() throws SQLException {
+    assertSameOutcomes(
+        "UTC",
+        1,
+        """
+        WITH latest AS (SELECT * FROM sales.orders ORDER BY ordered_at DESC) SELECT string_agg(order_id::text, ',') FROM latest
+        WITH latest AS (SELECT * FROM sales.orders ORDER BY ordered_at DESC) SELECT order_id, (SELECT count(*) FROM billing.invoices i WHERE i.order_id = latest.order_id) FROM latest LIMIT 2
+        WITH latest AS (SELECT * FROM sales.orders ORDER BY ordered_at DESC) SELECT order_id, row_number() OVER (), lag(order_id) OVER () FROM latest
+        WITH latest AS (SELECT * FROM sales.orders ORDER BY ordered_at DESC) SELECT DISTINCT ON (region) region, order_id FROM latest
+        WITH latest AS (SELECT * FROM sales.orders ORDER BY ordered_at DESC) SELECT DISTINCT ON (region) region, order_id FROM latest ORDER BY region
+        WITH latest AS (SELECT * FROM sales.orders ORDER BY ordered_at DESC) SELECT ARRAY(SELECT order_id FROM latest)::text, (SELECT json_agg(region)::text FROM latest)
+        WITH latest AS (SELECT * FROM sales.orders ORDER BY ordered_at DESC), recent AS (SELECT order_id, region FROM latest WHERE quantity > 0) SELECT region, array_agg(order_id)::text FROM recent GROUP BY region
+        WITH top(id) AS (SELECT order_id FROM sales.orders o ORDER BY -quantity LIMIT 3) SELECT string_agg(top::text, '') FROM top
+        SELECT (WITH later AS (SELECT invoice_id FROM billing.invoices WHERE order_id >= o.order_id ORDER BY amount) SELECT string_agg(invoice_id::text, ',') || (SELECT min(invoice_id) FROM later) FROM later) FROM sales.orders o
+        """);
+  }
+
+  /** QRY13. */
+  @Test
+  void computesTranscendentalFunctionsAtOneSite() throws SQLException {
+    assertSameOutcomes(
+        "UTC",
+        1,
+        """
+        SELECT count(*) FROM sales.scans s JOIN billing.tariffs t ON cbrt(s.volume) = cbrt(t.volume)
+        SELECT count(*) FROM sales.scans s JOIN billing.tariffs t ON sinh(s.volume / 100) = sinh(t.volume / 100)
+        SELECT count(*) FROM sales.scans s JOIN billing.tariffs t ON ||/ s.volume = ||/ t.volume
+        SELECT count(*) FROM sales.scans WHERE cbrt(volume) = cbrt(2::float8)
+        """);
+  }
+
+  /** QRY15. */
+  @Test
+  void omitsGroupingKeysFromDirectArguments() throws SQLException {
+    assertSameOutcomes(
+        "UTC",
+        1,
+        """
+        SELECT region, percentile_cont(region / 10.0) WITHIN GROUP (ORDER BY quantity) FROM sales.orders o GROUP BY ROLLUP (region)
+        SELECT region, percentile_disc(coalesce(region / 10.0, 1)) WITHIN GROUP (ORDER BY quantity), max(region) FROM sales.orders o GROUP BY CUBE (region, ordered_on)
+        SELECT percentile_cont(1.0 / region) WITHIN GROUP (ORDER BY quantity) FILTER (WHERE quantity > 0) FROM sales.orders o GROUP BY region
+        """);
+  }
+
+  /** QRY16. */
+  @Test
+  void evaluatesAVolatileOperandOnce() throws SQLException {
+    assertSameOutcomes(
+        "UTC",
+        1,
+        """
+        SELECT count(*) FROM sales.scans WHERE (floor(random() * 2), scan_id) >= (0, 0)
+        SELECT min(size) FROM (SELECT count(*) OVER (ORDER BY random() RANGE BETWEEN 0 PRECEDING AND 0 FOLLOWING) AS size FROM sales.scans) f
+        SELECT bool_and(a = b) FROM (SELECT rank() OVER w AS a, row_number() OVER w AS b FROM sales.scans WINDOW w AS (ORDER BY random())) f
+        SELECT count(*) FROM sales.scans WHERE (CASE WHEN random() < 0.5 THEN ROW(1, NULL::integer) ELSE ROW(NULL::integer, 1) END) IS NULL
+        """);
+  }
+
+  /** QRY17. */
+  @Test
+  void evaluatesASampledOrVolatileRelationOnce() throws SQLException {
+    assertSameOutcomes(
+        "UTC",
+        1,
+        """
+        SELECT count(*) FROM (SELECT FROM sales.scans s GROUP BY depot_id HAVING count(DISTINCT EXISTS (SELECT FROM billing.depots d TABLESAMPLE BERNOULLI (50) WHERE d.depot_id = s.depot_id)) > 1) mixed
+        SELECT count(DISTINCT d.token) FROM sales.scans s LEFT JOIN (SELECT depot_id, gen_random_uuid() AS token FROM billing.depots) d ON d.depot_id = s.depot_id AND s.depot_id IN (SELECT depot_id FROM billing.depots)
+        """);
+  }
+
+  /** QRY18. */
+  @Test
+  void convertsTheOperandsOfAUnionStepByStep() throws SQLException {
+    assertSameOutcomes(
+        "UTC",
+        1,
+        """
+        SELECT x::text FROM (SELECT quantity / 10.0 AS x FROM sales.orders o UNION ALL SELECT 1::real UNION ALL SELECT 2::float8) u
+        SELECT x::text FROM (SELECT 16777217 AS x UNION SELECT 1::real UNION SELECT 16777219 UNION SELECT 2::float8) u
+        SELECT price::text FROM sales.prices JOIN (SELECT 1.0 AS price) p USING (price)
+        """);
+  }
+
+  /** DOC15. */
+  @Test
+  void keepsTheTemporalTypeOfTheFirstArgumentOfNullif() throws SQLException {
+    assertSameOutcomes(
+        "UTC",
+        1,
+        """
+        SELECT nullif(ordered_at::timestamp, timestamptz 'epoch')::text, nullif(ordered_on, timestamp '2024-03-01')::text FROM sales.orders o
+        """);
+  }
+
+  /** KA34. */
+  @Test
+  void retriesAQueryWithRandomValuesLazily() throws SQLException {
+    assertSameOutcomes(
+        "UTC",
+        1,
+        """
+        SELECT random() < 2, CASE WHEN order_id < 0 THEN (SELECT sum(1 / (amount - 1)) FROM billing.invoices) END FROM sales.orders o
+        """);
+  }
+
+  /** QRY6. */
+  @Test
+  void printsTheAbbreviationOfAZoneWithAFixedOffset() throws SQLException {
+    for (String timeZone : List.of("GMT", "Etc/GMT+5")) {
+      assertSameOutcomes(
+          timeZone,
+          1,
+          "SELECT to_char(ordered_at, 'YYYY-MM-DD TZ'), count(*) FROM sales.orders GROUP BY 1");
+    }
+  }
+
+  /**
+   * KA28. The expected values are those of release 2026c of the time zone database, so that they do
+   * not depend on the release that the reference server has.
+   */
+  @Test
+  void usesTimeZoneRulesThatAreNewerThanTheJdks() throws SQLException {
+    try (Connection connection = SharedFixtures.openConnection(sandbox, 0)) {
+      List<String> localTimes = new ArrayList<>();
+      for (String timeZone :
+          List.of("America/Vancouver", "America/Edmonton", "Africa/Casablanca")) {
+        Sql.executeStatement(connection, "SET TimeZone = " + Sql.quoteLiteral(timeZone));
+        localTimes.add(
+            Queries.readValue(connection, "SELECT timestamptz '2027-01-08 12:00Z'::text"));
+      }
+      assertThat(localTimes)
+          .containsExactly(
+              "2027-01-08 05:00:00-07", "2027-01-08 06:00:00-06", "2027-01-08 12:00:00+00");
+    }
+  }
+
+  /** KA28. The rules before 2025 are the same in all recent releases of the database. */
+  @Test
+  void readsTheOffsetsAndAbbreviationsOfEveryZone() throws SQLException {
+    Query query =
+        Query.createAdHoc(
+            "zone",
+            """
+            SELECT md5(string_agg(t::text || to_char(t, 'TZ') || (t AT TIME ZONE 'UTC')::timestamptz, '' ORDER BY t)) \
+            FROM generate_series(timestamptz '1976-01-01Z', timestamptz '2025-01-01Z', '1013 hours') t""");
+    List<String> differences = new ArrayList<>();
+    try (ReferenceComparison comparison = new ReferenceComparison(reference, sandbox);
+        Connection connection = reference.openConnection()) {
+      List<List<String>> zones =
+          Queries.readRows(connection, "SELECT name FROM pg_timezone_names WHERE name ~ '^[A-Z]'");
+      assertThat(zones).hasSizeGreaterThan(500);
+      for (List<String> zone : zones) {
+        comparison.applySetting("TimeZone", zone.getFirst());
+        if (!comparison.findDifferences(query, List.of("learned")).isEmpty()) {
+          differences.add(zone.getFirst());
+        }
+      }
+    }
+    assertThat(differences).isEmpty();
+  }
+
+  private static void createTables(Connection connection) throws SQLException {
+    try (connection) {
+      Sql.executeStatement(connection, LocalFiles.readResource("/sql/lowering-tables.sql"));
+    }
+  }
+
+  /**
+   * Runs each line of {@code statements} {@code runCount} times under each policy. UNIQUE_ALIAS
+   * becomes another name in each run, which makes the statement a new template.
+   */
+  private static void assertSameOutcomes(String timeZone, int runCount, String statements)
+      throws SQLException {
+    List<String> differences = new ArrayList<>();
+    try (ReferenceComparison comparison = new ReferenceComparison(reference, sandbox)) {
+      comparison.applySetting("TimeZone", timeZone);
+      for (String text : statements.lines().toList()) {
+        for (int index = 0; index < runCount; index++) {
+          Query query = Query.createAdHoc("lowering", text.replace("UNIQUE_ALIAS", "run_" + index));
+          differences.addAll(comparison.findDifferences(query, ReferenceComparison.ALL_POLICIES));
+        }
+      }
+    }
+    assertThat(String.join("\n", differences)).isEmpty();
+  }
+}

@@ -1,0 +1,25 @@
+-- The tables of QueryLoweringTest, which both backends and the reference database hold.
+CREATE EXTENSION citext;
+CREATE SCHEMA IF NOT EXISTS sales;
+CREATE SCHEMA IF NOT EXISTS billing;
+CREATE TABLE sales.orders (order_id integer PRIMARY KEY, region integer NOT NULL, quantity integer NOT NULL,
+  reference text, external_id bigint, items text[], counts integer[], ordered_on date, ordered_at timestamptz);
+INSERT INTO sales.orders VALUES
+  (1, 1, 0, '10', 1, '{bolt,nut}', '{1,2}', '2024-03-01', '2024-03-01 10:00+00'),
+  (2, 2, 2, 'n/a', 2, '{bolt,nut}', '{1,5}', '2024-03-01', '2024-03-01 11:00+00'),
+  (3, 3, 5, '2', 5000000000, '{washer}', '{7}', '2024-03-02', '2024-03-02 12:00+00'),
+  (4, 2, 9, '7', 4, '{nut}', '{2}', '2024-03-03', '2024-03-03 13:00+00');
+CREATE TABLE billing.invoices (invoice_id integer PRIMARY KEY, order_id integer, status text, amount integer);
+INSERT INTO billing.invoices VALUES (1, 1, 'paid', 10), (2, 2, 'paid', 1), (3, 3, 'open', 2), (4, 4, 'open', 12);
+CREATE TABLE sales.prices AS SELECT (n % 3 + 1)::numeric(8, 2) AS price FROM generate_series(1, 6) n;
+CREATE TABLE billing.prices AS SELECT (n % 3 + 1)::numeric(8, 1) AS price FROM generate_series(1, 6) n;
+CREATE VIEW sales.order_ages AS SELECT order_id, now() AS read_at, now() - ordered_at AS age FROM sales.orders;
+CREATE VIEW sales.order_tokens AS SELECT order_id, region, gen_random_uuid()::text AS token FROM sales.orders;
+CREATE TABLE sales.users (user_id integer PRIMARY KEY, email citext);
+INSERT INTO sales.users VALUES (1, 'ann@example.com'), (2, 'ann@Example.com'), (3, 'bob@example.com');
+INSERT INTO sales.users SELECT n, 'user' || n || '@example.org' FROM generate_series(4, 2000) n;
+CREATE TABLE billing.domains AS SELECT 'example.com'::text AS domain;
+CREATE TABLE sales.scans AS SELECT n AS scan_id, n % 5 AS depot_id, n::float8 AS volume FROM generate_series(1, 300) n;
+CREATE TABLE billing.depots AS SELECT n AS depot_id FROM generate_series(0, 4) n;
+CREATE TABLE billing.tariffs AS SELECT n::float8 AS volume FROM generate_series(1, 2000) n;
+ANALYZE;

@@ -43,7 +43,8 @@ final class TestDatabase implements Catalog {
   private long version;
 
   private static Table createTable(String name, TableColumn... columns) {
-    return new Table("sales", "sales", name, List.of(columns), List.of(0), List.of(), null);
+    return new Table(
+        "sales", "sales", name, List.of(columns), List.of(0), List.of(), (Table.Stored) () -> true);
   }
 
   void defineView(String name, String definition) {

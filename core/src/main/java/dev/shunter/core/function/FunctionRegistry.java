@@ -14,6 +14,11 @@ import java.util.stream.Stream;
  * overload accepts the arguments, and 42725 if several are equally good.
  */
 public final class FunctionRegistry {
+  /**
+   * With untyped arguments, these also match PostgreSQL's overloads for types that Shunter lacks.
+   */
+  private static final Set<String> AMBIGUOUS_UNTYPED_CALLS = Set.of("age/1", "trunc/1", "?|/2");
+
   private static final FunctionRegistry BUILT_IN =
       new FunctionRegistry().extend(BuiltInFunctions::defineAll);
   private static final Set<String> ORDERED_SET_AGGREGATES =
@@ -57,6 +62,10 @@ public final class FunctionRegistry {
 
   /** Resolves a function, or an operator by its symbol. */
   public Resolved<ScalarFunction> resolveScalar(String name, List<Type> argumentTypes) {
+    if (AMBIGUOUS_UNTYPED_CALLS.contains(name + "/" + argumentTypes.size())
+        && argumentTypes.stream().allMatch(Type.UNKNOWN::equals)) {
+      throw Overloads.createError(name, argumentTypes, true);
+    }
     return convertMatch(scalars.resolve(name, argumentTypes));
   }
 

@@ -198,8 +198,7 @@ final class Overloads<F> {
     return "+-*/<>=~!@#%^&|`?".indexOf(name.charAt(0)) >= 0;
   }
 
-  private static SqlException createError(
-      String name, List<Type> argumentTypes, boolean isAmbiguous) {
+  static SqlException createError(String name, List<Type> argumentTypes, boolean isAmbiguous) {
     String problem = isAmbiguous ? " is not unique" : " does not exist";
     String kind = isOperator(name) ? "operator" : "function";
     String message =

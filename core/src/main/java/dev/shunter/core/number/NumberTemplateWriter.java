@@ -51,6 +51,7 @@ public final class NumberTemplateWriter {
       return formatNonFinite(template, approximation, type);
     }
     boolean isFloat = value instanceof Double;
+    boolean isInteger = type.kind() == TypeKind.INTEGER;
     BigDecimal exact =
         isFloat
             ? new BigDecimal(
@@ -58,15 +59,17 @@ public final class NumberTemplateWriter {
                     value.doubleValue() * Math.pow(10, template.shiftDigitCount),
                     -Double.MAX_VALUE,
                     Double.MAX_VALUE))
-            : (value instanceof BigDecimal number ? number : BigDecimal.valueOf(value.longValue()))
-                .scaleByPowerOfTen(template.shiftDigitCount);
+            : isInteger
+                ? shiftInteger(value.intValue(), template.shiftDigitCount)
+                : (value instanceof BigDecimal number
+                        ? number
+                        : BigDecimal.valueOf(value.longValue()))
+                    .scaleByPowerOfTen(template.shiftDigitCount);
     RoundingMode mode = isFloat ? RoundingMode.HALF_EVEN : RoundingMode.HALF_UP;
     if (template.has("EEEE")) {
       return (isFloat && value.equals(-0.0) ? "-" : exact.signum() < 0 ? "" : " ")
           + formatScientific(
-              exact,
-              template.fractionDigitCount,
-              type.kind() == TypeKind.INTEGER ? RoundingMode.HALF_EVEN : mode);
+              exact, template.fractionDigitCount, isInteger ? RoundingMode.HALF_EVEN : mode);
     }
     if (type.kind() == TypeKind.BIGINT) {
       Numerics.roundToInteger(exact, TypeKind.BIGINT);
@@ -83,6 +86,13 @@ public final class NumberTemplateWriter {
     boolean isNegative = isFloat ? Math.copySign(1, value.doubleValue()) < 0 : rounded.signum() < 0;
     return new NumberTemplateWriter(template, BigDigits.formatDecimal(rounded.abs()), isNegative)
         .write(rounded);
+  }
+
+  /** PostgreSQL multiplies in 32 bits, without a check for overflow. */
+  private static BigDecimal shiftInteger(int value, int digitCount) {
+    double factor = Math.pow(10, digitCount);
+    int product = value * (factor > Integer.MAX_VALUE ? Integer.MIN_VALUE : (int) factor);
+    return BigDecimal.valueOf(product);
   }
 
   /** PostgreSQL treats the letters of the value's name as its integer digits. */
@@ -131,6 +141,9 @@ public final class NumberTemplateWriter {
   private String write(BigDecimal value) {
     for (int index = 0; index < template.items.size(); index++) {
       NumberTemplate.Item item = template.items.get(index);
+      if (isAfterLastDigit(item.keyword())) {
+        return output.append(fractionDigits.isEmpty() ? "" : getTrailingSign()).toString();
+      }
       switch (item.keyword()) {
         case "" -> output.append(item.text());
         case "9", "0" -> writeDigit();
@@ -152,13 +165,26 @@ public final class NumberTemplateWriter {
         default -> {}
       }
       if (index == template.lastDigitItemIndex) {
-        output.append(
-            template.hasTrailingSign
-                ? (isNegative ? "-" : "+")
-                : template.has("PR") ? (isNegative ? ">" : getBlank()) : "");
+        output.append(getTrailingSign());
       }
     }
     return output.toString();
+  }
+
+  /** PostgreSQL's output ends where the template asks for more digits than the value's text has. */
+  private boolean isAfterLastDigit(String keyword) {
+    if (keyword.equals(".") && fractionDigits.isEmpty() && integerDigits.matches("\\d+")) {
+      writeLeadingSign();
+      return true;
+    }
+    return digitIndex >= template.integerDigitCount + fractionDigits.length()
+        && (keyword.equals("0") || (keyword.equals("9") && !isCompact));
+  }
+
+  private String getTrailingSign() {
+    return template.hasTrailingSign
+        ? (isNegative ? "-" : "+")
+        : template.has("PR") ? (isNegative ? ">" : getBlank()) : "";
   }
 
   private String getBlank() {
@@ -201,9 +227,7 @@ public final class NumberTemplateWriter {
   private void writePoint() {
     writeLeadingSign();
     hasWrittenDigit = false;
-    if (!fractionDigits.isEmpty() || !integerDigits.matches("\\d+")) {
-      output.append('.');
-    }
+    output.append('.');
   }
 
   private void writeLeadingSign() {

@@ -2,6 +2,7 @@ package dev.shunter.planner.estimation;
 
 import com.google.common.hash.HashFunction;
 import com.google.common.hash.Hashing;
+import dev.shunter.core.number.NonFiniteNumerics;
 import java.math.BigDecimal;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -23,6 +24,9 @@ public final class ValueHasher {
       case null -> 0;
       case Long number -> function.hashLong(number).asLong();
       case byte[] bytes -> function.hashBytes(bytes).asLong();
+      // The decimal text of NaN's representation has 131,000 digits.
+      case BigDecimal number when !NonFiniteNumerics.isFinite(number) ->
+          hashValue(NonFiniteNumerics.toDouble(number));
       case BigDecimal number -> hashValue(number.stripTrailingZeros().toString());
       case List<?> elements -> elements.stream().mapToLong(this::hashValue).sum();
       default -> function.hashUnencodedChars(value.toString()).asLong();

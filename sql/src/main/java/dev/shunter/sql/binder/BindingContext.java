@@ -52,6 +52,7 @@ public final class BindingContext {
   private final Set<Expression> generatedExpressions =
       Collections.newSetFromMap(new IdentityHashMap<>());
   private final Map<Column, Expression> placeholderDefinitions = new HashMap<>();
+  private final Map<Column, Expression> mergedValues = new HashMap<>();
   private int queryBlockCount;
 
   public BindingContext(AnalysisContext analysis, PlanFactory factory, boolean hasViewBarriers) {
@@ -219,6 +220,15 @@ public final class BindingContext {
 
   @Nullable Expression findPlaceholderDefinition(Column placeholder) {
     return placeholderDefinitions.get(placeholder);
+  }
+
+  /** Remembers how a join computes a column of its USING clause from the columns of its inputs. */
+  void recordMergedValue(Column column, Expression value) {
+    mergedValues.put(column, value);
+  }
+
+  @Nullable Expression findMergedValue(Column column) {
+    return mergedValues.get(column);
   }
 
   void countQueryBlock() {

@@ -96,7 +96,7 @@ final class CommonTableBinder {
           table.offset(),
           "SEARCH and CYCLE need a recursive query without a WITH clause of its own");
     }
-    OrderedPlan ordered = OrderedPlan.exposeOrder(query.projectOutputs(context));
+    OrderedPlan ordered = OrderedPlan.exposeOrder(query.projectOutputs(context), factory);
     Definition definition =
         new Definition(factory.createRelationId(), ordered.plan(), table.isNeverMaterialized());
     definitions.add(definition);

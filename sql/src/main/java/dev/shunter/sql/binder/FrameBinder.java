@@ -74,6 +74,13 @@ final class FrameBinder {
         .anyMatch(column -> terms.scope.block().findPending(column) != null)) {
       throw createUnsupported(term.offset(), "a subquery as a frame offset");
     }
+    if (Constants.hasColumns(distance)
+        && !terms
+            .scope
+            .findProvidingBlock(Expressions.collectColumns(distance))
+            .equals(terms.scope.block())) {
+      throw createUnsupported(term.offset(), "a column of an outer query as a frame offset");
+    }
     if (Constants.hasColumns(distance)) {
       throw createError(
           SqlState.INVALID_COLUMN_REFERENCE,

@@ -223,6 +223,11 @@ final class GroupingPlanner {
     }
     Field field =
         expression instanceof ColumnReference(var column) ? inputFields.get(column) : null;
+    if (field != null
+        && context.findMergedValue(field.column()) instanceof Expression merged
+        && inputFields.keySet().containsAll(Expressions.collectColumns(merged))) {
+      return translate(merged);
+    }
     if (field != null) {
       throw createError(
           SqlState.GROUPING_ERROR,

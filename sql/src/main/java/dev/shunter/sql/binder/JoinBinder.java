@@ -120,6 +120,7 @@ final class JoinBinder {
       } else {
         merged.add(new Field("", name, context.getFactory().createColumn(name, value.type())));
         assignments.add(new Assignment(merged.getLast().column(), value));
+        context.recordMergedValue(merged.getLast().column(), value);
       }
     }
     PlanNode plan =

@@ -152,7 +152,7 @@ final class MembershipBinder {
           test.offset(),
           "op ANY/ALL (array) requires operator to yield boolean");
     }
-    return result;
+    return terms.context.markGenerated(result);
   }
 
   /** Evaluates an operator other than a comparison over the elements, as a subquery on unnest. */

@@ -84,7 +84,8 @@ final class OperatorBinder {
       return createComparison(operator, left, right);
     }
     return symbol.startsWith("!~~")
-        ? Predicates.negate(createOperation(symbol.substring(1), left, right))
+        ? Predicates.negate(
+            terms.context.markGenerated(createOperation(symbol.substring(1), left, right)))
         : new CallBinder(terms).createCall(symbol, List.of(left, right));
   }
 
@@ -221,7 +222,14 @@ final class OperatorBinder {
             : List.of(operand);
     return Expressions.combineConjuncts(
         values.stream()
-            .map(value -> isNegated ? Predicates.createIsNotNull(value) : new IsNull(value))
+            .map(
+                value -> {
+                  Expression isNull = new IsNull(value);
+                  if (isNegated || operand.type().kind() == TypeKind.RECORD) {
+                    terms.context.markGenerated(isNull);
+                  }
+                  return isNegated ? Predicates.negate(isNull) : isNull;
+                })
             .toList());
   }
 }

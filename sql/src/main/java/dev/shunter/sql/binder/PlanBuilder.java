@@ -176,6 +176,12 @@ final class PlanBuilder {
     attachByLevel(generators);
   }
 
+  boolean usesGenerators(Expression expression) {
+    Set<Generator> generators = new HashSet<>();
+    collectGenerators(List.of(expression), generators);
+    return !generators.isEmpty();
+  }
+
   private void collectGenerators(List<Expression> expressions, Set<Generator> generators) {
     Set<Column> columns = PlanExpressions.collectColumns(expressions);
     for (Column column : block.expandSubqueries(columns, new HashMap<>())) {

@@ -105,6 +105,7 @@ final class QueryBlock {
                 part ->
                     part instanceof Pending.ScalarSubquery
                         || part instanceof Pending.SharedValue
+                        || part instanceof Pending.SetReturningCall
                         || part instanceof Pending.MarkSubquery
                         || (part instanceof Pending.WindowUse window
                             && window.keys().partitioning().isEmpty()

@@ -63,7 +63,7 @@ final class SelectBinder {
     block = scope.block();
     terms = new TermBinder(context, scope);
     entries = new SelectList(terms, select.items());
-    input = OrderedPlan.exposeOrder(scope.source().plan());
+    input = OrderedPlan.exposeOrder(scope.source().plan(), context.getFactory());
     builder = new PlanBuilder(context, block, input.plan());
   }
 
@@ -93,6 +93,9 @@ final class SelectBinder {
       builder.addFilter(having);
     }
     addWindows(isAggregated ? List.of() : input.keys());
+    if (ordering.isEmpty() && distinctOn == null && !isAggregated) {
+      restoreInputOrder();
+    }
     // As in PostgreSQL, set-returning calls that are no sort keys expand the rows that DISTINCT ON
     // keeps.
     if (ordering.isEmpty()
@@ -120,19 +123,27 @@ final class SelectBinder {
     builder.attachGenerators();
     List<Expression> outputs =
         IntStream.range(0, entries.getNames().size()).mapToObj(this::prepareEntry).toList();
-    // Unordered windows and the joins of subqueries must not disturb the order of a sorted FROM
-    // item.
-    boolean restoresOrder =
-        sortKeys.isEmpty()
-            && distinctOn == null
-            && !isAggregated
-            && block.hasOnlyOrderPreservingParts();
-    List<SortKey> finalOrder = restoresOrder ? input.keys() : sortKeys;
-    if (!finalOrder.isEmpty()) {
-      builder.setPlan(new Sort(builder.getPlan(), finalOrder));
+    if (!sortKeys.isEmpty()) {
+      builder.setPlan(new Sort(builder.getPlan(), sortKeys));
     }
     addLimit(limit, sortKeys);
     return new BoundQuery(builder.getPlan(), entries.getNames(), outputs);
+  }
+
+  /**
+   * Unordered windows and the joins of subqueries must not disturb the order of a sorted FROM item.
+   * Set-returning calls preserve it, and are added later.
+   */
+  private void restoreInputOrder() {
+    if (input.keys().isEmpty() || !block.hasOnlyOrderPreservingParts()) {
+      return;
+    }
+    for (int index = 0; index < entries.getNames().size(); index++) {
+      if (!builder.usesGenerators(entries.getValue(index))) {
+        builder.prepareValue(entries.getValue(index));
+      }
+    }
+    builder.setPlan(new Sort(builder.getPlan(), input.keys()));
   }
 
   private GroupingPlanner bindGrouping() {

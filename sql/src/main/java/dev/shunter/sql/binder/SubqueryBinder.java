@@ -128,7 +128,7 @@ final class SubqueryBinder {
   private Expression collectArray(PlanNode plan) {
     Column element = plan.columns().getFirst();
     Type arrayType = CompositeBinder.createArrayType(element.type().withoutModifiers());
-    OrderedPlan ordered = OrderedPlan.exposeOrder(plan);
+    OrderedPlan ordered = OrderedPlan.exposeOrder(plan, terms.context.getFactory());
     AggregateCall plain = terms.context.getFactory().createAggregateCall("array_agg", element);
     AggregateCall call =
         new AggregateCall(

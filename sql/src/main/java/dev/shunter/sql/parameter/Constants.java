@@ -1,5 +1,6 @@
 package dev.shunter.sql.parameter;
 
+import dev.shunter.core.conversion.Casts;
 import dev.shunter.core.conversion.TextCodec;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.expression.Expression;
@@ -14,10 +15,15 @@ import dev.shunter.core.expression.Expressions;
 import dev.shunter.core.function.EvaluationContext;
 import dev.shunter.core.function.Volatility;
 import dev.shunter.core.type.Type;
+import dev.shunter.core.type.TypeCategory;
 import dev.shunter.core.type.TypeKind;
+import dev.shunter.core.type.Types;
 import java.time.ZoneOffset;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 
 /** Expressions whose values are known when a template is bound. */
 public final class Constants {
@@ -25,6 +31,11 @@ public final class Constants {
       new EvaluationContext(List.of(), ZoneOffset.UTC, 0, null);
 
   private static final Set<String> ARITHMETIC_OPERATORS = Set.of("+", "-", "*", "/");
+
+  /** Differs from {@link #EMPTY_CONTEXT} in its time zone and its date. */
+  private static final EvaluationContext SHIFTED_CONTEXT =
+      new EvaluationContext(
+          List.of(), ZoneOffset.ofHoursMinutes(1, 1), TimeUnit.DAYS.toMicros(7), null);
 
   private Constants() {}
 
@@ -70,6 +81,26 @@ public final class Constants {
     return node instanceof Call call
         ? !ARITHMETIC_OPERATORS.contains(call.function().getName())
         : node instanceof Cast && type.kind() == TypeKind.BPCHAR;
+  }
+
+  /** Tests whether two texts are one number or time of {@code type}, in any zone and on any day. */
+  static boolean haveSameValue(String first, String second, Type type) {
+    if (!Types.isInteger(type)
+        && type.kind() != TypeKind.NUMERIC
+        && TypeCategory.classify(type) != TypeCategory.DATETIME) {
+      return false;
+    }
+    try {
+      return Stream.of(EMPTY_CONTEXT, SHIFTED_CONTEXT)
+          .allMatch(
+              context ->
+                  Objects.equals(
+                      Casts.cast(first, Type.UNKNOWN, type, context),
+                      Casts.cast(second, Type.UNKNOWN, type, context)));
+    } catch (SqlException _) {
+      // The error is raised when the literal is bound.
+      return false;
+    }
   }
 
   public static boolean hasColumns(Expression expression) {

@@ -206,7 +206,12 @@ public final class ParameterTable {
     SlotValue firstSlot = findSlotValue(first);
     SlotValue secondSlot = findSlotValue(second);
     if (firstSlot != null && secondSlot != null && firstSlot.slot() != secondSlot.slot()) {
-      pairs.add(new SlotPair(firstSlot.slot(), secondSlot.slot()));
+      if (areSpellingsOfOneValue(firstSlot, secondSlot)) {
+        pinnedSlots.set(firstSlot.slot());
+        pinnedSlots.set(secondSlot.slot());
+      } else {
+        pairs.add(new SlotPair(firstSlot.slot(), secondSlot.slot()));
+      }
       return firstSlot.isNegated() == secondSlot.isNegated()
           && firstSlot.isList() == secondSlot.isList();
     }
@@ -221,6 +226,16 @@ public final class ParameterTable {
       }
     }
     return true;
+  }
+
+  /** Tests whether two slots of one type have different texts but one value, as 1 and 01 do. */
+  private boolean areSpellingsOfOneValue(SlotValue first, SlotValue second) {
+    List<String> firstTexts = slots.get(first.slot()).texts();
+    List<String> secondTexts = slots.get(second.slot()).texts();
+    return !first.isList()
+        && !second.isList()
+        && !firstTexts.equals(secondTexts)
+        && Constants.haveSameValue(firstTexts.getFirst(), secondTexts.getFirst(), first.type());
   }
 
   private static Expression removeChildren(Expression expression) {

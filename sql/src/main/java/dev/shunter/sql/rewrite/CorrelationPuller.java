@@ -109,7 +109,7 @@ final class CorrelationPuller {
               pull(window.input()),
               (input, keys) -> PerGroupOperators.addGroupKeys(node, input, keys));
       case Limit limit -> {
-        OrderedPlan ordered = OrderedPlan.exposeOrder(limit.input());
+        OrderedPlan ordered = OrderedPlan.exposeOrder(limit.input(), factory);
         Pulled rows = pull(ordered.plan());
         if (!ordered.keys().isEmpty()
             && limit.tieKeys().isEmpty()

@@ -189,7 +189,7 @@ final class DomainJoin {
               Plans.getChildren(node).getFirst(),
               (input, keys) -> PerGroupOperators.addGroupKeys(node, input, keys));
       case Limit limit -> {
-        OrderedPlan ordered = OrderedPlan.exposeOrder(limit.input());
+        OrderedPlan ordered = OrderedPlan.exposeOrder(limit.input(), factory);
         yield pushThrough(
             ordered.plan(),
             (input, keys) ->

@@ -1,6 +1,7 @@
 package dev.shunter.sql.rewrite;
 
 import dev.shunter.core.expression.Column;
+import dev.shunter.core.expression.ComparisonOperator;
 import dev.shunter.core.expression.Expression;
 import dev.shunter.core.expression.ExpressionProperties;
 import dev.shunter.core.expression.Expressions;
@@ -18,6 +19,7 @@ import dev.shunter.core.plan.PlanNode.Union;
 import dev.shunter.core.plan.PlanNode.Window;
 import dev.shunter.core.plan.PlanNode.With;
 import dev.shunter.core.plan.Plans;
+import dev.shunter.core.type.TypeKind;
 import dev.shunter.sql.algebra.ConditionSimplifier;
 import dev.shunter.sql.algebra.Nodes;
 import dev.shunter.sql.algebra.PlanExpressions;
@@ -58,8 +60,8 @@ final class FilterPushdown {
               : pushIntoOtherJoin(join, conjuncts);
       case Project project -> pushIntoProject(project, conjuncts);
       case Aggregate aggregate when !aggregate.keys().isEmpty() ->
-          pushOnColumns(node, conjuncts, aggregate.keys());
-      case Window window -> pushOnColumns(node, conjuncts, window.partitionKeys());
+          pushOnKeys(node, conjuncts, aggregate.keys());
+      case Window window -> pushOnKeys(node, conjuncts, window.partitionKeys());
       case Sort sort -> pushOnColumns(node, conjuncts, sort.columns());
       case Limit limit -> {
         List<Expression> remaining = new ArrayList<>(conjuncts);
@@ -126,6 +128,32 @@ final class FilterPushdown {
     return Nodes.addFilter(
         new Project(push(project.input(), substitute(pushed, definitions)), project.assignments()),
         remaining);
+  }
+
+  /**
+   * Moves the query's own conditions below a grouping where PostgreSQL does, which is everywhere
+   * except for a comparison of a key by another type's equality.
+   */
+  private static PlanNode pushOnKeys(PlanNode node, List<Expression> conjuncts, List<Column> keys) {
+    List<Expression> movable = new ArrayList<>(conjuncts);
+    List<Expression> held =
+        extract(
+            movable, each -> Expressions.containsMatch(each, FilterPushdown::comparesCitextAsText));
+    return Nodes.addFilter(pushOnColumns(node, movable, keys), held);
+  }
+
+  private static boolean comparesCitextAsText(Expression node) {
+    boolean isComparison =
+        node instanceof Expression.ArrayComparison
+            || (node instanceof Expression.Comparison comparison
+                && comparison.operator() != ComparisonOperator.DISTINCT
+                && comparison.operator() != ComparisonOperator.NOT_DISTINCT);
+    return isComparison
+        && Expressions.getChildren(node).stream()
+            .anyMatch(
+                operand ->
+                    operand instanceof Expression.Cast(Expression.ColumnReference(var column), _)
+                        && column.type().kind() == TypeKind.CITEXT);
   }
 
   private static PlanNode pushOnColumns(

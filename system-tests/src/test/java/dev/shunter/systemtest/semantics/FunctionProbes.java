@@ -60,10 +60,6 @@ final class FunctionProbes {
           "record_field",
           "row_to_json");
 
-  /** With only untyped arguments, these resolve in PostgreSQL among types that Shunter lacks. */
-  private static final Set<String> UNTYPED_DIFFERENCES =
-      Set.of("pg_typeof", "age", "trunc", "?|", "&&");
-
   private FunctionProbes() {}
 
   /** Lists each overload with its pseudo-types replaced by several concrete types. */
@@ -166,10 +162,6 @@ final class FunctionProbes {
             call ->
                 Samples.combine(Collections.nCopies(call.getValue(), nulls), Integer.MAX_VALUE)
                     .stream()
-                    .filter(
-                        arguments ->
-                            !(UNTYPED_DIFFERENCES.contains(call.getKey())
-                                && getTypes(arguments).stream().allMatch(Type.UNKNOWN::equals)))
                     .filter(arguments -> isResolvable(call.getKey(), arguments))
                     .map(arguments -> createScalarProbe(call.getKey(), arguments)))
         .toList();

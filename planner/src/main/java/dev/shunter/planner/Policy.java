@@ -9,13 +9,14 @@ import java.util.regex.Pattern;
 /**
  * How plans are chosen: the value of {@code shunter.policy}.
  *
- * @param candidateNumber for {@link Kind#CANDIDATE}, the zero-based index in the wide enumeration
+ * @param candidateNumber for {@link Kind#CANDIDATE}, the zero-based index in the wide enumeration;
+ *     for {@link Kind#RANDOM}, the seed, or 0 for a new one in each search
  */
 public record Policy(Kind kind, int candidateNumber) {
   public static final Policy LEARNED = new Policy(Kind.LEARNED, 0);
 
   private static final Pattern SYNTAX =
-      Pattern.compile("learned|pull|push|bind|ordered|prior|frozen|random|candidate:(\\d{1,6})");
+      Pattern.compile("learned|pull|push|bind|ordered|prior|frozen|random|(candidate|random):(\\d{1,6})");
 
   /** Every kind but {@link #LEARNED} is diagnostic: its runs are logged and train nothing. */
   public enum Kind {
@@ -50,16 +51,16 @@ public record Policy(Kind kind, int candidateNumber) {
               SqlState.INVALID_PARAMETER_VALUE,
               "invalid value for parameter \"shunter.policy\": \"" + text + "\"")
           .withHint(
-              "Available values: learned, pull, push, bind, ordered, prior, frozen, random, candidate:N.");
+              "Available values: learned, pull, push, bind, ordered, prior, frozen, random, random:N, candidate:N.");
     }
     return matcher.group(1) == null
         ? new Policy(Kind.valueOf(matcher.group().toUpperCase(Locale.ROOT)), 0)
-        : new Policy(Kind.CANDIDATE, Integer.parseInt(matcher.group(1)));
+        : new Policy(Kind.valueOf(matcher.group(1).toUpperCase(Locale.ROOT)), Integer.parseInt(matcher.group(2)));
   }
 
   @Override
   public String toString() {
     return kind.name().toLowerCase(Locale.ROOT)
-        + (kind == Kind.CANDIDATE ? ":" + candidateNumber : "");
+        + (kind == Kind.CANDIDATE || candidateNumber > 0 ? ":" + candidateNumber : "");
   }
 }

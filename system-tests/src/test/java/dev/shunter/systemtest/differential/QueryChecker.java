@@ -1,5 +1,6 @@
 package dev.shunter.systemtest.differential;
 
+import dev.shunter.systemtest.support.Policies;
 import dev.shunter.sandbox.data.Sql;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -41,7 +42,7 @@ final class QueryChecker implements AutoCloseable {
       Outcome actual) {
     @Override
     public String toString() {
-      return "SET shunter.policy = %s; %s%n  PostgreSQL: %.500s%n  Shunter: %.700s"
+      return "SET shunter.policy = '%s'; %s%n  PostgreSQL: %.500s%n  Shunter: %.700s"
           .formatted(
               policy, sql, expected.describeAgainst(actual), actual.describeAgainst(expected));
     }
@@ -95,8 +96,7 @@ final class QueryChecker implements AutoCloseable {
   Mismatch shrink(Mismatch original) throws SQLException {
     Mismatch smallest = original;
     List<String> policies =
-        Collections.nCopies(
-            original.policy().equals("random") ? RANDOM_RETRY_COUNT : 1, original.policy());
+        original.policy().startsWith("random") ? Collections.nCopies(RANDOM_RETRY_COUNT, "random") : List.of(original.policy());
     Set<String> attemptedTexts = new HashSet<>();
     Iterator<Choices> candidates = smallest.choices().listSimplifications().iterator();
     while (candidates.hasNext() && attemptedTexts.size() < MAXIMUM_SHRINK_ATTEMPT_COUNT) {
@@ -126,8 +126,8 @@ final class QueryChecker implements AutoCloseable {
       totals.referenceRejections().increment();
       return Optional.empty();
     }
-    for (String policy : policies) {
-      Sql.executeStatement(shunter, "SET shunter.policy = " + policy);
+    for (int index = 0; index < policies.size(); index++) {
+ String policy = Policies.applyPolicy(shunter, policies.get(index), query.sql(), index);
       Outcome actual = Outcome.execute(shunter, query);
       totals.executions().increment();
       totals.nonEmptyResults().add(expected.getRowCount() > 0 ? 1 : 0);

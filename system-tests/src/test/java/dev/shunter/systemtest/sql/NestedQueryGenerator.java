@@ -28,9 +28,16 @@ final class NestedQueryGenerator {
 
   private final Random random;
   private final List<String> tables;
-  private int aliasCount;
+  private final boolean hasRepetitions;
+private int aliasCount;
 
-  NestedQueryGenerator(long seed, List<String> tables) {
+  /**
+   * @param hasRepetitions whether to generate the forms whose lowering repeats an operand or a
+   *     subplan: subqueries in rows and grouping keys, sorted common tables, and correlation with
+   *     equal values of different texts
+   */
+  NestedQueryGenerator(long seed, List<String> tables, boolean hasRepetitions) {
+    this.hasRepetitions = hasRepetitions;
     random = new Random(seed);
     this.tables = new ArrayList<>(tables);
   }
@@ -86,7 +93,11 @@ final class NestedQueryGenerator {
           + (flip(0.2) ? " having " + generateAggregate(scope) + " > 1" : "");
     }
     String select;
-    if (flip(0.17)) {
+    if (hasRepetitions && depth > 0 && flip(0.15)) {
+      String key = "(%s + %s)".formatted(pick(scope.local()), generateSubquery(scope));
+      select = "select " + repeat(width, _ -> flip(0.3) ? generateAggregate(scope) : key) + source
+          + pick(" group by %s", " group by rollup (%s)").formatted(key);
+    } else if (flip(0.17)) {
       Scope groups = new Scope(List.of(pick(scope.local()), pick(scope.local())), outer, depth);
       select =
           "select "
@@ -149,7 +160,11 @@ final class NestedQueryGenerator {
           List.of(alias + ".a"));
     }
     String source;
-    if (scope.depth() <= 0 || flip(0.6)) {
+    if (hasRepetitions && flip(0.1)) {
+      source = ("(select u.a::int, (select count(*) from %s t where t.b <= u.a), u.b"
+          + " from (select a::numeric(4, 1), b from %s union select a::numeric(5, 2), b from %s) u)")
+          .formatted(pick(tables), pick(tables), pick(tables));
+    } else if (scope.depth() <= 0 || flip(0.6)) {
       source =
           flip(0.08)
               ? "(select a, 6 / b, c from %s where b <> 0)".formatted(pick(tables))
@@ -167,6 +182,32 @@ final class NestedQueryGenerator {
     }
     return new Relation(
         source + " " + alias + "(a, b, c)", List.of(alias + ".a", alias + ".b", alias + ".c"));
+  }
+
+  private String generateSubquery(Scope scope) {
+    if (flip(0.5)) {
+      return "(" + generateQuery(scope.getAll(), scope.depth() - 1, 1, true) + ")";
+    }
+    if (flip(0.5)) {
+      // Only the value 1 has duplicates, but no key proves that.
+      return "(select %s from %s where a = %s and a <> 1)".formatted(pick("b", "c"), pick(tables.stream().filter(name -> name.contains(".")).toList()), pick(scope.local()));
+    }
+    return "(with sorted(a, b, c) as (%s order by 1 desc, 2, 3) %s)"
+        .formatted("select * from (" + generateQuery(scope.getAll(), scope.depth() - 1, 3, false) + ") s",
+            pick("select (array_agg(b))[2] from sorted", "select c from sorted limit 1",
+                "select (array_agg(c))[1] + (select count(*) from sorted) from sorted"));
+  }
+
+  private String generateRepetition(Scope scope) {
+    String column = pick(scope.local());
+    String subquery = generateSubquery(scope);
+    return switch (random.nextInt(5)) {
+      case 0 -> "(%s, %s) %s ((1, 1), (2, 2), (%s, 0))".formatted(column, subquery, pick("in", "not in"), pickColumn(scope));
+      case 1 -> "%s between symmetric 2 and %s".formatted(column, subquery);
+      case 2 -> "(%s, %s) %s (1, 1) and (3, 1)".formatted(column, subquery, pick("between", "not between"));
+      case 3 -> "(%s, %s) %s (select a, b from %s)".formatted(column, subquery, pick("in", "not in", "< any"), pick(tables));
+      default -> "case when %1$s <> 0 then 6 / %1$s + %2$s in (select c from %3$s) end".formatted(column, subquery, pick(tables));
+    };
   }
 
   private String generateValue(Scope scope) {
@@ -192,6 +233,9 @@ final class NestedQueryGenerator {
   }
 
   private String generateCondition(Scope scope) {
+    if (hasRepetitions && scope.depth() > 0 && flip(0.3)) {
+      return generateRepetition(scope);
+    }
     String column = pick(scope.local());
     if (!scope.outer().isEmpty() && flip(0.25)) {
       return flip(0.1) ? "random() < 2" : column + " = " + pick(scope.outer());

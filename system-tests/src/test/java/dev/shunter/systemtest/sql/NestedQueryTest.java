@@ -65,6 +65,16 @@ class NestedQueryTest {
 
   @Test
   void randomQueriesEqualPostgres() throws SQLException {
+    compareRandomQueries(false);
+  }
+
+  /** QRY1, QRY2, QRY3, QRY8, QRY9 and QRY12. */
+  @Test
+  void randomQueriesWithRepetitionsEqualPostgres() throws SQLException {
+    compareRandomQueries(true);
+  }
+
+  private void compareRandomQueries(boolean hasRepetitions) throws SQLException {
     Dataset dataset = createDataset();
     List<String> tables =
         dataset.getTables().stream().map(TableDefinition::getQualifiedName).toList();
@@ -83,7 +93,7 @@ class NestedQueryTest {
           LongStream.range(0, CONNECTION_COUNT).boxed().toList(),
           index ->
               compareQueries(
-                  new NestedQueryGenerator(SEED * CONNECTION_COUNT + index, tables),
+                  new NestedQueryGenerator(SEED * CONNECTION_COUNT + index, tables, hasRepetitions),
                   reference,
                   sandbox));
     }

@@ -1,5 +1,6 @@
 package dev.shunter.systemtest.sql;
 
+import dev.shunter.systemtest.support.Policies;
 import dev.shunter.bench.answer.Answer;
 import dev.shunter.bench.answer.AnswerComparison;
 import dev.shunter.bench.workload.Query;
@@ -57,10 +58,10 @@ final class ReferenceComparison implements AutoCloseable {
       throws SQLException {
     List<String> differences = new ArrayList<>();
     for (String policy : policies) {
-      Sql.executeStatement(shunter, "SET shunter.policy = " + policy);
+      String value = Policies.applyPolicy(shunter, policy, query.text(), 0);
       String difference = describeDifference(query, expected, runQuery(shunter, query));
       if (difference != null) {
-        differences.add("policy " + policy + ": " + difference + "\n  in " + query);
+        differences.add("policy " + value + ": " + difference + "\n  in " + query);
       }
     }
     return differences;

@@ -1,0 +1,17 @@
+# QRY4: a backend view with now() or a volatile function gave two results in one query
+
+**Found by.** Independent testing of the query core, by comparison with PostgreSQL 18.6.
+
+**Symptom.** A subquery that was correlated with a view's `now() - opened_at` or `gen_random_uuid()` counted 0, and a self-join on
+such a column was empty.
+
+**Cause.** Every scan counted as repeatable, so rewrites copied it. The statements of one query also ran on several connections,
+each with its own transaction time.
+
+**Fix.** A view, a foreign table and a table with row security are not `Table.Stored`, so no rewrite copies their scans
+([QRY3](bug-QRY3-copied-domain.md)), and their statements run on the session's first connection. A view's `now()` still differs
+from `now()` in the query itself: PostgreSQL has no way to set a transaction's time.
+
+**Cost.** One query's statements on such relations of one backend run one after the other. Not measured.
+
+**Test.** `QueryLoweringTest.readsABackendViewOnceAndAtOneTime`.

@@ -1,0 +1,16 @@
+# QRY9: an expression with a subquery did not match its repetition
+
+**Found by.** Independent testing of the query core, by comparison with PostgreSQL 18.6.
+
+**Symptom.** Repeated in `GROUP BY`, `DISTINCT ON` or `ORDER BY`, it gave 42803 or 42P10. Under `ROLLUP`, subtotal rows showed its
+value instead of NULL.
+
+**Cause.** Each occurrence has its own placeholder column, and keys were compared by those.
+
+**Fix.** `ExpressionMatcher` compares placeholders by a canonical copy of their plans. Occurrences keep their own joins, so guards
+are unaffected. Numbers and times match by value, and a merged `USING` column is derived from its grouped inputs. `x IN (1)` still
+does not match `x = 1`, and gets 42803.
+
+**Cost.** Not measured.
+
+**Test.** `QueryLoweringTest.matchesRepeatedExpressionsWithSubqueries`.

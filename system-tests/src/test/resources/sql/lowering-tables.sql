@@ -22,4 +22,6 @@ CREATE TABLE billing.domains AS SELECT 'example.com'::text AS domain;
 CREATE TABLE sales.scans AS SELECT n AS scan_id, n % 5 AS depot_id, n::float8 AS volume FROM generate_series(1, 300) n;
 CREATE TABLE billing.depots AS SELECT n AS depot_id FROM generate_series(0, 4) n;
 CREATE TABLE billing.tariffs AS SELECT n::float8 AS volume FROM generate_series(1, 2000) n;
+CREATE COLLATION sales.ignoring_case (provider = icu, locale = 'und-u-ks-level2', deterministic = false);
+CREATE TABLE sales.brands AS SELECT 'Alpha'::text COLLATE sales.ignoring_case AS name;
 ANALYZE;

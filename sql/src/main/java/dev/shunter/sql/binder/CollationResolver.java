@@ -199,6 +199,9 @@ public final class CollationResolver {
       collationsByValue.put(bound, new Collation(name, true));
       return operands.getFirst();
     }
+    if (collation.isExplicit && !(bound instanceof Expression.Constructor)) {
+      checkExplicitCollations(Expressions.getChildren(bound), collation);
+    }
     if (collation.equals(Collation.NONE)) {
       return value;
     }
@@ -230,6 +233,16 @@ public final class CollationResolver {
       }
     }
     return value;
+  }
+
+  private void checkExplicitCollations(List<Expression> operands, Collation chosen) {
+    for (Expression operand : operands) {
+      Collation collation = getCollation(operand);
+      if (collation.isExplicit && !collation.name.equals(chosen.name)) {
+        throw new SqlException(SqlState.COLLATION_MISMATCH,
+            "collation mismatch between explicit collations \"%s\" and \"%s\"".formatted(chosen.name, collation.name));
+      }
+    }
   }
 
   private static boolean comparesText(Expression value) {

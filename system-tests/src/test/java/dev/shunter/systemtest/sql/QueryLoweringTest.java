@@ -1,5 +1,6 @@
 package dev.shunter.systemtest.sql;
 
+import dev.shunter.testing.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shunter.bench.workload.Query;
@@ -348,6 +349,58 @@ class QueryLoweringTest {
         SELECT '{"a": 1}' ?| '{a}'
         SELECT age('2020-01-01', '2019-01-01'), trunc('1.55', '1'), pg_typeof('a')::text
         """);
+  }
+
+  /** KA30. */
+  @Test
+  void rejectsConflictingExplicitCollations() throws SQLException {
+    assertSameOutcomes("UTC", 1, """
+        SELECT reference COLLATE "C" < '2' COLLATE "POSIX" FROM sales.orders
+        SELECT coalesce(reference COLLATE "C", 'x' COLLATE "POSIX") FROM sales.orders
+        SELECT (reference COLLATE "C" || 'x') COLLATE "POSIX" < '2' COLLATE "POSIX", ROW(reference COLLATE "C", 'x' COLLATE "POSIX")::text FROM sales.orders
+        """);
+  }
+
+  @Test
+  @KnownBug(id = "QRY4", symptom = "policy learned: ")
+  void showsTheQuerysTimeInABackendView() throws SQLException {
+    assertSameOutcomes("UTC", 1, "SELECT count(*) FROM sales.order_ages WHERE read_at = now()");
+  }
+
+  @Test
+  @KnownBug(id = "QRY9", symptom = "got 42803")
+  void matchesAListOfOneElementWithAnEquality() throws SQLException {
+    assertSameOutcomes("UTC", 1, "SELECT region IN (1) FROM sales.orders GROUP BY region = 1");
+  }
+
+  @Test
+  @KnownBug(id = "KA29", symptom = "policy learned: ", isIntermittent = true)
+  void computesTheLastDigitOfTheCLibrary() throws SQLException {
+    assertSameOutcomes("UTC", 1, "SELECT md5(string_agg(cbrt(volume)::text, '' ORDER BY volume)) FROM sales.scans");
+  }
+
+  @Test
+  @KnownBug(id = "KA30", symptom = "got 22008")
+  void comparesADateBeyondTheLastTimestamp() throws SQLException {
+    assertSameOutcomes("UTC", 1, "SELECT date '300000-01-01' = timestamp '2020-01-01'");
+  }
+
+  @Test
+  @KnownBug(id = "KA33", symptom = "expected 22003")
+  void overflowsInTheAverageOfHugeFloats() throws SQLException {
+    assertSameOutcomes("UTC", 1, "SELECT avg(x) FROM (VALUES (1e200::float8), (-1e200)) v(x)");
+  }
+
+  @Test
+  @KnownBug(id = "KA35", symptom = "got 0A000")
+  void comparesUnderANondeterministicCollationInASelectList() throws SQLException {
+    assertSameOutcomes("UTC", 1, "SELECT name = 'alpha' FROM sales.brands");
+  }
+
+  @Test
+  @KnownBug(id = "KA37", symptom = "record")
+  void namesTheRowTypeOfATable() throws SQLException {
+    assertSameOutcomes("UTC", 1, "SELECT pg_typeof(o)::text FROM sales.orders o");
   }
 
   /** QRY6. */

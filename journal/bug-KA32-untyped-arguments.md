@@ -6,7 +6,7 @@
 
 **Cause.** PostgreSQL also has overloads for types that Shunter lacks, such as `xid` and `macaddr`.
 
-**Fix.** The three calls raise 42725. `pg_typeof` and `&&` already agreed. `ValueSemanticsTest` no longer exempts any of the five.
+**Fix.** The three calls raise 42725. `pg_typeof` and `&&` already agreed. `ValueSemanticsTest` no longer exempts these calls.
 
 **Cost.** Such a call needs a cast, as in PostgreSQL.
 

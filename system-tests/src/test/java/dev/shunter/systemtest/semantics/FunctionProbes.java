@@ -162,7 +162,9 @@ final class FunctionProbes {
             call ->
                 Samples.combine(Collections.nCopies(call.getValue(), nulls), Integer.MAX_VALUE)
                     .stream()
-                    .filter(arguments -> isResolvable(call.getKey(), arguments))
+                    // A probe bypasses the binder, which answers pg_typeof itself.
+.filter(arguments -> !(call.getKey().equals("pg_typeof") && getTypes(arguments).contains(Type.UNKNOWN)))
+.filter(arguments -> isResolvable(call.getKey(), arguments))
                     .map(arguments -> createScalarProbe(call.getKey(), arguments)))
         .toList();
   }

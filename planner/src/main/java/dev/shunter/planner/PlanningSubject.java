@@ -35,7 +35,10 @@ public record PlanningSubject(
   /** Searches afresh, as for a running query whose plan has failed or has met far more rows. */
   public PhysicalPlan replan(Policy policy, Restrictions restrictions) {
     boolean isSeeded = policy.kind() == Policy.Kind.RANDOM && policy.candidateNumber() > 0;
-    long seed = isSeeded ? Hashes.combine(templateId, policy.candidateNumber()) : ThreadLocalRandom.current().nextLong();
+    long seed =
+        isSeeded
+            ? Hashes.combine(templateId, policy.candidateNumber())
+            : ThreadLocalRandom.current().nextLong();
     return createSearch(restrictions).findBestPlan(new Preference(policy.kind(), seed));
   }
 

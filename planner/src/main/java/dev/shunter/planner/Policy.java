@@ -16,7 +16,8 @@ public record Policy(Kind kind, int candidateNumber) {
   public static final Policy LEARNED = new Policy(Kind.LEARNED, 0);
 
   private static final Pattern SYNTAX =
-      Pattern.compile("learned|pull|push|bind|ordered|prior|frozen|random|(candidate|random):(\\d{1,6})");
+      Pattern.compile(
+          "learned|pull|push|bind|ordered|prior|frozen|random|(candidate|random):(\\d{1,6})");
 
   /** Every kind but {@link #LEARNED} is diagnostic: its runs are logged and train nothing. */
   public enum Kind {
@@ -55,7 +56,9 @@ public record Policy(Kind kind, int candidateNumber) {
     }
     return matcher.group(1) == null
         ? new Policy(Kind.valueOf(matcher.group().toUpperCase(Locale.ROOT)), 0)
-        : new Policy(Kind.valueOf(matcher.group(1).toUpperCase(Locale.ROOT)), Integer.parseInt(matcher.group(2)));
+        : new Policy(
+            Kind.valueOf(matcher.group(1).toUpperCase(Locale.ROOT)),
+            Integer.parseInt(matcher.group(2)));
   }
 
   @Override

@@ -60,7 +60,7 @@ final class ZoneFile {
   }
 
   String getAbbreviation(long epochSecond) {
-    return !yearlyRules.isEmpty() && epochSecond > periodsByStartSecond.lastKey()
+    return (!yearlyRules.isEmpty() && epochSecond > periodsByStartSecond.lastKey())
         ? Objects.requireNonNull(
             yearlyAbbreviations.get(rules.getOffset(Instant.ofEpochSecond(epochSecond))))
         : periodsByStartSecond.floorEntry(epochSecond).getValue().abbreviation();

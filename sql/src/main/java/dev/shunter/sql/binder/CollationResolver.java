@@ -239,8 +239,10 @@ public final class CollationResolver {
     for (Expression operand : operands) {
       Collation collation = getCollation(operand);
       if (collation.isExplicit && !collation.name.equals(chosen.name)) {
-        throw new SqlException(SqlState.COLLATION_MISMATCH,
-            "collation mismatch between explicit collations \"%s\" and \"%s\"".formatted(chosen.name, collation.name));
+        throw new SqlException(
+            SqlState.COLLATION_MISMATCH,
+            "collation mismatch between explicit collations \"%s\" and \"%s\""
+                .formatted(chosen.name, collation.name));
       }
     }
   }

@@ -38,7 +38,7 @@ final class ExpressionMatcher {
     if (!first.type().equals(second.type())) {
       return false;
     }
-    return hasPlaceholder(first) && hasPlaceholder(second)
+    return (hasPlaceholder(first) && hasPlaceholder(second))
         ? context
             .getParameters()
             .areEquivalent(expandPlaceholders(first), expandPlaceholders(second))

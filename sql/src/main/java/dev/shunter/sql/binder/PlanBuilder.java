@@ -310,8 +310,8 @@ final class PlanBuilder {
       return Expressions.mapChildren(test, part -> prepareTest(part, subqueryColumns, guard));
     }
     Expression operand = prepareValue(test, guard);
-    return Constants.hasColumns(operand)
-            && ExpressionProperties.getFailureMode(operand) != FailureMode.NEVER
+    return (Constants.hasColumns(operand)
+            && ExpressionProperties.getFailureMode(operand) != FailureMode.NEVER)
         ? addGuard(operand, guard)
         : operand;
   }

@@ -99,7 +99,7 @@ final class SelectList {
       }
       if (index < 0) {
         int equalIndex =
-            hasSeveralSets && terms.matcher.hasPlaceholder(key)
+            (hasSeveralSets && terms.matcher.hasPlaceholder(key))
                 ? IntStream.range(0, values.size())
                     .filter(each -> terms.matcher.areEquivalent(values.get(each), key))
                     .findFirst()

@@ -1,7 +1,7 @@
 package dev.shunter.systemtest.differential;
 
-import dev.shunter.systemtest.support.Policies;
 import dev.shunter.sandbox.data.Sql;
+import dev.shunter.systemtest.support.Policies;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.Collections;
@@ -96,7 +96,9 @@ final class QueryChecker implements AutoCloseable {
   Mismatch shrink(Mismatch original) throws SQLException {
     Mismatch smallest = original;
     List<String> policies =
-        original.policy().startsWith("random") ? Collections.nCopies(RANDOM_RETRY_COUNT, "random") : List.of(original.policy());
+        original.policy().startsWith("random")
+            ? Collections.nCopies(RANDOM_RETRY_COUNT, "random")
+            : List.of(original.policy());
     Set<String> attemptedTexts = new HashSet<>();
     Iterator<Choices> candidates = smallest.choices().listSimplifications().iterator();
     while (candidates.hasNext() && attemptedTexts.size() < MAXIMUM_SHRINK_ATTEMPT_COUNT) {
@@ -127,7 +129,7 @@ final class QueryChecker implements AutoCloseable {
       return Optional.empty();
     }
     for (int index = 0; index < policies.size(); index++) {
- String policy = Policies.applyPolicy(shunter, policies.get(index), query.sql(), index);
+      String policy = Policies.applyPolicy(shunter, policies.get(index), query.sql(), index);
       Outcome actual = Outcome.execute(shunter, query);
       totals.executions().increment();
       totals.nonEmptyResults().add(expected.getRowCount() > 0 ? 1 : 0);

@@ -163,8 +163,11 @@ final class FunctionProbes {
                 Samples.combine(Collections.nCopies(call.getValue(), nulls), Integer.MAX_VALUE)
                     .stream()
                     // A probe bypasses the binder, which answers pg_typeof itself.
-.filter(arguments -> !(call.getKey().equals("pg_typeof") && getTypes(arguments).contains(Type.UNKNOWN)))
-.filter(arguments -> isResolvable(call.getKey(), arguments))
+                    .filter(
+                        arguments ->
+                            !(call.getKey().equals("pg_typeof")
+                                && getTypes(arguments).contains(Type.UNKNOWN)))
+                    .filter(arguments -> isResolvable(call.getKey(), arguments))
                     .map(arguments -> createScalarProbe(call.getKey(), arguments)))
         .toList();
   }

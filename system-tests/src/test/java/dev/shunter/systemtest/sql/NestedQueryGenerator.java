@@ -29,7 +29,7 @@ final class NestedQueryGenerator {
   private final Random random;
   private final List<String> tables;
   private final boolean hasRepetitions;
-private int aliasCount;
+  private int aliasCount;
 
   /**
    * @param hasRepetitions whether to generate the forms whose lowering repeats an operand or a
@@ -95,8 +95,11 @@ private int aliasCount;
     String select;
     if (hasRepetitions && depth > 0 && flip(0.15)) {
       String key = "(%s + %s)".formatted(pick(scope.local()), generateSubquery(scope));
-      select = "select " + repeat(width, _ -> flip(0.3) ? generateAggregate(scope) : key) + source
-          + pick(" group by %s", " group by rollup (%s)").formatted(key);
+      select =
+          "select "
+              + repeat(width, _ -> flip(0.3) ? generateAggregate(scope) : key)
+              + source
+              + pick(" group by %s", " group by rollup (%s)").formatted(key);
     } else if (flip(0.17)) {
       Scope groups = new Scope(List.of(pick(scope.local()), pick(scope.local())), outer, depth);
       select =
@@ -161,9 +164,10 @@ private int aliasCount;
     }
     String source;
     if (hasRepetitions && flip(0.1)) {
-      source = ("(select u.a::int, (select count(*) from %s t where t.b <= u.a), u.b"
-          + " from (select a::numeric(4, 1), b from %s union select a::numeric(5, 2), b from %s) u)")
-          .formatted(pick(tables), pick(tables), pick(tables));
+      source =
+          ("(select u.a::int, (select count(*) from %s t where t.b <= u.a), u.b"
+                  + " from (select a::numeric(4, 1), b from %s union select a::numeric(5, 2), b from %s) u)")
+              .formatted(pick(tables), pick(tables), pick(tables));
     } else if (scope.depth() <= 0 || flip(0.6)) {
       source =
           flip(0.08)
@@ -190,11 +194,18 @@ private int aliasCount;
     }
     if (flip(0.5)) {
       // Only the value 1 has duplicates, but no key proves that.
-      return "(select %s from %s where a = %s and a <> 1)".formatted(pick("b", "c"), pick(tables.stream().filter(name -> name.contains(".")).toList()), pick(scope.local()));
+      return "(select %s from %s where a = %s and a <> 1)"
+          .formatted(
+              pick("b", "c"),
+              pick(tables.stream().filter(name -> name.contains(".")).toList()),
+              pick(scope.local()));
     }
     return "(with sorted(a, b, c) as (%s order by 1 desc, 2, 3) %s)"
-        .formatted("select * from (" + generateQuery(scope.getAll(), scope.depth() - 1, 3, false) + ") s",
-            pick("select (array_agg(b))[2] from sorted", "select c from sorted limit 1",
+        .formatted(
+            "select * from (" + generateQuery(scope.getAll(), scope.depth() - 1, 3, false) + ") s",
+            pick(
+                "select (array_agg(b))[2] from sorted",
+                "select c from sorted limit 1",
                 "select (array_agg(c))[1] + (select count(*) from sorted) from sorted"));
   }
 
@@ -202,11 +213,19 @@ private int aliasCount;
     String column = pick(scope.local());
     String subquery = generateSubquery(scope);
     return switch (random.nextInt(5)) {
-      case 0 -> "(%s, %s) %s ((1, 1), (2, 2), (%s, 0))".formatted(column, subquery, pick("in", "not in"), pickColumn(scope));
+      case 0 ->
+          "(%s, %s) %s ((1, 1), (2, 2), (%s, 0))"
+              .formatted(column, subquery, pick("in", "not in"), pickColumn(scope));
       case 1 -> "%s between symmetric 2 and %s".formatted(column, subquery);
-      case 2 -> "(%s, %s) %s (1, 1) and (3, 1)".formatted(column, subquery, pick("between", "not between"));
-      case 3 -> "(%s, %s) %s (select a, b from %s)".formatted(column, subquery, pick("in", "not in", "< any"), pick(tables));
-      default -> "case when %1$s <> 0 then 6 / %1$s + %2$s in (select c from %3$s) end".formatted(column, subquery, pick(tables));
+      case 2 ->
+          "(%s, %s) %s (1, 1) and (3, 1)"
+              .formatted(column, subquery, pick("between", "not between"));
+      case 3 ->
+          "(%s, %s) %s (select a, b from %s)"
+              .formatted(column, subquery, pick("in", "not in", "< any"), pick(tables));
+      default ->
+          "case when %1$s <> 0 then 6 / %1$s + %2$s in (select c from %3$s) end"
+              .formatted(column, subquery, pick(tables));
     };
   }
 

@@ -1,6 +1,5 @@
 package dev.shunter.systemtest.sql;
 
-import dev.shunter.testing.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shunter.bench.workload.Query;
@@ -16,6 +15,7 @@ import dev.shunter.sandbox.engine.PostgresServer;
 import dev.shunter.sandbox.support.LocalFiles;
 import dev.shunter.systemtest.support.Queries;
 import dev.shunter.systemtest.support.SharedFixtures;
+import dev.shunter.testing.KnownBug;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -354,7 +354,10 @@ class QueryLoweringTest {
   /** KA30. */
   @Test
   void rejectsConflictingExplicitCollations() throws SQLException {
-    assertSameOutcomes("UTC", 1, """
+    assertSameOutcomes(
+        "UTC",
+        1,
+        """
         SELECT reference COLLATE "C" < '2' COLLATE "POSIX" FROM sales.orders
         SELECT coalesce(reference COLLATE "C", 'x' COLLATE "POSIX") FROM sales.orders
         SELECT (reference COLLATE "C" || 'x') COLLATE "POSIX" < '2' COLLATE "POSIX", ROW(reference COLLATE "C", 'x' COLLATE "POSIX")::text FROM sales.orders
@@ -376,7 +379,10 @@ class QueryLoweringTest {
   @Test
   @KnownBug(id = "KA29", symptom = "policy learned: ", isIntermittent = true)
   void computesTheLastDigitOfTheCLibrary() throws SQLException {
-    assertSameOutcomes("UTC", 1, "SELECT md5(string_agg(cbrt(volume)::text, '' ORDER BY volume)) FROM sales.scans");
+    assertSameOutcomes(
+        "UTC",
+        1,
+        "SELECT md5(string_agg(cbrt(volume)::text, '' ORDER BY volume)) FROM sales.scans");
   }
 
   @Test

@@ -1,12 +1,12 @@
 package dev.shunter.systemtest.sql;
 
-import dev.shunter.systemtest.support.Policies;
 import dev.shunter.bench.answer.Answer;
 import dev.shunter.bench.answer.AnswerComparison;
 import dev.shunter.bench.workload.Query;
 import dev.shunter.sandbox.ReferenceDatabase;
 import dev.shunter.sandbox.Sandbox;
 import dev.shunter.sandbox.data.Sql;
+import dev.shunter.systemtest.support.Policies;
 import dev.shunter.systemtest.support.SharedFixtures;
 import java.sql.Connection;
 import java.sql.SQLException;

@@ -11,11 +11,15 @@ public final class Policies {
   private Policies() {}
 
   /**
-   * Sets {@code policy}, and returns the value to report. The policy {@code random} gets a seed that
-   * depends only on {@code queryText} and {@code runIndex}.
+   * Sets {@code policy}, and returns the value to report. The policy {@code random} gets a seed
+   * that depends only on {@code queryText} and {@code runIndex}.
    */
-  public static String applyPolicy(Connection connection, String policy, String queryText, int runIndex) throws SQLException {
-    String value = policy.equals("random") ? "random:" + (1 + Math.floorMod(queryText.hashCode() + runIndex, MAXIMUM_SEED)) : policy;
+  public static String applyPolicy(
+      Connection connection, String policy, String queryText, int runIndex) throws SQLException {
+    String value =
+        policy.equals("random")
+            ? "random:" + (1 + Math.floorMod(queryText.hashCode() + runIndex, MAXIMUM_SEED))
+            : policy;
     Sql.executeStatement(connection, "SET shunter.policy = " + Sql.quoteLiteral(value));
     return value;
   }

@@ -19,6 +19,9 @@
     </nonstandard>
     <read_only_nonstandard><profile>nonstandard</profile><readonly>1</readonly></read_only_nonstandard>
     <read_only_cached><use_query_cache>1</use_query_cache><readonly>1</readonly></read_only_cached>
+    <quoting><compatibility>25.3</compatibility><date_time_output_format>iso</date_time_output_format></quoting>
+    <read_only_quoting><output_format_json_quote_64bit_integers>1</output_format_json_quote_64bit_integers><readonly>1</readonly></read_only_quoting>
+    <ordered><optimize_aggregation_in_order>1</optimize_aggregation_in_order></ordered>
   </profiles>
   <users>
     <default><password/><profile>default</profile></default>
@@ -51,5 +54,13 @@
         <policy><t><filter>day IN (SELECT day FROM policy.published_days)</filter></t></policy>
       </databases>
     </filtered>
+    <quoting><password/><profile>quoting</profile></quoting>
+    <read_only_quoting><password/><profile>read_only_quoting</profile></read_only_quoting>
+    <ordered><password/><profile>ordered</profile></ordered>
+    <tenant>
+      <password/><profile>default</profile>
+      <grants><query>GRANT SELECT ON tenants.*</query></grants>
+      <databases><tenants><t><filter>tenant = 'west'</filter></t></tenants></databases>
+    </tenant>
   </users>
 </clickhouse>

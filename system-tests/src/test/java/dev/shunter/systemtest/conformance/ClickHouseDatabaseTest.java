@@ -529,11 +529,6 @@ final class ClickHouseDatabaseTest extends ClickHouseFixture {
     }
   }
 
-  private long countSelectedRows() throws Exception {
-    return Long.parseLong(
-        executeStatement("SELECT value FROM system.events WHERE event = 'SelectedRows'").strip());
-  }
-
   private static KeyManager[] createKeyManagers(SandboxSecrets secrets) throws Exception {
     KeyStore store = KeyStore.getInstance(KeyStore.getDefaultType());
     store.load(null, null);

@@ -25,6 +25,7 @@ abstract class ClickHouseFixture extends ConnectorFixture {
   @BeforeAll
   void addUsersAndShards() throws Exception {
     restartServer(ConformanceData.readResource("clickhouse-users.xml"));
+    executeStatements("CREATE DATABASE shard1", "CREATE DATABASE shard2");
   }
 
   void restartServer(String usersXml) throws Exception {
@@ -56,6 +57,11 @@ abstract class ClickHouseFixture extends ConnectorFixture {
   String executeStatement(String text) throws Exception {
     return ((ClickHouseServer) getServer())
         .executeStatement(text.replace("@", String.valueOf(database)));
+  }
+
+  long countSelectedRows() throws Exception {
+    return Long.parseLong(
+        executeStatement("SELECT value FROM system.events WHERE event = 'SelectedRows'").strip());
   }
 
   void executeStatements(String... statements) throws Exception {

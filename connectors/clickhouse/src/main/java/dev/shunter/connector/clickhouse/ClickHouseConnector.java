@@ -57,7 +57,7 @@ final class ClickHouseConnector implements Connector {
   @Override
   public @Nullable PreparedFragment prepareFragment(PlanNode fragment) {
     ServerSettings settings = client.getSettings();
-    if (!settings.allowsPushdown() && !(fragment instanceof PlanNode.Scan)) {
+    if (!ClickHouseFragment.isExact(fragment, settings)) {
       return null;
     }
     SqlStatement statement =

@@ -89,9 +89,9 @@ final class ClickHouseSession implements BackendSession {
       return;
     }
     PlanNode plan = ((ClickHouseFragment) prepared).plan();
-    if (!settings.allowsPushdown() && !(plan instanceof Scan)) {
+    if (!ClickHouseFragment.isExact(plan, settings)) {
       throw new PushdownRejectedException(
-          client.getBackendName(), "the user's settings change the semantics of SQL");
+          client.getBackendName(), "the user's settings allow inexact results");
     }
     List<FilteredScan> scans = FilteredScan.listScans(plan);
     expectSources(scans);
@@ -196,7 +196,7 @@ final class ClickHouseSession implements BackendSession {
       if (access.source() instanceof Source.Assumption) {
         continue;
       }
-      Read read = new Read(access.source(), ScanTranslator.isPinnable(access, settings));
+      Read read = new Read(access.source(), ScanTranslator.findRestriction(access, settings));
       if (settings.isStorageSnapshotShared() && !(access.isBelowDefiner() && read.isPinned())) {
         sharedReads.add(read);
       } else {

@@ -1,9 +1,11 @@
 package dev.shunter.connector.clickhouse.catalog;
 
+import static dev.shunter.connector.clickhouse.format.Quoting.quoteName;
 import static dev.shunter.connector.clickhouse.format.Quoting.quoteText;
 
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
+import dev.shunter.connector.clickhouse.catalog.ClickHouseTable.RowMerging;
 import dev.shunter.connector.clickhouse.format.NativeType;
 import dev.shunter.connector.clickhouse.http.ClickHouseClient;
 import dev.shunter.connector.clickhouse.snapshot.Source.Definition.Aspect;
@@ -17,14 +19,16 @@ import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.StringJoiner;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
-/** Reads the tables of a database, with their sort keys, partition keys and skipping indexes. */
+/** Reads the tables of a database, with their sort keys and partition keys. */
 public final class ClickHouseCatalog {
   /** An ephemeral column cannot be selected, and an aggregation state has no value. */
   private static final String COLUMN_QUERY =
@@ -33,9 +37,6 @@ public final class ClickHouseCatalog {
       WHERE database = %s AND default_kind <> 'EPHEMERAL' AND NOT match(type, '\\\\bAggregateFunction\\\\(')
       ORDER BY table, position
       """;
-
-  private static final String INDEX_QUERY =
-      "SELECT table, expr FROM system.data_skipping_indices WHERE database = %s";
 
   /** The key expressions that keep the order of all values of a date or time column. */
   private static final Pattern ORDER_PRESERVING_KEY =
@@ -46,6 +47,11 @@ public final class ClickHouseCatalog {
   private final ClickHouseClient client;
   private final Declarations declarations;
   private final LoadingCache<String, QueryReferences> referencesByQuery;
+  private final Map<String, ShardTables> shardTables =
+      Caffeine.newBuilder()
+          .maximumSize(MAXIMUM_PARSED_QUERY_COUNT)
+          .<String, ShardTables>build()
+          .asMap();
 
   public ClickHouseCatalog(ClickHouseClient client, Declarations declarations) {
     this.client = client;
@@ -59,7 +65,8 @@ public final class ClickHouseCatalog {
   public Discovery readRelations(RelationFilter filter) {
     String schema = client.getBackendName();
     String database = declarations.database();
-    SourceResolver resolver = new SourceResolver(client, declarations, referencesByQuery::get);
+    TableResolver resolver = new TableResolver(client, referencesByQuery::get, shardTables);
+    SourceResolver sources = new SourceResolver(client, declarations, resolver);
     if (!resolver.hasDatabase(database)) {
       throw new SqlException(
           SqlState.FDW_ERROR,
@@ -68,8 +75,6 @@ public final class ClickHouseCatalog {
     Collection<TableDefinition> definitions = resolver.readDefinitions(database).values();
     Map<String, List<Row>> columnsByTable =
         groupByTable(client.queryTexts(COLUMN_QUERY.formatted(quoteText(database)), 4));
-    Map<String, List<Row>> indexesByTable =
-        groupByTable(client.queryTextsIfGranted(INDEX_QUERY.formatted(quoteText(database)), 2));
     List<Table> tables = new ArrayList<>();
     List<UnservedRelation> unservedRelations = new ArrayList<>();
     for (TableDefinition definition : definitions) {
@@ -87,9 +92,7 @@ public final class ClickHouseCatalog {
         continue;
       }
       try {
-        tables.add(
-            createTable(
-                definition, columns, indexesByTable.getOrDefault(name, List.of()), resolver));
+        tables.add(createTable(definition, columns, resolver, sources));
       } catch (SqlException exception) {
         client.checkHealth();
         unservedRelations.add(
@@ -100,19 +103,27 @@ public final class ClickHouseCatalog {
   }
 
   private Table createTable(
-      TableDefinition definition, List<Row> columns, List<Row> indexes, SourceResolver resolver) {
+      TableDefinition definition,
+      List<Row> columns,
+      TableResolver resolver,
+      SourceResolver sources) {
+    boolean hasSeparateScans = resolver.needsSeparateScans(definition);
     String name = definition.name().table();
     TableBuilder table =
         new TableBuilder(
             client.getBackendName(),
             client.getBackendName(),
             name,
-            definition.name().formatSql(),
+            hasSeparateScans
+                ? formatSeparateScans(definition, columns, resolver)
+                : definition.name().formatSql(),
             definition.engine());
     Set<String> inexactKeyColumns = new HashSet<>();
+    Map<String, NativeType> types = new HashMap<>();
     for (Row row : columns) {
       String column = row.getString(1);
       NativeType type = NativeType.parse(row.getString(2));
+      types.put(column, type);
       List<String> keys = definition.listKeyExpressions(column);
       boolean keysPreserveOrder =
           definition.isMergeTree()
@@ -131,21 +142,48 @@ public final class ClickHouseCatalog {
     }
     addAccessPath(table, definition.sortKey());
     addAccessPath(table, definition.partitionKey());
-    indexes.forEach(index -> addAccessPath(table, index.getString(1)));
     table.declarePrimaryKey(declarations.primaryKeys().getOrDefault(name, List.of()));
     return table.buildTable(
         sqlTable ->
             new ClickHouseTable(
                 sqlTable,
-                resolver.findRowMerging(definition),
+                hasSeparateScans ? RowMerging.NONE : resolver.findRowMerging(definition),
                 inexactKeyColumns.isEmpty(),
+                TablePruning.analyzeRelation(types, resolver.listDependencies(definition)),
                 columns.stream()
                     .filter(row -> !row.getString(3).isEmpty())
                     .map(row -> row.getString(1))
                     .collect(Collectors.toSet()),
-                resolver.findSources(definition),
+                sources.findSources(definition),
                 definition.createSource(Aspect.COLUMNS),
-                resolver.canListRowPolicies()));
+                sources.canListRowPolicies()));
+  }
+
+  /** Formats a subquery with the rows of a Merge table, which has FINAL only where it is needed. */
+  private static String formatSeparateScans(
+      TableDefinition merge, List<Row> columns, TableResolver resolver) {
+    StringJoiner union = new StringJoiner(" UNION ALL ", "(", ")");
+    for (TableDefinition table : resolver.listTargets(merge)) {
+      StringJoiner items = new StringJoiner(", ");
+      for (Row column : columns) {
+        String name = quoteName(column.getString(1));
+        String type = quoteText(column.getString(2));
+        String value =
+            table.hasColumn(column.getString(1))
+                ? "CAST(_merged." + name + ", " + type + ")"
+                : "defaultValueOfTypeName(" + type + ")";
+        items.add(value + " AS " + name);
+      }
+      String modifier =
+          switch (resolver.findRowMerging(table)) {
+            case NONE -> "";
+            case FINAL -> " FINAL";
+            case FINAL_WITH_ALL_COLUMNS -> " FINAL WHERE NOT ignore(_merged.*)";
+          };
+      union.add(
+          "SELECT %s FROM %s AS _merged%s".formatted(items, table.name().formatSql(), modifier));
+    }
+    return union.toString();
   }
 
   /** A key part such as {@code toYYYYMM(day)} counts as its column, which it prunes by. */

@@ -25,6 +25,7 @@ public record ClickHouseTable(
     SqlTable sqlTable,
     RowMerging merging,
     boolean hasExactIndex,
+    TablePruning pruning,
     Set<String> computedColumns,
     List<SourceAccess> sources,
     Source.Definition columnDefinition,

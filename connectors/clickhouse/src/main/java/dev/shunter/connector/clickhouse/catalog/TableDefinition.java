@@ -1,5 +1,6 @@
 package dev.shunter.connector.clickhouse.catalog;
 
+import static dev.shunter.connector.clickhouse.format.Quoting.quoteName;
 import static dev.shunter.connector.clickhouse.format.Quoting.quoteText;
 import static java.util.stream.Collectors.joining;
 
@@ -35,14 +36,26 @@ record TableDefinition(
     String sortKey,
     String partitionKey,
     List<String> fingerprints) {
-  private static final String QUERY =
-      """
-      SELECT database, name, engine, engine_full, as_select, create_table_query, toString(uuid),
-        sorting_key, partition_key, %s
-      FROM system.tables WHERE database = %s ORDER BY name
-      """;
   private static final int FIRST_FINGERPRINT_INDEX = 9;
   private static final List<Aspect> ASPECTS = List.of(Aspect.values());
+
+  /** The select list over {@code system.tables} that {@link #parseRow} reads. */
+  static final String SELECT_LIST =
+      "database, name, engine, engine_full, as_select, create_table_query, toString(uuid), sorting_key, partition_key, "
+          + ASPECTS.stream().map(Aspect::getExpression).collect(joining(", "));
+
+  static final int COLUMN_COUNT = FIRST_FINGERPRINT_INDEX + ASPECTS.size();
+
+  private static final Pattern INDEX = Pattern.compile(Source.Definition.INDEX_PATTERN);
+
+  /** Matches a table that is defined by a table function over other ClickHouse tables. */
+  private static final Pattern TABLE_FUNCTION =
+      Pattern.compile("\\) AS (remote|remoteSecure|cluster|clusterAllReplicas|merge)\\(");
+
+  /** These can give a column the values of one with another name, without an alias. */
+  private static final Pattern POSITIONAL_CLAUSE =
+      Pattern.compile(" (UNION|INTERSECT|EXCEPT|APPLY) |\\) AS \\w+ ?\\(");
+
   private static final String IDENTIFIER = "(\\w+|`(?:[^`\\\\]|\\\\.)*`)";
   private static final Pattern TARGET =
       Pattern.compile(
@@ -51,26 +64,26 @@ record TableDefinition(
   /** Reads the relations of {@code database} that the user may see, by name. */
   static Map<String, TableDefinition> readDefinitions(ClickHouseClient client, String database) {
     Map<String, TableDefinition> definitions = new LinkedHashMap<>();
-    String expressions = ASPECTS.stream().map(Aspect::getExpression).collect(joining(", "));
-    int columnCount = FIRST_FINGERPRINT_INDEX + ASPECTS.size();
-    for (Row row :
-        client.queryTexts(QUERY.formatted(expressions, quoteText(database)), columnCount)) {
-      definitions.put(
-          row.getString(1),
-          new TableDefinition(
-              new TableName(row.getString(0), row.getString(1)),
-              row.getString(2),
-              row.getString(3),
-              row.getString(4),
-              row.getString(5),
-              row.getString(6),
-              row.getString(7),
-              row.getString(8),
-              IntStream.range(FIRST_FINGERPRINT_INDEX, columnCount)
-                  .mapToObj(row::getString)
-                  .toList()));
+    String query =
+        "SELECT %s FROM system.tables WHERE database = %s ORDER BY name"
+            .formatted(SELECT_LIST, quoteText(database));
+    for (Row row : client.queryTexts(query, COLUMN_COUNT)) {
+      definitions.put(row.getString(1), parseRow(row));
     }
     return definitions;
+  }
+
+  static TableDefinition parseRow(Row row) {
+    return new TableDefinition(
+        new TableName(row.getString(0), row.getString(1)),
+        row.getString(2),
+        row.getString(3),
+        row.getString(4),
+        row.getString(5),
+        row.getString(6),
+        row.getString(7),
+        row.getString(8),
+        IntStream.range(FIRST_FINGERPRINT_INDEX, COLUMN_COUNT).mapToObj(row::getString).toList());
   }
 
   static String unquoteName(String identifier) {
@@ -89,6 +102,41 @@ record TableDefinition(
   boolean hasDefiner() {
     return createStatement.contains(" SQL SECURITY DEFINER ")
         || createStatement.contains(" SQL SECURITY NONE ");
+  }
+
+  boolean hasIndexes() {
+    return INDEX.matcher(createStatement).find();
+  }
+
+  boolean hasColumn(String column) {
+    return createStatement.contains(quoteName(column) + " ");
+  }
+
+  /** Tests whether {@code column} may be an ALIAS column, or an expression of a view. */
+  boolean mayCompute(String column) {
+    if (engine.equals("View")) {
+      return POSITIONAL_CLAUSE.matcher(query).find()
+          || Pattern.compile(" AS " + IDENTIFIER)
+              .matcher(query)
+              .results()
+              .anyMatch(alias -> unquoteName(alias.group(1)).equals(column))
+          // The name of an expression without an alias is its text.
+          || column.contains("(");
+    }
+    return Pattern.compile(Pattern.quote(quoteName(column)) + " [^`]* ALIAS ")
+        .matcher(createStatement)
+        .find();
+  }
+
+  boolean isTableFunction() {
+    return engineClause.isEmpty()
+        && query.isEmpty()
+        && TABLE_FUNCTION.matcher(createStatement).find();
+  }
+
+  /** Returns the values of the string literals in the engine's clause. */
+  List<String> listEngineArguments() {
+    return NativeType.listStringLiterals(engineClause);
   }
 
   boolean isMergeTree() {
@@ -119,10 +167,12 @@ record TableDefinition(
         .flatMap(key -> splitKey(key).stream())
         .filter(
             expression ->
-                identifier
-                    .matcher(expression)
-                    .results()
-                    .anyMatch(word -> unquoteName(word.group()).equals(column)))
+                // The name of a column of a Nested type has a dot, and need not be quoted.
+                (column.contains(".") && expression.contains(column))
+                    || identifier
+                        .matcher(expression)
+                        .results()
+                        .anyMatch(word -> unquoteName(word.group()).equals(column)))
         .toList();
   }
 }

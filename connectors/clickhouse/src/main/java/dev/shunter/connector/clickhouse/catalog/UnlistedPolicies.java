@@ -32,7 +32,9 @@ final class UnlistedPolicies {
     if (!LOCAL_ENGINE.matcher(relation.engine()).matches()) {
       return false;
     }
-    String query = "EXPLAIN actions = 1, optimize = 0 SELECT 1 FROM " + relation.name().formatSql();
+    String query =
+        "EXPLAIN actions = 1, optimize = 0 SELECT materialize(1) FROM "
+            + relation.name().formatSql();
     String plan =
         readPlan(client, query + client.getSettings().formatSettingsClause(SHORT_SUBQUERIES));
     if (!(relation.engine().equals("View") ? VIEW_POLICY : TABLE_POLICY).matcher(plan).find()) {

@@ -20,7 +20,9 @@ import org.jspecify.annotations.Nullable;
  * it is exact, because only that form prunes.
  */
 public final class ClickHouseCalendar implements CalendarSyntax {
-  /** From 1971 to 2105, every calendar function keeps the order of dates and times. */
+  /**
+   * From 1971 to 2105, every key function that allows pruning keeps the order of dates and times.
+   */
   public static final long FIRST_ORDERED_DAY = LocalDate.of(1971, 1, 2).toEpochDay();
 
   public static final long LAST_ORDERED_DAY = LocalDate.of(2105, 1, 1).toEpochDay();
@@ -168,7 +170,10 @@ public final class ClickHouseCalendar implements CalendarSyntax {
           case "isodow" -> "toDayOfWeek(%s)";
           default -> throw new IllegalArgumentException(field);
         };
-    return template.formatted(formatDate32(date));
+    // ClickHouse takes a cyclic field for monotonic within a period, and can misjudge that period.
+    boolean isHidden = !field.equals("year") && date.stored() != null;
+    String operand = formatDate32(date);
+    return template.formatted(isHidden ? ClickHouseValues.hideFromPruning(operand) : operand);
   }
 
   @Override

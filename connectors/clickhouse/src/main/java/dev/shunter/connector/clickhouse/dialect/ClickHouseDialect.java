@@ -419,6 +419,12 @@ public final class ClickHouseDialect extends CompensatingDialect {
     return quoteName(name);
   }
 
+  /** A plain IN can be pushed to the shards of a Distributed table, and read their own tables. */
+  @Override
+  protected String formatMembershipOperator(Type type) {
+    return "GLOBAL IN";
+  }
+
   @Override
   protected boolean isCorrelationSupported() {
     return false;

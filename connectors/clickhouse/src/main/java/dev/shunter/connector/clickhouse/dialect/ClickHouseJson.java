@@ -3,7 +3,10 @@ package dev.shunter.connector.clickhouse.dialect;
 import static dev.shunter.connector.clickhouse.format.Quoting.quoteText;
 
 import dev.shunter.connector.clickhouse.format.NativeType;
+import dev.shunter.core.error.SqlException;
+import dev.shunter.core.error.SqlState;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.StringJoiner;
 import java.util.regex.Matcher;
@@ -14,7 +17,38 @@ final class ClickHouseJson {
   private static final Pattern NAMED_FIELD =
       Pattern.compile("(?:(\\w+)|`(.*?)`) (\\w.*)", Pattern.DOTALL);
 
+  /** The types whose text depends on a setting, by a part of the setting's name. */
+  private static final Map<String, Pattern> AFFECTED_TYPES =
+      Map.of(
+          "integers", Pattern.compile("Int(64|128|256)"),
+          "floats", Pattern.compile("Float64"),
+          "denormals", Pattern.compile("Float"),
+          "decimal", Pattern.compile("Decimal"),
+          "slashes", Pattern.compile("String|Enum"),
+          "named_tuples", Pattern.compile("Tuple|Nested"),
+          "map_as", Pattern.compile("Map"),
+          "date_time", Pattern.compile("DateTime"));
+
+  private static final Pattern DYNAMIC_TYPE = Pattern.compile("JSON|Dynamic");
+
   private ClickHouseJson() {}
+
+  /** Throws if one of {@code fixedSettings} changes the JSON text of the column's values. */
+  static void requireDefaultOutput(String column, String typeName, List<String> fixedSettings) {
+    for (String setting : fixedSettings) {
+      if (DYNAMIC_TYPE.matcher(typeName).find()
+          || AFFECTED_TYPES.entrySet().stream()
+              .anyMatch(
+                  entry ->
+                      setting.contains(entry.getKey())
+                          && entry.getValue().matcher(typeName).find())) {
+        throw new SqlException(
+            SqlState.FDW_ERROR,
+            "column \"%s\" cannot be read as JSON, because the ClickHouse user's profile forbids the default value of %s"
+                .formatted(column, setting));
+      }
+    }
+  }
 
   /**
    * {@code toJSONString} turns NaN and the infinities into null, so a structure with floats is

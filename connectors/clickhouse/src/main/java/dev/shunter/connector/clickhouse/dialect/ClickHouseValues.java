@@ -61,6 +61,14 @@ public final class ClickHouseValues {
         : value;
   }
 
+  /**
+   * Returns {@code value} in a form that no key, partition or statistic is matched with. ClickHouse
+   * follows chains of functions with one variable argument, {@code identity} included.
+   */
+  static String hideFromPruning(String value) {
+    return "tupleElement(tuple(%1$s, %1$s), 1)".formatted(value);
+  }
+
   /** Tests whether the canonical form of {@code type} is its text, which only equality can use. */
   static boolean isOrderedByStoredForm(Type type) {
     return type.kind() == TypeKind.ENUM || type.kind() == TypeKind.INET;

@@ -6,19 +6,24 @@ import static dev.shunter.connector.clickhouse.format.Quoting.quoteName;
 import static dev.shunter.connector.clickhouse.format.Quoting.quoteText;
 
 import dev.shunter.connector.clickhouse.catalog.ClickHouseTable;
+import dev.shunter.connector.clickhouse.catalog.TablePruning;
 import dev.shunter.connector.clickhouse.format.NativeType;
 import dev.shunter.connector.clickhouse.http.ServerErrorException;
 import dev.shunter.connector.clickhouse.http.ServerSettings;
 import dev.shunter.connector.clickhouse.snapshot.Pin;
+import dev.shunter.connector.clickhouse.snapshot.SessionSnapshot.Restriction;
 import dev.shunter.connector.clickhouse.snapshot.Source;
 import dev.shunter.connector.clickhouse.snapshot.SourceAccess;
 import dev.shunter.connector.sql.SqlExpression;
 import dev.shunter.connector.sql.SqlExpression.Constant;
+import dev.shunter.core.catalog.TableColumn;
 import dev.shunter.core.expression.ComparisonOperator;
 import dev.shunter.core.plan.PlanNode.Scan;
+import dev.shunter.core.type.TypeKind;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -38,32 +43,59 @@ public final class ScanTranslator {
   private final Map<Scan, List<KeyHint>> hints = new IdentityHashMap<>(2);
   private final Map<String, List<String>> outerConditions = new HashMap<>();
   private final Set<String> statementSettings = new LinkedHashSet<>();
-  private final Set<String> viewFilters = new LinkedHashSet<>();
+  private final Map<Source, String> viewFilters = new LinkedHashMap<>();
+  private boolean hasShards;
   private @Nullable String sampleCondition;
 
   public ScanTranslator(ServerSettings settings, Map<Source, Pin> pins) {
     this.settings = settings;
     this.pins = pins;
+    statementSettings.addAll(settings.listProjectionSettings());
   }
 
-  /** Tests whether a statement hides, or fails on, the later inserts that {@code access} meets. */
-  public static boolean isPinnable(SourceAccess access, ServerSettings settings) {
-    return access.source() instanceof Source.ListedParts
-        || access.source() instanceof Source.ScannedParts
-        || (access.source() instanceof Source.Versioned && isFilterable(access, settings));
+  /** Returns how a statement hides, or fails on, the later inserts that {@code access} meets. */
+  public static Restriction findRestriction(SourceAccess access, ServerSettings settings) {
+    Source source = access.source();
+    boolean hasParts =
+        source instanceof Source.ListedParts || source instanceof Source.ScannedParts;
+    if ((hasParts || source instanceof Source.Versioned) && isFilterable(access, settings)) {
+      return Restriction.FILTER;
+    }
+    if (!hasParts) {
+      return Restriction.NONE;
+    }
+    return source.isAtomic() && !access.isBelowDefiner() && settings.isStorageSnapshotShared()
+        ? Restriction.ASSERTION
+        : Restriction.EARLY_ASSERTION;
   }
 
+  /** On shards, a view's filter follows FINAL, which may have dropped a pinned row by then. */
   private static boolean isFilterable(SourceAccess access, ServerSettings settings) {
     return switch (access.route()) {
       case DIRECT -> true;
-      case VIEW -> access.source().isAtomic() && settings.allowsTableFilters();
+      case VIEW ->
+          settings.allowsTableFilters()
+              && (access.source().isAtomic()
+                  || (access.source() instanceof Source.ScannedParts parts
+                      && parts.isOnShards()
+                      && !parts.isFinalPossible()));
       case INDIRECT -> false;
     };
   }
 
   /** Lets ClickHouse skip the granules outside {@code ranges}, where no row passes the filter. */
   public void addKeyRanges(Scan scan, int columnIndex, List<KeyRange> ranges) {
-    hints.computeIfAbsent(scan, _ -> new ArrayList<>()).add(new KeyHint(columnIndex, ranges));
+    if (isPrunable(scan, columnIndex)) {
+      hints.computeIfAbsent(scan, _ -> new ArrayList<>()).add(new KeyHint(columnIndex, ranges));
+    }
+  }
+
+  /** Tests whether ClickHouse may see conditions on the column when it selects granules. */
+  private boolean isPrunable(Scan scan, int columnIndex) {
+    TablePruning pruning = getHandle(scan.table()).pruning();
+    String column = scan.table().columns().get(columnIndex).name();
+    return !pruning.inexactColumns().contains(column)
+        && (settings.canDisableStatistics() || !pruning.nonKeyColumns().contains(column));
   }
 
   /** Restricts the statement's only scan by a condition on its virtual columns. */
@@ -79,8 +111,18 @@ public final class ScanTranslator {
   String formatSettingsClause() {
     StringJoiner clause = new StringJoiner(", ", " SETTINGS ", "").setEmptyValue("");
     statementSettings.forEach(clause::add);
+    StringJoiner filters = new StringJoiner(", ", "additional_table_filters = {", "}");
+    viewFilters.forEach(
+        (source, condition) -> {
+          // Shards receive the setting too, and can have a table with the name of a local one.
+          String filter =
+              hasShards && !source.isOnShards()
+                  ? "if(shardNum() = 0, " + condition + ", 1)"
+                  : condition;
+          filters.add(quoteText(source.name().toString()) + ": " + quoteText(filter));
+        });
     if (!viewFilters.isEmpty()) {
-      clause.add("additional_table_filters = {" + String.join(", ", viewFilters) + "}");
+      clause.add(filters.toString());
     }
     return clause.toString();
   }
@@ -93,17 +135,28 @@ public final class ScanTranslator {
   String formatFromItem(Scan scan, String alias) {
     ClickHouseTable table = getHandle(scan.table());
     String item = table.sqlTable().sqlName() + " AS " + alias + (table.isFinal() ? " FINAL" : "");
-    String restored =
-        settings.formatRestoredSettings(!STORING_ENGINE.matcher(table.sqlTable().kind()).matches());
+    boolean isStored = STORING_ENGINE.matcher(table.sqlTable().kind()).matches();
+    String restored = settings.formatRestoredSettings(!isStored);
+    requireExactJson(scan);
     List<String> conditions = listConditions(scan, alias);
     Pin pin = collectPins(table, conditions);
     boolean readsAllColumns = table.merging() == ClickHouseTable.RowMerging.FINAL_WITH_ALL_COLUMNS;
-    if (pin == null && restored.isEmpty() && !readsAllColumns) {
+    // Without a subquery, ClickHouse would send a join with a Distributed table to its shards.
+    if (pin == null
+        && isStored
+        && restored.isEmpty()
+        && !readsAllColumns
+        && scan.columnIndexes().stream().allMatch(index -> isPrunable(scan, index))) {
       outerConditions.put(alias, conditions);
       return item;
     }
     if (readsAllColumns) {
-      conditions.add("NOT ignore(*)");
+      // The asterisk omits MATERIALIZED columns.
+      StringJoiner columns = new StringJoiner(", ", "NOT ignore(", ")").add("*");
+      table.computedColumns().stream()
+          .sorted()
+          .forEach(column -> columns.add(alias + "." + quoteName(column)));
+      conditions.add(columns.toString());
     }
     // A hint is evaluated once per part, and a filter also once per row.
     if (pin != null) {
@@ -122,7 +175,7 @@ public final class ScanTranslator {
     StringJoiner columns = new StringJoiner(", ").setEmptyValue("1");
     scan.columnIndexes().stream()
         .distinct()
-        .forEach(index -> columns.add(formatColumn(scan, index, alias)));
+        .forEach(index -> columns.add(formatSelectItem(scan, index, alias)));
     return "(SELECT %s FROM %s%s%s) AS %s"
         .formatted(
             columns,
@@ -130,6 +183,27 @@ public final class ScanTranslator {
             conditions.isEmpty() ? "" : " WHERE " + String.join(" AND ", conditions),
             restored.isEmpty() ? "" : " SETTINGS " + restored,
             alias);
+  }
+
+  private String formatSelectItem(Scan scan, int columnIndex, String alias) {
+    String column = formatColumn(scan, columnIndex, alias);
+    return isPrunable(scan, columnIndex)
+        ? column
+        : ClickHouseValues.hideFromPruning(column)
+            + " AS "
+            + quoteName(scan.table().columns().get(columnIndex).name());
+  }
+
+  private void requireExactJson(Scan scan) {
+    for (int index : scan.columnIndexes()) {
+      TableColumn column = scan.table().columns().get(index);
+      if (column.type().kind() == TypeKind.JSON) {
+        ClickHouseJson.requireDefaultOutput(
+            column.name(),
+            getSqlTable(scan.table()).storageTypes().get(index),
+            settings.listFixedJsonSettings());
+      }
+    }
   }
 
   /** Returns the conditions that {@link #formatFromItem} left to the enclosing WHERE clause. */
@@ -163,14 +237,19 @@ public final class ScanTranslator {
   private @Nullable Pin collectPins(ClickHouseTable table, List<String> conditions) {
     Pin ownPin = null;
     for (SourceAccess access : table.sources()) {
-      if (pins.get(access.source()) instanceof Pin pin && isPinnable(access, settings)) {
-        if (access.route() == SourceAccess.Route.DIRECT) {
-          ownPin = pin;
-        } else if (!isFilterable(access, settings)) {
-          conditions.add(pin.formatAssertion());
-        } else {
-          viewFilters.add(
-              quoteText(pin.source().name().toString()) + ": " + quoteText(pin.formatCondition()));
+      hasShards |= access.source() instanceof Source.ShardLayouts;
+      Restriction restriction = findRestriction(access, settings);
+      if (!(pins.get(access.source()) instanceof Pin pin) || restriction == Restriction.NONE) {
+        continue;
+      }
+      if (access.route() == SourceAccess.Route.DIRECT) {
+        ownPin = pin;
+      } else if (restriction == Restriction.FILTER) {
+        viewFilters.put(pin.source(), pin.formatCondition());
+      } else {
+        conditions.add(pin.formatAssertion());
+        if (pin.source().isOnShards() && settings.allowsTableFilters()) {
+          viewFilters.putIfAbsent(pin.source(), pin.formatReplicaCheck());
         }
       }
     }
@@ -197,14 +276,16 @@ public final class ScanTranslator {
             ServerErrorException.TYPE_CHECK_TEXT);
   }
 
-  private static String formatHint(Scan scan, KeyHint hint, String alias) {
+  private String formatHint(Scan scan, KeyHint hint, String alias) {
     SqlExpression key =
         ClickHouseValues.readColumn(
             formatColumn(scan, hint.columnIndex, alias),
             NativeType.unmarkKeyOperand(
                 getSqlTable(scan.table()).storageTypes().get(hint.columnIndex)),
             scan.table().columns().get(hint.columnIndex).type());
-    StringJoiner text = new StringJoiner(" OR ", "indexHint(", ")").setEmptyValue("FALSE");
+    // The condition cache is not shown to distinguish the arguments of two hints.
+    String prefix = settings.canDisableConditionCache() ? "indexHint(" : "(";
+    StringJoiner text = new StringJoiner(" OR ", prefix, ")").setEmptyValue("FALSE");
     hint.ranges.forEach(range -> text.add(formatRange(key, range)));
     return text.toString();
   }

@@ -92,6 +92,8 @@ public final class NativeReader {
   }
 
   private Vector readColumn(NativeType nativeType, Type type, int rowCount) throws IOException {
+    // Every vector has at least a long or a reference for each row.
+    reserveBytes((long) Long.BYTES * rowCount);
     if (nativeType.isLowCardinality()) {
       return readDictionaryColumn(nativeType, type, rowCount);
     }

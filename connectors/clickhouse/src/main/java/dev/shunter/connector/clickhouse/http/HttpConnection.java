@@ -11,10 +11,12 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.ProtocolException;
+import java.net.SocketTimeoutException;
 import java.net.URLEncoder;
 import java.util.UUID;
 import org.apache.hc.core5.http.ClassicHttpRequest;
 import org.apache.hc.core5.http.ClassicHttpResponse;
+import org.apache.hc.core5.http.HeaderElements;
 import org.apache.hc.core5.http.HttpException;
 import org.apache.hc.core5.http.HttpHeaders;
 import org.apache.hc.core5.http.HttpStatus;
@@ -57,7 +59,8 @@ final class HttpConnection extends BackendConnection {
    * @param readTimeoutMillis 0 for no limit
    */
   InputStream sendQuery(Query query, String parameters, int readTimeoutMillis) throws IOException {
-    if (!isOpened()) {
+    boolean isReused = isOpened();
+    if (!isReused) {
       endpoint.connectSocket(
           socket,
           readTimeoutMillis == 0 ? Endpoint.SESSION_CONNECT_TIMEOUT_MILLIS : readTimeoutMillis);
@@ -65,11 +68,19 @@ final class HttpConnection extends BackendConnection {
     }
     socket.setSoTimeout(readTimeoutMillis);
     ClassicHttpRequest request = createRequest(query, parameters);
+    if (isReused) {
+      // The server acknowledges this header at once, however long the statement takes.
+      request.addHeader(HttpHeaders.EXPECT, HeaderElements.CONTINUE);
+    }
     try {
       http.sendRequestHeader(request);
       http.sendRequestEntity(request);
       http.flush();
-      ClassicHttpResponse response = http.receiveResponseHeader();
+      ClassicHttpResponse response =
+          isReused ? receiveAcknowledgment(readTimeoutMillis) : http.receiveResponseHeader();
+      while (response.getCode() == HttpStatus.SC_CONTINUE) {
+        response = http.receiveResponseHeader();
+      }
       // The parser takes the end of the stream for the end of the headers, and then of the body.
       if (!response.containsHeader(HttpHeaders.TRANSFER_ENCODING)
           && !response.containsHeader(HttpHeaders.CONTENT_LENGTH)) {
@@ -90,6 +101,22 @@ final class HttpConnection extends BackendConnection {
       throw error == null ? new ProtocolException("HTTP status " + response.getCode()) : error;
     } catch (HttpException exception) {
       throw new IOException("the server does not speak HTTP", exception);
+    }
+  }
+
+  /** Returns the first response header; a connection without one in time counts as closed. */
+  private ClassicHttpResponse receiveAcknowledgment(int readTimeoutMillis)
+      throws IOException, HttpException {
+    if (readTimeoutMillis != 0 && readTimeoutMillis <= Endpoint.RESPONSE_TIMEOUT_MILLIS) {
+      return http.receiveResponseHeader();
+    }
+    socket.setSoTimeout(Endpoint.RESPONSE_TIMEOUT_MILLIS);
+    try {
+      ClassicHttpResponse response = http.receiveResponseHeader();
+      socket.setSoTimeout(readTimeoutMillis);
+      return response;
+    } catch (SocketTimeoutException exception) {
+      throw new IOException("the request on a reused connection was not acknowledged", exception);
     }
   }
 

@@ -15,4 +15,8 @@ public record Query(
     List<ExternalTable> tables,
     List<Type> resultTypes,
     int threadCount,
-    boolean isRejectable) {}
+    boolean isRejectable) {
+  Query appendClause(String clause) {
+    return new Query(text + clause, tables, resultTypes, threadCount, isRejectable);
+  }
+}

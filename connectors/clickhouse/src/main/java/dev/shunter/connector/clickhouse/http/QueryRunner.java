@@ -74,13 +74,45 @@ public final class QueryRunner {
 
   /** Runs a query with a small result. */
   public List<Row> queryRows(String text, Type... resultTypes) {
+    return queryRows(text, List.of(resultTypes), readTimeoutMillis);
+  }
+
+  /**
+   * As {@link #queryRows}, for a query that other sessions wait for. After a read timeout, it is
+   * repeated on a new connection with twice the timeout, until the deadline.
+   */
+  public List<Row> queryRowsWithRetries(String text, Type... resultTypes) {
+    for (int timeoutMillis = Endpoint.RESPONSE_TIMEOUT_MILLIS;
+        timeoutMillis < getRemainingMillis();
+        timeoutMillis *= 2) {
+      try {
+        return queryRows(text, List.of(resultTypes), timeoutMillis);
+      } catch (BackendUnavailableException exception) {
+        if (!(exception.getCause() instanceof SocketTimeoutException)) {
+          throw exception;
+        }
+        client.getPool().closeIdleConnections();
+      }
+    }
+    return queryRows(text, resultTypes);
+  }
+
+  private List<Row> queryRows(String text, List<Type> resultTypes, int timeoutMillis) {
     RowCollector rows = new RowCollector();
-    runQuery(new Query(text, List.of(), List.of(resultTypes), 1, false), rows);
+    runQuery(new Query(text, List.of(), resultTypes, 1, false), rows, timeoutMillis);
     return rows.getRows();
   }
 
   public void runQuery(Query query, BatchSink sink) {
-    while (!tryQuery(query, sink)) {
+    runQuery(query, sink, readTimeoutMillis);
+  }
+
+  private void runQuery(Query query, BatchSink sink, int timeoutMillis) {
+    Query completeQuery =
+        administrativeParameters == null
+            ? query.appendClause(getSettings().getOverrideClause())
+            : query;
+    while (!tryQuery(completeQuery, sink, timeoutMillis)) {
       // One stale connection suggests a restart, which has invalidated the others too.
       client.getPool().closeIdleConnections();
     }
@@ -130,14 +162,14 @@ public final class QueryRunner {
     }
   }
 
-  /** Returns false if a pooled connection turned out to be closed, before any response. */
-  private boolean tryQuery(Query query, BatchSink sink) {
+  /** Returns false if a pooled connection turned out to be lost, before any response. */
+  private boolean tryQuery(Query query, BatchSink sink, int timeoutMillis) {
     String queryId = client.createQueryId();
     HttpConnection connection = acquireConnection(queryId);
     boolean isRetryable = connection.isOpened();
     try {
       InputStream body =
-          connection.sendQuery(query, formatParameters(query, queryId), readTimeoutMillis);
+          connection.sendQuery(query, formatParameters(query, queryId), timeoutMillis);
       isRetryable = false;
       NativeInput input = new NativeInput(body);
       NativeReader reader = new NativeReader(input, query.resultTypes(), client.getBackendName());

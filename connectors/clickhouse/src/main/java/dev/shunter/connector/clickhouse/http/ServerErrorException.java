@@ -17,6 +17,8 @@ public final class ServerErrorException extends IOException {
   /** A statement parses this text as a number if a column does not have its expected type. */
   public static final String TYPE_CHECK_TEXT = "changed column type";
 
+  private static final String PARSE_FAILURE = "Cannot parse string '";
+
   private static final Pattern ERROR =
       Pattern.compile(
           "Code: \\d+\\. DB::\\w+: (.*?) \\(([A-Z0-9_]+)\\)(?: \\(version|$)",
@@ -48,10 +50,11 @@ public final class ServerErrorException extends IOException {
   SqlException translateError(String backendName, boolean isRejectable) {
     String message = errorName + ": " + getMessage();
     String qualifiedMessage = "backend \"" + backendName + "\" failed: " + message;
-    if (String.valueOf(getMessage()).startsWith(PartReplacedException.MESSAGE)) {
+    if (String.valueOf(getMessage()).startsWith(PartReplacedException.MESSAGE)
+        || message.contains(PARSE_FAILURE + PartReplacedException.MESSAGE)) {
       return new PartReplacedException();
     }
-    if (message.contains("Cannot parse string '" + TYPE_CHECK_TEXT)) {
+    if (message.contains(PARSE_FAILURE + TYPE_CHECK_TEXT)) {
       return createSchemaChange(backendName, TYPE_CHECK_TEXT);
     }
     return switch (errorName) {

@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.StringJoiner;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -60,14 +61,57 @@ public final class ServerSettings {
       distinct_overflow_mode=throw transfer_overflow_mode=throw
       """);
 
-  /** The defaults without which ClickHouse evaluates pushed operators approximately. */
+  /** The values without which ClickHouse evaluates pushed operators approximately or wrongly. */
   private static final Map<String, String> EXACT_EVALUATION =
       parseSettings(
           """
-      enable_analyzer=1 optimize_trivial_approximate_count_query=0 distributed_group_by_no_merge=0
-      optimize_move_to_prewhere_if_final=0 use_skip_indexes_if_final_exact_mode=1
+      optimize_trivial_approximate_count_query=0 distributed_group_by_no_merge=0
+      optimize_move_to_prewhere_if_final=0 optimize_aggregation_in_order=0
       defer_partition_pruning_after_final=1 apply_prewhere_after_final=0
       """);
+
+  private static final Map<String, String> ANALYZER = parseSettings("enable_analyzer=1");
+
+  /** Skipping indexes lose rows: they can be stale, and their conditions are inexact. */
+  private static final Map<String, String> NO_SKIPPING_INDEXES =
+      parseSettings(
+          "use_skip_indexes=0 use_skip_indexes_for_top_k=0 query_plan_direct_read_from_text_index=0");
+
+  /** Projections can be stale. Not for token queries, which need the implicit projection. */
+  private static final Map<String, String> NO_PROJECTIONS =
+      parseSettings("optimize_use_projections=0 optimize_use_projection_filtering=0");
+
+  /** The statistics of a part can be stale, and omit NaN. */
+  private static final Map<String, String> NO_STATISTICS =
+      parseSettings("use_statistics_for_part_pruning=0");
+
+  private static final Map<String, String> NO_CONDITION_CACHE =
+      parseSettings("use_query_condition_cache=0");
+
+  /** Sends the statements of a session to all shards, and to the same replica of each. */
+  private static final Map<String, String> SHARD_ROUTING =
+      parseSettings("load_balancing=in_order use_hedged_requests=0 optimize_skip_unused_shards=0");
+
+  /** The defaults that define the text of {@code toJSONString}. Scans restore the profile's. */
+  private static final Map<String, String> JSON_OUTPUT =
+      parseSettings(
+          """
+      output_format_json_quote_64bit_integers=0 output_format_json_quote_64bit_floats=0
+      output_format_json_quote_decimals=0 output_format_json_quote_denormals=0
+      output_format_json_escape_forward_slashes=1 output_format_json_named_tuples_as_objects=1
+      output_format_json_skip_null_value_in_named_tuples=0 output_format_json_map_as_array_of_tuples=0
+      output_format_decimal_trailing_zeros=0 date_time_output_format=simple
+      """);
+
+  /** These must also override the settings of a table, of a shard and of a view's definer. */
+  private static final List<Map<String, String>> OVERRIDES =
+      List.of(
+          MANDATORY,
+          EXACT_EVALUATION,
+          NO_SKIPPING_INDEXES,
+          NO_STATISTICS,
+          NO_CONDITION_CACHE,
+          SHARD_ROUTING);
 
   /** The defaults that define the generated SQL. Scans restore the profile's values. */
   private static final Map<String, String> SEMANTICS =
@@ -80,9 +124,9 @@ public final class ServerSettings {
       enable_global_with_statement=1 enable_named_columns_in_function_tuple=0
       """);
 
-  /** A projection or another replica would read parts that an index hint excludes. */
+  /** Another replica would read parts that an index hint excludes, as would a projection. */
   private static final Map<String, String> EXACT_HINTS =
-      parseSettings("optimize_use_projections=0 enable_parallel_replicas=0");
+      parseSettings("enable_parallel_replicas=0");
 
   /** For a small scan, these cost more than they save (journal/clickhouse-statements.md). */
   private static final Map<String, String> SMALL_SCAN =
@@ -96,6 +140,7 @@ public final class ServerSettings {
 
   private final Map<String, Setting> profile;
   private final String parameters;
+  private final String overrideClause;
   private final List<String> restoredNames;
   private final boolean allowsPushdown;
   private final boolean allowsPartCopies;
@@ -111,14 +156,22 @@ public final class ServerSettings {
                 .formatted(name, MANDATORY.get(name)));
       }
     }
-    allowsPushdown = canApply(EXACT_EVALUATION) && canApply(SEMANTICS);
+    allowsPushdown = canApply(ANALYZER) && canApply(EXACT_EVALUATION) && canApply(SEMANTICS);
+    // Values equal to the profile's are sent too, since the profile can change at any time.
     parameters =
         BASE_PARAMETERS
-            + formatParameters(MANDATORY)
-            + formatParameters(EXACT_EVALUATION)
-            + formatParameters(SEMANTICS)
+            + Stream.concat(OVERRIDES.stream(), Stream.of(ANALYZER, SEMANTICS, JSON_OUTPUT))
+                .flatMap(this::streamAllowedSettings)
+                .map(setting -> "&" + setting.getKey() + "=" + setting.getValue())
+                .collect(joining())
             + formatParameters(OPTIONAL);
-    restoredNames = listDeviations(SEMANTICS);
+    StringJoiner clause = new StringJoiner(", ", " SETTINGS ", "").setEmptyValue("");
+    OVERRIDES.stream()
+        .flatMap(this::streamAllowedSettings)
+        .forEach(setting -> clause.add(setting.getKey() + " = " + quoteText(setting.getValue())));
+    overrideClause = clause.toString();
+    restoredNames =
+        Stream.of(SEMANTICS, JSON_OUTPUT).flatMap(group -> listDeviations(group).stream()).toList();
     allowsPartCopies = allowsPushdown && allowsTableFilters() && !appliesPendingMutations();
   }
 
@@ -141,6 +194,48 @@ public final class ServerSettings {
   /** Tests whether anything but a bare scan is evaluated exactly. */
   public boolean allowsPushdown() {
     return allowsPushdown;
+  }
+
+  /** Tests whether statements use neither skipping indexes nor projections. */
+  public boolean canDisableIndexes() {
+    return canApply(NO_SKIPPING_INDEXES) && canApply(NO_PROJECTIONS);
+  }
+
+  /** Tests whether statements skip no part by its column statistics. */
+  public boolean canDisableStatistics() {
+    return canApply(NO_STATISTICS);
+  }
+
+  /** Tests whether statements skip no granule by the results of earlier conditions. */
+  public boolean canDisableConditionCache() {
+    return canApply(NO_CONDITION_CACHE);
+  }
+
+  /** Tests whether consecutive statements reach the same replica of a shard, until it fails. */
+  public boolean isReplicaChoiceStable() {
+    return profile.get("load_balancing") instanceof Setting setting
+        && (setting.isChangeable || setting.value.matches("in_order|first_or_random"));
+  }
+
+  /** Lists the settings of {@code toJSONString} that the profile fixes at another value. */
+  public List<String> listFixedJsonSettings() {
+    return listDeviations(JSON_OUTPUT).stream().filter(name -> !isChangeable(name)).toList();
+  }
+
+  /**
+   * Returns the clause that ends a statement, after any SETTINGS clause of its own, which takes
+   * precedence. ClickHouse drops a URL parameter that equals the profile's value, but forwards such
+   * an assignment to tables, shards and views.
+   */
+  public String getOverrideClause() {
+    return overrideClause;
+  }
+
+  /** Returns the allowed assignments that keep a statement from reading projections. */
+  public List<String> listProjectionSettings() {
+    return streamAllowedSettings(NO_PROJECTIONS)
+        .map(setting -> setting.getKey() + " = " + setting.getValue())
+        .toList();
   }
 
   /** Tests whether all scans of one table in a statement see the same parts. */
@@ -169,7 +264,9 @@ public final class ServerSettings {
    * forbidden.
    */
   public @Nullable List<String> findExactHintSettings() {
-    return allowsPushdown && canApply(EXACT_HINTS) ? listAssignments(EXACT_HINTS) : null;
+    return allowsPushdown && canApply(NO_PROJECTIONS) && canApply(EXACT_HINTS)
+        ? listAssignments(EXACT_HINTS)
+        : null;
   }
 
   /** Returns the assignments for a statement that reads few rows of one table. */
@@ -237,6 +334,15 @@ public final class ServerSettings {
     return listDeviations(settings).stream()
         .map(name -> formatParameter(name, requireNonNull(settings.get(name))))
         .collect(joining());
+  }
+
+  /** Any user may assign a setting its current value. */
+  private Stream<Map.Entry<String, String>> streamAllowedSettings(Map<String, String> settings) {
+    return settings.entrySet().stream()
+        .filter(
+            entry ->
+                profile.get(entry.getKey()) instanceof Setting setting
+                    && (setting.isChangeable || setting.value.equals(entry.getValue())));
   }
 
   private boolean canApply(Map<String, String> settings) {

@@ -102,6 +102,12 @@ public record FilteredScan(Scan scan, List<Expression> conjuncts) {
     String storageType = ClickHouseTable.getSqlTable(table).storageTypes().get(columnIndex);
     String typeName = NativeType.parse(storageType).name();
     long dayLength = getDayLength(table.columns().get(columnIndex).type());
+    if (ClickHouseTable.getHandle(table)
+        .pruning()
+        .inexactColumns()
+        .contains(table.columns().get(columnIndex).name())) {
+      return false;
+    }
     return !(NativeType.isKeyOperand(storageType) && typeName.startsWith("Date"))
         || ranges.stream()
             .allMatch(

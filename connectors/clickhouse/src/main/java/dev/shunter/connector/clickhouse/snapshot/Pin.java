@@ -11,30 +11,36 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 
-/**
- * The state of a source that a statement must read.
- *
- * @param isAssumedCurrent whether the statement fails on a later insert, instead of hiding it
- */
-public record Pin(Source.Tracked source, ChangeToken token, boolean isAssumedCurrent) {
-  /**
-   * Formats the condition on the source's unqualified columns. Except on shards, it fails on a part
-   * that has replaced a pinned one, so that no pinned row is silently missing.
-   */
+/** The state of a source that a statement must read. */
+public record Pin(Source.Tracked source, ChangeToken token, Check check) {
+  /** The parts outside the token on which a statement fails. */
+  enum Check {
+    /** All, which confirms that the token is current. */
+    ANY_PART,
+    /** Those that may have replaced a pinned one. */
+    REPLACING_PART,
+    /** None, so the final reading must still list every pinned part. */
+    NONE
+  }
+
+  /** Formats the condition on the source's unqualified columns. */
   public String formatCondition() {
     if (source instanceof Source.Versioned versioned && !token.revision().isEmpty()) {
       return versioned.formatVersion() + " <= " + quoteText(token.revision());
     }
-    if (token.parts().isEmpty() && !isAssumedCurrent) {
+    if (token.parts().isEmpty() && check != Check.ANY_PART) {
       return "FALSE";
     }
     String part = getPartExpression();
     String names = quoteTexts(token.parts().stream().map(Part::name));
-    if (isAssumedCurrent) {
+    if (check == Check.ANY_PART) {
       return "throwIf(%s NOT IN (%s), '%s') = 0"
           .formatted(part, names, PartReplacedException.MESSAGE);
     }
-    if (isOnShards()) {
+    if (source.isOnShards()) {
+      return formatReplicaCheck() + " AND " + part + " IN (" + names + ")";
+    }
+    if (check == Check.NONE) {
       return part + " IN (" + names + ")";
     }
     return "(%1$s IN (%2$s)) > throwIf(%1$s NOT IN (%2$s) AND toInt64(extract(_part, '_([0-9]+)')) <= %3$s, '%4$s')"
@@ -42,10 +48,32 @@ public record Pin(Source.Tracked source, ChangeToken token, boolean isAssumedCur
   }
 
   /**
+   * Formats a condition that fails on a shard's replica other than the one that listed the pinned
+   * parts. The shard folds it before it plans, so it fails even if that replica has no rows.
+   */
+  public String formatReplicaCheck() {
+    List<String> replicas =
+        token.parts().stream()
+            .map(part -> part.name().substring(0, part.name().lastIndexOf('/') + 1))
+            .distinct()
+            .toList();
+    // A shard without pinned parts has no rows in the snapshot, whichever replica is read.
+    return "toUInt8(if(has([%s], toString(shardNum())) AND NOT has([%s], %s), '%s', '1'))"
+        .formatted(
+            quoteTexts(replicas.stream().map(replica -> replica.split("/", -1)[1])),
+            quoteTexts(replicas.stream()),
+            Source.ScannedParts.REPLICA,
+            PartReplacedException.MESSAGE);
+  }
+
+  /**
    * Formats a condition for a statement that cannot filter the source. It fails if the statement's
    * storage snapshot has a part that is not pinned.
    */
   public String formatAssertion() {
+    if (check == Check.NONE) {
+      return "TRUE";
+    }
     String names = quoteTexts(Stream.concat(Stream.of(""), token.parts().stream().map(Part::name)));
     // The condition is false for every part, so the subquery reads no rows.
     String parts =
@@ -68,15 +96,12 @@ public record Pin(Source.Tracked source, ChangeToken token, boolean isAssumedCur
    * pinned rows.
    */
   boolean isIntact(ChangeToken current) {
-    return isOnShards()
-        ? Set.copyOf(current.parts()).containsAll(token.parts())
-        : token.parts().isEmpty() || current.coversParts(token, isPlain());
-  }
-
-  /** An error on one shard resets the connections to the others, which can end ClickHouse 26.7. */
-  private boolean isOnShards() {
-    return source instanceof Source.ScannedParts scanned
-        && scanned.partExpression().equals(Source.ScannedParts.DISTRIBUTED);
+    // An error on one shard resets the connections to the others, which can end clickhouse-local.
+    // So shards do not check their parts.
+    boolean needsSameParts = source.isOnShards() || check == Check.NONE;
+    return token.parts().isEmpty()
+        || (current.coversParts(token, isPlain())
+            && (!needsSameParts || Set.copyOf(current.parts()).containsAll(token.parts())));
   }
 
   private String formatLastBlock(String partExpression) {

@@ -31,14 +31,35 @@ public final class SessionSnapshot {
 
   public static final String CONFLICT_HINT = "To avoid this error, " + REMEDY + ".";
 
+  /** How a statement restricts a source to the cut. */
+  public enum Restriction {
+    NONE,
+    /** The scan has the pin's condition. */
+    FILTER,
+    /** A subquery with the scan's storage snapshot checks the parts. */
+    ASSERTION,
+    /** A subquery checks the parts before the scan, which can still see a later insert. */
+    EARLY_ASSERTION
+  }
+
   /** One statement's read of a source. */
-  public record Read(Source source, boolean isPinned) {}
+  public record Read(Source source, Restriction restriction) {
+    public boolean isPinned() {
+      return restriction != Restriction.NONE;
+    }
+  }
 
   private final String backendName;
   private final TokenReader tokenReader;
   private final Set<Tracked> cutSources = new HashSet<>();
   private final Set<Source.Assumption> definitions = new HashSet<>();
   private final Set<Source.Definition> mappedDefinitions = new HashSet<>();
+
+  /**
+   * Those with a part that fails a pin's check and is in no token: empty, or without visible rows.
+   */
+  private final Set<Tracked> uncheckedSources = new HashSet<>();
+
   private final List<Read> reads = new ArrayList<>();
   private Map<Tracked, ChangeToken> cut = Map.of();
 
@@ -81,7 +102,7 @@ public final class SessionSnapshot {
             && statementReads.stream()
                 .allMatch(
                     read ->
-                        read.isPinned
+                        read.isPinned()
                             && read.source.isAtomic()
                             && read.source instanceof Tracked source
                             && tokenReader.hasStableParts(source));
@@ -95,8 +116,12 @@ public final class SessionSnapshot {
     requireVerifiableReads();
     Map<Source, Pin> pins = new HashMap<>();
     for (Read read : statementReads) {
-      if (read.isPinned && read.source instanceof Tracked source) {
-        pins.put(source, new Pin(source, getToken(cut, source), isAssumedCurrent));
+      if (read.isPinned() && read.source instanceof Tracked source) {
+        pins.put(
+            source,
+            isAssumedCurrent
+                ? new Pin(source, getToken(cut, source), Pin.Check.ANY_PART)
+                : createPin(source));
       }
     }
     return pins;
@@ -109,11 +134,20 @@ public final class SessionSnapshot {
   public synchronized void renewPins(List<Read> statementReads, QueryRunner runner) {
     statementReads.forEach(reads::remove);
     Map<Tracked, ChangeToken> current = readCut(runner);
+    if (statementReads.stream()
+        .allMatch(
+            read ->
+                !(read.source instanceof Tracked source)
+                    || getToken(current, source).equals(getToken(cut, source)))) {
+      statementReads.stream()
+          .filter(Read::isPinned)
+          .forEach(read -> uncheckedSources.add((Tracked) read.source));
+    }
     if (tryAdvanceCut(current)) {
       return;
     }
     for (Read read : statementReads) {
-      if (read.isPinned
+      if (read.isPinned()
           && read.source instanceof Tracked source
           && !getToken(cut, source).parts().isEmpty()) {
         ChangeToken token = getToken(current, source).findEarlierRows(getToken(cut, source));
@@ -141,18 +175,26 @@ public final class SessionSnapshot {
     // If only one read saw a change, the snapshot is the moment of that read.
     boolean isOneLateRead =
         changedReads.size() == 1
-            && !changedReads.getFirst().isPinned
+            && !changedReads.getFirst().isPinned()
             && changedReads.getFirst().source.isAtomic();
-    if (!isOneLateRead
-        && !changedReads.stream()
-            .allMatch(
-                read ->
-                    read.isPinned
-                        && read.source instanceof Tracked source
-                        && new Pin(source, getToken(cut, source), false)
-                            .isIntact(getToken(current, source)))) {
+    if (!isOneLateRead && !changedReads.stream().allMatch(read -> hasReadCut(read, current))) {
       throw createConflict();
     }
+  }
+
+  /** Tests whether {@code read} saw the cut, although its source has changed since. */
+  private boolean hasReadCut(Read read, Map<Tracked, ChangeToken> current) {
+    return read.source instanceof Tracked source
+        && (read.restriction == Restriction.FILTER
+            || (read.restriction == Restriction.ASSERTION && !uncheckedSources.contains(source)))
+        && createPin(source).isIntact(getToken(current, source));
+  }
+
+  private Pin createPin(Tracked source) {
+    return new Pin(
+        source,
+        getToken(cut, source),
+        uncheckedSources.contains(source) ? Pin.Check.NONE : Pin.Check.REPLACING_PART);
   }
 
   private void verifyDefinitions(Map<Tracked, ChangeToken> current, QueryRunner runner) {
@@ -165,7 +207,7 @@ public final class SessionSnapshot {
         .readTokens(unverified, runner)
         .forEach(
             (source, token) -> {
-              if (!token.revision().equals(((Source.Assumption) source).fingerprint())) {
+              if (!((Source.Assumption) source).isSatisfiedBy(token)) {
                 throw ServerErrorException.createSchemaChange(
                     backendName, source.name() + " was altered or replaced");
               }
@@ -178,9 +220,9 @@ public final class SessionSnapshot {
    */
   private boolean isImplied(Source.Assumption assumption, Map<Tracked, ChangeToken> current) {
     if (!(assumption instanceof Source.Definition definition)) {
-      return reads.size() <= 1;
+      return assumption instanceof Source.RowPolicies && reads.size() <= 1;
     }
-    if (definition.aspect() == Aspect.COLUMNS) {
+    if (definition.aspect() == Aspect.COLUMNS || definition.aspect() == Aspect.LAYOUT) {
       return false;
     }
     return current.entrySet().stream()
@@ -266,7 +308,7 @@ public final class SessionSnapshot {
           "changes between the reads of "
               + names
               + " would be invisible; grant SHOW TABLES on them and SELECT on"
-              + " system.parts, system.row_policies, system.events and system.processes, or declare version_columns or external_tables";
+              + " system.parts, system.row_policies, system.events and system.processes, set load_balancing = 'in_order' in a read-only profile, or declare version_columns or external_tables";
       // Another plan may read a single such source only once.
       throw Set.copyOf(names).size() == 1
           ? new SnapshotChangedException(backendName).withHint("The " + reason + ".")
@@ -282,8 +324,7 @@ public final class SessionSnapshot {
 
   private static boolean isViolated(
       Source.Definition definition, Map<Tracked, ChangeToken> tokens) {
-    return tokens.get(definition) instanceof ChangeToken token
-        && !token.revision().equals(definition.fingerprint());
+    return tokens.get(definition) instanceof ChangeToken token && !definition.isSatisfiedBy(token);
   }
 
   private boolean isRead(Source source) {

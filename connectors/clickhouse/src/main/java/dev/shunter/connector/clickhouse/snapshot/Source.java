@@ -20,6 +20,11 @@ public sealed interface Source {
     return true;
   }
 
+  /** Tests whether the source is the parts on the shards of a Distributed table. */
+  default boolean isOnShards() {
+    return false;
+  }
+
   /** A source whose changes are invisible. */
   record Untracked(TableName name) implements Source {}
 
@@ -78,12 +83,22 @@ public sealed interface Source {
    * metadata, unless a row policy or a lightweight delete applies.
    *
    * @param partExpression the name of a row's part, unique in the source
+   * @param isFinalPossible whether FINAL can combine the rows of several parts
    */
-  record ScannedParts(TableName name, String partExpression) implements Tracked {
+  record ScannedParts(TableName name, String partExpression, boolean isFinalPossible)
+      implements Tracked {
+    /** On a shard of a Distributed table, the server that executes the statement, and the shard. */
+    public static final String REPLICA =
+        "concat(hostName(), ':', toString(tcpPort()), '/', toString(shardNum()), '/')";
+
     public static final String LOCAL = "_part";
     public static final String MERGE = "concat(_database, '.', _table, '/', _part)";
-    public static final String DISTRIBUTED =
-        "concat(hostName(), '/', toString(shardNum()), '/', _part)";
+    public static final String DISTRIBUTED = "concat(" + REPLICA + ", _part)";
+
+    @Override
+    public boolean isOnShards() {
+      return partExpression.equals(DISTRIBUTED);
+    }
 
     @Override
     public boolean isAtomic() {
@@ -131,18 +146,55 @@ public sealed interface Source {
   }
 
   /** A part of the catalog, which must still be as it was discovered. */
-  sealed interface Assumption extends Listed {
+  sealed interface Assumption extends Tracked {
+    /** Returns the revision of a token with these rows; empty if there are none. */
+    static String createFingerprint(Stream<String> rows) {
+      return rows.distinct().sorted().collect(Collectors.joining("\n"));
+    }
+
     /** Returns the revision at the discovery. */
     String fingerprint();
+
+    default boolean isSatisfiedBy(ChangeToken token) {
+      return token.revision().equals(fingerprint());
+    }
+  }
+
+  /**
+   * The {@link Definition.Aspect#LAYOUT} of the tables that a Distributed table reads on its
+   * shards.
+   *
+   * @param fromClause has a row of {@code system.tables} for each shard
+   */
+  record ShardLayouts(TableName name, String fromClause, String fingerprint) implements Assumption {
+    @Override
+    public String formatTokenQuery(Stream<String> rowKeys) {
+      return "'', _layout, '', toInt64(0) FROM " + fromClause;
+    }
+
+    /** A reading sees only one replica of each shard. */
+    @Override
+    public boolean isSatisfiedBy(ChangeToken token) {
+      return fingerprint.lines().toList().containsAll(token.revision().lines().toList());
+    }
+  }
+
+  /**
+   * The names of the tables that a Merge table reads.
+   *
+   * @param condition selects them in {@code system.tables}
+   */
+  record MergedTables(TableName name, String condition, String fingerprint)
+      implements Assumption, Listed {
+    @Override
+    public String formatTokenQuery(Stream<String> rowKeys) {
+      return "'', concat(database, '.', name), '', toInt64(0) FROM system.tables WHERE "
+          + condition;
+    }
   }
 
   /** The row policies of a table, or of a database if the table's name is empty. */
-  record RowPolicies(TableName name, String fingerprint) implements Assumption {
-    /** Returns an empty text if there are no {@code conditions}. */
-    public static String createFingerprint(Stream<String> conditions) {
-      return conditions.sorted().collect(Collectors.joining("\n"));
-    }
-
+  record RowPolicies(TableName name, String fingerprint) implements Assumption, Listed {
     @Override
     public Object getBatchKey() {
       return List.of(getClass(), name.database());
@@ -166,10 +218,19 @@ public sealed interface Source {
    * @param fingerprint the value of the aspect's expression at the discovery
    */
   record Definition(TableName name, String uuid, Aspect aspect, String fingerprint)
-      implements Assumption {
+      implements Assumption, Listed {
+    /** Matches a skipping index or a projection in a CREATE statement. */
+    public static final String INDEX_PATTERN = ", (INDEX|PROJECTION) ";
+
     /** A part of a row of {@code system.tables}. A change of another part disturbs no query. */
     public enum Aspect {
-      ENGINE("engine"),
+      /** Includes the keys, which decide the conditions that ClickHouse may prune by. */
+      ENGINE("toString((engine, sorting_key, partition_key))"),
+      /** As {@link #ENGINE}, and whether indexes, projections or lightweight updates can exist. */
+      LAYOUT(
+          "toString((engine, sorting_key, partition_key, match(create_table_query, '"
+              + INDEX_PATTERN
+              + "'), match(engine_full, 'enable_block_offset_column')))"),
       /** Differs after a replacement with the same columns and part names. */
       IDENTITY("toString(cityHash64(uuid, engine, as_select))"),
       /** Covers the engine too. */

@@ -141,7 +141,8 @@ public final class TokenReader {
     }
     Map<List<Object>, List<Row>> rowsByKey =
         runner
-            .queryRows(query.toString(), Type.BIGINT, Type.TEXT, Type.TEXT, Type.TEXT, Type.BIGINT)
+            .queryRowsWithRetries(
+                query.toString(), Type.BIGINT, Type.TEXT, Type.TEXT, Type.TEXT, Type.BIGINT)
             .stream()
             .collect(Collectors.groupingBy(row -> List.of(row.getLong(0), row.getString(1))));
     for (int index = 0; index < batches.size(); index++) {
@@ -163,8 +164,8 @@ public final class TokenReader {
 
   private static ChangeToken createToken(Tracked source, List<Row> rows) {
     String revision = rows.isEmpty() ? "" : rows.getFirst().getString(2);
-    if (source instanceof Source.RowPolicies) {
-      revision = Source.RowPolicies.createFingerprint(rows.stream().map(row -> row.getString(2)));
+    if (source instanceof Source.Assumption) {
+      revision = Source.Assumption.createFingerprint(rows.stream().map(row -> row.getString(2)));
     }
     // The directory above a part is named after the UUID of its table, on every disk.
     if (source instanceof Source.ListedParts

@@ -1,0 +1,84 @@
+package dev.shunter.connector.clickhouse.catalog;
+
+import dev.shunter.connector.clickhouse.format.NativeType;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What ClickHouse could use to skip rows of a relation, and is not shown to be exact.
+ *
+ * @param inexactColumns those on which no condition may reach a sort key or a partition key
+ * @param nonKeyColumns those on which a condition may reach column statistics that can be stale
+ * @param hasIndexes whether the relation may read a table with a skipping index or a projection
+ */
+public record TablePruning(
+    Set<String> inexactColumns, Set<String> nonKeyColumns, boolean hasIndexes) {
+  private static final String COLUMN = "(?:\\w+|`[^`]*`)";
+
+  /** These keep the order of dates and times, at least from 1971 to 2105. */
+  private static final Pattern TEMPORAL_KEY =
+      Pattern.compile(
+          ("%1$s|to(YYYYMM|YYYYMMDD|Year|Date|Monday|UnixTimestamp"
+                  + "|StartOf(Year|Quarter|Month|Week|Day|Hour|(Five|Ten|Fifteen)Minutes|Minute))"
+                  + "\\(%1$s(, '[^']*')?\\)")
+              .formatted(COLUMN));
+
+  private static final Pattern INTEGER_KEY =
+      Pattern.compile(
+          "%1$s|%1$s %% \\d+|intDiv\\(%1$s, \\d+\\)|\\w+Hash\\d*(_\\d+)?\\(%1$s\\)"
+              .formatted(COLUMN));
+
+  private static final Pattern OTHER_KEY =
+      Pattern.compile("%1$s|\\w+Hash\\d*(_\\d+)?\\(%1$s\\)".formatted(COLUMN));
+
+  /** The types without NULL, NaN or a negative zero, also inside a value. */
+  private static final Pattern EXACT_KEY_TYPE =
+      Pattern.compile("U?Int\\d+|Date.*|Decimal|Bool|(Fixed)?String|Enum\\d+|UUID|IPv\\d");
+
+  /**
+   * @param dependencies the relation and all tables and views below it; null if one is unknown
+   */
+  static TablePruning analyzeRelation(
+      Map<String, NativeType> columns, @Nullable List<TableDefinition> dependencies) {
+    if (dependencies == null) {
+      return new TablePruning(Set.copyOf(columns.keySet()), Set.of(), true);
+    }
+    List<TableDefinition> tables =
+        dependencies.stream().filter(TableDefinition::isMergeTree).toList();
+    Set<String> inexactColumns = new HashSet<>();
+    Set<String> nonKeyColumns = new HashSet<>();
+    columns.forEach(
+        (column, type) -> {
+          // A renamed or computed column can stand for any expression over any table.
+          if ((!tables.isEmpty()
+                  && dependencies.stream().anyMatch(relation -> relation.mayCompute(column)))
+              || tables.stream().anyMatch(table -> !hasExactKeys(table, column, type))) {
+            inexactColumns.add(column);
+          }
+          if (tables.stream()
+              .anyMatch(
+                  table -> table.hasColumn(column) && table.listKeyExpressions(column).isEmpty())) {
+            nonKeyColumns.add(column);
+          }
+        });
+    return new TablePruning(
+        inexactColumns, nonKeyColumns, tables.stream().anyMatch(TableDefinition::hasIndexes));
+  }
+
+  private static boolean hasExactKeys(TableDefinition table, String column, NativeType type) {
+    Pattern exactKey =
+        type.name().startsWith("Date")
+            ? TEMPORAL_KEY
+            : type.name().contains("Int") ? INTEGER_KEY : OTHER_KEY;
+    return table.listKeyExpressions(column).stream()
+        .allMatch(
+            key ->
+                !type.isNullable()
+                    && EXACT_KEY_TYPE.matcher(type.name()).matches()
+                    && exactKey.matcher(key).matches());
+  }
+}

@@ -1,0 +1,259 @@
+package dev.shunter.connector.clickhouse.catalog;
+
+import static dev.shunter.connector.clickhouse.format.Quoting.quoteText;
+
+import dev.shunter.connector.clickhouse.catalog.ClickHouseTable.RowMerging;
+import dev.shunter.connector.clickhouse.http.ClickHouseClient;
+import dev.shunter.connector.clickhouse.snapshot.Source;
+import dev.shunter.connector.clickhouse.snapshot.TableName;
+import dev.shunter.core.connector.BackendUnavailableException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the definitions of the tables below a relation, also on shards. Serves one discovery. */
+final class TableResolver {
+  private static final Set<String> FORWARDING_ENGINES =
+      Set.of("MaterializedView", "Distributed", "Merge", "Buffer", "Alias");
+  private static final Pattern REMOTE_FUNCTION = Pattern.compile("\\bremote(Secure)?\\(");
+
+  /**
+   * An error on one shard resets any open connection to another, which can end clickhouse-local.
+   */
+  private static final Map<String, String> SEQUENTIAL_SHARDS =
+      Map.of(
+          "max_distributed_connections", "1",
+          "max_threads", "1",
+          "async_socket_for_remote", "0",
+          "async_query_sending_for_remote", "0");
+
+  private final ClickHouseClient client;
+  private final Function<String, QueryReferences> parser;
+  private final Map<String, ShardTables> earlierShardTables;
+  private final Set<String> databases;
+  private final Map<String, Map<String, TableDefinition>> definitionsByDatabase = new HashMap<>();
+  private final Map<TableName, ShardTables> shardTablesByName = new HashMap<>();
+  private final Map<String, BackendUnavailableException> failuresByCluster = new HashMap<>();
+
+  /**
+   * @param earlierShardTables by engine clause; updated here, and used while a shard is unreachable
+   */
+  TableResolver(
+      ClickHouseClient client,
+      Function<String, QueryReferences> parser,
+      Map<String, ShardTables> earlierShardTables) {
+    this.client = client;
+    this.parser = parser;
+    this.earlierShardTables = earlierShardTables;
+    databases =
+        client.queryTexts("SELECT name FROM system.databases", 1).stream()
+            .map(row -> row.getString(0))
+            .collect(Collectors.toSet());
+  }
+
+  boolean hasDatabase(String database) {
+    return databases.contains(database);
+  }
+
+  Map<String, TableDefinition> readDefinitions(String database) {
+    return definitionsByDatabase.computeIfAbsent(
+        database,
+        _ -> hasDatabase(database) ? TableDefinition.readDefinitions(client, database) : Map.of());
+  }
+
+  @Nullable TableDefinition findDefinition(TableName name) {
+    return readDefinitions(name.database()).get(name.table());
+  }
+
+  QueryReferences parseQuery(String query) {
+    return parser.apply(query);
+  }
+
+  ShardTables readShardTables(TableDefinition distributed) {
+    return shardTablesByName.computeIfAbsent(
+        distributed.name(), _ -> readOrRecallShardTables(distributed));
+  }
+
+  /** Every query verifies the definitions, so an outdated one causes no wrong answer. */
+  private ShardTables readOrRecallShardTables(TableDefinition distributed) {
+    List<String> arguments = distributed.listEngineArguments();
+    BackendUnavailableException failure = failuresByCluster.get(arguments.getFirst());
+    if (failure == null) {
+      try {
+        ShardTables tables = ShardTables.readFromShards(client, distributed);
+        earlierShardTables.put(distributed.engineClause(), tables);
+        return tables;
+      } catch (BackendUnavailableException exception) {
+        failuresByCluster.put(arguments.getFirst(), exception);
+        failure = exception;
+      }
+    }
+    if (earlierShardTables.get(distributed.engineClause()) instanceof ShardTables tables) {
+      return tables;
+    }
+    if (findDefinition(new TableName(arguments.get(1), arguments.get(2)))
+        instanceof TableDefinition localShard) {
+      return new ShardTables(List.of(localShard), !client.getSettings().isReplicaChoiceStable());
+    }
+    throw failure;
+  }
+
+  /** Returns the tables that a forwarding engine reads; none if they are unknown. */
+  List<TableDefinition> listTargets(TableDefinition relation) {
+    List<String> arguments = relation.listEngineArguments();
+    if (relation.isTableFunction()) {
+      return List.of();
+    }
+    return switch (relation.engine()) {
+      case "MaterializedView" -> listDefinitions(relation.getTarget());
+      case "Distributed" -> readShardTables(relation).definitions();
+      case "Merge" -> listMergedTables(relation);
+      case "Buffer", "Alias" ->
+          switch (arguments.size()) {
+            case 0 -> List.of();
+            case 1 -> listDefinitions(new TableName(relation.name().database(), arguments.get(0)));
+            default -> listDefinitions(new TableName(arguments.get(0), arguments.get(1)));
+          };
+      default -> List.of();
+    };
+  }
+
+  private List<TableDefinition> listDefinitions(TableName name) {
+    return Stream.ofNullable(findDefinition(name)).toList();
+  }
+
+  private List<TableDefinition> listMergedTables(TableDefinition table) {
+    List<String> arguments = table.listEngineArguments();
+    Predicate<String> isMergedDatabase =
+        hasDatabasePattern(table)
+            ? Pattern.compile(arguments.getFirst()).asPredicate()
+            : arguments.getFirst()::equals;
+    Predicate<String> isMergedTable = Pattern.compile(arguments.getLast()).asPredicate();
+    return databases.stream()
+        .filter(isMergedDatabase)
+        .sorted()
+        .flatMap(database -> readDefinitions(database).values().stream())
+        .filter(merged -> !merged.equals(table) && isMergedTable.test(merged.name().table()))
+        .toList();
+  }
+
+  /** Returns the assumption that a Merge table reads the same tables as in this discovery. */
+  Source.MergedTables createMergedTablesSource(TableDefinition table) {
+    List<String> arguments = table.listEngineArguments();
+    String condition =
+        (hasDatabasePattern(table) ? "match(database, %s)" : "database = %s")
+                .formatted(quoteText(arguments.getFirst()))
+            + " AND match(name, %s) AND (database, name) <> (%s, %s)"
+                .formatted(
+                    quoteText(arguments.getLast()),
+                    quoteText(table.name().database()),
+                    quoteText(table.name().table()));
+    return new Source.MergedTables(
+        table.name(),
+        condition,
+        Source.Assumption.createFingerprint(
+            listMergedTables(table).stream().map(merged -> merged.name().toString())));
+  }
+
+  private static boolean hasDatabasePattern(TableDefinition table) {
+    return table.engineClause().startsWith("Merge(REGEXP");
+  }
+
+  static boolean isForwarding(TableDefinition relation) {
+    return FORWARDING_ENGINES.contains(relation.engine()) || relation.isTableFunction();
+  }
+
+  /** Returns {@code relation} and all tables and views below it, or null if one is unknown. */
+  @Nullable List<TableDefinition> listDependencies(TableDefinition relation) {
+    Set<TableDefinition> dependencies = new LinkedHashSet<>();
+    return addDependencies(relation, dependencies) ? List.copyOf(dependencies) : null;
+  }
+
+  private boolean addDependencies(TableDefinition relation, Set<TableDefinition> dependencies) {
+    if (!dependencies.add(relation)) {
+      return true;
+    }
+    List<TableDefinition> inputs = new ArrayList<>(listTargets(relation));
+    if (relation.engine().equals("View")) {
+      QueryReferences references = parseQuery(relation.query());
+      references.fromTables().forEach(name -> inputs.addAll(listDefinitions(name)));
+      if (inputs.size() < references.fromTables().size()
+          || references.readsUnnamedTable()
+          || REMOTE_FUNCTION.matcher(relation.query()).find()) {
+        return false;
+      }
+    } else if (isForwarding(relation) && !hasResolvableTargets(relation, inputs)) {
+      return false;
+    }
+    return inputs.stream().allMatch(input -> addDependencies(input, dependencies));
+  }
+
+  /** The names in a definition on a shard mean that shard's tables, which are not read. */
+  private static boolean hasResolvableTargets(
+      TableDefinition relation, List<TableDefinition> targets) {
+    if (relation.isTableFunction()) {
+      return false;
+    }
+    return switch (relation.engine()) {
+      case "Merge" -> true;
+      case "Distributed" ->
+          !targets.isEmpty()
+              && targets.stream()
+                  .noneMatch(target -> isForwarding(target) || target.engine().equals("View"));
+      default -> !targets.isEmpty();
+    };
+  }
+
+  RowMerging findRowMerging(TableDefinition relation) {
+    return findRowMerging(relation, List.of());
+  }
+
+  /**
+   * @param parents the relations above {@code relation}, which a Merge table's pattern can match
+   */
+  private RowMerging findRowMerging(TableDefinition relation, List<TableDefinition> parents) {
+    if (!isForwarding(relation) || parents.contains(relation)) {
+      return relation.getRowMerging();
+    }
+    List<TableDefinition> targets = listTargets(relation);
+    if (hasResolvableTargets(relation, targets)) {
+      List<TableDefinition> path = Stream.concat(parents.stream(), Stream.of(relation)).toList();
+      return targets.stream()
+          .map(target -> findRowMerging(target, path))
+          .max(Comparator.naturalOrder())
+          .orElse(RowMerging.NONE);
+    }
+    return isAcceptedByShards(
+            "SELECT materialize('') FROM " + relation.name().formatSql() + " FINAL WHERE 0",
+            "ILLEGAL_FINAL")
+        ? RowMerging.FINAL_WITH_ALL_COLUMNS
+        : RowMerging.NONE;
+  }
+
+  /**
+   * Tests whether {@code relation} is a Merge table that needs FINAL, and would pass it on to a
+   * table that rejects it.
+   */
+  boolean needsSeparateScans(TableDefinition relation) {
+    return relation.engine().equals("Merge")
+        && findRowMerging(relation) != RowMerging.NONE
+        && listTargets(relation).stream()
+            .anyMatch(target -> isForwarding(target) && findRowMerging(target) == RowMerging.NONE);
+  }
+
+  /** Runs a query of one text column, and returns false if it fails with {@code errorName}. */
+  boolean isAcceptedByShards(String query, String errorName) {
+    return client.isAccepted(
+        query + client.getSettings().formatSettingsClause(SEQUENTIAL_SHARDS), errorName);
+  }
+}

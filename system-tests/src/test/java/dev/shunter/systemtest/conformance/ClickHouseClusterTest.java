@@ -1,0 +1,294 @@
+package dev.shunter.systemtest.conformance;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.shunter.core.connector.BackendSession;
+import dev.shunter.core.connector.BackendUnavailableException;
+import dev.shunter.core.connector.SnapshotChangedException;
+import dev.shunter.sandbox.data.BackendKind;
+import dev.shunter.sandbox.engine.ClickHouseServer;
+import dev.shunter.sandbox.engine.ServerAddress;
+import dev.shunter.sandbox.process.PortAllocator;
+import dev.shunter.sandbox.support.LocalFiles;
+import dev.shunter.systemtest.conformance.ConnectorHarness.BoundFragment;
+import dev.shunter.systemtest.support.SharedFixtures;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Distributed tables on three servers. The configured server is the first shard of the cluster
+ * "main", and the other two are the replicas of its second shard and the shards of "remote".
+ */
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+final class ClickHouseClusterTest {
+  private static final String HOST = "127.0.0.1";
+  private static final String COLUMNS = " (k Int32, v Int32) ";
+
+  private final List<ClickHouseServer> servers = new ArrayList<>();
+  private int databaseCount;
+  private String database;
+
+  @BeforeAll
+  void configureServers() {
+    int basePort = PortAllocator.allocateRange(6);
+    for (int index = 0; index < 3; index++) {
+      Path directory = SharedFixtures.createDirectory("cluster");
+      Path usersFile =
+          LocalFiles.writeText(
+              directory.resolve("users.xml"),
+              ConformanceData.readResource("clickhouse-cluster-users.xml"));
+      LocalFiles.writeText(
+          LocalFiles.createDirectories(directory.resolve("clickhouse.d")).resolve("test.xml"),
+          ConformanceData.readResource("clickhouse-cluster.xml")
+              .formatted(
+                  usersFile, basePort + 3 + index, basePort + 3, basePort + 4, basePort + 5));
+      servers.add(
+          new ClickHouseServer(
+              new ServerAddress("server" + index, directory, HOST, basePort + index),
+              ConformanceData.getDataset(BackendKind.WAREHOUSE).schema()));
+    }
+  }
+
+  /** A new configured server also forgets which replicas have failed. */
+  @BeforeEach
+  void startServers() throws Exception {
+    if (!servers.stream().allMatch(server -> server.getProcess().isRunning())) {
+      servers.forEach(server -> server.getProcess().kill());
+      for (ClickHouseServer server : servers) {
+        server.start();
+        server.executeStatement("SYSTEM START LISTEN TCP");
+      }
+    }
+    database = "database" + databaseCount++;
+    executeOnAll("CREATE DATABASE @ ENGINE = Atomic", "CREATE TABLE @.t" + COLUMNS + "ORDER BY k");
+    executeOn(
+        0,
+        "CREATE TABLE @.d" + COLUMNS + "ENGINE = Distributed(main, @, t)",
+        "CREATE VIEW @.viewed AS SELECT k, v FROM @.d");
+  }
+
+  @AfterAll
+  void stopServers() {
+    servers.forEach(server -> server.getProcess().kill());
+  }
+
+  /** REL1. */
+  @ParameterizedTest
+  @ValueSource(strings = {"default", "read_only"})
+  void readsEveryShardIfReplicasHaveDifferentParts(String user) throws Exception {
+    executeOnAll("INSERT INTO @.t VALUES (1, 1)");
+    executeOn(2, "OPTIMIZE TABLE @.t FINAL");
+    try (ConnectorHarness own = createHarness(user)) {
+      for (int index = 0; index < 20; index++) {
+        assertThat(own.readRows("SELECT count(*) FROM d")).containsExactly("2");
+        assertThat(own.readRows("SELECT count(*) FROM viewed")).containsExactly("2");
+      }
+    }
+  }
+
+  /** REL1: the other replica lags, so that it has no row on which a check could fail. */
+  @ParameterizedTest
+  @ValueSource(strings = {"d", "viewed"})
+  void failsAStatementThatReachesAnotherReplica(String relation) throws Exception {
+    executeOn(1, "INSERT INTO @.t VALUES (1, 1)");
+    try (ConnectorHarness own = createHarness("default");
+        BackendSession session = own.openSession(true, 1)) {
+      BoundFragment count = own.prepareQuery("SELECT count(*) FROM " + relation);
+      assertThat(count.readRows(session)).containsExactly("1");
+      servers.get(1).getProcess().kill();
+      assertThatThrownBy(() -> count.readRows(session))
+          .isInstanceOf(SnapshotChangedException.class);
+    }
+  }
+
+  /** REL2. */
+  @ParameterizedTest
+  @ValueSource(strings = {"default", "read_only"})
+  void failsIfAShardIsUnreachable(String user) throws Exception {
+    executeOnAll("INSERT INTO @.t VALUES (1, 1)");
+    executeOn(
+        0,
+        "CREATE TABLE @.skipping AS @.d ENGINE = Distributed(main, @, t) SETTINGS skip_unavailable_shards = 1");
+    try (ConnectorHarness own = createHarness(user)) {
+      servers.get(1).getProcess().kill();
+      servers.get(2).getProcess().kill();
+      own.discoverTables();
+      assertThatThrownBy(() -> own.readRows("SELECT count(*) FROM skipping"))
+          .isInstanceOf(BackendUnavailableException.class);
+    }
+  }
+
+  /** REL2. */
+  @Test
+  void failsIfTheProfileOfAShardShortensTheResult() throws Exception {
+    executeOnAll("INSERT INTO @.t SELECT number, 1 FROM numbers(400000)");
+    executeOn(0, "TRUNCATE TABLE @.t");
+    try (ConnectorHarness own = createHarness("default")) {
+      assertThatThrownBy(() -> own.readRows("SELECT sum(v) FROM d"))
+          .hasMessageContaining("TOO_MANY_ROWS");
+    }
+  }
+
+  /** REL3. */
+  @ParameterizedTest
+  @ValueSource(strings = {"default", "read_only"})
+  void evaluatesSubqueriesAndJoinsOnTheConfiguredServer(String user) throws Exception {
+    executeOnAll("INSERT INTO @.t VALUES (1, 1), (2, 2)", "CREATE TABLE @.u (k Int32) ORDER BY k");
+    executeOn(
+        0,
+        "INSERT INTO @.u VALUES (1)",
+        "CREATE VIEW @.local AS SELECT k FROM @.t",
+        "CREATE TABLE @.merged AS @.d ENGINE = Merge(@, '^d$')",
+        "OPTIMIZE TABLE @.t FINAL");
+    try (ConnectorHarness own = createHarness(user)) {
+      for (String relation : List.of("d", "viewed", "merged")) {
+        for (String clause :
+            List.of(
+                " a WHERE k IN (SELECT k FROM u)",
+                " a JOIN u USING (k)",
+                " a JOIN (SELECT k FROM t WHERE k IN (SELECT k FROM u)) b USING (k)",
+                " a JOIN local USING (k) WHERE k = 1")) {
+          String query = "SELECT count(*) FROM " + relation + clause;
+          assertThat(own.readRows(query)).as(query).containsExactly("2");
+        }
+      }
+    }
+  }
+
+  /** REL9. */
+  @ParameterizedTest
+  @ValueSource(strings = {"default", "read_only"})
+  void readsFinalRowsOfAMergeTableOverDifferentEngines(String user) throws Exception {
+    createReplacedRows();
+    executeOnAll("INSERT INTO @.t VALUES (7, 5)");
+    executeOn(
+        0,
+        "CREATE TABLE @.d1 AS @.d ENGINE = Distributed(remote, @, t)",
+        "CREATE TABLE @.d2 AS @.d ENGINE = Distributed(remote, @, r)",
+        "CREATE TABLE @.merged AS @.d ENGINE = Merge(@, '^d[12]')");
+    try (ConnectorHarness own = createHarness(user)) {
+      assertThat(own.readRows("SELECT count(*), sum(v) FROM merged")).containsExactly("4|50");
+    }
+  }
+
+  /** REL9. */
+  @Test
+  void readsFinalRowsOfANewMergedTableAndOfATableFunction() throws Exception {
+    executeOn(0, "CREATE TABLE @.merged AS @.d ENGINE = Merge(@, '^(t|r)$')");
+    try (ConnectorHarness own = createHarness("default")) {
+      createReplacedRows();
+      executeOn(0, "CREATE TABLE @.called AS cluster(remote, @, r)");
+      assertThatThrownBy(() -> own.readRows("SELECT v FROM merged"))
+          .hasMessageContaining("has changed");
+      assertThat(own.discoverTables().readRows("SELECT v FROM merged")).containsExactly("20");
+      assertThat(own.readRows("SELECT v FROM called")).containsExactly("20", "20");
+    }
+  }
+
+  /** REL10, and KA9: a discovery that makes a shard fail ends another one. */
+  @ParameterizedTest
+  @ValueSource(strings = {"skipping", "read_only"})
+  void discoversRemoteShardsWithoutAFailingStatement(String user) throws Exception {
+    createReplacedRows();
+    executeOnAll("INSERT INTO @.t VALUES (1, 1)");
+    executeOn(
+        0,
+        "DROP VIEW @.viewed",
+        "DROP TABLE @.d",
+        "DROP TABLE @.t",
+        "CREATE TABLE @.d" + COLUMNS + "ENGINE = Distributed(remote, @, t, k)",
+        "CREATE TABLE @.d2 AS @.d ENGINE = Distributed(remote, @, r, k)",
+        "CREATE TABLE @.input AS @.d ENGINE = Null",
+        "CREATE MATERIALIZED VIEW @.materialized TO @.d2 AS SELECT * FROM @.input");
+    try (ConnectorHarness own = createHarness(user)) {
+      for (int index = 0; index < 20; index++) {
+        own.discoverTables();
+      }
+      assertThat(own.readRows("SELECT count(*) FROM d WHERE k = 1")).containsExactly("2");
+      assertThat(own.readRows("SELECT v FROM materialized")).containsExactly("20", "20");
+    }
+  }
+
+  /** KA4. */
+  @Test
+  void noticesALightweightUpdateOnARemoteShard() throws Exception {
+    executeOnAll("INSERT INTO @.t VALUES (1, 1)");
+    try (ConnectorHarness own = createHarness("default");
+        BackendSession session = own.openSession(true, 1)) {
+      BoundFragment sum = own.prepareQuery("SELECT sum(v) FROM d");
+      sum.readRows(session);
+      for (int index : List.of(1, 2)) {
+        executeOn(
+            index,
+            "ALTER TABLE @.t MODIFY SETTING enable_block_number_column = 1, enable_block_offset_column = 1",
+            "UPDATE @.t SET v = 9 WHERE k = 1");
+      }
+      sum.readRows(session);
+      assertThatThrownBy(session::verifySnapshot).hasMessageContaining("has changed");
+      assertThat(own.discoverTables().readRows("SELECT sum(v) FROM d")).containsExactly("10");
+    }
+  }
+
+  /** KA2. */
+  @Test
+  void hidesAnInsertOnAShardBelowAView() throws Exception {
+    executeOnAll("INSERT INTO @.t VALUES (1, 1)");
+    try (ConnectorHarness own = createHarness("default");
+        BackendSession session = own.openSession(true, 1)) {
+      BoundFragment count = own.prepareQuery("SELECT count(*) FROM viewed");
+      count.readRows(session);
+      executeOnAll("SYSTEM STOP MERGES @.t", "INSERT INTO @.t VALUES (2, 2)");
+      assertThat(count.readRows(session)).containsExactly("2");
+      session.verifySnapshot();
+    }
+  }
+
+  private void createReplacedRows() throws Exception {
+    executeOnAll(
+        "CREATE TABLE @.r" + COLUMNS + "ENGINE = ReplacingMergeTree ORDER BY k",
+        "SYSTEM STOP MERGES @.r",
+        "INSERT INTO @.r VALUES (1, 10)",
+        "INSERT INTO @.r VALUES (1, 20)");
+  }
+
+  private ConnectorHarness createHarness(String user) {
+    int port = servers.getFirst().getAddress().port();
+    return new ConnectorHarness(
+            ConformanceData.BACKEND,
+            Map.of(
+                "type",
+                "clickhouse",
+                "host",
+                HOST,
+                "port",
+                port,
+                "database",
+                database,
+                "user",
+                user))
+        .discoverTables();
+  }
+
+  private void executeOnAll(String... statements) throws Exception {
+    for (int index = 0; index < servers.size(); index++) {
+      executeOn(index, statements);
+    }
+  }
+
+  /** Runs statements in which "@" stands for the test's database. */
+  private void executeOn(int serverIndex, String... statements) throws Exception {
+    for (String statement : statements) {
+      servers.get(serverIndex).executeStatement(statement.replace("@", database));
+    }
+  }
+}

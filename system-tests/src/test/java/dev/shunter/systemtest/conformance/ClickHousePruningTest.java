@@ -1,0 +1,274 @@
+package dev.shunter.systemtest.conformance;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.time.ZoneOffset;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.assertj.core.api.SoftAssertions;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Tables on which ClickHouse's keys, indexes, projections and statistics skip the wrong rows. */
+final class ClickHousePruningTest extends ClickHouseFixture {
+  /**
+   * @param definition follows CREATE TABLE t, and has further statements after semicolons
+   * @param conditions each selects {@code rowCount} rows
+   */
+  private record Defect(String id, String definition, int rowCount, String... conditions) {
+    @Override
+    public String toString() {
+      return id + " " + conditions[0];
+    }
+  }
+
+  /** REL4, PUB1 to PUB9 and PUB12 to PUB14. */
+  static Stream<Defect> listDefects() {
+    String asynchronous = " SETTINGS alter_sync = 0, mutations_sync = 0";
+    return Stream.of(
+        new Defect(
+            "REL4",
+            "(id Int32, status String, region Nullable(Int32), INDEX i status TYPE set(100) GRANULARITY 4) ORDER BY id"
+                + " AS SELECT number, ['open', 'paid', 'closed'][1 + number % 3], number % 5 FROM numbers(300)",
+            100,
+            "status IN ('open', NULL)",
+            "status = 'open' OR region IN (5000000000, 6000000000)"),
+        new Defect(
+            "PUB1",
+            "(day Date) ORDER BY day AS SELECT toDate('2025-03-03') + number % 7 FROM numbers(700)",
+            100,
+            "date_part('dow', day) = 3"),
+        new Defect(
+            "PUB2",
+            "(id Int32, customer Int32, PROJECTION p (SELECT * ORDER BY customer)) ORDER BY id"
+                + " SETTINGS lightweight_mutation_projection_mode = 'rebuild' AS SELECT number, number % 1000 FROM numbers(100000);"
+                + "DELETE FROM @.t WHERE customer = 5",
+            100,
+            "customer IN (5, 6)"),
+        new Defect(
+            "PUB3",
+            "(id Int32, at DateTime('Asia/Tokyo')) PARTITION BY toDayOfWeek(at) ORDER BY id"
+                + " AS SELECT number, toDateTime('2025-01-31', 'UTC') + number * 3600 FROM numbers(72)",
+            1,
+            "at = '2025-01-31 20:00+00'"),
+        new Defect(
+            "PUB4",
+            "(id Int32, n Int32, error Float64, INDEX i n TYPE minmax GRANULARITY 1, INDEX j error TYPE minmax GRANULARITY 1)"
+                + " ORDER BY id AS SELECT number, number % 10, intDiv(number, 10) - 35 FROM numbers(700)",
+            117,
+            "abs(error) <= 6 AND n >= 1"),
+        new Defect(
+            "PUB5",
+            "(id Int32, region Nullable(String), severity Nullable(Int32)) PARTITION BY (region, severity) ORDER BY id"
+                + " SETTINGS allow_nullable_key = 1; INSERT INTO @.t VALUES (1, NULL, NULL), (2, '', 0), (3, 'north', 4)",
+            2,
+            "coalesce(region, '') = ''",
+            "greatest(severity, 0) < 3"),
+        new Defect(
+            "PUB6",
+            "(state Nullable(Enum8('open' = 1, 'closed' = 2, 'held' = 3))) ORDER BY state SETTINGS allow_nullable_key = 1;"
+                + "INSERT INTO @.t VALUES ('open'), ('open'), ('closed'), ('closed'), ('held')",
+            2,
+            "state::text = 'closed'"),
+        new Defect(
+            "PUB7",
+            "(id Int32, price Float64) ORDER BY id AS SELECT number, 2.75 FROM numbers(1000); OPTIMIZE TABLE @.t FINAL;"
+                + "SYSTEM STOP MERGES @.t; ALTER TABLE @.t MODIFY COLUMN price Int32"
+                + asynchronous,
+            1000,
+            "price = 2"),
+        new Defect(
+            "PUB7",
+            "(id Int32, a Int32, b Int32, INDEX i a TYPE minmax GRANULARITY 1) ORDER BY id AS SELECT number, number, number + 5000 FROM numbers(100);"
+                + "SYSTEM STOP MERGES @.t; ALTER TABLE @.t DROP INDEX i"
+                + asynchronous
+                + "; ALTER TABLE @.t ADD INDEX i b TYPE minmax GRANULARITY 1"
+                + asynchronous,
+            100,
+            "b >= 5000"),
+        new Defect(
+            "PUB8",
+            "(id Int32, x Float64) ORDER BY id AS SELECT number, if(number % 500 = 7, nan, number % 40) FROM numbers(5000);"
+                + "OPTIMIZE TABLE @.t FINAL",
+            10,
+            "(x < 100) IS FALSE"),
+        new Defect(
+            "PUB9",
+            "(id Int32, x Float64, INDEX i x TYPE bloom_filter GRANULARITY 1) ORDER BY id; INSERT INTO @.t VALUES (1, -0.0), (2, 5)",
+            1,
+            "x = 0"),
+        new Defect(
+            "PUB12",
+            "(id Int32, total Int64, INDEX i total TYPE minmax GRANULARITY 1) ENGINE = SummingMergeTree ORDER BY id;"
+                + "SYSTEM STOP MERGES @.t; INSERT INTO @.t VALUES (1, 500), (2, 900); INSERT INTO @.t VALUES (1, 700), (3, 100)",
+            1,
+            "total > 1000"),
+        new Defect(
+            "PUB13",
+            "(id Int32, at DateTime64(3, 'UTC'), INDEX i toDate(at) TYPE minmax GRANULARITY 1) ORDER BY id;"
+                + "INSERT INTO @.t VALUES (1, '1955-06-01 00:00:00'), (2, '1968-02-01 00:00:00')",
+            2,
+            "at < '2000-01-01'"),
+        new Defect(
+            "PUB13",
+            "(at DateTime('America/New_York')) PARTITION BY toYYYYMMDDhhmmss(at) ORDER BY ()"
+                + " AS SELECT toDateTime('2024-11-03 05:00:00', 'UTC') + number * 600 FROM numbers(12)",
+            5,
+            "at >= '2024-11-03 05:40+00' AND at <= '2024-11-03 06:20+00'"),
+        new Defect(
+            "PUB14",
+            "(id Int32, net Int32, gross Int32 MATERIALIZED net * 2, PROJECTION p (SELECT id, gross ORDER BY gross)) ORDER BY id;"
+                + "INSERT INTO @.t SELECT number, number FROM numbers(100);"
+                + "ALTER TABLE @.t UPDATE net = 5000 WHERE id = 3 SETTINGS mutations_sync = 1",
+            1,
+            "gross > 1000"));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listDefects")
+  void findsEveryMatchingRow(Defect defect) throws Exception {
+    createDatabase(("CREATE TABLE @.t " + defect.definition).split(";"));
+    executeStatements(
+        "CREATE TABLE @.merged AS @.t ENGINE = Merge(@, '^t$')",
+        "CREATE TABLE @.sharded AS @.t ENGINE = Distributed(shards, @, t)",
+        "CREATE VIEW @.viewed AS SELECT %s FROM @.t %s"
+            .formatted(
+                defect.definition.contains("MATERIALIZED") ? "gross" : "*",
+                defect.definition.contains("Summing") ? "FINAL" : ""));
+    SoftAssertions softly = new SoftAssertions();
+    for (String user : List.of("default", "read_only")) {
+      try (ConnectorHarness own = createHarness(Map.of("user", user))) {
+        for (String relation : List.of("t", "merged", "sharded", "viewed")) {
+          // Both shards read the same table.
+          int expectedCount = defect.rowCount * (relation.equals("sharded") ? 2 : 1);
+          for (String condition : defect.conditions) {
+            String query = "SELECT count(*) FROM " + relation + " WHERE " + condition;
+            softly
+                .assertThat(own.readRows(query))
+                .as("%s: %s", user, query)
+                .containsExactly(Integer.toString(expectedCount));
+          }
+        }
+      }
+    }
+    softly.assertAll();
+  }
+
+  /** PUB10. */
+  @Test
+  void findsTheTopRowsUnderARowPolicy() throws Exception {
+    executeStatements(
+        "CREATE DATABASE IF NOT EXISTS tenants",
+        "CREATE OR REPLACE TABLE tenants.t (id Int32, tenant String, amount Int32, INDEX i amount TYPE minmax GRANULARITY 1)"
+            + " ORDER BY id AS SELECT number, if(number < 50000, 'east', 'west'), number FROM numbers(100000)");
+    try (ConnectorHarness own = createHarness(Map.of("user", "tenant", "database", "tenants"))) {
+      assertThat(own.readRows("SELECT amount FROM t ORDER BY amount LIMIT 2"))
+          .containsExactly("50000", "50001");
+    }
+  }
+
+  /** REL4, if the index or the key is newer than the discovery. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ALTER TABLE @.t ADD INDEX i v TYPE set(100)",
+        "CREATE OR REPLACE TABLE @.t (k Int32, v Int32) PARTITION BY abs(k) ORDER BY k"
+      })
+  void noticesANewIndexOrKey(String change) throws Exception {
+    createDatabase("CREATE TABLE @.t (k Int32, v Int32) ORDER BY k");
+    try (ConnectorHarness own = createHarness(Map.of("user", "read_only"))) {
+      executeStatements(change, "INSERT INTO @.t VALUES (1, 1)");
+      String query = "SELECT k FROM t WHERE v IN (1, NULL)";
+      assertThatThrownBy(() -> own.readRows(query)).hasMessageContaining("has changed");
+      assertThat(own.discoverTables().readRows(query)).containsExactly("1");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"default", "read_only"})
+  void stillPrunesByExactKeys(String user) throws Exception {
+    createDatabase(
+        "CREATE TABLE @.t (k Int32, x Float64) PARTITION BY k % 2 ORDER BY (k, x) AS SELECT number, number FROM numbers(500000)",
+        "CREATE VIEW @.viewed AS SELECT k, x * 2 AS y FROM @.t");
+    try (ConnectorHarness own = createHarness(Map.of("user", user))) {
+      long earlierCount = countSelectedRows();
+      assertThat(own.readRows("SELECT x FROM t WHERE k = 7 AND x > 0")).containsExactly("7");
+      assertThat(own.readRows("SELECT y FROM viewed WHERE k = 7")).containsExactly("14");
+      assertThat(countSelectedRows() - earlierCount).isLessThan(50_000);
+    }
+  }
+
+  /** REL14. */
+  @Test
+  void groupsByADescendingKey() throws Exception {
+    String insert = "INSERT INTO @.t SELECT number % 3, number FROM numbers(300)";
+    createDatabase(
+        "CREATE TABLE @.t (day Int32, id Int32) ORDER BY (day DESC, id)",
+        "SYSTEM STOP MERGES @.t",
+        insert,
+        insert);
+    try (ConnectorHarness own = createHarness(Map.of("user", "ordered"))) {
+      assertThat(own.readRows("SELECT day, count(*) FROM t GROUP BY day ORDER BY day"))
+          .containsExactly("0|200", "1|200", "2|200");
+    }
+  }
+
+  /** REL5. */
+  @Test
+  void keepsARowWhoseMaterializedSumIsNotZero() throws Exception {
+    createDatabase(
+        "CREATE TABLE @.t (k Int32, amount Int64, n UInt32 MATERIALIZED 1) ENGINE = SummingMergeTree ORDER BY k",
+        "SYSTEM STOP MERGES @.t",
+        "INSERT INTO @.t VALUES (1, 5), (2, 3)",
+        "INSERT INTO @.t VALUES (1, -5)");
+    try (ConnectorHarness own = createHarness(Map.of())) {
+      assertThat(own.readRows("SELECT k, amount FROM t ORDER BY k")).containsExactly("1|0", "2|3");
+    }
+  }
+
+  /** PUB11. */
+  @Test
+  void formatsJsonAlikeUnderEveryProfile() throws Exception {
+    createDatabase(
+        "CREATE TABLE @.t (m Map(String, Int64), s Map(String, String), d Tuple(DateTime('UTC'), Int8)) ORDER BY ()",
+        "INSERT INTO @.t VALUES ({'k': 3}, {'k': 'v'}, (0, 1))");
+    try (ConnectorHarness own = createHarness(Map.of("user", "quoting"));
+        ConnectorHarness readOnly = createHarness(Map.of("user", "read_only_quoting"))) {
+      assertThat(own.readRows("SELECT m, d FROM t"))
+          .containsExactly("{\"k\":3}|[\"1970-01-01 00:00:00\",1]");
+      assertThat(readOnly.readRows("SELECT s FROM t")).containsExactly("{\"k\":\"v\"}");
+      assertThat(readOnly.runUnpushed("SELECT m FROM t", ZoneOffset.UTC).errorCode())
+          .contains("output_format_json_quote_64bit_integers");
+    }
+  }
+
+  /** REL7 and REL8. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "default|ALTER TABLE @.t DELETE WHERE k = 1 SETTINGS mutations_sync = 1",
+        "read_only|ALTER TABLE @.t DELETE WHERE k = 1 SETTINGS mutations_sync = 1",
+        "unprivileged|DELETE FROM @.t WHERE k = 1",
+        "read_only|DELETE FROM @.t WHERE k = 1"
+      })
+  void joinsATableWithAPartWithoutVisibleRows(String userAndChange) throws Exception {
+    createDatabase(
+        "CREATE TABLE @.t (k Int32) ORDER BY k SETTINGS remove_empty_parts = 0, max_bytes_to_merge_at_max_space_in_pool = 1",
+        "INSERT INTO @.t VALUES (1)",
+        "INSERT INTO @.t VALUES (2)",
+        "CREATE TABLE @.u (k Int32) ORDER BY k AS SELECT number FROM numbers(3)",
+        "CREATE VIEW @.viewed AS SELECT k FROM @.t");
+    String[] fields = userAndChange.split("\\|");
+    executeStatement(fields[1]);
+    try (ConnectorHarness own = createHarness(Map.of("user", fields[0]))) {
+      for (String relation : List.of("t", "viewed", "t", "t")) {
+        assertThat(own.readRows("SELECT k FROM " + relation + " JOIN u USING (k)"))
+            .containsExactly("2");
+      }
+    }
+  }
+}

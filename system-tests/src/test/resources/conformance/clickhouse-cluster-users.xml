@@ -1,0 +1,17 @@
+<clickhouse>
+  <profiles>
+    <default><async_insert>0</async_insert></default>
+    <read_only><readonly>1</readonly></read_only>
+    <skipping><optimize_skip_unused_shards>1</optimize_skip_unused_shards></skipping>
+    <shard><max_rows_to_read>100000</max_rows_to_read><read_overflow_mode>break</read_overflow_mode></shard>
+  </profiles>
+  <users>
+    <default><password/><profile>default</profile></default>
+    <read_only>
+      <password/><profile>read_only</profile>
+      <grants><query>GRANT SELECT ON database*.*</query></grants>
+    </read_only>
+    <skipping><password/><profile>skipping</profile></skipping>
+    <shard><password/><profile>shard</profile></shard>
+  </users>
+</clickhouse>

@@ -1,0 +1,20 @@
+<clickhouse>
+  <users_config>%1$s</users_config>
+  <tcp_port>%2$d</tcp_port>
+  <access_control_improvements>
+    <select_from_system_db_requires_grant>true</select_from_system_db_requires_grant>
+  </access_control_improvements>
+  <remote_servers>
+    <main>
+      <shard><replica><host>127.0.0.1</host><port>%3$d</port></replica></shard>
+      <shard>
+        <replica><host>127.0.0.1</host><port>%4$d</port><user>shard</user></replica>
+        <replica><host>127.0.0.1</host><port>%5$d</port><user>shard</user></replica>
+      </shard>
+    </main>
+    <remote>
+      <shard><replica><host>127.0.0.1</host><port>%4$d</port></replica></shard>
+      <shard><replica><host>127.0.0.1</host><port>%5$d</port></replica></shard>
+    </remote>
+  </remote_servers>
+</clickhouse>

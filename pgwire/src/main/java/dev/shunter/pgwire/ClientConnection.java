@@ -5,6 +5,7 @@ import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
 import java.net.InetSocketAddress;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.function.Function;
 
 /** A session's view of its connection. */
@@ -28,6 +29,15 @@ public interface ClientConnection {
 
   /** Cancels the running statement, if there is one. May be called from any thread. */
   void cancelStatement();
+
+  /**
+   * Returns the number of the request in progress, or empty if there is none or {@code secretKey}
+   * is not that of BackendKeyData. May be called from any thread.
+   */
+  OptionalLong findRequestNumber(int secretKey);
+
+  /** As {@link #cancelStatement}, if the request with {@code number} is still in progress. */
+  void cancelRequest(long number);
 
   /** Closes the connection with a FATAL error. May be called from any thread. */
   void terminate(SqlException reason);

@@ -18,6 +18,11 @@ import org.jspecify.annotations.Nullable;
  * that a pipelined request costs one write.
  */
 final class CommandProcessor {
+  @FunctionalInterface
+  private interface Command {
+    void run() throws IOException;
+  }
+
   private static final String VALID_MESSAGE_TYPES = "QPBDECHSFXdcf";
 
   private final Connection connection;
@@ -26,6 +31,13 @@ final class CommandProcessor {
   private final MessageReader reader;
   private final MessageWriter writer;
   private final ResultWriter resultWriter;
+
+  /** The text of the statement that the current message refers to. */
+  private String statementText = "";
+
+  /** The portal whose Describe was the previous message, and has not been answered. */
+  private @Nullable Portal describedPortal;
+
   private boolean isSkippingToSync;
   private boolean hasRequestFailed;
   private boolean isOutsideTransaction;
@@ -52,10 +64,13 @@ final class CommandProcessor {
       if (VALID_MESSAGE_TYPES.indexOf(type) < 0) {
         throw Message.createViolation("invalid frontend message type " + type);
       }
+      if (type != 'E' && describedPortal != null) {
+        runCommand(this::writePendingDescription, false);
+      }
       if (type == 'S') {
         finishRequest();
       } else if (!isSkippingToSync) {
-        processCommand(message);
+        runCommand(() -> processCommand(message), type == 'Q' || type == 'F');
         writer.flushIfFull();
       }
     }
@@ -67,31 +82,33 @@ final class CommandProcessor {
       connection.markWaiting(isOutsideTransaction);
     }
     Message message = reader.readMessage(messageByteLimit);
-    if (isBlocking) {
-      connection.markProcessing();
-    }
+    connection.markProcessing();
     isOutsideTransaction = false;
     connection.throwIfTerminated();
     return message;
   }
 
   private void processCommand(Message message) throws IOException {
-    boolean isWholeRequest = message.getType() == 'Q' || message.getType() == 'F';
+    if ("QPBDE".indexOf(message.getType()) >= 0) {
+      session.beginMessage();
+    }
+    statementText = "";
+    switch (message.getType()) {
+      case 'Q' -> processQuery(message);
+      case 'P' -> processParse(message);
+      case 'B' -> processBind(message);
+      case 'D' -> processDescribe(message);
+      case 'E' -> processExecute(message);
+      case 'C' -> processClose(message);
+      case 'H' -> writer.flush();
+      case 'F' -> throw SqlException.createUnsupported("the function call message");
+      default -> {} // The protocol requires that COPY messages outside a COPY are ignored.
+    }
+  }
+
+  private void runCommand(Command command, boolean isWholeRequest) throws IOException {
     try {
-      if ("QPBDE".indexOf(message.getType()) >= 0) {
-        session.beginMessage();
-      }
-      switch (message.getType()) {
-        case 'Q' -> processQuery(message);
-        case 'P' -> processParse(message);
-        case 'B' -> processBind(message);
-        case 'D' -> processDescribe(message);
-        case 'E' -> processExecute(message);
-        case 'C' -> processClose(message);
-        case 'H' -> writer.flush();
-        case 'F' -> throw SqlException.createUnsupported("the function call message");
-        default -> {} // The protocol requires that COPY messages outside a COPY are ignored.
-      }
+      command.run();
     } catch (RuntimeException | Error failure) {
       connection.throwIfTerminated();
       reportError(ErrorMessages.convertToSqlException(failure));
@@ -107,14 +124,21 @@ final class CommandProcessor {
 
   private void reportError(SqlException error) throws IOException {
     ErrorMessages.write(writer, ErrorMessages.Severity.ERROR, error);
-    session.handleError();
+    session.handleError(error, statementText);
     hasRequestFailed = true;
+    describedPortal = null;
+  }
+
+  private void updateEncoding() {
+    reader.setEncoding(session.getClientEncoding());
+    writer.setEncoding(session.getClientEncoding());
   }
 
   private void finishRequest() throws IOException {
     try {
       session.finishRequest();
     } catch (SqlException commitFailure) {
+      statementText = "COMMIT";
       reportError(commitFailure);
       session.finishRequest();
     }
@@ -125,8 +149,8 @@ final class CommandProcessor {
     }
     isSkippingToSync = false;
     hasRequestFailed = false;
-    reader.setEncoding(session.getClientEncoding());
-    writer.setEncoding(session.getClientEncoding());
+    updateEncoding();
+    connection.finishRequest();
     connection.writePendingParameters();
     char statusCode =
         switch (status) {
@@ -140,6 +164,7 @@ final class CommandProcessor {
 
   private void processQuery(Message message) throws IOException {
     String text = message.readString();
+    statementText = text;
     message.requireEnd();
     registry.closePortal("");
     registry.removeStatement("");
@@ -149,12 +174,15 @@ final class CommandProcessor {
     }
     for (Supplier<PreparedStatement> supplier : script) {
       PreparedStatement statement = supplier.get();
+      statementText = statement.getText();
       try {
         if (!statement.getParameterTypes().isEmpty()) {
           throw new SqlException(SqlState.UNDEFINED_PARAMETER, "there is no parameter $1");
         }
         CancellationToken cancellation = connection.beginStatement();
-        sendResult(statement.execute(List.of(), cancellation), cancellation);
+        StatementResult result = statement.execute(List.of(), cancellation);
+        updateEncoding();
+        sendResult(result, cancellation);
       } finally {
         connection.endStatement();
         statement.close();
@@ -168,6 +196,7 @@ final class CommandProcessor {
       registry.removeStatement(name);
     }
     String text = message.readString();
+    statementText = text;
     int typeCount = message.readUnsignedInt16();
     List<Type> parameterTypes = new ArrayList<>();
     for (int index = 0; index < typeCount; index++) {
@@ -182,6 +211,7 @@ final class CommandProcessor {
   private void processBind(Message message) {
     String portalName = message.readString();
     SharedStatement statement = registry.getSharedStatement(message.readString());
+    statementText = statement.get().getText();
     List<@Nullable Object> parameters =
         ParameterDecoder.readParameters(
             message, statement.get().getParameterTypes(), session.getEvaluationContext());
@@ -201,6 +231,7 @@ final class CommandProcessor {
     message.requireEnd();
     if (kind == 'S') {
       PreparedStatement statement = registry.getStatement(name);
+      statementText = statement.getText();
       List<ResultColumn> columns = statement.getColumns();
       writer.begin('t').writeInt16(statement.getParameterTypes().size());
       statement.getParameterTypes().forEach(type -> writer.writeInt32(type.getOid()));
@@ -208,9 +239,21 @@ final class CommandProcessor {
       resultWriter.writeRowDescription(columns, FormatCodes.TEXT);
     } else if (kind == 'P') {
       Portal portal = registry.getPortal(name);
-      resultWriter.writeRowDescription(portal.getColumns(), portal.resultFormats);
+      describedPortal = portal;
+      if (portal.findProvisionalColumns() == null) {
+        writePendingDescription();
+      }
     } else {
       throw Message.createViolation("invalid DESCRIBE message subtype " + kind);
+    }
+  }
+
+  private void writePendingDescription() {
+    Portal portal = describedPortal;
+    if (portal != null) {
+      describedPortal = null;
+      statementText = portal.getText();
+      resultWriter.writeRowDescription(portal.getColumns(), portal.resultFormats);
     }
   }
 
@@ -218,7 +261,11 @@ final class CommandProcessor {
     String name = message.readString();
     int rowLimit = message.readInt32();
     message.requireEnd();
+    if (describedPortal != null && !describedPortal.equals(registry.findPortal(name))) {
+      writePendingDescription();
+    }
     Portal portal = registry.getPortal(name);
+    statementText = portal.getText();
     CancellationToken cancellation = connection.beginStatement();
     try {
       if (!portal.isStarted && portal.statement != null) {
@@ -250,11 +297,23 @@ final class CommandProcessor {
       String name, Portal portal, SharedStatement statement, CancellationToken cancellation)
       throws IOException {
     portal.isStarted = true;
-    StatementResult result = statement.get().execute(portal.parameters, cancellation);
+    StatementResult result;
+    List<ResultColumn> expectedColumns =
+        describedPortal == null ? null : statement.get().findProvisionalColumns();
+    try {
+      result = statement.get().execute(portal.parameters, cancellation);
+    } catch (SqlException error) {
+      if (expectedColumns != null) {
+        resultWriter.writeRowDescription(expectedColumns, portal.resultFormats);
+      }
+      throw error;
+    }
+    updateEncoding();
     if (result instanceof StatementResult.Rows rows) {
       portal.cursor = new Cursor(rows.columns(), rows.rows(), false);
       portal.tag = rows.tag();
       registry.reserveResult(name, rows.rows());
+      writePendingDescription();
     } else {
       sendResult(result, cancellation);
     }

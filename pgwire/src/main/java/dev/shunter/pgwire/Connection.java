@@ -11,8 +11,10 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -49,6 +51,7 @@ final class Connection implements ClientConnection {
   private long closeDeadlineNanos;
   private @Nullable CancellationToken runningStatement;
   private long statementStartNanos;
+  private long requestNumber;
   private boolean isProcessing;
   private boolean isCancelPending;
   private boolean isBetweenTransactions;
@@ -160,8 +163,25 @@ final class Connection implements ClientConnection {
 
   @Override
   public void cancelStatement() {
+    cancelRequestIf(_ -> true);
+  }
+
+  @Override
+  public synchronized OptionalLong findRequestNumber(int key) {
+    return key == secretKey && isProcessing ? OptionalLong.of(requestNumber) : OptionalLong.empty();
+  }
+
+  @Override
+  public void cancelRequest(long number) {
+    cancelRequestIf(current -> current == number);
+  }
+
+  private void cancelRequestIf(LongPredicate matchesNumber) {
     CancellationToken token;
     synchronized (this) {
+      if (!matchesNumber.test(requestNumber)) {
+        return;
+      }
       token = runningStatement;
       isCancelPending = token == null && isProcessing;
     }
@@ -210,6 +230,13 @@ final class Connection implements ClientConnection {
     isProcessing = false;
     isCancelPending = false;
     isBetweenTransactions = isOutsideTransaction;
+  }
+
+  /** Precedes ReadyForQuery, after which no earlier CancelRequest may have an effect. */
+  synchronized void finishRequest() {
+    requestNumber++;
+    isProcessing = false;
+    isCancelPending = false;
   }
 
   synchronized void markProcessing() {

@@ -100,10 +100,11 @@ public final class Cursor {
 
   /** Makes {@code batch} the one that holds the zero-based {@code row}; false if there is none. */
   private boolean seekRow(long row) {
-    if (batches == null || row < batchStart) {
-      batches = source.readBatches();
+    if (batches == null || row < batchStart || row > batchStart + batch.rowCount()) {
+      BatchSource.Pass pass = source.readBatchesFrom(row);
+      batches = pass.batches();
       batch = NO_BATCH;
-      batchStart = 0;
+      batchStart = pass.firstRow();
     }
     while (row >= batchStart + batch.rowCount()) {
       if (!batches.hasNext()) {

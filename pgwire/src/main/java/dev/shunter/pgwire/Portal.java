@@ -13,6 +13,7 @@ final class Portal {
   @Nullable Cursor cursor;
   String tag = "SELECT";
   boolean isStarted;
+  long id;
   long reservedByteCount;
 
   Portal(
@@ -31,6 +32,14 @@ final class Portal {
       return cursor.getColumns();
     }
     return statement == null ? null : statement.get().getColumns();
+  }
+
+  @Nullable List<ResultColumn> findProvisionalColumns() {
+    return isStarted || statement == null ? null : statement.get().findProvisionalColumns();
+  }
+
+  String getText() {
+    return statement == null ? "" : statement.get().getText();
   }
 
   void close() {

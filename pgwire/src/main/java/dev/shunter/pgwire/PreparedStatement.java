@@ -17,6 +17,19 @@ public interface PreparedStatement {
   @Nullable List<ResultColumn> getColumns();
 
   /**
+   * Returns the expected columns if the next execution may still return others, or else null. Their
+   * description then waits for an Execute that follows it directly.
+   */
+  default @Nullable List<ResultColumn> findProvisionalColumns() {
+    return null;
+  }
+
+  /** Returns the text under which the statement's errors are recorded. */
+  default String getText() {
+    return "";
+  }
+
+  /**
    * Runs the statement to completion.
    *
    * @param parameters boxed values of the types of {@link #getParameterTypes}

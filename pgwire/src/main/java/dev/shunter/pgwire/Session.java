@@ -1,5 +1,6 @@
 package dev.shunter.pgwire;
 
+import dev.shunter.core.error.SqlException;
 import dev.shunter.core.function.EvaluationContext;
 import dev.shunter.core.type.Type;
 import java.time.ZoneOffset;
@@ -39,7 +40,7 @@ public interface Session extends AutoCloseable {
     return new EvaluationContext(List.of(), ZoneOffset.UTC, 0, null);
   }
 
-  /** Returns the encoding for the messages after the next ReadyForQuery. */
+  /** Returns the encoding for the following messages. */
   default ClientEncoding getClientEncoding() {
     return ClientEncoding.UTF8;
   }
@@ -52,7 +53,7 @@ public interface Session extends AutoCloseable {
   default void beginMessage() {}
 
   /** Called for every error that is sent to the client, to fail the current transaction. */
-  default void handleError() {}
+  default void handleError(SqlException error, String statementText) {}
 
   /** Called before every ReadyForQuery, to end the implicit transaction. */
   default void finishRequest() {}

@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The prepared statements and portals of one connection. As in PostgreSQL, PREPARE and DECLARE use
@@ -25,6 +26,7 @@ public final class StatementRegistry {
   private final Map<String, Portal> portals = new HashMap<>();
 
   private long sessionByteCount;
+  private long lastPortalId;
 
   StatementRegistry(MemoryBudget.Account account) {
     this.account = account;
@@ -163,6 +165,16 @@ public final class StatementRegistry {
     closePortalsIf(portal -> portal.cursor != null);
   }
 
+  /** Returns a number that grows with each new portal. */
+  public long getLastPortalId() {
+    return lastPortalId;
+  }
+
+  /** Closes the portals that were opened after {@link #getLastPortalId} returned {@code id}. */
+  public void closePortalsAfter(long id) {
+    closePortalsIf(portal -> portal.id > id);
+  }
+
   /** Closes all portals but the holdable cursors of committed transactions. */
   public void finishTransaction(boolean isCommit) {
     if (!portals.isEmpty()) {
@@ -209,7 +221,12 @@ public final class StatementRegistry {
       throw refusal;
     }
     portal.reservedByteCount = byteCount;
+    portal.id = ++lastPortalId;
     portals.put(name, portal);
+  }
+
+  @Nullable Portal findPortal(String name) {
+    return portals.get(name);
   }
 
   Portal getPortal(String name) {

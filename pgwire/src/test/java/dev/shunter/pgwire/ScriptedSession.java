@@ -157,7 +157,7 @@ final class ScriptedSession implements Session {
   }
 
   @Override
-  public void handleError() {
+  public void handleError(SqlException error, String statementText) {
     if (status == TransactionStatus.IN_TRANSACTION) {
       status = TransactionStatus.FAILED;
     }

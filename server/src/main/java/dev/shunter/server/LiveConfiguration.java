@@ -14,6 +14,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -35,6 +36,7 @@ public final class LiveConfiguration implements AutoCloseable {
       new CopyOnWriteArrayList<>();
   private final List<Runnable> userListeners = new CopyOnWriteArrayList<>();
   private final PeriodicTask groupTask = new PeriodicTask("ldap-groups");
+  private final AtomicBoolean isGroupRefreshQueued = new AtomicBoolean();
   private final FileWatcher configurationWatcher;
   private final FileWatcher usersWatcher;
   private final @Nullable LdapUsers ldapUsers;
@@ -102,10 +104,13 @@ public final class LiveConfiguration implements AutoCloseable {
   private void reloadUsers() {
     users = UserDirectory.load(startConfiguration.security().usersFile(), ldapUsers);
     userListeners.forEach(Runnable::run);
-    Thread.startVirtualThread(this::refreshGroups);
+    if (!isGroupRefreshQueued.getAndSet(true)) {
+      Thread.startVirtualThread(this::refreshGroups);
+    }
   }
 
   private synchronized void refreshGroups() {
+    isGroupRefreshQueued.set(false);
     if (ldapUsers != null) {
       ldapUsers.refreshMemberships();
       userListeners.forEach(Runnable::run);

@@ -53,6 +53,10 @@ public final class MemoryBackend implements ConnectorFactory<MemoryBackend.Keys>
   public volatile CompletableFuture<Boolean> statementStart =
       CompletableFuture.completedFuture(true);
 
+  /** Discoveries wait until this completes. */
+  public volatile CompletableFuture<Boolean> discoveryStart =
+      CompletableFuture.completedFuture(true);
+
   public volatile @Nullable MaintenanceTask maintenanceTask;
   public volatile Type idType = Type.INTEGER;
   public volatile List<String> tableNames = List.of("orders", "salaries");
@@ -84,6 +88,7 @@ public final class MemoryBackend implements ConnectorFactory<MemoryBackend.Keys>
 
     @Override
     public Discovery discoverRelations(RelationFilter filter) {
+      discoveryStart.join();
       checkHealth();
       List<TableColumn> columns =
           List.of(

@@ -95,7 +95,7 @@ class OperationsTest {
         Connection connection = node.connect("ana")) {
       runSql(connection, "TABLE sales.orders");
     }
-    assertThat(directory.resolve("audit.log.2020-02-03.0")).hasContent("earlier");
+    assertThat(directory.resolve("audit.log.2020-02-03.040506")).hasContent("earlier");
     assertThat(file).content().contains("TABLE sales.orders").doesNotContain("earlier");
   }
 

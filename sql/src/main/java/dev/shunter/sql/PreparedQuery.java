@@ -58,9 +58,17 @@ public final class PreparedQuery {
    */
   public EvaluationContext bindParameters(
       List<@Nullable Object> clientValues, EvaluationContext context) {
+    return bindParameters(clientValues, context, context);
+  }
+
+  /** Converts the text's literals with {@code literalContext}, the context of their analysis. */
+  public EvaluationContext bindParameters(
+      List<@Nullable Object> clientValues,
+      EvaluationContext context,
+      EvaluationContext literalContext) {
     EvaluationContext bound;
     try {
-      bound = template.getParameters().bindParameters(slots, clientValues, context);
+      bound = template.getParameters().bindParameters(slots, clientValues, context, literalContext);
     } catch (SqlException error) {
       throw SqlErrors.convertPosition(error, text.source());
     }

@@ -44,6 +44,7 @@ public final class BatchBuffer implements BatchSource, Iterable<Batch> {
   private @Nullable SpillStream stream;
   private long rowCount;
   private long byteCount;
+  private long largeRowReaderByteCount;
 
   /** Creates a buffer that keeps at most {@code memoryLimit} bytes in memory. */
   public BatchBuffer(QueryResources resources, long memoryLimit) {
@@ -76,6 +77,11 @@ public final class BatchBuffer implements BatchSource, Iterable<Batch> {
       rowCounts.add(batch.rowCount());
       rowCount += batch.rowCount();
       byteCount += batchByteCount;
+      if (batchByteCount > MAXIMUM_BATCH_BYTE_COUNT) {
+        // A reader holds the row's encoding, and also the row if it was read from disk.
+        int copyCount = entry instanceof DiskEntry ? 2 : 1;
+        largeRowReaderByteCount = Math.max(largeRowReaderByteCount, copyCount * batchByteCount);
+      }
     }
   }
 
@@ -90,8 +96,8 @@ public final class BatchBuffer implements BatchSource, Iterable<Batch> {
   }
 
   @Override
-  public long estimateReaderByteCount() {
-    return Math.min(getByteCount(), MAXIMUM_BATCH_BYTE_COUNT);
+  public synchronized long estimateReaderByteCount() {
+    return Math.max(largeRowReaderByteCount, Math.min(byteCount, MAXIMUM_BATCH_BYTE_COUNT));
   }
 
   public int getBatchCount() {
@@ -114,9 +120,23 @@ public final class BatchBuffer implements BatchSource, Iterable<Batch> {
 
   @Override
   public Iterator<Batch> readBatches() {
+    return createIterator(0);
+  }
+
+  @Override
+  public Pass readBatchesFrom(long row) {
+    int index = 0;
+    long firstRow = 0;
+    while (index < entries.size() && firstRow + rowCounts.getInt(index) <= row) {
+      firstRow += rowCounts.getInt(index++);
+    }
+    return new Pass(firstRow, createIterator(index));
+  }
+
+  private Iterator<Batch> createIterator(int firstIndex) {
     int batchCount = entries.size();
     return new Iterator<>() {
-      private int index;
+      private int index = firstIndex;
 
       @Override
       public boolean hasNext() {

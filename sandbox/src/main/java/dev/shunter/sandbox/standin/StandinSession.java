@@ -88,7 +88,7 @@ final class StandinSession implements Session {
   }
 
   @Override
-  public void handleError() {
+  public void handleError(SqlException error, String statementText) {
     if (transactionStatus == TransactionStatus.IN_TRANSACTION) {
       transactionStatus = TransactionStatus.FAILED;
     }

@@ -140,7 +140,8 @@ public final class BackendRegistry implements BackendDirectory, AutoCloseable {
   public void refreshTables(List<String> names) {
     List<TableDiscovery> discoveries = names.stream().flatMap(this::findDiscovery).toList();
     waitForRuns(
-        discoveries.stream().map(TableDiscovery::requestRun),
+        discoveries.stream()
+            .map(discovery -> discovery.requestRunUntilOutage().exceptionally(_ -> null)),
         discoveries.stream().anyMatch(TableDiscovery::infersSchema)
             ? SAMPLING_REFRESH_TIMEOUT
             : REFRESH_TIMEOUT);
@@ -158,13 +159,8 @@ public final class BackendRegistry implements BackendDirectory, AutoCloseable {
         refreshTables(List.of(name));
         continue;
       }
-      CompletableFuture<?> run = managed.discovery.requestRun();
-      while (!run.isDone() && managed.backend.isAvailable()) {
-        waitForRuns(Stream.of(run), AVAILABILITY_INTERVAL);
-      }
-      String failure =
-          run.isDone() ? managed.discovery.getFailureReason() : managed.describeUnavailability();
-      if (failure != null) {
+      waitInStatement(managed.discovery.requestRunUntilOutage());
+      if (managed.discovery.getFailureReason() instanceof String failure) {
         throw new BackendUnavailableException(name, failure, null);
       }
     }
@@ -173,14 +169,10 @@ public final class BackendRegistry implements BackendDirectory, AutoCloseable {
   /** Searches those of {@code tables} whose columns are inferred; a refresh shows the result. */
   public void searchColumn(List<Table> tables, String columnName) {
     long deadlineNanos = System.nanoTime() + COLUMN_SEARCH_TIMEOUT.toNanos();
-    Runnable search =
-        () -> {
-          for (Table table : tables) {
-            findDiscovery(table.backend())
-                .forEach(one -> one.searchColumn(table, columnName, deadlineNanos));
-          }
-        };
-    waitInStatement(CompletableFuture.runAsync(search, Thread::startVirtualThread));
+    for (Table table : tables) {
+      findDiscovery(table.backend())
+          .forEach(one -> waitInStatement(one.startColumnSearch(table, columnName, deadlineNanos)));
+    }
   }
 
   /** Waits until the catalog has the columns that the cluster inferred before this node started. */

@@ -80,12 +80,28 @@ final class TableDiscovery implements AutoCloseable {
     return run;
   }
 
+  /** As {@link #requestRun}, but fails with HV00N once the backend is unavailable. */
+  CompletableFuture<@Nullable Void> requestRunUntilOutage() {
+    CompletableFuture<@Nullable Void> run = requestRun().copy();
+    backend.failOnOutage(run);
+    return run;
+  }
+
+  /** Returns the completion of a search, which fails with HV00N once the backend is unavailable. */
+  CompletableFuture<?> startColumnSearch(Table table, String columnName, long deadlineNanos) {
+    CompletableFuture<?> search =
+        CompletableFuture.runAsync(
+            () -> searchColumn(table, columnName, deadlineNanos), Thread::startVirtualThread);
+    backend.failOnOutage(search);
+    return search;
+  }
+
   boolean infersSchema() {
     return schemaReplica != null;
   }
 
   /** A search may scan the table until the deadline, so only one runs at a time. */
-  void searchColumn(Table table, String columnName, long deadlineNanos) {
+  private void searchColumn(Table table, String columnName, long deadlineNanos) {
     InferredSchema schema = backend.getConnector().findInferredSchema();
     Duration timeout = Duration.ofNanos(deadlineNanos - System.nanoTime());
     if (schema != null

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
 import dev.shunter.server.configuration.ConfigurationException;
@@ -15,11 +16,15 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * One JSON line per statement. The line is written before the result is sent, so a crash of the
@@ -28,6 +33,10 @@ import org.jspecify.annotations.Nullable;
  * <p>A logging framework's appender does not serve here, because it hides failed writes.
  */
 public final class AuditLog implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(AuditLog.class);
+  private static final DateTimeFormatter ROTATION_SUFFIX =
+      DateTimeFormatter.ofPattern(".uuuu-MM-dd.HHmmss").withZone(ZoneOffset.UTC);
+  private static final Duration ROTATION_RETRY_INTERVAL = Duration.ofMinutes(10);
   private static final int FORMAT_VERSION = 1;
   private static final long ROTATION_BYTE_COUNT = 1L << 30;
 
@@ -40,6 +49,7 @@ public final class AuditLog implements AutoCloseable {
   /** Identifies the open file, which another program may rename. */
   private @Nullable Object fileKey;
 
+  private Instant nextRotationTime = Instant.EPOCH;
   private LocalDate fileDate = LocalDate.now(ZoneOffset.UTC);
 
   public AuditLog(Path file, String nodeName) {
@@ -76,21 +86,28 @@ public final class AuditLog implements AutoCloseable {
   }
 
   private String formatOutcome(StatementOutcome outcome) {
-    SqlState errorState = outcome.errorState();
-    return JsonNodeFactory.instance
-        .objectNode()
-        .put("format_version", FORMAT_VERSION)
-        .put("time", Instant.now().toString())
-        .put("node", nodeName)
-        .put("user", outcome.user())
-        .put("client_address", outcome.clientAddress())
-        .put("pid", outcome.processId())
-        .put("statement", outcome.text())
-        .put("sqlstate", errorState == null ? "00000" : errorState.getCode())
-        .put("row_count", outcome.rowCount())
-        .put("elapsed_ms", outcome.elapsedNanos() / 1000 / 1000.0)
-        .put("observation_id", outcome.observationId())
-        .toString();
+    ObjectNode line =
+        JsonNodeFactory.instance
+            .objectNode()
+            .put("format_version", FORMAT_VERSION)
+            .put("time", Instant.now().toString())
+            .put("node", nodeName)
+            .put("user", outcome.user())
+            .put("client_address", outcome.clientAddress())
+            .put("pid", outcome.processId())
+            .put("statement", outcome.text())
+            .put("sqlstate", outcome.isFinished() ? formatState(outcome.errorState()) : null)
+            .put("row_count", outcome.rowCount())
+            .put("elapsed_ms", outcome.elapsedNanos() / 1000 / 1000.0)
+            .put("observation_id", outcome.observationId());
+    if (outcome.preparedText() != null) {
+      line.put("prepared_statement", outcome.preparedText());
+    }
+    return line.toString();
+  }
+
+  private static String formatState(@Nullable SqlState errorState) {
+    return errorState == null ? "00000" : errorState.getCode();
   }
 
   private synchronized void appendLine(byte[] line) throws IOException {
@@ -100,8 +117,8 @@ public final class AuditLog implements AutoCloseable {
       target = openFile();
     }
     long length = attributes.size();
-    if (length >= ROTATION_BYTE_COUNT || !fileDate.equals(LocalDate.now(ZoneOffset.UTC))) {
-      rotateFile();
+    if ((length >= ROTATION_BYTE_COUNT || !fileDate.equals(LocalDate.now(ZoneOffset.UTC)))
+        && tryRotateFile(attributes.lastModifiedTime().toInstant())) {
       target = openFile();
       length = 0;
     }
@@ -153,16 +170,19 @@ public final class AuditLog implements AutoCloseable {
     }
   }
 
-  private void rotateFile() throws IOException {
-    close();
-    int index = 0;
-    while (Files.exists(getRotatedFile(index))) {
-      index++;
+  /** Renames the file after its last line's time, so that no name recurs once a file is moved. */
+  private boolean tryRotateFile(Instant modificationTime) {
+    if (Instant.now().isBefore(nextRotationTime)) {
+      return false;
     }
-    Files.move(file, getRotatedFile(index));
-  }
-
-  private Path getRotatedFile(int index) {
-    return file.resolveSibling(file.getFileName() + "." + fileDate + "." + index);
+    try {
+      String suffix = ROTATION_SUFFIX.format(modificationTime);
+      Files.move(file, file.resolveSibling(file.getFileName() + suffix));
+      return true;
+    } catch (IOException failure) {
+      LOGGER.warn("Cannot rotate the audit log, so it keeps growing: {}", failure.toString());
+      nextRotationTime = Instant.now().plus(ROTATION_RETRY_INTERVAL);
+      return false;
+    }
   }
 }

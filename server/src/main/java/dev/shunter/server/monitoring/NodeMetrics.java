@@ -98,7 +98,7 @@ public final class NodeMetrics implements AutoCloseable {
     if (errorState != null) {
       registry.counter("shunter.statement.errors", "sqlstate", errorState.getCode()).increment();
       traffic.recordError();
-    } else if (outcome.isQuery()) {
+    } else if (outcome.isFinished() && outcome.isQuery()) {
       queryDuration.record(outcome.elapsedNanos(), TimeUnit.NANOSECONDS);
       resultRows.increment((double) outcome.rowCount());
       traffic.recordSuccess(outcome.elapsedNanos());

@@ -49,10 +49,23 @@ public final class LdapUsers {
   public void refreshMemberships() {
     try (LDAPConnection connection = openConnection()) {
       for (String userName : memberships.keySet()) {
-        storeMembership(userName, searchMembership(connection, searchUser(connection, userName)));
+        refreshMembership(connection, userName);
       }
     } catch (LDAPException exception) {
       LOGGER.warn("Cannot refresh the LDAP groups: {}", exception.getMessage());
+    }
+  }
+
+  /** A user whose search the server refuses has no group, and does not affect other users. */
+  private void refreshMembership(LDAPConnection connection, String userName) throws LDAPException {
+    try {
+      storeMembership(userName, searchMembership(connection, searchUser(connection, userName)));
+    } catch (LDAPException exception) {
+      if (!exception.getResultCode().isConnectionUsable()) {
+        throw exception;
+      }
+      LOGGER.warn("Cannot read the LDAP groups of {}: {}", userName, exception.getMessage());
+      storeMembership(userName, null);
     }
   }
 
@@ -154,23 +167,26 @@ public final class LdapUsers {
     if (userDn == null) {
       return null;
     }
-    Filter hasMember = Filter.createEqualityFilter(configuration.memberAttribute(), userDn);
-    boolean isAdministrator = false;
+    boolean isAdministrator =
+        configuration.administratorGroup() != null
+            && isMember(connection, userDn, configuration.administratorGroup());
     List<String> roles = new ArrayList<>();
-    for (SearchResultEntry group :
-        connection
-            .search(configuration.baseDn(), SearchScope.SUB, hasMember, SearchRequest.NO_ATTRIBUTES)
-            .getSearchEntries()) {
-      isAdministrator |=
-          configuration.administratorGroup() != null
-              && DN.equals(group.getDN(), configuration.administratorGroup());
-      for (Map.Entry<String, String> role : configuration.roles().entrySet()) {
-        if (DN.equals(group.getDN(), role.getValue())) {
-          roles.add(role.getKey());
-        }
+    for (Map.Entry<String, String> role : configuration.roles().entrySet()) {
+      if (isMember(connection, userDn, role.getValue())) {
+        roles.add(role.getKey());
       }
     }
     return isAdministrator || !roles.isEmpty() ? new Membership(isAdministrator, roles) : null;
+  }
+
+  /** A search for all groups of a user could exceed the server's size limit. */
+  private boolean isMember(LDAPConnection connection, String userDn, String groupDn)
+      throws LDAPException {
+    Filter hasMember = Filter.createEqualityFilter(configuration.memberAttribute(), userDn);
+    return DN.isDescendantOf(groupDn, configuration.baseDn(), true)
+        && connection.searchForEntry(
+                groupDn, SearchScope.BASE, hasMember, SearchRequest.NO_ATTRIBUTES)
+            != null;
   }
 
   /** Passwords leave the machine only over TLS. */
@@ -184,7 +200,10 @@ public final class LdapUsers {
     options.setSSLSocketVerifier(new HostNameSSLSocketVerifier(true));
     LDAPConnection connection =
         new LDAPConnection(
-            isTls ? tlsContext.getSocketFactory() : null, options, url.getHost(), url.getPort());
+            isTls ? new TimeoutSocketFactory(tlsContext.getSocketFactory(), TIMEOUT_MILLIS) : null,
+            options,
+            url.getHost(),
+            url.getPort());
     try {
       if (!isTls
           && (configuration.authorityFile() != null

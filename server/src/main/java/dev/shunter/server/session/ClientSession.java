@@ -24,7 +24,6 @@ import dev.shunter.server.activity.NodeQueries;
 import dev.shunter.server.catalog.CatalogSnapshot;
 import dev.shunter.server.query.QueryResult;
 import dev.shunter.server.query.execution.SessionProfile;
-import dev.shunter.server.query.report.QueryProgress;
 import dev.shunter.server.security.GrantCheck;
 import dev.shunter.server.security.User;
 import dev.shunter.server.settings.SessionSettings;
@@ -42,8 +41,10 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -63,8 +64,8 @@ final class ClientSession implements Session, SessionContext {
   private volatile User user;
   private volatile CancellationToken cancellation = new CancellationToken();
   private volatile String lastObservationId = "";
-  private @Nullable String statementObservationId;
-  private QueryProgress progress = new QueryProgress();
+  private volatile @Nullable StatementRecorder recorder;
+  private boolean isErrorRecorded;
   private @Nullable SettingValues reportedValues;
   private long reportedModelVersion = -1;
 
@@ -97,8 +98,7 @@ final class ClientSession implements Session, SessionContext {
     List<StatementText> statementTexts =
         StatementAnalyzer.isSingleStatement(text)
             ? List.of(new StatementText(text))
-            : connection.runCancellable(
-                token -> runMetered(token, () -> StatementAnalyzer.splitStatements(text)));
+            : runAnalysis(_ -> StatementAnalyzer.splitStatements(text));
     for (StatementText statementText : statementTexts) {
       script.add(() -> createStatement(statementText, List.of()));
     }
@@ -116,33 +116,53 @@ final class ClientSession implements Session, SessionContext {
     return services.executor().runMetered(getUser().name(), token, deadlineNanos, action);
   }
 
+  /** Runs work outside the execution of a statement, under its timeout and cancellation. */
+  <T> T runAnalysis(Function<CancellationToken, T> action) {
+    return connection.runCancellable(token -> runMetered(token, () -> action.apply(token)));
+  }
+
   private SessionStatement createStatement(StatementText text, List<Type> parameterTypes) {
-    long startNanos = System.nanoTime();
+    StatementRecorder failureRecorder = new StatementRecorder(this, manager, text.getText(), false);
     try {
-      Statement statement =
-          connection.runCancellable(
-              token -> runMetered(token, () -> analysis.analyzeStatement(text, parameterTypes)));
-      requireUsableTransaction(statement);
-      return new SessionStatement(this, statement, text.getText(), parameterTypes);
+      return runAnalysis(
+          _ ->
+              analysis.runWithCurrentCatalog(
+                  text.getText(),
+                  () -> {
+                    Statement statement =
+                        services.analyzer().analyze(text, createAnalysisContext(parameterTypes));
+                    requireUsableTransaction(statement);
+                    return new SessionStatement(this, statement, text.getText(), parameterTypes);
+                  }));
     } catch (SqlException error) {
-      publishOutcome(text.getText(), false, startNanos, 0, error);
       boolean isMasked =
           transaction.getStatus() == TransactionStatus.FAILED
               && error.getState() != SqlState.SYNTAX_ERROR;
-      throw isMasked ? new FailedTransactionException() : error;
+      SqlException reported = isMasked ? new FailedTransactionException() : error;
+      isErrorRecorded = true;
+      failureRecorder.recordError(reported);
+      throw reported;
     }
   }
 
   /** Runs a statement that the client sent, as opposed to one that EXECUTE names. */
   StatementResult executeStatement(
       SessionStatement statement, List<@Nullable Object> parameters, CancellationToken token) {
-    long startNanos = System.nanoTime();
+    StatementRecorder current =
+        new StatementRecorder(this, manager, statement.getText(), statement.isQuery());
+    recorder = current;
+    analysis.beginStatement();
     transaction.ensureStarted(activity.beginStatement(statement.getText()));
     cancellation = token;
     NodeQueries queries = services.queries().getLocal();
     queries.addActiveStatement(
         new ActiveStatement(
-            getProcessId(), user.name(), statement.getText(), Instant.now(), token, progress));
+            getProcessId(),
+            user.name(),
+            statement.getText(),
+            Instant.now(),
+            token,
+            current.progress));
     StatementResult result;
     try {
       requireUsableTransaction(statement.getStatement());
@@ -152,7 +172,8 @@ final class ClientSession implements Session, SessionContext {
           failure instanceof SqlException known
               ? known
               : new SqlException(SqlState.INTERNAL_ERROR, "internal error; see the server log");
-      publishOutcome(statement.getText(), statement.isQuery(), startNanos, 0, error);
+      isErrorRecorded = true;
+      current.recordError(error);
       throw failure;
     } finally {
       queries.removeActiveStatement(getProcessId());
@@ -166,38 +187,22 @@ final class ClientSession implements Session, SessionContext {
           case StatementResult.CopyOut copy -> copy.rows();
           case StatementResult.Command _, StatementResult.Empty _ -> null;
         };
-    try {
-      long rowCount = rows == null ? 0 : rows.getRowCount();
-      publishOutcome(statement.getText(), statement.isQuery(), startNanos, rowCount, null);
-    } catch (SqlException auditFailure) {
-      if (rows != null) {
-        rows.close();
-      }
-      throw auditFailure;
+    if (rows == null) {
+      current.recordSuccess(0);
+    } else {
+      current.recordSuccessOrUndo(rows.getRowCount(), rows::close);
     }
     return result;
   }
 
-  private void publishOutcome(
-      String text, boolean isQuery, long startNanos, long rowCount, @Nullable SqlException error) {
-    long elapsedNanos = System.nanoTime() - startNanos;
-    services
-        .queries()
-        .getLocal()
-        .archiveStatement(user.name(), text, elapsedNanos, rowCount, error, progress.getLogEntry());
-    progress = new QueryProgress();
-    manager.publishOutcome(
-        new StatementOutcome(
-            user.name(),
-            activity.getClientAddress(),
-            connection.getProcessId(),
-            text,
-            isQuery,
-            elapsedNanos,
-            rowCount,
-            error == null ? null : error.getState(),
-            statementObservationId));
-    statementObservationId = null;
+  /** Returns the recorder of the statement that is being executed. */
+  StatementRecorder getRecorder() {
+    return Objects.requireNonNull(recorder);
+  }
+
+  @Override
+  public void recordStatementStart() {
+    getRecorder().recordStart();
   }
 
   private void requireUsableTransaction(Statement statement) {
@@ -213,7 +218,7 @@ final class ClientSession implements Session, SessionContext {
   AnalysisContext createAnalysisContext(List<Type> parameterTypes) {
     SettingValues values = settings.getValues();
     return new AnalysisContext(
-        getCatalog(),
+        views.getCatalog(),
         values.getSearchPath(),
         values.getTimeZone(),
         parameterTypes,
@@ -225,13 +230,13 @@ final class ClientSession implements Session, SessionContext {
     String observationId = result.observationId();
     if (observationId != null) {
       lastObservationId = observationId;
-      statementObservationId = observationId;
+      getRecorder().setObservationId(observationId);
     }
   }
 
-  /** Reads the cluster's model version, and reports it to the client. */
+  /** Reads the cluster's model version, which updates the views, and reports it to the client. */
   long readModelVersion() {
-    long version = services.engine().readModelVersion();
+    long version = analysis.updateViews();
     reportModelVersion(version);
     return version;
   }
@@ -253,10 +258,6 @@ final class ClientSession implements Session, SessionContext {
         }
       }
     }
-  }
-
-  QueryProgress getProgress() {
-    return progress;
   }
 
   @Override
@@ -287,10 +288,15 @@ final class ClientSession implements Session, SessionContext {
   @Override
   public void beginMessage() {
     transaction.ensureStarted(activity.markActive());
+    analysis.beginStatement();
   }
 
   @Override
-  public void handleError() {
+  public void handleError(SqlException error, String statementText) {
+    if (!isErrorRecorded) {
+      new StatementRecorder(this, manager, statementText, false).tryRecordError(error);
+    }
+    isErrorRecorded = false;
     transaction.handleError();
   }
 
@@ -298,6 +304,7 @@ final class ClientSession implements Session, SessionContext {
   public void finishRequest() {
     transaction.finishImplicit();
     activity.finishRequest();
+    recorder = null;
     reportSettings();
   }
 
@@ -323,11 +330,13 @@ final class ClientSession implements Session, SessionContext {
 
   @Override
   public User getUser() {
-    return user.withOwnedViews(getCatalog());
+    return user.withOwnedViews(views.getCatalog());
   }
 
+  /** A function or system table sees every change of views that preceded its statement. */
   @Override
   public CatalogSnapshot getCatalog() {
+    analysis.updateViews();
     return views.getCatalog();
   }
 

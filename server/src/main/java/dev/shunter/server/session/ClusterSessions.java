@@ -16,15 +16,13 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 
 /**
- * The sessions of all nodes. Behind a load balancer, a cancel request or a query of
- * pg_stat_activity arrives at any node, so each is broadcast. The topics carry the format version.
+ * The sessions of all nodes. Behind a load balancer, a query of pg_stat_activity or a call of
+ * pg_cancel_backend arrives at any node, so each is broadcast. The topics carry the format version.
  */
 final class ClusterSessions implements ActivityDirectory {
-  private record CancelRequest(int processId, int secretKey) {}
 
   private record Request(
       UUID id, String sender, String user, boolean isAdministrator, Action action, int processId) {}
@@ -36,7 +34,7 @@ final class ClusterSessions implements ActivityDirectory {
   private static final long RESPONSE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   private final NodeServices services;
-  private final Topic<CancelRequest> cancelTopic;
+
   private final Topic<Request> requestTopic;
   private final Topic<Response> responseTopic;
   private final Map<Integer, ClientSession> localSessions;
@@ -45,20 +43,11 @@ final class ClusterSessions implements ActivityDirectory {
   ClusterSessions(NodeServices services, Map<Integer, ClientSession> localSessions) {
     this.services = services;
     this.localSessions = localSessions;
-    cancelTopic = new Topic<>(services.cluster(), "sessions.cancel.1", CancelRequest.class);
+
     requestTopic = new Topic<>(services.cluster(), "sessions.request.1", Request.class);
     responseTopic = new Topic<>(services.cluster(), "sessions.response.1", Response.class);
     requestTopic.registerHandler(this::answerRequest);
     responseTopic.registerHandler(this::acceptResponse);
-  }
-
-  void receiveCancelRequests(BiConsumer<Integer, Integer> handler) {
-    cancelTopic.registerHandler(
-        request -> handler.accept(request.processId(), request.secretKey()));
-  }
-
-  void forwardCancelRequest(int processId, int secretKey) {
-    cancelTopic.sendMessage(listPeers(), new CancelRequest(processId, secretKey));
   }
 
   @Override

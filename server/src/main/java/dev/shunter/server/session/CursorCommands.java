@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
 final class CursorCommands {
   private CursorCommands() {}
 
-  static StatementResult fetchRows(StatementRegistry registry, Statement.Fetch fetch) {
+  static StatementResult fetchRows(
+      StatementRegistry registry, Statement.Fetch fetch, StatementRecorder recorder) {
     Cursor cursor = registry.getCursor(fetch.name());
     long distanceLimit = cursor.getRowCount() + 1;
     long count = Math.clamp(fetch.count(), -distanceLimit, distanceLimit);
@@ -23,17 +24,22 @@ final class CursorCommands {
           case ABSOLUTE -> fetchRowAt(cursor, count < 0 ? distanceLimit + count : count);
           case RELATIVE -> fetchRowAt(cursor, position + count);
         };
+    recorder.recordSuccessOrUndo(
+        fetch.isMove() ? 0 : rows.getRowCount(), () -> cursor.setPosition(position));
     return fetch.isMove()
         ? new StatementResult.Command("MOVE " + rows.getRowCount())
         : new StatementResult.Rows("FETCH", cursor.getColumns(), rows);
   }
 
-  static StatementResult closeCursor(StatementRegistry registry, @Nullable String name) {
+  static StatementResult closeCursor(
+      StatementRegistry registry, @Nullable String name, StatementRecorder recorder) {
     if (name == null) {
+      recorder.recordSuccess(0);
       registry.closeCursors();
       return new StatementResult.Command("CLOSE CURSOR ALL");
     }
     registry.getCursor(name);
+    recorder.recordSuccess(0);
     registry.closePortal(name);
     return new StatementResult.Command("CLOSE CURSOR");
   }

@@ -4,10 +4,12 @@ import dev.shunter.core.catalog.Table;
 import dev.shunter.core.concurrent.CancellationToken;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
+import dev.shunter.core.function.EvaluationContext;
 import dev.shunter.core.type.Type;
 import dev.shunter.pgwire.ResultColumn;
 import dev.shunter.pgwire.ResultTypeChangedException;
 import dev.shunter.pgwire.StatementResult;
+import dev.shunter.server.catalog.CatalogSnapshot;
 import dev.shunter.server.inference.InferredColumnCheck;
 import dev.shunter.server.query.BackendDirectory;
 import dev.shunter.server.query.QueryResult;
@@ -27,6 +29,7 @@ final class QueryHandle {
   private final ClientSession session;
   private final String text;
   private final List<Type> declaredTypes;
+  private final EvaluationContext literalContext;
   private PreparedQuery query;
   private @Nullable List<ResultColumn> publishedColumns;
 
@@ -35,6 +38,7 @@ final class QueryHandle {
     this.query = query;
     this.text = text;
     this.declaredTypes = declaredTypes;
+    literalContext = session.getEvaluationContext();
     requireGrants(query.getTemplate());
   }
 
@@ -50,36 +54,89 @@ final class QueryHandle {
     return query.getTemplate().getClientParameterTypes();
   }
 
+  /** Returns the time zone and the time that the query's literals keep, as in PostgreSQL. */
+  EvaluationContext getLiteralContext() {
+    return literalContext;
+  }
+
+  /** Returns the result's columns if they can still change, and otherwise null. */
+  @Nullable List<ResultColumn> findProvisionalColumns() {
+    return publishedColumns == null ? createColumns(query.getTemplate()) : null;
+  }
+
   /** Returns the result's columns, which may no longer change once the client has seen them. */
   List<ResultColumn> getColumns() {
-    refreshQuery();
-    if (publishedColumns == null
-        && !InferredColumnCheck.listChecks(query.getTemplate()).isEmpty()) {
-      return session.connection.runCancellable(
-          cancellation -> {
-            checkInferredColumns(false, cancellation);
-            return publishColumns();
-          });
-    }
-    return publishColumns();
+    return session.runAnalysis(
+        token -> {
+          if (publishedColumns == null && readsView()) {
+            session.analysis.updateViews();
+          }
+          updateQuery();
+          if (publishedColumns == null) {
+            checkInferredColumns(false, token);
+          }
+          return publishColumns();
+        });
   }
 
   StatementResult.Rows execute(List<@Nullable Object> parameters, CancellationToken cancellation) {
     long viewRevision = session.getViewRevision();
-    refreshQuery();
-    checkInferredColumns(true, cancellation);
+    updateQuery();
+    // A lagging planner learns of an earlier change of views only when the query finishes, and a
+    // volatile query must not run twice.
+    boolean isRepeatable = !PlanProperties.isVolatile(query.getTemplate().getPlan());
+    if (!isRepeatable) {
+      session.analysis.updateViews();
+      updateQuery();
+    }
     registerBackendReads();
-    QueryResult result = runQuery(parameters, cancellation);
-    // A lagging planner learns of an earlier change of views only when the query finishes.
-    if (session.getViewRevision() != viewRevision && discardIfOutdated(result)) {
-      checkInferredColumns(true, cancellation);
+    QueryResult result;
+    try {
+      result = runQuery(parameters, cancellation);
+      if (isRepeatable && session.getViewRevision() != viewRevision && discardIfOutdated(result)) {
+        result = null;
+      }
+    } catch (SqlException error) {
+      if (!isRepeatable
+          || !session.analysis.updateViewsAfter(error)
+          || session.getViewRevision() == viewRevision
+          || !refreshChangesQuery()) {
+        throw error;
+      }
+      result = null;
+    }
+    if (result == null) {
       result = runQuery(parameters, cancellation);
     }
     session.recordResult(result);
     return new StatementResult.Rows(publishColumns(), result.rows());
   }
 
+  private boolean readsView() {
+    CatalogSnapshot catalog = session.views.getCatalog();
+    return query.getTemplate().getRelationUses().stream()
+        .anyMatch(use -> catalog.findView(use.relation().schema(), use.relation().name()) != null);
+  }
+
+  /** As {@link #refreshQuery}, but fails only if the query is invalid in the current catalog. */
+  private void updateQuery() {
+    session.analysis.runWithCurrentCatalog(
+        text,
+        () -> {
+          refreshQuery();
+          return query;
+        });
+  }
+
+  /** Updates the query, and returns whether its template has changed. */
+  private boolean refreshChangesQuery() {
+    long fingerprint = query.getTemplate().getFingerprint();
+    updateQuery();
+    return query.getTemplate().getFingerprint() != fingerprint;
+  }
+
   private QueryResult runQuery(List<@Nullable Object> parameters, CancellationToken cancellation) {
+    checkInferredColumns(true, cancellation);
     return session.runCounted(
         () ->
             session
@@ -90,15 +147,12 @@ final class QueryHandle {
 
   /** Closes {@code result} and returns true if the query reads a changed view, or the catalogs. */
   private boolean discardIfOutdated(QueryResult result) {
-    QueryTemplate previous = query.getTemplate();
     boolean isOutdated = true;
     try {
-      refreshQuery();
       isOutdated =
-          query.getTemplate().getFingerprint() != previous.getFingerprint()
-              || (!PlanProperties.isVolatile(previous.getPlan())
-                  && previous.getTables().stream()
-                      .anyMatch(table -> table.backend().equals(BackendDirectory.SYSTEM_BACKEND)));
+          refreshChangesQuery()
+              || SessionAnalysis.listBackends(query.getTemplate())
+                  .contains(BackendDirectory.SYSTEM_BACKEND);
       return isOutdated;
     } finally {
       if (isOutdated) {
@@ -112,7 +166,8 @@ final class QueryHandle {
       boolean isAnalyze,
       boolean isJson,
       CancellationToken cancellation) {
-    refreshQuery();
+    session.analysis.updateViews();
+    updateQuery();
     if (readsUngrantedTable()) {
       throw new SqlException(
           SqlState.INSUFFICIENT_PRIVILEGE, "EXPLAIN of a view needs grants on the view's tables");
@@ -198,7 +253,7 @@ final class QueryHandle {
     GrantCheck.requireGrants(
         session.getUser(),
         template,
-        session.getCatalog(),
+        session.views.getCatalog(),
         session.getServices().configuration().getUsers());
   }
 
@@ -217,7 +272,7 @@ final class QueryHandle {
         .getServices()
         .backends()
         .refreshTables(SessionAnalysis.listBackends(query.getTemplate()));
-    return session.getCatalog().getVersion() != catalogVersion;
+    return session.views.getCatalog().getVersion() != catalogVersion;
   }
 
   private List<ResultColumn> publishColumns() {

@@ -38,8 +38,10 @@ final class QueryRetries implements RequestSource {
   private final QueryHandle handle;
   private final List<@Nullable Object> parameters;
   private final CancellationToken cancellation;
+  private final QueryProgress progress;
   private final long deadlineNanos;
   private @Nullable PreparedQuery variant;
+  private Laziness laziness = Laziness.NONE;
   private long catalogVersion;
   private long requestNanos;
   private int rebindCount;
@@ -54,7 +56,8 @@ final class QueryRetries implements RequestSource {
     this.handle = handle;
     this.parameters = parameters;
     this.cancellation = cancellation;
-    catalogVersion = session.getCatalog().getVersion();
+    progress = session.getRecorder().progress;
+    catalogVersion = session.views.getCatalog().getVersion();
     Duration timeout = session.getStatementTimeout();
     boolean isUnlimited = timeout.isZero() || timeout.compareTo(LONGEST_TIMEOUT) > 0;
     deadlineNanos = System.nanoTime() + (isUnlimited ? LONGEST_TIMEOUT : timeout).toNanos();
@@ -67,11 +70,13 @@ final class QueryRetries implements RequestSource {
     SessionSettings.requirePolicyPrivilege(settings.getPolicy(), session.getUser());
     PreparedQuery query = variant == null ? handle.getQuery() : variant;
     isBound = false;
-    var context = query.bindParameters(parameters, session.getEvaluationContext());
+    var context =
+        query.bindParameters(
+            parameters, session.getEvaluationContext(), handle.getLiteralContext());
     isBound = true;
     boolean isPlanVisible = !handle.readsUngrantedTable();
     if (!isPlanVisible) {
-      getProgress().hidePlan();
+      progress.hidePlan();
     }
     return new QueryRequest(
         query.getTemplate(),
@@ -87,7 +92,7 @@ final class QueryRetries implements RequestSource {
 
   @Override
   public QueryProgress getProgress() {
-    return session.getProgress();
+    return progress;
   }
 
   @Override
@@ -105,10 +110,11 @@ final class QueryRetries implements RequestSource {
     if ((mayBeNewLabel || SCHEMA_CHANGE_STATES.contains(error.getState()))
         && rebindCount++ < MAXIMUM_REBIND_COUNT
         && handle.hasSchemaChanged(catalogVersion)) {
-      catalogVersion = session.getCatalog().getVersion();
+      catalogVersion = session.views.getCatalog().getVersion();
       handle.refreshQuery();
       variant = null;
-    } else if (variant == null && findVariant(error) instanceof PreparedQuery found) {
+      laziness = Laziness.NONE;
+    } else if (findVariant(error) instanceof PreparedQuery found) {
       variant = found;
     } else {
       throw handle.redactError(error);
@@ -118,11 +124,13 @@ final class QueryRetries implements RequestSource {
   /** The ordinary plan can fail on a value that no row needs; the lazy one decides then. */
   private @Nullable PreparedQuery findVariant(SqlException error) {
     if (error instanceof SnapshotChangedException change) {
-      return handle.getQuery().findSharedScanVariant(change.getBackend());
+      return variant == null ? handle.getQuery().findSharedScanVariant(change.getBackend()) : null;
     }
-    return error.getState().isDataError()
-        ? handle.findLazyVariant(
-            isBound ? Laziness.selectFor(error.getState()) : Laziness.CONSTANTS)
-        : null;
+    Laziness needed = isBound ? Laziness.selectFor(error.getState()) : Laziness.CONSTANTS;
+    if (!error.getState().isDataError() || needed.compareTo(laziness) <= 0) {
+      return null;
+    }
+    laziness = needed;
+    return handle.findLazyVariant(needed);
   }
 }

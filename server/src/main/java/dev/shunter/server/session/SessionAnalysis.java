@@ -1,14 +1,14 @@
 package dev.shunter.server.session;
 
+import com.google.common.base.Suppliers;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.catalog.View;
 import dev.shunter.core.concurrent.WorkMeter;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
-import dev.shunter.core.type.Type;
+import dev.shunter.pgwire.Session.TransactionStatus;
 import dev.shunter.server.NodeServices;
 import dev.shunter.server.catalog.Relation;
-import dev.shunter.sql.AnalysisContext;
 import dev.shunter.sql.QueryTemplate;
 import dev.shunter.sql.Statement;
 import dev.shunter.sql.StatementText;
@@ -19,6 +19,8 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -35,59 +37,97 @@ final class SessionAnalysis {
           SqlState.CANNOT_COERCE,
           SqlState.INVALID_TEXT_REPRESENTATION);
 
+  /** The SQLSTATE classes that no view causes: transactions, resources and interventions. */
+  private static final Set<String> VIEW_INDEPENDENT_CLASSES = Set.of("25", "53", "57", "58");
+
   private final ClientSession session;
   private final NodeServices services;
+  private volatile Supplier<Long> modelVersion = () -> 0L;
 
   SessionAnalysis(ClientSession session, NodeServices services) {
     this.session = session;
     this.services = services;
   }
 
-  /** A name that is missing from the catalog may have been created since the last discovery. */
-  Statement analyzeStatement(StatementText text, List<Type> parameterTypes) {
-    Set<String> errorMessages = new HashSet<>();
+  /** Makes the next {@link #updateViews} ask the cluster again. */
+  void beginStatement() {
+    modelVersion = Suppliers.memoize(services.engine()::readModelVersion);
+  }
+
+  /**
+   * Activates every change of views that returned on any planner before the statement began, or
+   * throws 57P03. Returns the model version. Callable from any thread.
+   */
+  long updateViews() {
+    AtomicLong version = new AtomicLong();
+    WorkMeter.getCurrent().runBlocking(() -> version.set(modelVersion.get()));
+    return version.get();
+  }
+
+  /** Updates the views if outdated ones may have caused {@code error}, and returns if it did. */
+  boolean updateViewsAfter(SqlException error) {
+    if (error.getState() == SqlState.SYNTAX_ERROR
+        || VIEW_INDEPENDENT_CLASSES.contains(error.getState().getCode().substring(0, 2))
+        || session.getTransactionStatus() == TransactionStatus.FAILED) {
+      return false;
+    }
+    updateViews();
+    return true;
+  }
+
+  /**
+   * Runs {@code action}, which analyzes {@code text}, and repeats it if it failed on an outdated
+   * catalog: this planner may lag, and a backend may have changed since its discovery.
+   */
+  <T> T runWithCurrentCatalog(String text, Supplier<T> action) {
+    Set<String> errorMessages = new HashSet<>(0);
     while (true) {
-      AnalysisContext context = session.createAnalysisContext(parameterTypes);
+      long catalogVersion = session.views.getCatalog().getVersion();
       try {
-        return services.analyzer().analyze(text, context);
+        return action.get();
       } catch (SqlException error) {
-        if (!STALE_CATALOG_STATES.contains(error.getState())
-            || !errorMessages.add(String.valueOf(error.getMessage()))) {
+        if (!errorMessages.add(String.valueOf(error.getMessage())) || !updateViewsAfter(error)) {
           throw error;
         }
-        if (error instanceof UndefinedColumnException undefined) {
-          List<Table> readableTables =
-              undefined.getCandidateTables().stream()
-                  .filter(table -> session.getUser().canReadRelation(table.schema(), table.name()))
-                  .distinct()
-                  .toList();
-          services.backends().searchColumn(readableTables, undefined.getColumnName());
+        if (STALE_CATALOG_STATES.contains(error.getState())) {
+          discoverNames(text, error);
         }
-        services.backends().refreshTables(findMentionedBackends(text.getText()));
-        if (services.cluster().isReady()) {
-          // Activates the views that other planners have created.
-          services.engine().readModelVersion();
-        }
-        if (session.getCatalog().getVersion() == context.catalog().getVersion()) {
+        if (session.views.getCatalog().getVersion() == catalogVersion) {
           throw error;
         }
       }
     }
   }
 
-  /** Analyzes the query of CREATE VIEW, whose result is permanent, with the current tables. */
-  QueryTemplate analyzeViewQuery(StatementText text) {
+  private void discoverNames(String text, SqlException error) {
+    if (error instanceof UndefinedColumnException undefined) {
+      List<Table> readableTables =
+          undefined.getCandidateTables().stream()
+              .filter(table -> session.getUser().canReadRelation(table.schema(), table.name()))
+              .distinct()
+              .toList();
+      services.backends().searchColumn(readableTables, undefined.getColumnName());
+    }
+    services.backends().refreshTables(findMentionedBackends(text));
+  }
+
+  /** Reads the current tables of the query of CREATE VIEW, whose analysis is permanent. */
+  void discoverViewTables(StatementText text) {
+    updateViews();
     QueryTemplate cached = analyzeTemplate(text);
     if (dependsOnAllColumns(cached, text.getText())) {
       services.backends().requireCurrentTables(listBackends(cached));
     } else {
       services.backends().refreshTables(listBackends(cached));
     }
-    return analyzeTemplate(text);
   }
 
-  private QueryTemplate analyzeTemplate(StatementText text) {
-    return ((Statement.Query) analyzeStatement(text, List.of())).query().getTemplate();
+  QueryTemplate analyzeTemplate(StatementText text) {
+    Statement statement =
+        runWithCurrentCatalog(
+            text.getText(),
+            () -> services.analyzer().analyze(text, session.createAnalysisContext(List.of())));
+    return ((Statement.Query) statement).query().getTemplate();
   }
 
   static List<String> listBackends(QueryTemplate template) {
@@ -112,7 +152,7 @@ final class SessionAnalysis {
    */
   private List<String> findMentionedBackends(String text) {
     List<View> otherViews =
-        session.getCatalog().getRelations().stream()
+        session.views.getCatalog().getRelations().stream()
             .flatMap(relation -> Stream.ofNullable(relation.view()))
             .collect(Collectors.toCollection(ArrayList::new));
     List<String> texts =
@@ -128,7 +168,7 @@ final class SessionAnalysis {
         }
       }
     }
-    return session.getCatalog().getBackendNames().stream()
+    return session.views.getCatalog().getBackendNames().stream()
         .filter(backend -> texts.stream().anyMatch(names -> names.contains(backend)))
         .toList();
   }

@@ -37,6 +37,7 @@ public final class SessionManager implements SessionFactory, AutoCloseable {
   private final Map<Integer, ClientSession> sessions = new ConcurrentHashMap<>();
   private final ClientLoad clients;
   private final ClusterSessions clusterSessions;
+  private final CancelForwarder cancelForwarder;
   private final PeriodicTask scheduler = new PeriodicTask("session-timeouts");
 
   public SessionManager(NodeServices services, Consumer<StatementOutcome> outcomeListener) {
@@ -47,13 +48,14 @@ public final class SessionManager implements SessionFactory, AutoCloseable {
     nodeConnectionLimit = services.configuration().getConfiguration().listen().maxConnections();
     this.outcomeListener = outcomeListener;
     clusterSessions = new ClusterSessions(services, sessions);
+    cancelForwarder = new CancelForwarder(services, sessions);
     services.configuration().addUserListener(this::applyUsers);
     scheduler.start(Duration.ofSeconds(1), this::terminateIdleTransactions);
   }
 
   /** Passes the process ID and secret key of cancel requests from peers to {@code handler}. */
   public void receiveCancelRequests(BiConsumer<Integer, Integer> handler) {
-    clusterSessions.receiveCancelRequests(handler);
+    cancelForwarder.receiveRequests(handler);
   }
 
   public int getSessionCount() {
@@ -78,7 +80,7 @@ public final class SessionManager implements SessionFactory, AutoCloseable {
 
   @Override
   public void forwardCancelRequest(int processId, int secretKey) {
-    clusterSessions.forwardCancelRequest(processId, secretKey);
+    cancelForwarder.forwardRequest(processId, secretKey);
   }
 
   /** A node that cannot answer refuses the connection, so that the client tries its next host. */

@@ -44,7 +44,8 @@ final class SessionStatement implements PreparedStatement {
     return statement;
   }
 
-  String getText() {
+  @Override
+  public String getText() {
     return text;
   }
 
@@ -84,33 +85,33 @@ final class SessionStatement implements PreparedStatement {
   }
 
   @Override
+  public @Nullable List<ResultColumn> findProvisionalColumns() {
+    return statement instanceof Statement.Query ? getQuery().findProvisionalColumns() : null;
+  }
+
+  @Override
   public StatementResult execute(List<@Nullable Object> parameters, CancellationToken token) {
     return session.executeStatement(this, parameters, token);
   }
 
   StatementResult run(List<@Nullable Object> parameters, CancellationToken token) {
     Transaction transaction = session.transaction;
+    StatementRecorder recorder = session.getRecorder();
     return switch (statement) {
       case Statement.Query _ -> getQuery().execute(parameters, token);
       case Statement.Empty _ -> new StatementResult.Empty();
       case Statement.Explain explain -> explainQuery(explain, parameters, token);
       case Statement.Execute execute ->
-          findPreparedQuery(execute).execute(evaluateArguments(execute), token);
+          findExecutedQuery(execute).execute(evaluateArguments(execute), token);
       case Statement.CopyOut copy -> copyQuery(copy, parameters, token);
       case Statement.DeclareCursor declare -> declareCursor(declare, parameters, token);
-      case Statement.Fetch fetch -> CursorCommands.fetchRows(registry, fetch);
-      case Statement.CloseCursor close -> CursorCommands.closeCursor(registry, close.name());
+      case Statement.Fetch fetch -> CursorCommands.fetchRows(registry, fetch, recorder);
+      case Statement.CloseCursor close ->
+          CursorCommands.closeCursor(registry, close.name(), recorder);
       case Statement.Prepare prepare -> prepareQuery(prepare);
       case Statement.Deallocate deallocate -> deallocateStatement(deallocate.name());
       case Statement.Discard discard -> discardState(discard.target());
-      case Statement.CreateView create ->
-          changeViews(
-              "CREATE VIEW",
-              commands ->
-                  commands.createView(
-                      create,
-                      session.analysis.analyzeViewQuery(create.query()),
-                      session.getEvaluationContext()));
+      case Statement.CreateView create -> createView(create);
       case Statement.DropView drop ->
           changeViews("DROP VIEW", commands -> commands.dropViews(drop));
       case Statement.Unlisten _ -> new Command("UNLISTEN");
@@ -123,19 +124,20 @@ final class SessionStatement implements PreparedStatement {
         transaction.applyModes(begin.modes());
         yield new Command(begin.isStart() ? "START TRANSACTION" : "BEGIN");
       }
-      case Statement.Commit commit -> new Command(transaction.endBlock(true, commit.isChained()));
+      case Statement.Commit commit ->
+          new Command(transaction.endBlock(true, commit.isChained(), recorder));
       case Statement.Rollback rollback ->
-          new Command(transaction.endBlock(false, rollback.isChained()));
+          new Command(transaction.endBlock(false, rollback.isChained(), recorder));
       case Statement.Savepoint savepoint -> {
         transaction.addSavepoint(savepoint.name());
         yield new Command("SAVEPOINT");
       }
       case Statement.ReleaseSavepoint release -> {
-        transaction.releaseSavepoint(release.name());
+        transaction.releaseSavepoint(release.name(), recorder);
         yield new Command("RELEASE");
       }
       case Statement.RollbackToSavepoint rollback -> {
-        transaction.rollBackToSavepoint(rollback.name());
+        transaction.rollBackToSavepoint(rollback.name(), recorder);
         yield new Command("ROLLBACK");
       }
     };
@@ -163,6 +165,12 @@ final class SessionStatement implements PreparedStatement {
     return target.getQuery();
   }
 
+  private QueryHandle findExecutedQuery(Statement.Execute execute) {
+    QueryHandle target = findPreparedQuery(execute);
+    session.getRecorder().setPreparedText(target.getText());
+    return target;
+  }
+
   private List<@Nullable Object> evaluateArguments(Statement.Execute execute) {
     return session
         .getServices()
@@ -186,7 +194,7 @@ final class SessionStatement implements PreparedStatement {
       Statement.Explain explain, List<@Nullable Object> parameters, CancellationToken token) {
     boolean isJson = isJsonFormat(explain);
     return explain.target() instanceof Statement.Execute execute
-        ? findPreparedQuery(execute)
+        ? findExecutedQuery(execute)
             .explain(evaluateArguments(execute), explain.isAnalyze(), isJson, token)
         : getQuery().explain(parameters, explain.isAnalyze(), isJson, token);
   }
@@ -222,21 +230,34 @@ final class SessionStatement implements PreparedStatement {
         prepare.name(),
         new SessionStatement(session, new Statement.Query(prepare.query()), text, types),
         text.length());
+    session.getRecorder().recordSuccessOrUndo(0, () -> registry.removeStatement(prepare.name()));
     return new Command("PREPARE");
   }
 
   private StatementResult deallocateStatement(@Nullable String name) {
     if (name == null) {
+      session.getRecorder().recordSuccess(0);
       registry.removeNamedStatements();
       return new Command("DEALLOCATE ALL");
     }
     registry.getStatement(name);
+    session.getRecorder().recordSuccess(0);
     registry.removeStatement(name);
     return new Command("DEALLOCATE");
   }
 
+  private StatementResult createView(Statement.CreateView create) {
+    session.analysis.discoverViewTables(create.query());
+    return changeViews(
+        "CREATE VIEW",
+        commands ->
+            commands.createView(
+                create,
+                session.analysis.analyzeTemplate(create.query()),
+                session.getEvaluationContext()));
+  }
+
   private StatementResult changeViews(String tag, Consumer<ViewCommands> change) {
-    // Reading the version activates every change of views that has returned on any planner.
     session.readModelVersion();
     change.accept(new ViewCommands(session, session.views));
     session.transaction.reserveMemory();
@@ -246,6 +267,7 @@ final class SessionStatement implements PreparedStatement {
   private StatementResult discardState(String target) {
     if (target.equals("ALL")) {
       session.transaction.requireNoBlock("DISCARD ALL");
+      session.getRecorder().recordSuccess(0);
       registry.closeCursors();
       registry.removeNamedStatements();
       session.settings.resetAll();

@@ -25,6 +25,7 @@ final class Transaction {
       String name,
       SessionSettings.Snapshot settings,
       SessionViews.State views,
+      long lastPortalId,
       long totalByteCount) {}
 
   private static final int SAVEPOINT_LIMIT = 10_000;
@@ -73,7 +74,7 @@ final class Transaction {
   }
 
   /** Runs COMMIT or ROLLBACK and returns its tag. A failed transaction always rolls back. */
-  String endBlock(boolean isCommitRequested, boolean isChained) {
+  String endBlock(boolean isCommitRequested, boolean isChained, StatementRecorder recorder) {
     if (isChained) {
       requireBlock((isCommitRequested ? "COMMIT" : "ROLLBACK") + " AND CHAIN");
     } else if (status == TransactionStatus.IDLE) {
@@ -84,6 +85,11 @@ final class Transaction {
     String previousIsolationLevel = isolationLevel;
     // If the commit fails, handleError rolls back.
     status = TransactionStatus.IDLE;
+    if (isCommit && views.hasUncommittedChanges()) {
+      recorder.recordStart();
+    } else {
+      recorder.recordSuccess(0);
+    }
     finish(isCommit);
     connection.getRegistry().finishTransaction(isCommit);
     if (isChained) {
@@ -167,7 +173,13 @@ final class Transaction {
             + views.getState().estimateByteCount()
             + getSavepointByteCount();
     connection.getRegistry().setSessionByteCount(totalByteCount + getViewByteCount());
-    savepoints.add(new Savepoint(name, settings.getSnapshot(), views.getState(), totalByteCount));
+    savepoints.add(
+        new Savepoint(
+            name,
+            settings.getSnapshot(),
+            views.getState(),
+            connection.getRegistry().getLastPortalId(),
+            totalByteCount));
   }
 
   /** Charges the savepoints and views to the session's memory, or throws 53200. */
@@ -184,14 +196,19 @@ final class Transaction {
     return savepoints.isEmpty() ? 0 : savepoints.getLast().totalByteCount();
   }
 
-  void releaseSavepoint(String name) {
+  void releaseSavepoint(String name, StatementRecorder recorder) {
     requireBlock("RELEASE SAVEPOINT");
-    savepoints.subList(findSavepoint(name), savepoints.size()).clear();
+    int index = findSavepoint(name);
+    recorder.recordSuccess(0);
+    savepoints.subList(index, savepoints.size()).clear();
   }
 
-  void rollBackToSavepoint(String name) {
+  void rollBackToSavepoint(String name, StatementRecorder recorder) {
     requireBlock("ROLLBACK TO SAVEPOINT");
-    savepoints.subList(findSavepoint(name) + 1, savepoints.size()).clear();
+    int index = findSavepoint(name);
+    recorder.recordSuccess(0);
+    savepoints.subList(index + 1, savepoints.size()).clear();
+    connection.getRegistry().closePortalsAfter(savepoints.getLast().lastPortalId());
     settings.restoreSnapshot(savepoints.getLast().settings());
     views.restoreState(savepoints.getLast().views());
     status = TransactionStatus.IN_TRANSACTION;

@@ -33,6 +33,9 @@ public interface SessionContext extends ObjectNameResolver {
   /** Sends a warning when the running statement ends. Callable from any thread. */
   void addWarning(String message);
 
+  /** Writes the running statement to the audit log before an effect, or throws 58030. */
+  void recordStatementStart();
+
   /** Returns the registry, which the session leaves unchanged while its statement runs. */
   StatementRegistry getRegistry();
 

@@ -149,6 +149,7 @@ public final class SystemFunctions {
   }
 
   private static boolean signalSession(SessionContext session, Action action, Long processId) {
+    session.recordStatementStart();
     return !session
         .getActivityDirectory()
         .applyToSessions(session.getUser(), action, processId.intValue())
@@ -160,6 +161,7 @@ public final class SystemFunctions {
       throw new SqlException(
           SqlState.INSUFFICIENT_PRIVILEGE, "permission denied for function pg_reload_conf");
     }
+    session.recordStatementStart();
     String problems = session.getServices().configuration().reload();
     if (problems != null) {
       throw new SqlException(SqlState.CONFIG_FILE_ERROR, problems);

@@ -82,6 +82,11 @@ public final class SessionViews {
     cache = null;
   }
 
+  /** Tests whether a commit would change the cluster's views. */
+  public boolean hasUncommittedChanges() {
+    return !state.expectedViews().isEmpty();
+  }
+
   public void dropTemporaryViews() {
     retainChanges(name -> !isTemporary(name), state.expectedViews());
   }
@@ -91,7 +96,7 @@ public final class SessionViews {
    * session's.
    */
   public void commitChanges() {
-    if (!state.expectedViews().isEmpty()) {
+    if (hasUncommittedChanges()) {
       store.commitChanges(
           Maps.filterKeys(state.changes(), name -> !isTemporary(name)), this::checkConflicts);
       retainChanges(SessionViews::isTemporary, Map.of());

@@ -1,19 +1,30 @@
 package dev.shunter.server.monitoring;
 
 import static dev.shunter.server.TestNode.BASE_CONFIGURATION;
+import static dev.shunter.server.TestNode.catchState;
 import static dev.shunter.server.TestNode.runSql;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.shunter.server.MemoryBackend;
 import dev.shunter.server.TestNode;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.Types;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class AuditLogTest {
   @TempDir Path directory;
@@ -54,5 +65,94 @@ class AuditLogTest {
   void refusesTheFileOfAnotherPlanner() {
     assertThatThrownBy(() -> new AuditLog(file, "planner2").close())
         .hasMessageContainingAll("log.audit_file", "another planner");
+  }
+
+  /** ADM22. The rotated name would exceed the file system's 255 bytes. */
+  @Test
+  void appendsToAFileThatCannotBeRotated() throws Exception {
+    Path otherFile = Files.writeString(directory.resolve("a".repeat(250)), "earlier\n");
+    Files.setLastModifiedTime(otherFile, FileTime.from(Instant.EPOCH));
+    String configuration = BASE_CONFIGURATION + "log: {audit_file: " + otherFile + "}\n";
+    try (TestNode other = new TestNode(directory.resolve("other"), configuration, node.backend);
+        Connection client = other.connect("ana")) {
+      runSql(client, "TABLE sales.orders");
+    }
+    assertThat(otherFile).content().startsWith("earlier").contains("TABLE sales.orders");
+  }
+
+  /** ADM7 = USER17. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      value = {
+        "FETCH 3 FROM c; FETCH 1 FROM c; 1",
+        "MOVE 3 FROM c; FETCH 1 FROM c; 1",
+        "CLOSE c; FETCH 1 FROM c; 1",
+        "DISCARD ALL; EXECUTE p; 7",
+        "DEALLOCATE p; EXECUTE p; 7",
+        "PREPARE q AS SELECT 1; SELECT count(*) FROM pg_prepared_statements WHERE name = 'q'; 0"
+      })
+  void leavesTheSessionUnchangedIfALineCannotBeWritten(String command, String query, String value)
+      throws Exception {
+    runSql(
+        connection,
+        "DECLARE c CURSOR WITH HOLD FOR SELECT generate_series(1, 9)",
+        "PREPARE p AS SELECT 7");
+    assertRefusedWithoutLog(command);
+    assertThat(runSql(connection, query)).containsExactly(value);
+  }
+
+  /** ADM7 = USER17. */
+  @Test
+  void commitsAndTerminatesNothingIfALineCannotBeWritten() throws Exception {
+    for (String kind : List.of("VIEW", "TEMP VIEW")) {
+      runSql(connection, "BEGIN", "CREATE " + kind + " v AS SELECT 1");
+      assertRefusedWithoutLog("COMMIT");
+      assertThat(catchState(connection, "TABLE v")).isEqualTo("42P01");
+    }
+    try (Connection target = node.connect("ana")) {
+      String processId = runSql(target, "SELECT pg_backend_pid()").getFirst();
+      assertRefusedWithoutLog("SELECT pg_terminate_backend(" + processId + ")");
+      assertThat(runSql(target, "SELECT 1")).containsExactly("1");
+    }
+  }
+
+  /** ADM12. */
+  @Test
+  void recordsEachErrorOnce() throws Exception {
+    try (Connection simple = node.connect("ana", "preferQueryMode=simple");
+        PreparedStatement statement = connection.prepareStatement("SELECT ?::int")) {
+      int lineCount = readLines().size();
+      assertThat(catchState(simple, "SELECT 1; SELECT 1x")).isEqualTo("42601");
+      statement.setObject(1, "abc", Types.OTHER);
+      assertThat(catchState(statement::executeQuery)).isEqualTo("22P02");
+      assertThat(catchState(connection, "SELECT 1 / 0")).isEqualTo("22012");
+      assertThat(readLines().stream().skip(lineCount))
+          .containsExactly(
+              "SELECT 1; SELECT 1x|42601", "SELECT $1::int|22P02", "SELECT 1 / 0|22012");
+    }
+  }
+
+  /** ADM12. */
+  @Test
+  void recordsTheQueryThatExecuteNames() throws Exception {
+    runSql(connection, "PREPARE p AS SELECT 'marker'", "EXECUTE p");
+    assertThat(Files.readAllLines(file).getLast()).contains("EXECUTE p", "marker");
+  }
+
+  private List<String> readLines() throws Exception {
+    List<String> lines = new ArrayList<>();
+    for (String line : Files.readAllLines(file)) {
+      JsonNode entry = new ObjectMapper().readTree(line);
+      lines.add(entry.get("statement").asText() + "|" + entry.get("sqlstate").asText());
+    }
+    return lines;
+  }
+
+  private void assertRefusedWithoutLog(String command) throws Exception {
+    Files.delete(file);
+    Files.createSymbolicLink(file, directory.resolve("absent/audit.log"));
+    assertThat(catchState(connection, command)).isEqualTo("58030");
+    Files.delete(file);
   }
 }

@@ -16,6 +16,7 @@ import dev.shunter.server.MemoryBackend;
 import dev.shunter.server.TestNode;
 import dev.shunter.server.configuration.ServerConfiguration;
 import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -29,6 +30,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Sign-in through an LDAP server that offers StartTLS. */
 class LdapTest {
+  private static final int SIZE_LIMIT = 5;
   private static final String ANALYSTS = "cn=analysts,dc=example";
 
   @TempDir Path directory;
@@ -44,6 +46,7 @@ class LdapTest {
                 directory.resolve("ldap.crt"), directory.resolve("ldap.key")));
     InMemoryDirectoryServerConfig options = new InMemoryDirectoryServerConfig("dc=example");
     options.setSchema(null);
+    options.setMaxSizeLimit(SIZE_LIMIT);
     options.addAdditionalBindCredentials("cn=search", "secret");
     options.setListenerConfigs(
         InMemoryListenerConfig.createLDAPConfig(
@@ -112,6 +115,39 @@ class LdapTest {
             directory, Files.readString(directory.resolve("shunter.yaml")), new MemoryBackend());
     try (Connection analyst = node.connect("ana")) {
       assertThat(runSql(analyst, "TABLE reports.pay")).hasSize(10);
+    }
+  }
+
+  /** ADM19. */
+  @Test
+  void revokesTheRoleOfAUserWithMoreGroupsThanTheSizeLimit() throws Exception {
+    try (Connection analyst = node.connect("bea");
+        Connection administrator = node.connect("admin")) {
+      for (int index = 0; index <= SIZE_LIMIT; index++) {
+        server.add("dn: cn=team" + index + ",dc=example", "member: uid=bea,dc=example");
+      }
+      server.modify(ANALYSTS, new Modification(ModificationType.DELETE, "member"));
+      runSql(administrator, "SELECT pg_reload_conf()");
+      assertThat(analyst.isValid(10)).isFalse();
+    }
+  }
+
+  /** ADM20, ADM26. The kernel accepts the connections of {@code silentServer}. */
+  @Test
+  void boundsTheTlsHandshakeAndRevokesMeanwhile() throws Exception {
+    try (ServerSocket silentServer = new ServerSocket(0, 50, InetAddress.getLoopbackAddress())) {
+      node.close();
+      String configuration =
+          Files.readString(directory.resolve("shunter.yaml"))
+              .replaceFirst("ldap://[0-9.:]+", "ldaps://127.0.0.1:" + silentServer.getLocalPort());
+      node = new TestNode(directory, configuration, new MemoryBackend());
+      try (Connection fileUser = node.connect("ana");
+          Connection administrator = node.connect("admin", "socketTimeout=60")) {
+        node.writeUsers(TestNode.BASE_USERS.replace("ana:", "bob:"));
+        assertThat(runSql(administrator, "SELECT pg_reload_conf()")).containsExactly("t");
+        assertThat(fileUser.isValid(10)).isFalse();
+        assertThat(catchSignInState("bea", PASSWORD)).isEqualTo("57P03");
+      }
     }
   }
 

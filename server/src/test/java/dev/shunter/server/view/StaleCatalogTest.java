@@ -2,13 +2,16 @@ package dev.shunter.server.view;
 
 import static dev.shunter.server.TestNode.catchState;
 import static dev.shunter.server.TestNode.runSql;
+import static dev.shunter.server.TestNode.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.shunter.server.TestNode;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -81,5 +84,80 @@ class StaleCatalogTest {
         "CREATE VIEW dependent AS SELECT two FROM base",
         "COMMIT");
     assertThat(runSql(connection, "TABLE dependent")).containsExactly("2");
+  }
+
+  /** USER13 = DOC18. pgJDBC would retry outside a transaction. */
+  @Test
+  void describesAnUnpreparedQueryWithTheColumnsOfItsResult() throws SQLException {
+    connection.setAutoCommit(false);
+    node.backend.hasAddedColumn = true;
+    assertThat(runSql(connection, "SELECT * FROM sales.orders WHERE id = 1"))
+        .containsExactly("1|n,1|1.50|1");
+  }
+
+  /** USER5. */
+  @Test
+  void keepsAViewFromReadingALaterSchemaOfItsSearchPath() throws SQLException {
+    runSql(
+        connection,
+        "CREATE VIEW team.orders AS SELECT 1 AS id",
+        "SET search_path = sales, team",
+        "CREATE VIEW team.pairs AS SELECT count(*) FROM orders a, team.orders b");
+    node.backend.tableNames = List.of("salaries");
+    assertThat(catchState(connection, "TABLE team.pairs")).isEqualTo("42P01");
+  }
+
+  /** USER7, CORE3. A planner that lags sees a replacement only after its query has begun. */
+  @Test
+  void reportsNoErrorOfADefinitionThatWasReplaced() throws Exception {
+    runSql(connection, "CREATE VIEW ratio AS SELECT 1 / (min(id) - 1) AS n FROM sales.orders");
+    node.backend.statementStart = new CompletableFuture<>();
+    try (Connection other = node.connect("admin")) {
+      var state =
+          CompletableFuture.supplyAsync(
+              () -> catchState(connection, "TABLE ratio"), Thread::startVirtualThread);
+      try {
+        String query = "SELECT 1 FROM shunter.running_queries WHERE awaited_backends = '{sales}'";
+        waitUntil(() -> assertThat(runSql(other, query)).hasSize(1));
+        runSql(other, "CREATE OR REPLACE VIEW ratio AS SELECT 1 AS n, 2 AS added");
+      } finally {
+        node.backend.statementStart.complete(true);
+      }
+      assertThat(state.join()).isNull();
+    }
+  }
+
+  /** STR13. */
+  @Test
+  void appliesTheTimeoutToTheSearchForAnUnknownName() throws SQLException {
+    node.backend.discoveryStart = new CompletableFuture<>();
+    try {
+      runSql(connection, "SET statement_timeout = 200");
+      assertThat(catchState(connection, "SELECT absent FROM sales.orders")).isEqualTo("57014");
+    } finally {
+      node.backend.discoveryStart.complete(true);
+    }
+  }
+
+  /** USER18. The statement never gets beyond its Parse message. */
+  @Test
+  void countsASessionAsActiveFromItsFirstMessage() throws SQLException {
+    String query =
+        "SELECT state FROM pg_stat_activity WHERE pid = "
+            + runSql(connection, "SELECT pg_backend_pid()").getFirst();
+    node.backend.discoveryStart = new CompletableFuture<>();
+    Thread client =
+        Thread.startVirtualThread(
+            () -> {
+              while (!node.backend.discoveryStart.isDone()) {
+                catchState(connection, "TABLE sales.absent");
+              }
+            });
+    try (Connection observer = node.connect("admin")) {
+      waitUntil(() -> assertThat(runSql(observer, query)).containsExactly("active"));
+    } finally {
+      node.backend.discoveryStart.complete(true);
+      Uninterruptibles.joinUninterruptibly(client);
+    }
   }
 }

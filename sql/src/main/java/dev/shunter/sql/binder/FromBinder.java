@@ -168,6 +168,11 @@ final class FromBinder {
         context.recordRelationUse(new RelationName(schema, name), source.fields());
         return dependency == null ? source : selectColumns(source, dependency);
       }
+      if (dependency != null) {
+        // The view named this relation, so one of a later schema must not take its place.
+        throw new SqlException(
+            SqlState.UNDEFINED_TABLE, "relation " + quote(schema + "." + name) + " does not exist");
+      }
     }
     SqlException error =
         new SqlException(

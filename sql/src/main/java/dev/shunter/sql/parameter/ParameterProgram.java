@@ -56,7 +56,10 @@ public final class ParameterProgram {
 
   /** Returns {@code context} with the value of every parameter. */
   public EvaluationContext bindParameters(
-      List<LiteralSlot> slots, List<@Nullable Object> clientValues, EvaluationContext context) {
+      List<LiteralSlot> slots,
+      List<@Nullable Object> clientValues,
+      EvaluationContext context,
+      EvaluationContext literalContext) {
     if (clientValues.size() != clientTypes.size()) {
       throw new SqlException(
           clientValues.isEmpty() ? SqlState.UNDEFINED_PARAMETER : SqlState.PROTOCOL_VIOLATION,
@@ -70,7 +73,7 @@ public final class ParameterProgram {
       values[index] =
           switch (sources.get(index)) {
             case ClientValue _ -> clientValues.get(index);
-            case SlotValue source -> convertSlot(source, slots.get(source.slot()), context);
+            case SlotValue source -> convertSlot(source, slots.get(source.slot()), literalContext);
             case DerivedValue(var expression) -> {
               CompiledExpression evaluator = compiled.get(index);
               yield evaluator == null

@@ -1,0 +1,13 @@
+# STR9: `FETCH BACKWARD` took quadratic time
+
+**Found by.** Independent stress testing.
+
+**Symptom.** 200,000 rows from the end of a spilled cursor took 7 to 12 s, beyond the statement's timeout, and
+slowed other users.
+
+**Cause.** `Cursor` restarted at the first batch for each step backward, and decoded every batch on the way.
+
+**Fix.** `BatchSource.readBatchesFrom` starts at the batch of a row, so each batch is decoded once, as in a
+forward fetch. The transfer of rows is still outside the timeout in both directions. Cost: none.
+
+**Test.** `CursorTest.readsEachBatchOnceForABackwardFetch`.

@@ -1,0 +1,14 @@
+# USER13 = DOC18: an unprepared query failed with "cached plan must not change result type"
+
+**Found by.** Independent testing of clients, and of the MongoDB connector.
+
+**Symptom.** The first query of the extended protocol after a DDL statement, or one that met a wider inferred
+value, got 0A000.
+
+**Cause.** Describe published the columns of the cached catalog, and Execute then discovered others.
+
+**Fix.** If a statement's columns are not published yet, the answer to a Describe of its portal waits for the
+next message. If that is the portal's Execute, the description is that of the result. A statement that was
+described earlier still gets 0A000, as in PostgreSQL. Cost: none.
+
+**Test.** `StaleCatalogTest.describesAnUnpreparedQueryWithTheColumnsOfItsResult`.

@@ -259,7 +259,8 @@ final class BackendLease {
               request.isBackground()
                   ? SpareConnections.NONE
                   : new SlotLender(backend.getQueue(), getSlot()),
-              plannedFragments);
+              plannedFragments,
+              request.repeatBudget());
       RetainedSnapshot retained = request.retainedSnapshots().get(backend.getName());
       session =
           retained == null

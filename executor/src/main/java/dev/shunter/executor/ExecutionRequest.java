@@ -2,6 +2,7 @@ package dev.shunter.executor;
 
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.concurrent.CancellationToken;
+import dev.shunter.core.connector.RepeatTimeBudget;
 import dev.shunter.core.connector.RetainedSnapshot;
 import dev.shunter.core.function.EvaluationContext;
 import java.util.Map;
@@ -18,6 +19,7 @@ import java.util.function.Predicate;
  * @param retainedSnapshots by backend name, from an earlier attempt of the same query
  * @param user the user whose share of each queue the attempt takes
  * @param copyFilter selects the tables that may be read from validated copies
+ * @param repeatBudget shared by all attempts of the query
  */
 public record ExecutionRequest(
     EvaluationContext context,
@@ -28,7 +30,8 @@ public record ExecutionRequest(
     boolean isBackground,
     Map<String, RetainedSnapshot> retainedSnapshots,
     String user,
-    Predicate<Table> copyFilter) {
+    Predicate<Table> copyFilter,
+    RepeatTimeBudget repeatBudget) {
 
   /** Creates the request of a first attempt, on behalf of no user, that may read any copy. */
   public ExecutionRequest(
@@ -47,6 +50,7 @@ public record ExecutionRequest(
         isBackground,
         Map.of(),
         "",
-        _ -> true);
+        _ -> true,
+        new RepeatTimeBudget());
   }
 }

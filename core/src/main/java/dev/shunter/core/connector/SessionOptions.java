@@ -14,13 +14,31 @@ import java.util.List;
  *     session's statements, even if this process is paused or dead
  * @param plannedFragments those that the plan has for this session, which name the tables that the
  *     snapshot must cover; empty if there is only one. A changed plan may execute others
+ * @param repeatBudget shared by all sessions of the query
  */
 public record SessionOptions(
     boolean isMultiStatement,
     int connectionCount,
     long deadlineNanos,
     SpareConnections spareConnections,
-    List<PlanNode> plannedFragments) {
+    List<PlanNode> plannedFragments,
+    RepeatTimeBudget repeatBudget) {
+  /** Creates the options of a session that has a repeat budget of its own. */
+  public SessionOptions(
+      boolean isMultiStatement,
+      int connectionCount,
+      long deadlineNanos,
+      SpareConnections spareConnections,
+      List<PlanNode> plannedFragments) {
+    this(
+        isMultiStatement,
+        connectionCount,
+        deadlineNanos,
+        spareConnections,
+        plannedFragments,
+        new RepeatTimeBudget());
+  }
+
   public SessionOptions(
       boolean isMultiStatement,
       int connectionCount,

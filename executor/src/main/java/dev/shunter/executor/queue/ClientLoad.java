@@ -10,22 +10,17 @@ import java.util.concurrent.atomic.AtomicInteger;
  * whether the node is recovering, so that a backlog is likely to drain by itself. Thread-safe.
  */
 public final class ClientLoad {
-  /** The queries without a backlog that end a recovery; a JVM optimizes after as many calls. */
+  /** The queries that end a recovery; a JVM optimizes after as many calls. */
   private static final int RECOVERY_QUERY_COUNT = 5000;
 
   /** Bounds a recovery that cannot end, because the load also exceeds a warm site's capacity. */
   private static final Duration RECOVERY_PERSISTENCE = Duration.ofMinutes(1);
 
-  /** Refusals clear a backlog in the client at once, so they need not begin early. */
-  private static final Duration POOL_PERSISTENCE = Duration.ofSeconds(5);
-
   /** The connections of one user. */
   public final class Pool {
     private final AtomicInteger runningCount = new AtomicInteger();
-    private final AtomicInteger finishedCount = new AtomicInteger();
     private final AtomicInteger connectionCount = new AtomicInteger();
     private volatile int share = 1;
-    private volatile int exhaustedSeconds;
 
     /** Returns the number of running queries, the new one included. */
     public int startQuery() {
@@ -37,18 +32,9 @@ public final class ClientLoad {
 
     public void finishQuery() {
       runningCount.decrementAndGet();
-      finishedCount.incrementAndGet();
-      if (exhaustedSeconds == 0 && isRecovering()) {
+      if (isRecovering()) {
         remainingRecoveryCount.decrementAndGet();
       }
-    }
-
-    int getRunningCount() {
-      return runningCount.get();
-    }
-
-    boolean hasStayedExhausted() {
-      return hasPersisted(Duration.ofSeconds(exhaustedSeconds), POOL_PERSISTENCE);
     }
 
     /** A connection is idle while a result and the next query travel, so never all are busy. */
@@ -101,21 +87,6 @@ public final class ClientLoad {
   /** Records that a backend may be cold, or that clients have a backlog from an outage. */
   public void startRecovery() {
     remainingRecoveryCount.set(RECOVERY_QUERY_COUNT);
-  }
-
-  /**
-   * Starts a recovery if under a tenth of an exhausted pool's queries have ended since the last
-   * call, as while a backend or a majority is paused. To be called once per second.
-   */
-  public void samplePools() {
-    for (Pool pool : pools.values()) {
-      boolean isExhausted = pool.isExhausted();
-      int seconds = isExhausted ? pool.exhaustedSeconds + 1 : 0;
-      pool.exhaustedSeconds = seconds;
-      if (pool.finishedCount.getAndSet(0) < pool.runningCount.get() / 10 && isExhausted) {
-        startRecovery();
-      }
-    }
   }
 
   boolean isRecovering() {

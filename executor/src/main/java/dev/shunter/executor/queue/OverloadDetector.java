@@ -35,12 +35,8 @@ final class OverloadDetector {
     if (hasBacklog
         && !isDraining
         && clients.hasPersisted(Duration.ofNanos(nowNanos - backlogStartNanos), PERSISTENCE)) {
-      startShedding(nowNanos);
+      startInterval(nowNanos, true);
     }
-  }
-
-  void startShedding(long nowNanos) {
-    startInterval(nowNanos, true);
   }
 
   boolean shouldRefuse(long nowNanos, long expectedWaitNanos) {

@@ -29,6 +29,9 @@ public final class SiteQueue {
   private static final int QUANTUM_PER_QUARTILE = 20;
   private static final long LONGEST_QUANTUM_NANOS = Duration.ofSeconds(3).toNanos();
 
+  /** A short statement that would wait longer is refused even during a recovery. */
+  private static final long MAXIMUM_SHORT_WAIT_NANOS = Duration.ofSeconds(10).toNanos();
+
   /** Bounds the client connections that one user's long statements keep waiting. */
   private static final int MAXIMUM_LONG_WAITER_COUNT = 32;
 
@@ -58,6 +61,7 @@ public final class SiteQueue {
   private int longWidth;
   private int peakDesiredCount;
   private long newestCompletedStartNanos;
+  private long lastCompletionNanos;
   private long lastRequeueNanos;
 
   public SiteQueue(String siteName, SlotLimits limits, LongSupplier nanoClock) {
@@ -66,6 +70,7 @@ public final class SiteQueue {
     clock = nanoClock;
     lastRequeueNanos = clock.getAsLong() - QUANTUM.toNanos();
     newestCompletedStartNanos = lastRequeueNanos;
+    lastCompletionNanos = lastRequeueNanos;
   }
 
   /** Until this call, all users have equal shares and no pool counts as exhausted. */
@@ -139,16 +144,16 @@ public final class SiteQueue {
       throw createOverloadError(
           MAXIMUM_LONG_WAITER_COUNT + " long statements of this user are already waiting");
     }
-    if (overloadDetector.isShedding()) {
-      long nowNanos = clock.getAsLong();
-      // Behind an exhausted pool, the backlog in the client adds to the wait.
-      long waitNanos =
-          shortLane.getWaitingCount() > 0 && isLargePoolExhausted(request.user())
-              ? Long.MAX_VALUE
-              : getLane(request).estimateWaitNanos(request, nowNanos);
-      if (overloadDetector.shouldRefuse(nowNanos, waitNanos)) {
-        throw createOverloadError("statements arrive faster than it completes them");
-      }
+    long nowNanos = clock.getAsLong();
+    boolean hasLongBacklog =
+        !request.isLong() && shortLane.getLongestWaitNanos(nowNanos) > MAXIMUM_SHORT_WAIT_NANOS;
+    if (!hasLongBacklog && !overloadDetector.isShedding()) {
+      return;
+    }
+    long waitNanos = getLane(request).estimateWaitNanos(request, nowNanos);
+    if (overloadDetector.shouldRefuse(nowNanos, waitNanos)
+        || (hasLongBacklog && waitNanos > MAXIMUM_SHORT_WAIT_NANOS)) {
+      throw createOverloadError("statements arrive faster than it completes them");
     }
   }
 
@@ -193,6 +198,15 @@ public final class SiteQueue {
     return isSilent && shortLane.getWaitingCount() > 0;
   }
 
+  /**
+   * Tests whether a statement that started at {@code startNanos} may be waiting for a worker that a
+   * stalled one holds: no later statement has completed, and none at all for half the quantum.
+   */
+  public synchronized boolean mayBeBlocked(long startNanos) {
+    return newestCompletedStartNanos - startNanos <= 0
+        && clock.getAsLong() - lastCompletionNanos > QUANTUM.toNanos() / 2;
+  }
+
   /** Takes a slot only if one is free. */
   public synchronized @Nullable Slot tryAcquire(SlotRequest request) {
     Slot slot = enqueue(request, new CompletableFuture<>());
@@ -227,11 +241,19 @@ public final class SiteQueue {
     grantWaiters();
   }
 
-  /** A suspended slot does not count against the lease. Resuming it never waits. */
+  /**
+   * A suspended slot does not count against the lease. Resuming it never waits, so from its first
+   * suspension on it is a long slot beyond the lease, and its statement is not requeued.
+   */
   synchronized void setSuspended(Slot slot, boolean isSuspended) {
     int width = slot.width;
     addWidth(slot, -width);
     slot.isSuspended = isSuspended;
+    runningSlots.remove(slot);
+    longCount += slot.isLong ? 0 : 1;
+    beyondLeaseCount += slot.isBeyondLease ? 0 : 1;
+    slot.isLong = true;
+    slot.isBeyondLease = true;
     addWidth(slot, width);
     grantWaiters();
   }
@@ -256,6 +278,7 @@ public final class SiteQueue {
       return;
     }
     if (isComplete) {
+      lastCompletionNanos = clock.getAsLong();
       recordDuration(slot);
     }
     if (!runningSlots.remove(slot)) {
@@ -268,10 +291,8 @@ public final class SiteQueue {
       int waitingCount = shortLane.getWaitingCount();
       long waitNanos =
           waitingCount > limits.slotCount() ? shortLane.getLongestWaitNanos(nowNanos) : 0;
-      overloadDetector.recordCompletion(nowNanos, waitNanos, waitingCount, clients);
-      if (isPoolOverloaded()) {
-        overloadDetector.startShedding(nowNanos);
-      }
+      overloadDetector.recordCompletion(
+          nowNanos, isBacklogBounded(waitNanos) ? 0 : waitNanos, waitingCount, clients);
       if (slot.startNanos - newestCompletedStartNanos > 0) {
         newestCompletedStartNanos = slot.startNanos;
       }
@@ -345,20 +366,15 @@ public final class SiteQueue {
     requeueActions.forEach(Runnable::run);
   }
 
-  /** Tests the pool of the user who has waited longest. */
-  private boolean isPoolOverloaded() {
-    return shortLane.findOldestWaiter() instanceof Slot oldest
-        && isLargePoolExhausted(oldest.request.user())
-        && clients.getPool(oldest.request.user()).hasStayedExhausted();
-  }
-
   /**
-   * A pool of a few times the slots is itself admission control, and may be a closed loop, to which
-   * refusals bring nothing.
+   * A pool whose connections are all busy bounds its own backlog, and may be a closed loop, to
+   * which refusals bring nothing. Clients that connect for each query look the same, but wait ever
+   * longer.
    */
-  private boolean isLargePoolExhausted(String user) {
-    ClientLoad.Pool pool = clients.getPool(user);
-    return pool.isExhausted() && pool.getRunningCount() > 4 * limits.slotCount();
+  private boolean isBacklogBounded(long waitNanos) {
+    return waitNanos < LONGEST_QUANTUM_NANOS
+        && shortLane.findOldestWaiter() instanceof Slot oldest
+        && clients.getPool(oldest.request.user()).isExhausted();
   }
 
   /** A long statement counts twice, since it must leave a slot for short ones. */
@@ -434,8 +450,14 @@ public final class SiteQueue {
     slot.startNanos = clock.getAsLong();
     runningSlots.add(slot);
     // A cold backend compiles a text for up to seconds, and a cancellation would discard that work.
-    slot.isFirstRun =
-        clients.isRecovering() && warmFlows[getFlowIndex(slot)] != slot.request.flow();
+    slot.isFirstRun = false;
+    if (clients.isRecovering() && warmFlows[getFlowIndex(slot)] != slot.request.flow()) {
+      // Statements that wait for a lock never become warm, so only few may get the longer quantum.
+      List<Slot> firstRuns = runningSlots.stream().filter(other -> other.isFirstRun).toList();
+      slot.isFirstRun =
+          firstRuns.size() < Math.ceilDiv(limits.slotCount(), 2)
+              && firstRuns.stream().noneMatch(other -> other.request.flow() == slot.request.flow());
+    }
     slot.concurrencyAtStart = runningSlots.size();
   }
 
@@ -487,6 +509,6 @@ public final class SiteQueue {
     slot.width = slot.width + count;
     activeCount += slot.isSuspended ? 0 : count;
     heldCount += slot.request.isHeld() && !slot.isSuspended ? count : 0;
-    longWidth += slot.isLong ? count : 0;
+    longWidth += slot.isLong && !slot.isSuspended ? count : 0;
   }
 }

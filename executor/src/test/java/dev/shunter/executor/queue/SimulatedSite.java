@@ -121,9 +121,6 @@ final class SimulatedSite {
       if (nowMillis % 25 == 0) {
         queue.enforceQuantum();
       }
-      if (nowMillis % 1000 == 0) {
-        clients.samplePools();
-      }
     }
   }
 

@@ -82,17 +82,51 @@ class SiteQueueTest {
     assertThat(site.queries).noneMatch(query -> query.isRefused && query.arrivalMillis > 13_000);
   }
 
-  @Test
-  void smallPoolIsNeverRefused() {
-    site.openPool("pool", 100);
+  /** KC9: a pool whose connections are all busy is a closed loop, which cannot overload a site. */
+  @ParameterizedTest
+  @ValueSource(ints = {100, 300, 600})
+  void exhaustedPoolIsServedAtTheSiteCapacity(int connectionCount) {
+    site.openPool("pool", connectionCount);
     runLookups(20, 2);
     assertThat(site.queries).noneMatch(query -> query.isRefused);
+    assertThat(site.queries.stream().filter(query -> Double.isFinite(query.latencyMillis)).count())
+        .isGreaterThan((long) (0.9 * 20 * CAPACITY));
+  }
+
+  @Test
+  void exhaustedPoolIsRefusedIfItsStatementsWaitForSeconds() {
+    site.openPool("pool", 5000);
+    runLookups(20, 20);
+    assertThat(site.queries).anyMatch(query -> query.isRefused);
+  }
+
+  /** KC10. */
+  @Test
+  void overloadDuringARecoveryIsRefusedBeforeQueriesTimeOut() {
+    site.clients.startRecovery();
+    site.runSeconds(40, () -> site.addArrivals("pool", site.queries.size() % 20, 200, 80));
+    site.runSeconds(60, () -> {});
+    assertThat(site.getP99Millis(query -> !query.isRefused)).isLessThan(25_000);
+  }
+
+  /** HIST5: the statements of a locked table never complete, so they never become warm. */
+  @Test
+  void lockedTableDoesNotDelayOthersDuringARecovery() {
+    site.clients.startRecovery();
+    site.runSeconds(
+        10,
+        () -> {
+          addLookups(0.1);
+          site.addArrivals("pool", OTHER_FLOW, 60, 1e6);
+        });
+    assertThat(site.getP99Millis(query -> isLookup(query) && query.arrivalMillis < 9000))
+        .isLessThan(10 * LOOKUP_MILLIS);
   }
 
   @Test
   void recoveryDoesNotPreventSheddingForever() {
     site.clients.startRecovery();
-    site.runSeconds(70, () -> site.addArrivals("pool", site.queries.size() % 20, 200, 80));
+    site.runSeconds(40, () -> site.addArrivals("pool", site.queries.size() % 20, 200, 80));
     assertThat(site.queries).anyMatch(query -> query.isRefused);
   }
 
@@ -115,7 +149,7 @@ class SiteQueueTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {300, 5000})
+  @ValueSource(ints = {3500, 5000})
   void overloadKeepsTheGoodputAndEndsAtOnce(int connectionCount) {
     site.openPool("pool", connectionCount);
     runLookups(5, 0.3);
@@ -245,6 +279,24 @@ class SiteQueueTest {
     assertThat(other.latencyMillis).isLessThan(1500);
     assertThat(site.getP99Millis(query -> !isLookup(query))).isFinite();
     assertThat(site.getP99Millis(SiteQueueTest::isLookup)).isLessThan(1.5 * LOOKUP_MILLIS);
+  }
+
+  /** HIST7. */
+  @Test
+  void lendsALongSlotDuringTheWait() {
+    SiteQueue queue = new SiteQueue("site", new SlotLimits(16, 1, 4, true), () -> 0);
+    SlotRequest report = new SlotRequest("analyst", 0, true, false);
+    Slot slot = queue.tryAcquire(report);
+    SlotRequest otherReport = new SlotRequest("other", 0, true, false);
+    assertThat(queue.tryAcquire(otherReport)).isNull();
+
+    new SlotLender(queue, slot)
+        .lendOwnConnections(
+            () -> assertThat(queue.tryAcquire(otherReport)).isNotNull().satisfies(queue::release));
+
+    queue.release(slot);
+    assertThat(queue.tryAcquire(report)).isNotNull();
+    assertThat(queue.tryAcquire(otherReport)).isNull();
   }
 
   @Test

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Adapts one node's hedge delays to the outcomes of its hedges. Losses lengthen the delay, which
@@ -19,6 +20,9 @@ import java.util.concurrent.atomic.AtomicInteger;
 public final class HedgeLimiter {
   /** This many running or recently lost hedges do not lengthen the delay. */
   private static final int BURST_COUNT = 4;
+
+  private static final int CONFIRMING_WIN_COUNT = 4;
+  private static final int MAXIMUM_WIN_COUNT = 2 * CONFIRMING_WIN_COUNT;
 
   enum Outcome {
     WON,
@@ -38,6 +42,9 @@ public final class HedgeLimiter {
 
   /** Returns the factor on the delay, which doubles with every two further hedges. */
   double getDelayFactor(List<BackendOperator> lateOperators, long nowNanos) {
+    if (findConfirmedStall(lateOperators, nowNanos) != null) {
+      return 1;
+    }
     Account account = getAccount(lateOperators);
     double count =
         (isStalling(lateOperators) ? 0 : account.runningCount.get())
@@ -54,6 +61,17 @@ public final class HedgeLimiter {
     return plan.getStatements().stream().filter(this::hasStallingOperator).toList();
   }
 
+  /** Finds an operator that has stalled so often that a further run would only take a worker. */
+  @Nullable BackendOperator findConfirmedStall(List<BackendOperator> operators, long nowNanos) {
+    for (BackendOperator operator : operators) {
+      if (netWinCounts.get(operator) instanceof DecayingValue count
+          && count.getValue(nowNanos) > CONFIRMING_WIN_COUNT) {
+        return operator;
+      }
+    }
+    return null;
+  }
+
   private boolean hasStallingOperator(Statement statement) {
     for (BackendOperator operator : netWinCounts.keySet()) {
       if (operator.backend().equals(statement.remote().backend())
@@ -68,21 +86,20 @@ public final class HedgeLimiter {
     getAccount(lateOperators).runningCount.incrementAndGet();
   }
 
-  void recordEnd(List<BackendOperator> lateOperators, Outcome outcome, long nowNanos) {
-    Account account = getAccount(lateOperators);
-    account.runningCount.decrementAndGet();
+  /** Records that a hedge no longer runs beside its incumbent. */
+  void recordStop(List<BackendOperator> lateOperators) {
+    getAccount(lateOperators).runningCount.decrementAndGet();
+  }
+
+  void recordOutcome(List<BackendOperator> lateOperators, Outcome outcome, long nowNanos) {
     // The statements of a stalling operator queue behind each other.
     if (outcome == Outcome.OVERTOOK && isStalling(lateOperators)) {
       return;
     }
     boolean hasWon = outcome == Outcome.WON;
-    account.netLossCount.addValue(hasWon ? -1 : 1, nowNanos);
+    getAccount(lateOperators).netLossCount.addValue(hasWon ? -1 : 1, nowNanos);
     if (hasWon) {
-      lateOperators.forEach(
-          operator ->
-              netWinCounts
-                  .computeIfAbsent(operator, _ -> new DecayingValue())
-                  .addValue(1, nowNanos));
+      lateOperators.forEach(operator -> addWins(operator, 1, nowNanos));
     }
   }
 
@@ -94,6 +111,17 @@ public final class HedgeLimiter {
         count.addValue(-1.0 / BURST_COUNT, nowNanos);
       }
     }
+  }
+
+  /** Records that an incumbent with {@code operator} was preempted. */
+  void confirmStall(BackendOperator operator, long nowNanos) {
+    addWins(operator, MAXIMUM_WIN_COUNT, nowNanos);
+  }
+
+  private void addWins(BackendOperator operator, int count, long nowNanos) {
+    netWinCounts
+        .computeIfAbsent(operator, _ -> new DecayingValue())
+        .addUpTo(count, MAXIMUM_WIN_COUNT, nowNanos);
   }
 
   private boolean isStalling(List<BackendOperator> operators) {

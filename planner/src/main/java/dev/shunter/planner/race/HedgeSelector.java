@@ -28,6 +28,23 @@ final class HedgeSelector {
           .distinct()
           .toList();
     }
+
+    LateRun selectStatementsIn(List<String> backends) {
+      return new LateRun(
+          planId,
+          statements.stream().filter(each -> backends.contains(each.remote().backend())).toList());
+    }
+
+    boolean isLikelierToStallThan(LateRun other) {
+      return getOperatorRank() < other.getOperatorRank();
+    }
+
+    private int getOperatorRank() {
+      return listMainOperators().stream()
+          .mapToInt(operator -> operator.kind().ordinal())
+          .min()
+          .orElse(Integer.MAX_VALUE);
+    }
   }
 
   /**

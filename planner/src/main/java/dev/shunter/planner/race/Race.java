@@ -28,16 +28,25 @@ import org.jspecify.annotations.Nullable;
 /**
  * The state machine that decides which plans run for one query. Thread-safe.
  *
- * <p>The incumbent runs from the start, and is cancelled only after another plan has completed. At
- * most one challenger runs beside it: an experiment under a permit, or a hedge once the incumbent
- * is late. The first complete result answers the query.
+ * <p>The incumbent runs from the start. At most one challenger runs beside it: an experiment under
+ * a permit, or a hedge once the incumbent is late. The first complete result answers the query.
+ *
+ * <p>A stalled incumbent can hold the worker that its hedge needs. It is therefore suspended for a
+ * bounded time while its hedge runs: preempted if the hedge seems to wait for a worker, or deferred
+ * if its operator is known to stall.
  */
 public final class Race {
+  /** Why the incumbent is not running. */
+  private enum Suspension {
+    NONE,
+    DEFERRED,
+    PREEMPTED
+  }
+
   private final RaceLimits limits;
   private final RaceDriver driver;
   private final @Nullable QueryClass queryClass;
   private final long startNanos;
-  private final Run incumbent;
   private final List<LateRun> lateChallengers = new ArrayList<>(0);
 
   /** The statements of the incumbent against whose operators other hedges are winning. */
@@ -47,6 +56,20 @@ public final class Race {
    * The main operators of the incumbent's statements that the current hedge was started against.
    */
   private List<BackendOperator> lateOperators = List.of();
+
+  /** The incumbent's latest run, or while it is suspended its next one. */
+  private Run incumbent;
+
+  private Suspension suspension = Suspension.NONE;
+
+  /** The incumbent's preempted runs that have not ended. */
+  private int preemptedRunCount;
+
+  /** Whether the limiter counts this race's hedge as running. */
+  private boolean isHedgeCounted;
+
+  /** The stalling operator whose retest the incumbent's current run is. */
+  private @Nullable BackendOperator retestedOperator;
 
   private Decision decision;
   private @Nullable Experiment proposal;
@@ -61,11 +84,14 @@ public final class Race {
 
   private boolean isSelectingHedge;
 
+  /** Whether the latest hedge may replace an incumbent whose operator is known to stall. */
+  private boolean isHedgeCheap;
+
   /** The elapsed time at which {@link #handleTimer} is due. */
   private volatile double timerNanos;
 
   /**
-   * Creates a race whose incumbent the caller starts at once.
+   * Creates a race whose incumbent the caller starts at once, unless {@link #deferIncumbent}.
    *
    * @param allowsChallengers false for a query that must not run twice
    */
@@ -84,8 +110,23 @@ public final class Race {
     incumbent = new Run(decision.plan(), Role.INCUMBENT, StallSet.EMPTY, 0, lateNanos, 0);
   }
 
-  public Run getIncumbent() {
+  public synchronized Run getIncumbent() {
     return incumbent;
+  }
+
+  /** If the incumbent's operator is known to stall, starts a hedge first and returns true. */
+  public synchronized boolean deferIncumbent() {
+    if (queryClass == null || stallingStatements.isEmpty()) {
+      return false;
+    }
+    lateOperators = new LateRun(0, stallingStatements).listMainOperators();
+    if (tryAdmitIncumbent(findConfirmedStall())) {
+      return false;
+    }
+    suspension = Suspension.DEFERRED;
+    selectHedgeIfDue(queryClass);
+    timerNanos = RaceTiming.computeLongestDeferral(incumbent);
+    return true;
   }
 
   /** Returns the time until {@link #handleTimer} is due, which is infinite if it is not set. */
@@ -95,7 +136,10 @@ public final class Race {
 
   /** Tests whether the query and all its runs have ended. */
   public synchronized boolean isOver() {
-    return incumbent.result != null && challenger == null;
+    return finisher != null
+        && (incumbent.result != null || suspension != Suspension.NONE)
+        && challenger == null
+        && preemptedRunCount == 0;
   }
 
   /** Samples the query for an experiment. Returns whether the incumbent may outlive the query. */
@@ -163,12 +207,26 @@ public final class Race {
     if (finisher != null) {
       cancelRun(incumbent);
       cancelRun(challenger);
-    } else if (!isSelectingHedge && incumbent.result == null) {
+    } else if (suspension != Suspension.NONE) {
+      if (challenger == null || tryEndSuspension(challenger)) {
+        resumeIncumbent();
+      } else {
+        timerNanos = RaceTiming.computeRestartTime(elapsedNanos);
+      }
+    } else if (!isSelectingHedge
+        && incumbent.result == null
+        && !(isHedgeCheap && tryFreeWorker())) {
       selectHedgeIfDue(queryClass);
+      preemptIfStalling();
     }
   }
 
   public synchronized void handleEnd(Run run, Result measured) {
+    if (run.getRole() == Role.INCUMBENT && !run.equals(incumbent)) {
+      preemptedRunCount--;
+      driver.reportLoser(run, RaceSamples.listSamples(decision, run, measured, run, null));
+      return;
+    }
     // A hedge that only overtook the incumbent in a queue says nothing about either plan.
     boolean hasLostToHedge =
         finisher != null
@@ -182,6 +240,9 @@ public final class Race {
             ? measured.withMinimum(getElapsedNanos())
             : measured;
     run.result = result;
+    if (run.getRole() == Role.INCUMBENT) {
+      finishRetest(result.status() == Status.COMPLETED);
+    }
     boolean hasWon = finisher == null && result.status() == Status.COMPLETED;
     if (run.getRole() != Role.INCUMBENT) {
       challenger = null;
@@ -189,13 +250,15 @@ public final class Race {
       limits.hedges().recordCompletion(lateOperators, driver.getNanoTime());
     }
     if (run.getRole() == Role.HEDGE && !hasWon) {
-      limits.hedges().recordEnd(lateOperators, Outcome.LOST, driver.getNanoTime());
+      recordHedgeOutcome(Outcome.LOST);
+    } else if (hasWon && suspension == Suspension.PREEMPTED) {
+      recordHedgeOutcome(Outcome.WON);
     } else if (finisher != null && finisher.getRole() == Role.HEDGE) {
       Outcome outcome =
           hasLostToHedge
               ? Outcome.WON
               : result.status() == Status.CUT_OFF ? Outcome.OVERTOOK : Outcome.LOST;
-      limits.hedges().recordEnd(lateOperators, outcome, driver.getNanoTime());
+      recordHedgeOutcome(outcome);
     }
     List<PlanSample> samples =
         hasWon && run.getRole() == Role.HEDGE && !stallingStatements.isEmpty()
@@ -218,6 +281,8 @@ public final class Race {
       timerNanos = 0;
       if (incumbent.result != null) {
         finishQuery(incumbent, List.of());
+      } else if (suspension != Suspension.NONE) {
+        resumeIncumbent();
       }
     }
   }
@@ -249,13 +314,13 @@ public final class Race {
   }
 
   private void selectHedgeIfDue(QueryClass hedged) {
-    LateRun lateIncumbent = describeLateRun(incumbent);
     boolean isEarly =
         !stallingStatements.isEmpty() && challenger == null && lateChallengers.isEmpty();
-    if (isEarly) {
-      // The incumbent may not have reached them yet.
-      lateIncumbent = new LateRun(lateIncumbent.planId(), stallingStatements);
-    }
+    // The incumbent may not have reached the stalling statements yet.
+    LateRun lateIncumbent =
+        isEarly
+            ? new LateRun(incumbent.getPlan().getPlanId(), stallingStatements)
+            : describeLateRun(incumbent);
     if (challenger == null || challenger.getRole() != Role.HEDGE) {
       lateOperators = lateIncumbent.listMainOperators();
     }
@@ -279,30 +344,162 @@ public final class Race {
       return;
     }
     if (hedge == null) {
+      if (suspension == Suspension.DEFERRED) {
+        resumeIncumbent();
+      }
       // The replaced challengers may only have needed more time, so they become eligible again.
       lateChallengers.clear();
       stallingStatements = List.of();
       timerNanos = Math.max(incumbent.lateNanos, LATE_RATIO * elapsedNanos);
+      tryFreeWorker();
       return;
     }
-    if (!isHedgeDue(
-        Math.max(
-            hedge.expectedNanos() / LATE_RATIO, challenger == null ? 0 : challenger.lateNanos))) {
+    boolean isCheap = hedge.expectedNanos() <= RaceTiming.computeLongestDeferral(incumbent);
+    if (suspension == Suspension.DEFERRED && !isCheap) {
+      resumeIncumbent();
+    }
+    boolean replacesIncumbent = isCheap && challenger == null && findConfirmedStall() != null;
+    if (suspension == Suspension.NONE
+        && !replacesIncumbent
+        && !isHedgeDue(
+            Math.max(
+                hedge.expectedNanos() / LATE_RATIO,
+                challenger == null ? 0 : challenger.lateNanos))) {
+      tryFreeWorker();
       return;
     }
     if (challenger == null) {
-      limits.hedges().recordStart(lateOperators);
+      setHedgeCounted(suspension == Suspension.NONE);
       // Each hedge gets twice the time of all before it, so that underestimated plans finish too.
       double allowedNanos =
           Math.max(
               LATE_RATIO * hedge.expectedNanos() + PlanSample.WARM_UP_NANOS, 2.0 * elapsedNanos);
       timerNanos =
           startChallenger(hedge.challenger(), Role.HEDGE, hedge.stalls(), allowedNanos).lateNanos;
+      isHedgeCheap = isCheap;
+      preemptIfStalling();
+    } else if (isHedgeCheap
+        && avoidsStallingOperators(challenger.getPlan())
+        && driver.isOverloaded(challenger.getPlan())) {
+      // It is probably late because of the backlog, to which a costlier plan would add.
+      timerNanos = RaceTiming.computeRestartTime(elapsedNanos);
+      preemptIfStalling();
     } else {
       // Its end sets the timer, so the hedge starts once the connections are free.
       lateChallengers.add(describeLateRun(challenger));
       cancelRun(challenger);
     }
+  }
+
+  /**
+   * If a late hedge may be waiting for the incumbent's worker, or the incumbent for the hedge's,
+   * cancels the one whose operator is likelier to stall.
+   */
+  private boolean tryFreeWorker() {
+    Run hedge = challenger;
+    if (hedge == null
+        || hedge.getRole() != Role.HEDGE
+        || hedge.isCancelled
+        || getElapsedNanos() < RaceTiming.computeEarliestPreemption(incumbent, hedge)) {
+      return false;
+    }
+    List<String> backends = driver.listBlockingBackends(hedge);
+    LateRun lateIncumbent = describeLateRun(incumbent).selectStatementsIn(backends);
+    if (lateIncumbent.statements().isEmpty()) {
+      return false;
+    }
+    LateRun lateHedge = describeLateRun(hedge).selectStatementsIn(backends);
+    if (lateHedge.isLikelierToStallThan(lateIncumbent)) {
+      lateChallengers.add(lateHedge);
+      cancelRun(hedge);
+    } else {
+      preemptIncumbent();
+      lateOperators = lateIncumbent.listMainOperators();
+      lateOperators.forEach(
+          operator -> limits.hedges().confirmStall(operator, driver.getNanoTime()));
+    }
+    return true;
+  }
+
+  /** Other races may confirm the stall at any time, so this sets the timer to look again. */
+  private void preemptIfStalling() {
+    if (challenger == null
+        || challenger.getRole() != Role.HEDGE
+        || challenger.isCancelled
+        || !isHedgeCheap
+        || isSelectingHedge
+        || suspension != Suspension.NONE
+        || incumbent.startNanos > 0
+        || retestedOperator != null
+        || lateOperators.isEmpty()) {
+      return;
+    }
+    if (findConfirmedStall() == null) {
+      timerNanos = Math.min(timerNanos, RaceTiming.computeNextCheck(getElapsedNanos()));
+    } else {
+      preemptIncumbent();
+    }
+  }
+
+  private @Nullable BackendOperator findConfirmedStall() {
+    return limits.hedges().findConfirmedStall(lateOperators, driver.getNanoTime());
+  }
+
+  /** Behind a backlog all hedges are late, and their incumbents would take the workers again. */
+  private boolean tryEndSuspension(Run hedge) {
+    if (!lateOperators.isEmpty() && driver.isOverloaded(hedge.getPlan())) {
+      return tryAdmitIncumbent(lateOperators.getFirst());
+    }
+    return getElapsedNanos() > RaceTiming.computeLongestSuspension(hedge)
+        || tryAdmitIncumbent(findConfirmedStall());
+  }
+
+  /** Tests whether the incumbent may start: if {@code operator} stalls, only as its retest. */
+  private boolean tryAdmitIncumbent(@Nullable BackendOperator operator) {
+    if (operator != null && !limits.retests().tryStartRetest(operator, driver.getNanoTime())) {
+      return false;
+    }
+    retestedOperator = operator;
+    return true;
+  }
+
+  private void finishRetest(boolean hasCompleted) {
+    if (retestedOperator != null) {
+      limits.retests().finishRetest(retestedOperator, hasCompleted, driver.getNanoTime());
+      retestedOperator = null;
+    }
+  }
+
+  private void preemptIncumbent() {
+    cancelRun(incumbent);
+    preemptedRunCount++;
+    finishRetest(false);
+    setHedgeCounted(false);
+    suspension = Suspension.PREEMPTED;
+    incumbent = incumbent.createRestart(getElapsedNanos());
+    timerNanos = RaceTiming.computeRestartTime(getElapsedNanos());
+  }
+
+  private void resumeIncumbent() {
+    suspension = Suspension.NONE;
+    incumbent = incumbent.createRestart(getElapsedNanos());
+    timerNanos = challenger == null ? 0 : 2.0 * incumbent.startNanos;
+    driver.startRun(incumbent);
+  }
+
+  private void recordHedgeOutcome(Outcome outcome) {
+    setHedgeCounted(false);
+    limits.hedges().recordOutcome(lateOperators, outcome, driver.getNanoTime());
+  }
+
+  /** A hedge whose incumbent has been suspended adds no load, so it must delay no other hedge. */
+  private void setHedgeCounted(boolean isCounted) {
+    if (isCounted && !isHedgeCounted) {
+      limits.hedges().recordStart(lateOperators);
+    } else if (!isCounted && isHedgeCounted) {
+      limits.hedges().recordStop(lateOperators);
+    }
+    isHedgeCounted = isCounted;
   }
 
   /**
@@ -331,7 +528,7 @@ public final class Race {
             elapsedNanos + allowedNanos,
             started.getWarmUpNanos());
     challenger = run;
-    driver.startChallenger(run);
+    driver.startRun(run);
     return run;
   }
 
@@ -339,6 +536,9 @@ public final class Race {
     finisher = run;
     timerNanos = Double.POSITIVE_INFINITY;
     driver.finishQuery(run, samples);
+    if (suspension != Suspension.NONE) {
+      return;
+    }
     Run loser = run.getRole() == Role.INCUMBENT ? challenger : incumbent;
     if (loser != null
         && run.result != null

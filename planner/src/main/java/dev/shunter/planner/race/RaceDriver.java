@@ -18,13 +18,19 @@ public interface RaceDriver {
   /** Requests a permit, and later calls {@link Race#handlePermit} once. */
   void requestPermit(PhysicalPlan plan, long timeoutNanos);
 
-  /** Starts a challenger, and later calls {@link Race#handleEnd} once. */
-  void startChallenger(Run run);
+  /** Starts a challenger or a suspended incumbent, and later calls {@link Race#handleEnd} once. */
+  void startRun(Run run);
 
   void cancelRun(Run run);
 
   /** Lists the statements that a run is waiting for. */
   List<Statement> listPendingStatements(Run run);
+
+  /**
+   * Lists the backends in which a run may be waiting for a worker: its statement has returned no
+   * row, and the backend completes no others.
+   */
+  List<String> listBlockingBackends(Run run);
 
   /** Ends the query with the rows or the error of {@code run}. Called once. */
   void finishQuery(Run run, List<PlanSample> samples);

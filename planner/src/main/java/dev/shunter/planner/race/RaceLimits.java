@@ -6,4 +6,7 @@ package dev.shunter.planner.race;
  * @param experimentRowCap the most rows that one statement of an experiment may move
  */
 public record RaceLimits(
-    HedgeLimiter hedges, ExperimentSampler experiments, long experimentRowCap) {}
+    HedgeLimiter hedges,
+    StallRetests retests,
+    ExperimentSampler experiments,
+    long experimentRowCap) {}

@@ -32,6 +32,32 @@ final class RaceTiming {
     return loser.startNanos + ratio * winnerNanos + SHORTEST_DELAY_NANOS + loser.warmUpNanos;
   }
 
+  /** Bounds what a hedge that replaces the incumbent costs if the operator has recovered. */
+  static double computeLongestDeferral(Run incumbent) {
+    return incumbent.lateNanos + PlanSample.WARM_UP_NANOS;
+  }
+
+  /**
+   * A run that is preempted at time t has then lasted at least 3/4 t, so its plan needs longer than
+   * that. If it restarts at 3/2 t, the query takes less than 3 times the plan's own time.
+   */
+  static double computeEarliestPreemption(Run incumbent, Run hedge) {
+    return Math.max(hedge.lateNanos, 4.0 * incumbent.startNanos);
+  }
+
+  /** After this time the incumbent restarts even if it cannot be its operator's retest. */
+  static double computeLongestSuspension(Run hedge) {
+    return LATE_RATIO * LATE_RATIO * hedge.lateNanos;
+  }
+
+  static double computeNextCheck(long elapsedNanos) {
+    return elapsedNanos + Math.max(SHORTEST_DELAY_NANOS, elapsedNanos / 8.0);
+  }
+
+  static double computeRestartTime(long preemptionNanos) {
+    return 1.5 * preemptionNanos;
+  }
+
   /**
    * A hedge that starts after twice its own time keeps the bound even if the incumbent never ends.
    * An unmeasured plan counts only if it is predicted to be faster by the whole bound.

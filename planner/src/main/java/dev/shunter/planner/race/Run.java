@@ -69,6 +69,11 @@ public final class Run {
     this.warmUpNanos = warmUpNanos;
   }
 
+  /** Returns another run of this plan, which starts at the race's elapsed time {@code nanos}. */
+  Run createRestart(long nanos) {
+    return new Run(plan, role, stalls, nanos, nanos + lateNanos - startNanos, warmUpNanos);
+  }
+
   public PhysicalPlan getPlan() {
     return plan;
   }

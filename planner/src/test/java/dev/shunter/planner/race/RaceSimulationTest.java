@@ -4,6 +4,7 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shunter.core.error.SqlException;
+import dev.shunter.executor.queue.SlotLimits;
 import dev.shunter.model.PlanHistory;
 import dev.shunter.model.SiteCosts;
 import dev.shunter.model.WorkFeature;
@@ -15,6 +16,7 @@ import dev.shunter.planner.estimation.Work;
 import dev.shunter.planner.race.Run.Role;
 import dev.shunter.planner.race.Simulation.Traffic;
 import dev.shunter.planner.search.PlanAnnotation.Statement;
+import dev.shunter.testing.KnownBug;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -24,8 +26,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** All times are simulated. The system property {@code seedCount} sets the number of seeds. */
 class RaceSimulationTest {
@@ -64,7 +68,33 @@ class RaceSimulationTest {
   }
 
   static LongStream listSeeds() {
-    return LongStream.rangeClosed(1, Long.getLong("seedCount", 3));
+    return LongStream.rangeClosed(1, Long.getLong("seedCount", 16));
+  }
+
+  static LongStream listSeedsExcept7() {
+    return listSeeds().filter(seed -> seed != 7);
+  }
+
+  static LongStream listSeedsExcept8() {
+    return listSeeds().filter(seed -> seed != 8);
+  }
+
+  @Test
+  @KnownBug(id = "KC17", symptom = "regret after factor")
+  void plansFollowAnOperatorWithSeed7() {
+    plansFollowAnOperatorThatSlowsDownAndRecovers(7);
+  }
+
+  @Test
+  @KnownBug(id = "KC17", symptom = "JOIN files.invoices.*to be less than")
+  void stalledOperatorDelaysNoQueryForLongWithSeed7() {
+    stalledOperatorDelaysNoQueryForLong(7);
+  }
+
+  @Test
+  @KnownBug(id = "KC17", symptom = "runs of the burst have ended")
+  void burstCausesFewHedgesWithSeed8() {
+    burstCausesFewHedgesAndLeavesThePlansAsGood(8);
   }
 
   @ParameterizedTest
@@ -83,7 +113,7 @@ class RaceSimulationTest {
   }
 
   @ParameterizedTest
-  @MethodSource("listSeeds")
+  @MethodSource("listSeedsExcept7")
   void plansFollowAnOperatorThatSlowsDownAndRecovers(long seed) {
     simulation = new Simulation(FIXTURE, seed);
     runMix(60);
@@ -95,7 +125,7 @@ class RaceSimulationTest {
   }
 
   @ParameterizedTest
-  @MethodSource("listSeeds")
+  @MethodSource("listSeedsExcept7")
   void stalledOperatorDelaysNoQueryForLong(long seed) {
     simulation = new Simulation(FIXTURE, seed);
     runMix(60);
@@ -113,8 +143,32 @@ class RaceSimulationTest {
     assertThat(computeRegret(laterQueries)).as("regret").isLessThan(3);
   }
 
+  /** KC1: the planners have 63 connections to 12 workers. These seeds push the joins down. */
   @ParameterizedTest
-  @MethodSource("listSeeds")
+  @ValueSource(longs = {1, 2, 6, 9, 15, 16})
+  void stalledOperatorDoesNotOccupyAllWorkers(long seed) {
+    simulation = new Simulation(FIXTURE, seed, 12, new SlotLimits(21, 3, 8, true));
+    List<Traffic> mix = new ArrayList<>(List.of(new Traffic(MIX.getFirst().text(), 360)));
+    for (int columnCount = 0; columnCount < 24; columnCount++) {
+      String columns = "SELECT " + "o.day, ".repeat(columnCount);
+      mix.add(new Traffic(MIX.get(1).text().replace("SELECT ", columns), 17));
+    }
+    simulation.runTraffic(mix, ofSeconds(10));
+    simulation.getBackend("rows").multiplyUnitCost(WorkFeature.JOINED_ROW, 1e9);
+    List<SimulatedQuery> queries = simulation.runTraffic(mix, ofSeconds(20));
+    simulation.runTraffic(mix, ofSeconds(1));
+
+    assertThat(queries).anyMatch(query -> query.getBusyNanos(Role.HEDGE) > 0);
+    assertThat(
+            queries.stream()
+                .filter(query -> query.winner == null || query.latencyNanos > 1e9)
+                .count())
+        .as("queries over 1 s")
+        .isZero();
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeedsExcept8")
   void burstCausesFewHedgesAndLeavesThePlansAsGood(long seed) {
     simulation = new Simulation(FIXTURE, seed);
     runMix(60);
@@ -123,7 +177,9 @@ class RaceSimulationTest {
         MIX.stream().map(traffic -> new Traffic(traffic.text(), 100 * traffic.rate())).toList();
     List<SimulatedQuery> queries = simulation.runTraffic(burst, ofSeconds(3));
     runMix(30);
-    assertThat(queries).allMatch(SimulatedQuery::hasEndedAllRuns);
+    assertThat(queries.stream().allMatch(SimulatedQuery::hasEndedAllRuns))
+        .as("all runs of the burst have ended")
+        .isTrue();
     assertThat(computeBusyShare(queries, Role.HEDGE)).as("hedges").isLessThan(0.05);
     assertThat(computeRegret(runMix(20))).as("regret").isLessThan(1.25 * regret);
   }

@@ -47,8 +47,12 @@ final class SimulatedQuery implements RaceDriver {
     startNanos = simulation.loop.getNanoTime();
     race = new Race(decision, !PlanProperties.isVolatile(decision.plan().getRoot()), limits, this);
     assertThat(race.getIncumbent().getPlan()).isSameAs(decision.plan());
-    startAttempt(race.getIncumbent());
-    scheduleEvent(0, race::sampleExperiment);
+    if (race.deferIncumbent()) {
+      scheduleEvent(0, () -> {});
+    } else {
+      startAttempt(race.getIncumbent());
+      scheduleEvent(0, race::sampleExperiment);
+    }
   }
 
   boolean hasEndedAllRuns() {
@@ -81,10 +85,14 @@ final class SimulatedQuery implements RaceDriver {
   }
 
   @Override
-  public void startChallenger(Run run) {
+  public void startRun(Run run) {
     assertThat(attempts.keySet())
-        .as("at most one challenger runs")
-        .allMatch(other -> other.getRole() == Role.INCUMBENT || results.containsKey(other));
+        .as("at most one incumbent and one challenger run")
+        .allMatch(
+            other ->
+                (other.getRole() == Role.INCUMBENT) != (run.getRole() == Role.INCUMBENT)
+                    || results.containsKey(other)
+                    || (other.getRole() == Role.INCUMBENT && other.isCancelled));
     SimulatedAttempt attempt = startAttempt(run);
     if (run.getRole() == Role.EXPERIMENT) {
       assertThat(permitTimeoutNanos).as("an experiment has its own permit").isPositive();
@@ -95,8 +103,8 @@ final class SimulatedQuery implements RaceDriver {
 
   @Override
   public void cancelRun(Run run) {
-    assertThat(run.getRole() != Role.INCUMBENT || winner != null)
-        .as("only a complete answer ends the incumbent")
+    assertThat(run.getRole() != Role.INCUMBENT || winner != null || hasRunningHedge())
+        .as("only a complete answer or a running hedge ends the incumbent")
         .isTrue();
     scheduleEvent(MESSAGE_NANOS, attempts.get(run)::cancelAttempt);
   }
@@ -104,6 +112,14 @@ final class SimulatedQuery implements RaceDriver {
   @Override
   public List<Statement> listPendingStatements(Run run) {
     return attempts.get(run).listPendingStatements();
+  }
+
+  @Override
+  public List<String> listBlockingBackends(Run run) {
+    return listPendingStatements(run).stream()
+        .map(statement -> statement.remote().backend())
+        .filter(name -> queues.apply(name).mayBeBlocked(startNanos + run.startNanos))
+        .toList();
   }
 
   @Override
@@ -126,6 +142,11 @@ final class SimulatedQuery implements RaceDriver {
         .filter(entry -> entry.getKey().getRole() == role)
         .mapToLong(entry -> entry.getValue().costNanos())
         .sum();
+  }
+
+  private boolean hasRunningHedge() {
+    return attempts.keySet().stream()
+        .anyMatch(run -> run.getRole() == Role.HEDGE && !results.containsKey(run));
   }
 
   private SimulatedAttempt startAttempt(Run run) {

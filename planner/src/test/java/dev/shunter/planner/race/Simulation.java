@@ -30,8 +30,6 @@ import java.util.TreeMap;
  */
 final class Simulation {
   private static final int PLANNER_COUNT = 3;
-  private static final int WORKER_COUNT = 64;
-  private static final SlotLimits SLOT_LIMITS = new SlotLimits(32, 16, 16, true);
   private static final double QUEUE_TICK_NANOS = 25e6;
   private static final double TRAINING_NANOS = 500e6;
   private static final double SEARCH_NANOS = 10e6;
@@ -47,6 +45,8 @@ final class Simulation {
   final EventLoop loop = new EventLoop();
   private final PlannerFixture fixture;
   private final long seed;
+  private final int workerCount;
+  private final SlotLimits slotLimits;
   private final SplittableRandom random;
   private final List<Node> nodes = new ArrayList<>();
   private final Map<String, SimulatedBackend> backends = new HashMap<>();
@@ -56,6 +56,13 @@ final class Simulation {
   private double permitTokens = QUERY_BURST;
 
   Simulation(PlannerFixture fixture, long seed) {
+    this(fixture, seed, 64, new SlotLimits(32, 16, 16, true));
+  }
+
+  /** Each backend has {@code workerCount} workers, and each planner {@code slotLimits} of it. */
+  Simulation(PlannerFixture fixture, long seed, int workerCount, SlotLimits slotLimits) {
+    this.workerCount = workerCount;
+    this.slotLimits = slotLimits;
     this.fixture = fixture;
     this.seed = seed;
     random = new SplittableRandom(seed);
@@ -66,7 +73,7 @@ final class Simulation {
       nodes.add(
           new Node(
               new Planner(_ -> fixture, task -> loop.scheduleTask(SEARCH_NANOS, task)),
-              new RaceLimits(new HedgeLimiter(), sampler, 2_000_000),
+              new RaceLimits(new HedgeLimiter(), new StallRetests(), sampler, 2_000_000),
               new TreeMap<>()));
     }
   }
@@ -77,7 +84,7 @@ final class Simulation {
 
   SimulatedBackend getBackend(String name) {
     return backends.computeIfAbsent(
-        name, _ -> new SimulatedBackend(Hashes.combine(seed, Hashes.hashText(name)), WORKER_COUNT));
+        name, _ -> new SimulatedBackend(Hashes.combine(seed, Hashes.hashText(name)), workerCount));
   }
 
   /** Runs Poisson arrivals, and returns the queries, some of which may still be running. */
@@ -106,7 +113,7 @@ final class Simulation {
         node.limits(),
         site ->
             node.queues()
-                .computeIfAbsent(site, _ -> new SiteQueue(site, SLOT_LIMITS, loop::getNanoTime)));
+                .computeIfAbsent(site, _ -> new SiteQueue(site, slotLimits, loop::getNanoTime)));
   }
 
   /** Returns a plan's present time on idle backends, without noise. */

@@ -48,9 +48,6 @@ public final class LeaseExchange implements AutoCloseable {
 
   private void runTick() {
     boolean isNewPeriod = ++tickCount % PERIOD_TICK_COUNT == 0;
-    if (isNewPeriod) {
-      clients.samplePools();
-    }
     Map<Backend, Integer> connectionLimits = registry.getConnectionLimits();
     List<LeaseProtocol.Site> sites = new ArrayList<>();
     connectionLimits.forEach(

@@ -7,6 +7,7 @@ import dev.shunter.core.connector.Discovery;
 import dev.shunter.core.connector.FragmentArguments;
 import dev.shunter.core.connector.PreparedFragment;
 import dev.shunter.core.connector.RelationFilter;
+import dev.shunter.core.connector.RepeatTimeBudget;
 import dev.shunter.core.connector.SessionOptions;
 import dev.shunter.core.function.EvaluationContext;
 import dev.shunter.core.plan.PlanNode;
@@ -61,7 +62,8 @@ record NestedExecution(
             false,
             Map.of(),
             user,
-            _ -> false);
+            _ -> false,
+            new RepeatTimeBudget());
     try (Execution execution = executor.createExecution(request)) {
       // A heavy fragment is never restarted in another lane.
       return execution.run(

@@ -4,6 +4,7 @@ import dev.shunter.cluster.CommitResult;
 import dev.shunter.cluster.NoQuorumException;
 import dev.shunter.cluster.StatementTicket;
 import dev.shunter.cluster.VersionedModel;
+import dev.shunter.core.connector.RepeatTimeBudget;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
 import dev.shunter.core.vector.BatchSource;
@@ -38,6 +39,7 @@ final class QueryLifecycle {
   private final RequestSource requests;
   private final StatementTicket<Model> ticket;
   private final long startNanos = System.nanoTime();
+  private final RepeatTimeBudget repeatBudget = new RepeatTimeBudget();
   private VersionedModel<Model> model;
   private long planningNanos;
 
@@ -74,7 +76,9 @@ final class QueryLifecycle {
     ResultSizeCheck.refuseIfKnownTooLarge(
         decision.subject(), services.runner().getResultByteLimit());
     RaceOutcome outcome =
-        services.races().runRace(request, decision, requests.getProgress()::startAttempt);
+        services
+            .races()
+            .runRace(request, decision, repeatBudget, requests.getProgress()::startAttempt);
     if (outcome.failure() instanceof SqlException error) {
       logQuery(request, decision, outcome, null, 0, error.getState());
     }
@@ -129,7 +133,8 @@ final class QueryLifecycle {
                 request.cancellation(),
                 0,
                 Attempt.Kind.QUERY,
-                request.user()));
+                request.user(),
+                repeatBudget));
     requests.getProgress().startAttempt(attempt);
     BatchSource rows = attempt.run();
     long version = awaitQuorum(rows, ticket::finish).version();

@@ -7,6 +7,7 @@ import dev.shunter.cluster.ClusterNode;
 import dev.shunter.cluster.NoQuorumException;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.concurrent.CancellationToken;
+import dev.shunter.core.connector.RepeatTimeBudget;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.function.EvaluationContext;
 import dev.shunter.core.text.Quoting;
@@ -273,7 +274,8 @@ public final class WarmUp implements AutoCloseable {
             new CancellationToken(),
             ROW_CAP,
             Attempt.Kind.EXPERIMENT,
-            "");
+            "",
+            new RepeatTimeBudget());
     var attempt =
         new Attempt(
             runner, decision.subject(), decision.plan(), query.context(), Policy.LEARNED, limits);

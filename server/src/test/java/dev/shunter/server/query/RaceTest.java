@@ -23,6 +23,8 @@ import java.util.concurrent.Future;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * A stalled statement never ends by itself, so an answer proves that a hedge has won. Without an
@@ -72,13 +74,16 @@ class RaceTest {
     assertThat(getLastReason()).isEqualTo("hedge");
   }
 
-  @Test
-  void aggregatesThatOccupyEveryWorkerAreRequeued() throws Exception {
-    startNode(4, 16);
+  /** KC2: the hedges wait for the only worker, which a stalled incumbent has. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 8, 30})
+  void aggregatesThatOccupyEveryWorkerYieldToTheirHedges(int clientCount) throws Exception {
+    startNode(1, 32);
     backend.shouldStall = fragment -> containsNode(fragment, PlanNode.Aggregate.class);
     try (ExecutorService clients = Executors.newVirtualThreadPerTaskExecutor()) {
       Callable<List<String>> client = () -> runQuery(AGGREGATE);
-      for (Future<List<String>> result : clients.invokeAll(Collections.nCopies(12, client))) {
+      for (Future<List<String>> result :
+          clients.invokeAll(Collections.nCopies(clientCount, client))) {
         assertThat(result.get()).isEqualTo(EXPECTED);
       }
     }

@@ -20,6 +20,7 @@ final class BookmarkCache {
   private record Reading(
       String bookmark, String previousBookmark, long readNanos, long changeNanos) {}
 
+  private final RecentDurations commitIntervals = new RecentDurations();
   private volatile @Nullable Reading latestReading;
 
   synchronized void recordBookmark(String bookmark) {
@@ -33,12 +34,21 @@ final class BookmarkCache {
         || nowNanos - last.readNanos > MAXIMUM_AGE_NANOS) {
       // A response that another one has overtaken does not restore the previous bookmark.
       latestReading = new Reading(bookmark, last.bookmark, nowNanos, nowNanos);
+      commitIntervals.addSample(nowNanos - last.changeNanos);
     }
   }
 
   boolean hasRecentCommit() {
     Reading reading = latestReading;
     return reading != null && System.nanoTime() - reading.changeNanos < WRITE_ACTIVITY_NANOS;
+  }
+
+  /** Tests whether the usual or the current interval between the observed commits is longer. */
+  boolean fitsBetweenCommits(long durationNanos) {
+    Reading reading = latestReading;
+    return reading == null
+        || durationNanos
+            < Math.max(commitIntervals.getMedianNanos(), System.nanoTime() - reading.changeNanos);
   }
 
   /**

@@ -5,7 +5,7 @@ import java.time.Duration;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 
-/** Bounds the repeats of reads that overlapped a commit; see journal/neo4j-snapshots.md. */
+/** Bounds the number of repeats in one proof; see journal/neo4j-snapshots.md. */
 final class RepeatBudget {
   private static final long SHORT_READ_NANOS = Duration.ofMillis(150).toNanos();
   private static final long SHORT_REPEAT_TIMEOUT_NANOS = Duration.ofSeconds(1).toNanos();
@@ -13,11 +13,7 @@ final class RepeatBudget {
   private static final int MAXIMUM_LONG_REPEAT_COUNT = 4;
   private static final int POLL_COUNT = 8;
 
-  /** Outlasts the warm-up of a restarted server. */
-  private static final long TOTAL_TIMEOUT_NANOS = Duration.ofSeconds(30).toNanos();
-
   private final String backendName;
-  private final long startNanos = System.nanoTime();
   private int shortRepeatCount;
   private long firstShortRepeatNanos;
   private int longRepeatCount;
@@ -28,17 +24,6 @@ final class RepeatBudget {
 
   static boolean isShort(long durationNanos) {
     return durationNanos <= SHORT_READ_NANOS;
-  }
-
-  boolean hasTimedOut() {
-    return System.nanoTime() - startNanos > TOTAL_TIMEOUT_NANOS;
-  }
-
-  /** The only bound on the repeats of reads that are slow because the server is. */
-  void checkTotalTime() {
-    if (hasTimedOut()) {
-      throw createFailure(backendName);
-    }
   }
 
   /** Throws if consecutive short repeats have used up both their count and their time. */

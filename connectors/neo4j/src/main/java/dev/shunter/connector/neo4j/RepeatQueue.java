@@ -9,8 +9,9 @@ import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs one repeat at a time, the shortest first. Concurrent repeats slow each other, so that more
- * of them overlap a commit; see journal/neo4j-repeat-queue.md. Thread-safe.
+ * Runs one repeat at a time, and divides the time equally between the waiters. Concurrent repeats
+ * slow each other, so that more of them overlap a commit; see journal/neo4j-repeat-queue.md.
+ * Thread-safe.
  */
 final class RepeatQueue {
   private static final long ABORT_POLL_NANOS = Duration.ofMillis(20).toNanos();
@@ -19,10 +20,15 @@ final class RepeatQueue {
   private static final int MAXIMUM_WAITER_COUNT = 64;
 
   private record Waiter(
-      Thread thread, List<StatementRead> reads, long arrivalNanos, long durationNanos) {}
+      Thread thread,
+      List<StatementRead> reads,
+      long arrivalNanos,
+      long spentNanos,
+      long durationNanos) {}
 
   private final PriorityQueue<Waiter> waiters =
-      new PriorityQueue<>(Comparator.comparingLong(Waiter::durationNanos));
+      new PriorityQueue<>(
+          Comparator.comparingLong(waiter -> waiter.spentNanos + waiter.durationNanos));
   private volatile @Nullable Thread owner;
 
   synchronized boolean isFull() {
@@ -31,13 +37,17 @@ final class RepeatQueue {
 
   /**
    * Queues the current thread, and returns whether it owns the queue already. An owner first yields
-   * to shorter repeats. The caller must finally call {@link #release}.
+   * to those who will have spent less time after their next repeat. The caller must finally call
+   * {@link #release}.
    *
    * @param reads may receive the results of other sessions while they wait
+   * @param spentNanos the duration of the earlier repeats of {@code reads}
    */
-  synchronized boolean enqueue(List<StatementRead> reads, long durationNanos) {
+  synchronized boolean enqueue(List<StatementRead> reads, long spentNanos) {
     Thread thread = Thread.currentThread();
-    waiters.add(new Waiter(thread, reads, System.nanoTime(), durationNanos));
+    waiters.add(
+        new Waiter(
+            thread, reads, System.nanoTime(), spentNanos, SnapshotProof.sumDurations(reads)));
     if (owner == null || thread.equals(owner)) {
       selectOwner();
     }
@@ -68,6 +78,7 @@ final class RepeatQueue {
                   waiter.thread,
                   waiter.reads,
                   waiter.arrivalNanos,
+                  waiter.spentNanos,
                   SnapshotProof.sumDurations(otherReads)));
         }
       }

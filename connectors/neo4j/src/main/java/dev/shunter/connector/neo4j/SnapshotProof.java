@@ -34,7 +34,7 @@ final class SnapshotProof {
   /** A read of 150 ms does the work of several hundred trivial statements. */
   private static final int SERVER_DELAY_FACTOR = 200;
 
-  /** The repeats that do not wait for the {@link RepeatQueue}. */
+  /** The repeats that do not wait for the {@link RepeatQueue} if they are likely to succeed. */
   private static final int IMMEDIATE_REPEAT_COUNT = 2;
 
   /**
@@ -53,6 +53,9 @@ final class SnapshotProof {
   private final RepeatBudget budget;
   private @Nullable RepeatQueue queue;
 
+  /** The expected durations of the repeats so far. */
+  private long repeatNanos;
+
   SnapshotProof(StatementRunner runner, SessionOptions options) {
     this.runner = runner;
     this.options = options;
@@ -68,11 +71,12 @@ final class SnapshotProof {
     if (findCommonState(reads) instanceof State state) {
       return state;
     }
+    options.repeatBudget().startCharge();
     try {
       return repeatUntilProven(reads);
     } catch (SnapshotChangedException failure) {
       if (!failure.isRetryable()
-          && !budget.hasTimedOut()
+          && !options.repeatBudget().isExhausted()
           && reads.stream().anyMatch(StatementRead::hasSlowOperators)
           && runner
               .getBackend()
@@ -83,6 +87,7 @@ final class SnapshotProof {
       }
       throw failure;
     } finally {
+      options.repeatBudget().stopCharge();
       leaveQueue();
     }
   }
@@ -98,7 +103,8 @@ final class SnapshotProof {
     for (int repeatCount = 0; ; repeatCount++) {
       if (isLatencyBound(reads)) {
         leaveQueue();
-      } else if (repeatCount >= IMMEDIATE_REPEAT_COUNT) {
+      } else if (repeatCount >= IMMEDIATE_REPEAT_COUNT
+          || !runner.getBackend().getBookmarks().fitsBetweenCommits(sumDurations(reads))) {
         waitForQueue(reads);
         if (findCommonState(reads) instanceof State state) {
           return state;
@@ -150,8 +156,7 @@ final class SnapshotProof {
   }
 
   private void waitForQueue(List<StatementRead> reads) {
-    long durationNanos = sumDurations(reads);
-    RepeatQueue nextQueue = runner.getBackend().getRepeatQueue(durationNanos);
+    RepeatQueue nextQueue = runner.getBackend().getRepeatQueue(sumDurations(reads));
     if (!nextQueue.equals(queue)) {
       leaveQueue();
       if (nextQueue.isFull()) {
@@ -161,7 +166,7 @@ final class SnapshotProof {
       }
     }
     queue = nextQueue;
-    if (!nextQueue.enqueue(reads, durationNanos)) {
+    if (!nextQueue.enqueue(reads, repeatNanos)) {
       options
           .spareConnections()
           .lendOwnConnections(() -> nextQueue.waitForOwnership(this::checkAbort));
@@ -180,7 +185,13 @@ final class SnapshotProof {
     if (System.nanoTime() - options.deadlineNanos() > 0) {
       throw StatementRunner.createTimeout();
     }
-    budget.checkTotalTime();
+    checkRepeatTime();
+  }
+
+  private void checkRepeatTime() {
+    if (options.repeatBudget().isExhausted()) {
+      throw RepeatBudget.createFailure(runner.getBackend().getName());
+    }
   }
 
   private State readState(List<StatementRead> reads) {
@@ -215,18 +226,31 @@ final class SnapshotProof {
         expectedNanos
             < SERVER_DELAY_FACTOR * runner.getBackend().getTrivialLatency().getDelayNanos();
     boolean isShort = isDelayed || RepeatBudget.isShort(expectedNanos);
-    if (isDelayed && !isLatencyBound(reads)) {
-      budget.checkTotalTime();
-    } else if (isShort) {
-      budget.admitShortRepeat();
-    } else {
-      budget.admitLongRepeat(expectedNanos, () -> isUnchanged(reads, state));
+    repeatNanos += totalNanos;
+    Runnable repeat =
+        () ->
+            borrowConnections(
+                desiredCount,
+                Math.min(desiredCount, options.connectionCount()),
+                isShort,
+                connectionCount -> runPipelines(reads, state, connectionCount));
+    checkRepeatTime();
+    if (isShort) {
+      // Only the time bounds the repeats of reads that are slow because the server is.
+      if (!isDelayed || isLatencyBound(reads)) {
+        budget.admitShortRepeat();
+      }
+      repeat.run();
+      return;
     }
-    borrowConnections(
-        desiredCount,
-        Math.min(desiredCount, options.connectionCount()),
-        isShort,
-        connectionCount -> runPipelines(reads, state, connectionCount));
+    budget.admitLongRepeat(expectedNanos, () -> isUnchanged(reads, state));
+    // Long repeats are bounded by their number, since one of them can exceed the whole time.
+    options.repeatBudget().stopCharge();
+    try {
+      repeat.run();
+    } finally {
+      options.repeatBudget().startCharge();
+    }
   }
 
   /** Starts no further pipeline after one has overlapped a commit. */

@@ -4,6 +4,7 @@ import dev.shunter.core.catalog.Table;
 import dev.shunter.core.concurrent.CancellationToken;
 import dev.shunter.core.connector.PushdownRejectedException;
 import dev.shunter.core.connector.RangeCopies;
+import dev.shunter.core.connector.RepeatTimeBudget;
 import dev.shunter.core.connector.RetainedSnapshot;
 import dev.shunter.core.connector.SnapshotChangedException;
 import dev.shunter.core.error.SqlException;
@@ -34,6 +35,7 @@ import java.util.Map;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -59,7 +61,12 @@ public final class Attempt {
    * @param user whose share of the queues it takes; challengers share the empty name
    */
   public record Limits(
-      long deadlineNanos, CancellationToken cancellation, long rowCap, Kind kind, String user) {}
+      long deadlineNanos,
+      CancellationToken cancellation,
+      long rowCap,
+      Kind kind,
+      String user,
+      RepeatTimeBudget repeatBudget) {}
 
   public record RunningPlan(PhysicalPlan plan, Execution execution) {}
 
@@ -74,6 +81,7 @@ public final class Attempt {
   private final RunTrace trace;
   private final List<Retry> retries = new ArrayList<>();
   private final Map<String, RetainedSnapshot> retainedSnapshots = new HashMap<>();
+  private final long creationNanos = System.nanoTime();
   private PhysicalPlan plan;
   private MeasuredRows measured;
   private volatile @Nullable RunningPlan running;
@@ -118,6 +126,21 @@ public final class Attempt {
 
   /** Lists the statements that the attempt is waiting for. Callable from any thread. */
   public List<Statement> listPendingStatements() {
+    return listStatements(FragmentStatistics::isPending);
+  }
+
+  /**
+   * Lists the backends in which a statement has returned no row and may be waiting for a worker.
+   * Callable from any thread.
+   */
+  public List<String> listBlockingBackends() {
+    return listStatements(fragment -> fragment.isPending() && fragment.rowCount() == 0).stream()
+        .map(statement -> statement.remote().backend())
+        .filter(name -> runner.mayBeBlocked(name, creationNanos))
+        .toList();
+  }
+
+  private List<Statement> listStatements(Predicate<FragmentStatistics> filter) {
     RunningPlan current = running;
     if (current == null) {
       return List.of();
@@ -126,7 +149,7 @@ public final class Attempt {
     List<Statement> pending = new ArrayList<>();
     for (Statement statement : current.plan().getStatements()) {
       FragmentStatistics fragment = statistics.findFragment(statement.remote().fragmentId());
-      if (fragment != null && fragment.isPending()) {
+      if (fragment != null && filter.test(fragment)) {
         pending.add(statement);
       }
     }

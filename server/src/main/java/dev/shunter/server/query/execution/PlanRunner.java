@@ -77,7 +77,17 @@ public final class PlanRunner {
             false,
             retainedSnapshots,
             limits.user(),
-            copyFilter));
+            copyFilter,
+            limits.repeatBudget()));
+  }
+
+  /** Tests whether a statement that started at {@code startNanos} may be waiting for a worker. */
+  boolean mayBeBlocked(String backend, long startNanos) {
+    try {
+      return backends.getBackend(backend).getQueue().mayBeBlocked(startNanos);
+    } catch (BackendUnavailableException _) {
+      return false;
+    }
   }
 
   /** Tests whether a backend of a plan is unavailable, or has statements that wait for a slot. */

@@ -2,6 +2,7 @@ package dev.shunter.server.query.execution;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.shunter.core.catalog.Table;
+import dev.shunter.core.connector.RepeatTimeBudget;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.function.EvaluationContext;
 import dev.shunter.core.vector.BatchSource;
@@ -189,7 +190,8 @@ final class StagedExecution {
             limits.cancellation(),
             0,
             Attempt.Kind.QUERY,
-            limits.user());
+            limits.user(),
+            new RepeatTimeBudget());
     List<RowSample> samples = new CopyOnWriteArrayList<>();
     List<Attempt> attempts = new ArrayList<>();
     try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {

@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNull;
 import dev.shunter.cluster.ClusterNode;
 import dev.shunter.cluster.Permit;
 import dev.shunter.core.concurrent.CancellationToken;
+import dev.shunter.core.concurrent.Timeouts;
+import dev.shunter.core.connector.RepeatTimeBudget;
 import dev.shunter.core.connector.SnapshotChangedException;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
@@ -64,13 +66,22 @@ final class RaceExecution implements RaceDriver {
   private final Services services;
   private final QueryRequest request;
   private final Decision decision;
+  private final RepeatTimeBudget repeatBudget;
+  private final Consumer<Attempt> incumbentListener;
   private final Race race;
   private final Map<Run, RunState> states = new ConcurrentHashMap<>(2);
   private final CompletableFuture<RaceOutcome> outcome = new CompletableFuture<>();
   private volatile @Nullable Permit permit;
 
-  RaceExecution(Services services, QueryRequest request, Decision decision) {
+  RaceExecution(
+      Services services,
+      QueryRequest request,
+      Decision decision,
+      RepeatTimeBudget repeatBudget,
+      Consumer<Attempt> incumbentListener) {
     this.services = services;
+    this.incumbentListener = incumbentListener;
+    this.repeatBudget = repeatBudget;
     this.request = request;
     this.decision = decision;
     // The side effect of a volatile function's second run could follow the query's result.
@@ -78,9 +89,11 @@ final class RaceExecution implements RaceDriver {
     race = new Race(decision, !isVolatile, services.limits(), this);
   }
 
-  RaceOutcome runRace(Consumer<Attempt> incumbentListener) {
+  RaceOutcome runRace() {
+    if (deferIncumbent()) {
+      return outcome.join();
+    }
     Runnable incumbent = prepareRun(race.getIncumbent());
-    incumbentListener.accept(getState(race.getIncumbent()).attempt);
     if (race.sampleExperiment()) {
       Thread.startVirtualThread(incumbent);
     } else {
@@ -121,7 +134,7 @@ final class RaceExecution implements RaceDriver {
   }
 
   @Override
-  public void startChallenger(Run run) {
+  public void startRun(Run run) {
     Thread.startVirtualThread(prepareRun(run));
   }
 
@@ -135,6 +148,11 @@ final class RaceExecution implements RaceDriver {
   @Override
   public List<Statement> listPendingStatements(Run run) {
     return getState(run).attempt.listPendingStatements();
+  }
+
+  @Override
+  public List<String> listBlockingBackends(Run run) {
+    return getState(run).attempt.listBlockingBackends();
   }
 
   @Override
@@ -166,6 +184,17 @@ final class RaceExecution implements RaceDriver {
     }
   }
 
+  private boolean deferIncumbent() {
+    // The race must not end between its start and its addition to the timer.
+    synchronized (race) {
+      boolean isDeferred = race.deferIncumbent();
+      if (isDeferred) {
+        services.timer().addRace(race);
+      }
+      return isDeferred;
+    }
+  }
+
   private void handlePermit(Optional<Permit> granted) {
     permit = granted.orElse(null);
     if (!race.handlePermit(granted.isPresent())) {
@@ -185,13 +214,15 @@ final class RaceExecution implements RaceDriver {
                 cancellation,
                 services.limits().experimentRowCap(),
                 Attempt.Kind.EXPERIMENT,
-                "")
+                "",
+                new RepeatTimeBudget())
             : new Attempt.Limits(
                 deadlineNanos,
                 cancellation,
                 0,
                 Attempt.Kind.QUERY,
-                run.getRole() == Role.INCUMBENT ? request.user() : SlotRequest.HEDGE_USER);
+                run.getRole() == Role.INCUMBENT ? request.user() : SlotRequest.HEDGE_USER,
+                repeatBudget);
     Attempt attempt =
         new Attempt(
             services.runner(),
@@ -203,6 +234,10 @@ final class RaceExecution implements RaceDriver {
     attempt.avoidStalls(run.getStalls());
     RunState state = new RunState(attempt, cancellation);
     states.put(run, state);
+    // The hedge of a deferred incumbent is the query's only run.
+    if (run.getRole() == Role.INCUMBENT || states.size() == 1) {
+      incumbentListener.accept(attempt);
+    }
     services.timer().addRace(race);
     return () -> executeRun(run, state);
   }
@@ -217,6 +252,14 @@ final class RaceExecution implements RaceDriver {
                   request.user(), state.cancellation, request.deadlineNanos(), state.attempt::run);
     } catch (RuntimeException | Error failure) {
       state.failure = failure;
+    }
+    if (state.failure instanceof SnapshotChangedException change
+        && !change.isRetryable()
+        && run.equals(race.getIncumbent())) {
+      // The challenger is one more repeat of the reads, so it gets only the rest of their budget.
+      var _ =
+          Timeouts.scheduleAction(
+              () -> states.keySet().forEach(this::cancelRun), repeatBudget.getRemainingNanos());
     }
     RunTrace trace = state.attempt.getTrace();
     services.log().addUsage(trace);

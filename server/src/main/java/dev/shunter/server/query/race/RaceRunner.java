@@ -1,11 +1,13 @@
 package dev.shunter.server.query.race;
 
 import dev.shunter.cluster.ClusterNode;
+import dev.shunter.core.connector.RepeatTimeBudget;
 import dev.shunter.model.Model;
 import dev.shunter.planner.Decision;
 import dev.shunter.planner.race.ExperimentSampler;
 import dev.shunter.planner.race.HedgeLimiter;
 import dev.shunter.planner.race.RaceLimits;
+import dev.shunter.planner.race.StallRetests;
 import dev.shunter.server.query.execution.Attempt;
 import dev.shunter.server.query.execution.PlanRunner;
 import dev.shunter.server.query.execution.QueryRequest;
@@ -26,14 +28,18 @@ public final class RaceRunner implements AutoCloseable {
       long experimentRowCap) {
     var sampler = new ExperimentSampler(() -> ThreadLocalRandom.current().nextDouble());
     cluster.addMemberCountListener(sampler::setNodeCount);
-    var limits = new RaceLimits(new HedgeLimiter(), sampler, experimentRowCap);
+    var limits = new RaceLimits(new HedgeLimiter(), new StallRetests(), sampler, experimentRowCap);
     services = new RaceExecution.Services(cluster, runner, log, metrics, limits, new RaceTimer());
   }
 
   /** Blocks until a plan has completed or the query has failed. */
   public RaceOutcome runRace(
-      QueryRequest request, Decision decision, Consumer<Attempt> incumbentListener) {
-    return new RaceExecution(services, request, decision).runRace(incumbentListener);
+      QueryRequest request,
+      Decision decision,
+      RepeatTimeBudget repeatBudget,
+      Consumer<Attempt> incumbentListener) {
+    return new RaceExecution(services, request, decision, repeatBudget, incumbentListener)
+        .runRace();
   }
 
   @Override

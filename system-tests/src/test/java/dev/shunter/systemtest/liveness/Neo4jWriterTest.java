@@ -1,0 +1,86 @@
+package dev.shunter.systemtest.liveness;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.shunter.sandbox.Engines;
+import dev.shunter.sandbox.Sandbox;
+import dev.shunter.sandbox.SandboxOptions;
+import dev.shunter.sandbox.data.BackendKind;
+import dev.shunter.sandbox.data.DatasetSchema;
+import dev.shunter.sandbox.data.Sql;
+import dev.shunter.sandbox.engine.Neo4jServer;
+import dev.shunter.systemtest.support.Queries;
+import dev.shunter.systemtest.support.SharedFixtures;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ScheduledFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.neo4j.driver.Driver;
+
+/** HIST7, KC3, KA20: reads that never fit between two commits must end, and must end promptly. */
+class Neo4jWriterTest {
+  private static final int ITEM_COUNT = 60_000;
+  private static final int CLIENT_COUNT = 48;
+  private static final String SUM = "SELECT sum(id) FROM store.item WHERE id <> ";
+
+  @Test
+  void queriesBesideAFastWriterAnswerOrGetASerializationFailure() throws Exception {
+    try (Sandbox sandbox =
+            Sandbox.up(
+                SandboxOptions.createBuilder(SharedFixtures.createDirectory("written-graph"))
+                    .schema(new DatasetSchema(Map.of("store", BackendKind.GRAPH_STORE), List.of()))
+                    .dataDirectory(SharedFixtures.createDirectory("written-graph-data"))
+                    .engines(Engines.REAL)
+                    .plannerCount(1)
+                    .build());
+        Driver driver = ((Neo4jServer) sandbox.getBackendServer("store")).openDriver();
+        ScheduledExecutorService writers = Executors.newSingleThreadScheduledExecutor();
+        ExecutorService clients = Executors.newVirtualThreadPerTaskExecutor()) {
+      driver
+          .executableQuery(
+              "UNWIND range(1, %d) AS id CREATE (:item {id: id})".formatted(ITEM_COUNT))
+          .execute();
+      for (int id = 1; id <= 10; id++) {
+        assertThat(runSum(sandbox, id)).isEqualTo(formatSum(id));
+      }
+      ScheduledFuture<?> writer =
+          writers.scheduleWithFixedDelay(
+              () -> driver.executableQuery("CREATE (:other)").execute(),
+              0,
+              1,
+              TimeUnit.MILLISECONDS);
+
+      List<Future<String>> outcomes =
+          IntStream.rangeClosed(1, CLIENT_COUNT)
+              .mapToObj(id -> clients.submit(() -> runSum(sandbox, id)))
+              .toList();
+
+      for (int id = 1; id <= CLIENT_COUNT; id++) {
+        assertThat(outcomes.get(id - 1).get()).isIn(formatSum(id), "40001");
+      }
+      assertThat(writer.isDone()).as("the writer has failed").isFalse();
+    }
+  }
+
+  private static String formatSum(int excludedId) {
+    return Long.toString((long) ITEM_COUNT * (ITEM_COUNT + 1) / 2 - excludedId);
+  }
+
+  /** Returns the sum, or the SQLSTATE. */
+  private static String runSum(Sandbox sandbox, int excludedId) {
+    try (Connection connection = SharedFixtures.openConnection(sandbox, 0)) {
+      Sql.executeStatement(connection, "SET statement_timeout = '20s'");
+      return Queries.readValue(connection, SUM + excludedId);
+    } catch (SQLException exception) {
+      return exception.getSQLState();
+    }
+  }
+}

@@ -61,7 +61,7 @@ public final class InferredSchema {
   /** No engine allows this character in a name. */
   private static final String SEPARATOR = "\0";
 
-  private final NavigableSet<String> facts = new ConcurrentSkipListSet<>();
+  private volatile NavigableSet<String> facts = new ConcurrentSkipListSet<>();
   private final ColumnSearch columnSearch;
 
   public InferredSchema(ColumnSearch columnSearch) {
@@ -70,6 +70,11 @@ public final class InferredSchema {
 
   public ColumnSearch getColumnSearch() {
     return columnSearch;
+  }
+
+  /** Replaces this schema's set of facts by that of {@code other}, so that both always agree. */
+  public void shareFacts(InferredSchema other) {
+    facts = other.facts;
   }
 
   /** Returns all facts in their stored form. */

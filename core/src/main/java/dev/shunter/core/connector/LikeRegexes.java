@@ -28,6 +28,8 @@ public final class LikeRegexes {
                   codePoint -> Character.toString(codePoint),
                   String::concat));
 
+  private static final String SEARCH_START = "(?>.*?";
+
   private LikeRegexes() {}
 
   /**
@@ -57,8 +59,17 @@ public final class LikeRegexes {
     }
     StringBuilder regex = new StringBuilder("^").append(segments.removeFirst());
     // The first match of each inner segment suffices; an atomic group forbids backtracking.
-    segments.forEach(inner -> regex.append("(?>.*?").append(inner).append(')'));
+    segments.forEach(inner -> regex.append(SEARCH_START).append(inner).append(')'));
     return regex + (segment.isEmpty() ? "" : ".*" + segment + "\\z");
+  }
+
+  /**
+   * Returns the part of a translated {@code regex} before its first search for an inner segment, or
+   * null if it has none. Such a search takes a step for each character that it skips.
+   */
+  public static @Nullable String findPrefixBeforeSearch(String regex) {
+    int searchIndex = regex.indexOf(SEARCH_START);
+    return searchIndex < 0 ? null : regex.substring(0, searchIndex);
   }
 
   private static String formatLiteral(int codePoint, boolean ignoresCase) {

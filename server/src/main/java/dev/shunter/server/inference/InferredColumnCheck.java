@@ -63,9 +63,15 @@ public final class InferredColumnCheck {
       boolean searchesFractions,
       CancellationToken cancellation,
       Duration timeout) {
+    Backend backend = backends.getBackend(assumption.table().backend());
+    if (!backend.isAvailable()) {
+      return;
+    }
     CompletableFuture<Void> update =
         CompletableFuture.runAsync(
-            () -> refreshIfOutdated(backends, searchesFractions), Thread::startVirtualThread);
+            () -> refreshIfOutdated(backends, backend, searchesFractions),
+            Thread::startVirtualThread);
+    backend.failOnOutage(update);
     cancellation.addListener(update::completeExceptionally);
     try {
       (timeout.isZero() ? update : update.orTimeout(timeout.toMillis(), TimeUnit.MILLISECONDS))
@@ -79,11 +85,10 @@ public final class InferredColumnCheck {
     }
   }
 
-  private void refreshIfOutdated(BackendRegistry backends, boolean searchesFractions) {
+  private void refreshIfOutdated(
+      BackendRegistry backends, Backend backend, boolean searchesFractions) {
     Table table = assumption.table();
-    Backend backend = backends.getBackend(table.backend());
-    if (backend.isAvailable()
-        && backend.getConnector().findInferredSchema() instanceof InferredSchema schema
+    if (backend.getConnector().findInferredSchema() instanceof InferredSchema schema
         && searchTable(schema.getColumnSearch(), searchesFractions)) {
       backends.refreshTables(List.of(table.backend()));
       if (backends.listTables().contains(table)) {

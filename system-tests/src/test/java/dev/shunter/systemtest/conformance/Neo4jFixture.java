@@ -48,9 +48,13 @@ abstract class Neo4jFixture {
   }
 
   protected ConnectorHarness declareTable(String name, Map<String, Object> declaration) {
-    Map<String, Object> configuration = new HashMap<>(sandbox.getBackendConfiguration(BACKEND));
+    Map<String, Object> configuration = copyConfiguration();
     configuration.put("tables", Map.of(name, declaration));
     return new ConnectorHarness(BACKEND, configuration).discoverTables();
+  }
+
+  protected Map<String, Object> copyConfiguration() {
+    return new HashMap<>(sandbox.getBackendConfiguration(BACKEND));
   }
 
   protected void createIndex(String label, String property) {
@@ -59,6 +63,10 @@ abstract class Neo4jFixture {
   }
 
   protected void runCypher(String text) {
-    driver.executableQuery(text).execute();
+    runCypher(text, Map.of());
+  }
+
+  protected void runCypher(String text, Map<String, Object> parameters) {
+    driver.executableQuery(text).withParameters(parameters).execute();
   }
 }

@@ -1,24 +1,126 @@
 package dev.shunter.connector.mongodb;
 
+import com.mongodb.client.MongoClient;
+import com.mongodb.client.MongoDatabase;
+import com.mongodb.connection.ClusterType;
+import dev.shunter.core.connector.BackendUnavailableException;
 import dev.shunter.core.connector.SharedCheck;
+import dev.shunter.core.connector.SnapshotChangedException;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import org.bson.BsonArray;
+import org.bson.BsonBoolean;
+import org.bson.BsonDocument;
+import org.bson.BsonString;
 import org.bson.BsonTimestamp;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The time of the primary's latest write, read once for all sessions that wait for it. MongoDB's
  * own choice of a snapshot, the majority commit point, omits acknowledged writes. Thread-safe.
  */
 final class ClusterClock {
+  /** A read at the time of a write waits until a majority of the members has that write. */
+  private static final Duration MAXIMUM_COMMIT_LAG = Duration.ofSeconds(3);
+
+  private static final BsonDocument HELLO = BsonDocument.parse("{hello: 1}");
+
+  /** A router knows the writes through other routers only after a command to all shards. */
+  private static final BsonDocument SHARD_BROADCAST =
+      BsonDocument.parse("{listDatabases: 1, nameOnly: true, authorizedDatabases: true}");
+
+  private final String backend;
   private final SharedCheck sharedRead = new SharedCheck();
   private volatile BsonTimestamp latestTime = new BsonTimestamp();
+  private @Nullable BsonTimestamp uncommittedTime;
+  private long uncommittedSinceNanos;
 
-  /** Returns the result of a {@code reader} that started after {@code startNanos}. */
+  ClusterClock(String backend) {
+    this.backend = backend;
+  }
+
+  /** Returns the result of a reading that started after {@code startNanos}. */
   BsonTimestamp readTime(
-      long startNanos, Runnable cancellationCheck, Supplier<BsonTimestamp> reader) {
+      Supplier<MongoClient> client, long startNanos, Runnable cancellationCheck) {
     sharedRead.runUnlessCovered(
         new SharedCheck.Reading(null, startNanos),
         cancellationCheck,
-        () -> latestTime = reader.get());
+        () ->
+            latestTime =
+                BoundedRead.runAttempts(
+                        backend,
+                        "the time of its latest write",
+                        cancellationCheck,
+                        () -> queryTime(client.get(), BoundedRead.TIMEOUT))
+                    // The server was restarted without its replica set, which a discovery detects.
+                    .orElseThrow(() -> new SnapshotChangedException(backend)));
     return latestTime;
+  }
+
+  /**
+   * Sends one reading through {@code client}. The result is empty on a standalone server.
+   *
+   * @throws BackendUnavailableException if a snapshot at that time would be stale, or would block
+   */
+  Optional<BsonTimestamp> queryTime(MongoClient client, Duration timeout) {
+    MongoDatabase admin =
+        client.getDatabase("admin").withTimeout(timeout.toMillis(), TimeUnit.MILLISECONDS);
+    if (client.getClusterDescription().getType() != ClusterType.SHARDED) {
+      long startNanos = System.nanoTime();
+      BsonDocument hello = admin.runCommand(HELLO, BsonDocument.class);
+      if (!hello.containsKey("msg")) {
+        requirePrimary(hello);
+        requireAdvancingCommitPoint(hello, startNanos);
+        return findOperationTime(hello);
+      }
+    }
+    return findOperationTime(admin.runCommand(SHARD_BROADCAST, BsonDocument.class));
+  }
+
+  /**
+   * With one host and no {@code replicaSet}, the driver sends commands to a member of any state.
+   */
+  private void requirePrimary(BsonDocument hello) {
+    if (hello.containsKey("setName") && !BsonBoolean.TRUE.equals(hello.get("isWritablePrimary"))) {
+      throw new BackendUnavailableException(
+          backend,
+          "%s is not the primary of its replica set; add replicaSet=%s to uri to follow elections"
+              .formatted(
+                  hello.getString("me", new BsonString("the server")).getValue(),
+                  hello.getString("setName").getValue()),
+          null);
+    }
+  }
+
+  private synchronized void requireAdvancingCommitPoint(BsonDocument hello, long startNanos) {
+    boolean hasOtherMembers =
+        hello.getArray("hosts", new BsonArray()).size() > 1
+            || hello.containsKey("passives")
+            || hello.containsKey("arbiters");
+    if (!hasOtherMembers || !(hello.get("lastWrite") instanceof BsonDocument lastWrite)) {
+      return;
+    }
+    BsonTimestamp commitPoint = getTimestamp(lastWrite, "majorityOpTime");
+    if (uncommittedTime == null || commitPoint.compareTo(uncommittedTime) >= 0) {
+      BsonTimestamp writeTime = getTimestamp(lastWrite, "opTime");
+      uncommittedTime = commitPoint.compareTo(writeTime) < 0 ? writeTime : null;
+      uncommittedSinceNanos = System.nanoTime();
+    } else if (startNanos - uncommittedSinceNanos > MAXIMUM_COMMIT_LAG.toNanos()) {
+      throw new BackendUnavailableException(
+          backend,
+          "a majority of its replica set has not replicated a write within %d s, so it has no current snapshot; check its secondaries"
+              .formatted(MAXIMUM_COMMIT_LAG.toSeconds()),
+          null);
+    }
+  }
+
+  private static BsonTimestamp getTimestamp(BsonDocument lastWrite, String name) {
+    return lastWrite.getDocument(name, new BsonDocument()).getTimestamp("ts", new BsonTimestamp());
+  }
+
+  private static Optional<BsonTimestamp> findOperationTime(BsonDocument response) {
+    return Optional.ofNullable(response.getTimestamp("operationTime", null));
   }
 }

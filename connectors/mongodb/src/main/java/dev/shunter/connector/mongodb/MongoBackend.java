@@ -1,16 +1,19 @@
 package dev.shunter.connector.mongodb;
 
-import com.mongodb.client.MongoClient;
-import com.mongodb.client.MongoDatabase;
-import dev.shunter.core.connector.InferredSchema;
+import dev.shunter.connector.mongodb.schema.CollectionSampler;
+import java.util.Set;
 
-/** What the sessions of one backend share. */
+/**
+ * What the sessions of one backend share.
+ *
+ * @param slowFragmentTexts the fragments that have recently exceeded the lifetime of a transaction
+ */
 record MongoBackend(
     String name,
-    MongoClient client,
-    MongoDatabase database,
-    InferredSchema schema,
+    ReplaceableClient client,
+    CollectionSampler sampler,
     IndexChecks indexChecks,
     ClusterClock clock,
     RangeLimiter rangeLimiter,
+    Set<String> slowFragmentTexts,
     boolean allowsTornReads) {}

@@ -2,19 +2,25 @@ package dev.shunter.connector.mongodb;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.collect.Maps;
 import com.mongodb.MongoCommandException;
+import com.mongodb.MongoExecutionTimeoutException;
+import com.mongodb.MongoOperationTimeoutException;
 import com.mongodb.client.MongoDatabase;
 import dev.shunter.connector.mongodb.schema.CollectionHandle;
 import dev.shunter.connector.mongodb.schema.CollectionIndexes;
 import dev.shunter.connector.mongodb.schema.CollectionSampler;
 import dev.shunter.connector.mongodb.schema.Field;
+import dev.shunter.connector.mongodb.schema.IndexAssumption.SourceIdentities;
 import dev.shunter.connector.mongodb.schema.InferredFields;
 import dev.shunter.connector.mongodb.schema.TableDeclaration;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.catalog.TableColumn;
 import dev.shunter.core.catalog.UnservedRelation;
 import dev.shunter.core.connector.Discovery;
+import dev.shunter.core.connector.InferredNames;
 import dev.shunter.core.connector.RelationFilter;
+import dev.shunter.core.text.Texts;
 import dev.shunter.core.type.Type;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -23,11 +29,13 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SequencedMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.stream.Collectors;
 import org.bson.BsonArray;
+import org.bson.BsonBoolean;
 import org.bson.BsonDocument;
 import org.bson.BsonString;
 import org.bson.BsonValue;
@@ -42,6 +50,7 @@ final class MongoCatalog {
   private final MongoDatabase database;
   private final Map<String, TableDeclaration> declarations;
   private final CollectionSampler sampler;
+  private final Runnable healthCheck;
   private final long startNanos = System.nanoTime();
   private final Map<String, BsonDocument> descriptions = new TreeMap<>();
   private final List<Table> tables = new ArrayList<>();
@@ -53,7 +62,9 @@ final class MongoCatalog {
       String backend,
       MongoDatabase database,
       Map<String, TableDeclaration> declarations,
-      CollectionSampler sampler) {
+      CollectionSampler sampler,
+      Runnable healthCheck) {
+    this.healthCheck = healthCheck;
     this.backend = backend;
     this.database = database;
     this.declarations = declarations;
@@ -61,7 +72,8 @@ final class MongoCatalog {
     BsonDocument hello = runCommand("{hello: 1}");
     isSharded = hello.containsKey("msg");
     supportsSnapshots = isSharded || hello.containsKey("setName");
-    listCollections().forEach(one -> descriptions.put(one.getString("name").getValue(), one));
+    CollectionDescriptions.listCollections(database, new BsonDocument())
+        .forEach(one -> descriptions.put(one.getString("name").getValue(), one));
   }
 
   Discovery discoverRelations(RelationFilter filter) {
@@ -73,6 +85,7 @@ final class MongoCatalog {
         (name, declaration) ->
             collectionNames.put(name, Objects.requireNonNullElse(declaration.collection(), name)));
     collectionNames.keySet().removeIf(name -> !filter.isIncluded(backend, name));
+    truncateNames(collectionNames);
     collectionNames.forEach(
         (tableName, collectionName) -> {
           try {
@@ -82,26 +95,24 @@ final class MongoCatalog {
               throw exception;
             }
             addUnservedRelation(tableName, "it cannot be read: " + MongoErrors.describe(exception));
+          } catch (MongoOperationTimeoutException | MongoExecutionTimeoutException _) {
+            healthCheck.run();
+            addUnservedRelation(tableName, "reading its size or its indexes timed out");
           }
         });
     return new Discovery(tables, unservedRelations);
   }
 
-  private List<BsonDocument> listCollections() {
-    try {
-      return database.listCollections(BsonDocument.class).into(new ArrayList<>());
-    } catch (MongoCommandException exception) {
-      if (exception.getErrorCode() != MongoErrors.UNAUTHORIZED_CODE) {
-        throw exception;
-      }
-      // A user with privileges on single collections may list only their names and types.
-      return runCommand("{listCollections: 1, authorizedCollections: true, nameOnly: true}")
-          .getDocument("cursor")
-          .getArray("firstBatch")
-          .stream()
-          .map(BsonValue::asDocument)
-          .toList();
-    }
+  /** Gives each undeclared collection whose name exceeds 63 bytes a name that SQL can spell. */
+  private void truncateNames(Map<String, String> collectionNames) {
+    SequencedMap<String, String> longNames = new TreeMap<>(collectionNames);
+    longNames
+        .keySet()
+        .removeIf(name -> declarations.containsKey(name) || Texts.truncateName(name).equals(name));
+    collectionNames.keySet().removeAll(longNames.keySet());
+    new InferredNames(sampler.getSchema(), database.getName())
+        .assignNames(longNames, collectionNames.keySet())
+        .forEach((collectionName, tableName) -> collectionNames.put(tableName, collectionName));
   }
 
   private void addRelation(String name, String collectionName) {
@@ -118,13 +129,12 @@ final class MongoCatalog {
       addTable(name, description, null, declaration.createFields(name), declaration.primaryKey());
     } else {
       String schemaKey = computeSchemaKey(collectionName);
-      boolean isSampled = true;
-      if (isView(description)) {
-        isSampled = sampler.sampleView(collectionName, schemaKey);
-      } else {
-        boolean readsNewDocuments = System.nanoTime() - startNanos < NEW_DOCUMENTS_TIMEOUT_NANOS;
-        sampler.sampleCollection(collectionName, schemaKey, readsNewDocuments);
-      }
+      boolean readsNewDocuments = System.nanoTime() - startNanos < NEW_DOCUMENTS_TIMEOUT_NANOS;
+      boolean isSampled =
+          isView(description)
+              ? sampler.sampleView(
+                  collectionName, schemaKey, findTimeField(description), readsNewDocuments)
+              : sampler.sampleCollection(collectionName, schemaKey, readsNewDocuments);
       InferredFields fields = new InferredFields(sampler.getSchema(), schemaKey);
       if (isSampled || !fields.isEmpty()) {
         addTable(
@@ -149,7 +159,10 @@ final class MongoCatalog {
     CollectionIndexes indexes =
         new CollectionIndexes(
             database.getCollection(collectionName, BsonDocument.class),
-            isView(description) ? List.of() : listIndexes(database, collectionName));
+            isView(description)
+                ? List.of()
+                : CollectionDescriptions.listIndexes(database, collectionName));
+    Set<String> trustedPaths = indexes.findTrustedPaths(fields);
     List<String> paths = fields.stream().map(Field::path).toList();
     List<List<Integer>> accessPaths =
         indexes.listPaths().stream()
@@ -176,14 +189,19 @@ final class MongoCatalog {
             collectionName,
             inferred == null ? null : inferred.getSchemaKey(),
             findStoredNames(collectionName),
+            isSharded ? findTransactionalNames(collectionName) : Set.of(),
+            new SourceIdentities(
+                Map.copyOf(
+                    Maps.transformValues(
+                        findSources(collectionName), CollectionDescriptions::getIdentity))),
             fields,
-            inferred == null ? Set.of() : inferred.findUntypedPaths(),
             indexes.listPaths(),
             uniquePaths,
-            indexes.findTrustedPaths(fields),
-            indexes.getKeysByFirstPath(),
+            trustedPaths,
+            indexes.getNamesByFirstPath(),
             options == null || options.containsKey("collation"),
             isView(description),
+            findTimeField(description),
             supportsSnapshots);
     // Only a read of a field verifies that it is not null, so the optimizer must not assume it.
     List<TableColumn> columns =
@@ -197,19 +215,29 @@ final class MongoCatalog {
     return !field.isNullable() && (field.isComparable() || field.type().equals(Type.UUID));
   }
 
-  /** A user who may not list a collection's indexes is taken to have none. */
-  static List<BsonDocument> listIndexes(MongoDatabase database, String collectionName) {
-    try {
-      return database
-          .getCollection(collectionName)
-          .listIndexes(BsonDocument.class)
-          .into(new ArrayList<>());
-    } catch (MongoCommandException exception) {
-      if (exception.getErrorCode() != MongoErrors.UNAUTHORIZED_CODE) {
-        throw exception;
-      }
-      return List.of();
-    }
+  private static @Nullable String findTimeField(BsonDocument description) {
+    return getOptions(description).get("timeseries") instanceof BsonDocument timeSeries
+        ? timeSeries.getString("timeField").getValue()
+        : null;
+  }
+
+  private static BsonDocument getOptions(BsonDocument description) {
+    return description.getDocument("options", new BsonDocument());
+  }
+
+  /**
+   * No transaction writes to a capped collection or a time series. Unknown sources may be others.
+   */
+  private Set<String> findTransactionalNames(String name) {
+    Map<String, BsonDocument> sources = findSources(name);
+    sources
+        .values()
+        .removeIf(
+            source ->
+                source.containsKey("options")
+                    && (isView(source)
+                        || BsonBoolean.TRUE.equals(getOptions(source).get("capped"))));
+    return Set.copyOf(sources.keySet());
   }
 
   /** A collection that is created again, or a view that is redefined, gets a new key. */
@@ -243,7 +271,7 @@ final class MongoCatalog {
             when descriptions.get(text.getValue()) instanceof BsonDocument source -> {
           if (sources.put(text.getValue(), source) == null
               && source.getString("type").getValue().equals("view")) {
-            values.add(source.getDocument("options", new BsonDocument()));
+            values.add(getOptions(source));
           }
         }
         default -> {}

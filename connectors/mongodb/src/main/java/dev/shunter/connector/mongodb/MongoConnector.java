@@ -1,11 +1,12 @@
 package dev.shunter.connector.mongodb;
 
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.mongodb.MongoClientSettings;
 import com.mongodb.MongoException;
-import com.mongodb.client.MongoClient;
-import com.mongodb.client.MongoDatabase;
 import dev.shunter.connector.mongodb.pipeline.PlanTranslator;
 import dev.shunter.connector.mongodb.schema.CollectionHandle;
 import dev.shunter.connector.mongodb.schema.CollectionSampler;
+import dev.shunter.connector.mongodb.schema.DocumentReader;
 import dev.shunter.connector.mongodb.schema.TableDeclaration;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.connector.BackendSession;
@@ -17,46 +18,48 @@ import dev.shunter.core.connector.PreparedFragment;
 import dev.shunter.core.connector.RelationFilter;
 import dev.shunter.core.connector.SessionOptions;
 import dev.shunter.core.plan.PlanNode;
+import java.time.Duration;
+import java.util.Collections;
 import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** One database of a MongoDB deployment. */
 final class MongoConnector implements Connector {
   private static final int DEFAULT_SAMPLE_SIZE = 1000;
 
-  private static final int DISCOVERY_TIMEOUT_SECONDS = 20;
+  private static final Duration DISCOVERY_TIMEOUT = Duration.ofSeconds(20);
 
   private final String backend;
-  private final MongoClient client;
-  private final MongoDatabase database;
-  private final MongoDatabase discoveryDatabase;
+  private final ReplaceableClient client;
+  private final ClusterClock clock;
   private final Map<String, TableDeclaration> declarations;
   private final CollectionSampler sampler;
   private final MongoBackend sharedState;
 
-  MongoConnector(String backend, MongoClient client, MongoConfiguration configuration) {
+  MongoConnector(String backend, MongoClientSettings settings, MongoConfiguration configuration) {
     this.backend = backend;
-    this.client = client;
-
-    database = client.getDatabase(configuration.database());
-    discoveryDatabase = database.withTimeout(DISCOVERY_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+    client = new ReplaceableClient(backend, settings, configuration.database());
+    clock = new ClusterClock(backend);
     declarations = configuration.tables();
     sampler =
         new CollectionSampler(
-            discoveryDatabase,
+            new DocumentReader(client::getDatabase, this::checkHealth),
             Objects.requireNonNullElse(configuration.sampleSize(), DEFAULT_SAMPLE_SIZE),
             exception -> MongoErrors.translate(backend, null, exception));
     sharedState =
         new MongoBackend(
             backend,
             client,
-            database,
-            sampler.getSchema(),
-            new IndexChecks(backend, database),
-            new ClusterClock(),
+            sampler,
+            new IndexChecks(backend, client),
+            clock,
             new RangeLimiter(System::nanoTime),
+            Collections.newSetFromMap(
+                Caffeine.newBuilder()
+                    .expireAfterWrite(Duration.ofHours(1))
+                    .<String, Boolean>build()
+                    .asMap()),
             Boolean.TRUE.equals(configuration.allowTornReads()));
   }
 
@@ -69,7 +72,12 @@ final class MongoConnector implements Connector {
   public Discovery discoverRelations(RelationFilter filter) {
     checkHealth();
     try {
-      return new MongoCatalog(backend, discoveryDatabase, declarations, sampler)
+      return new MongoCatalog(
+              backend,
+              client.getDatabase(DISCOVERY_TIMEOUT),
+              declarations,
+              sampler,
+              this::checkHealth)
           .discoverRelations(filter);
     } catch (MongoException exception) {
       throw new BackendUnavailableException(backend, MongoErrors.describe(exception), exception);
@@ -96,9 +104,7 @@ final class MongoConnector implements Connector {
   @Override
   public void checkHealth() {
     try {
-      database
-          .withTimeout(HEALTH_TIMEOUT.toSeconds(), TimeUnit.SECONDS)
-          .runCommand(MongoStatement.PING);
+      client.checkClient(candidate -> clock.queryTime(candidate, HEALTH_TIMEOUT));
     } catch (MongoException exception) {
       throw new BackendUnavailableException(backend, MongoErrors.describe(exception), exception);
     }

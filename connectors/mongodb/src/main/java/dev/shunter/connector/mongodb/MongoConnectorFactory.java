@@ -2,7 +2,6 @@ package dev.shunter.connector.mongodb;
 
 import com.mongodb.MongoClientSettings;
 import com.mongodb.MongoCredential;
-import com.mongodb.client.MongoClients;
 import dev.shunter.core.connector.Connector;
 import dev.shunter.core.connector.ConnectorFactory;
 import dev.shunter.core.connector.TlsTrust;
@@ -54,6 +53,6 @@ public final class MongoConnectorFactory implements ConnectorFactory<MongoConfig
       SSLContext context = TlsTrust.createContext(configuration.authorityFile());
       settings.applyToSslSettings(tls -> tls.enabled(true).context(context));
     }
-    return new MongoConnector(backendName, MongoClients.create(settings.build()), configuration);
+    return new MongoConnector(backendName, settings.build(), configuration);
   }
 }

@@ -26,8 +26,16 @@ import org.jspecify.annotations.Nullable;
 final class MongoErrors {
   static final int UNAUTHORIZED_CODE = 13;
 
+  /** OperationNotSupportedInTransaction. */
+  static final int UNSUPPORTED_IN_TRANSACTION_CODE = 263;
+
   /** QueryPlanKilled, SnapshotTooOld, SnapshotUnavailable and StaleChunkHistory. */
   private static final Set<Integer> SNAPSHOT_CODES = Set.of(175, 239, 246, 250);
+
+  /**
+   * CursorNotFound, CursorKilled, NoSuchTransaction and TransactionExceededLifetimeLimitSeconds.
+   */
+  private static final Set<Integer> ABORT_CODES = Set.of(43, 237, 251, 290);
 
   /** Unauthorized, CursorKilled and Interrupted, which a smaller fragment would not avoid. */
   private static final Set<Integer> FINAL_CODES = Set.of(UNAUTHORIZED_CODE, 237, 11601);
@@ -54,7 +62,8 @@ final class MongoErrors {
     if (!(exception instanceof MongoCommandException error) || isUnreachable(error)) {
       return new BackendUnavailableException(backend, describe(exception), exception);
     }
-    if (SNAPSHOT_CODES.contains(error.getErrorCode())) {
+    if (SNAPSHOT_CODES.contains(error.getErrorCode())
+        || error.hasErrorLabel(MongoException.TRANSIENT_TRANSACTION_ERROR_LABEL)) {
       return new SnapshotChangedException(backend);
     }
     MismatchException mismatch =
@@ -66,6 +75,11 @@ final class MongoErrors {
         ? new SqlException(
             SqlState.FDW_ERROR, "backend \"" + backend + "\" failed: " + describe(error), error)
         : new PushdownRejectedException(backend, describe(error));
+  }
+
+  /** Tests whether the server has aborted a transaction, as it does at the end of its lifetime. */
+  static boolean isTransactionAborted(MongoCommandException error) {
+    return ABORT_CODES.contains(error.getErrorCode());
   }
 
   static boolean isUnreachable(MongoCommandException error) {

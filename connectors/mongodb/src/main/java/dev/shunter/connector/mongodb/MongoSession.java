@@ -1,5 +1,6 @@
 package dev.shunter.connector.mongodb;
 
+import com.mongodb.MongoCommandException;
 import com.mongodb.MongoException;
 import dev.shunter.connector.mongodb.codec.MismatchException;
 import dev.shunter.connector.mongodb.pipeline.Command;
@@ -8,7 +9,6 @@ import dev.shunter.connector.mongodb.pipeline.MongoFragment;
 import dev.shunter.connector.mongodb.schema.CollectionHandle;
 import dev.shunter.connector.mongodb.schema.Field;
 import dev.shunter.connector.mongodb.schema.IndexAssumption;
-import dev.shunter.connector.mongodb.schema.InferredFields;
 import dev.shunter.core.connector.BackendSession;
 import dev.shunter.core.connector.FragmentArguments;
 import dev.shunter.core.connector.PreparedFragment;
@@ -19,13 +19,16 @@ import dev.shunter.core.connector.SharedCheck;
 import dev.shunter.core.connector.SnapshotChangedException;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.vector.BatchSink;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.bson.BsonDocument;
 import org.bson.BsonMaximumSizeExceededException;
 import org.bson.BsonTimestamp;
 import org.bson.BsonValue;
@@ -36,6 +39,10 @@ import org.jspecify.annotations.Nullable;
  * The commands of one attempt. On a replica set they all read at one time, which is not before the
  * primary's latest write at the session's start. A standalone server has no snapshots; there, the
  * commands are verified by their collections' write counters.
+ *
+ * <p>On a sharded cluster, a {@code getMore} outside a transaction does not wait for a prepared
+ * transaction that commits before the snapshot's time, and misses its writes on that shard. Each
+ * command therefore runs in a transaction, or after a scan that has waited for all such writes.
  */
 final class MongoSession implements BackendSession {
 
@@ -47,8 +54,14 @@ final class MongoSession implements BackendSession {
     }
   }
 
+  /** Matches no document, which only a scan can tell. */
+  private static final BsonDocument SCAN_FILTER =
+      BsonDocument.parse("{$expr: {$eq: ['$_id', '$$ROOT']}}");
+
   private final MongoBackend backend;
-  private final Map<IndexAssumption, SharedCheck.Reading> assumptions = new ConcurrentHashMap<>();
+  private final Set<String> scannedCollections = ConcurrentHashMap.newKeySet();
+  private final Map<IndexAssumption, CompletableFuture<?>> verifications =
+      new ConcurrentHashMap<>();
   private final long startNanos = System.nanoTime();
   private final SessionOptions options;
   private final Semaphore connections;
@@ -62,7 +75,7 @@ final class MongoSession implements BackendSession {
   MongoSession(MongoBackend backend, SessionOptions options) {
     this.backend = backend;
     this.options = options;
-    writeCounters = new WriteCounters(backend.name(), backend.database());
+    writeCounters = new WriteCounters(backend.name(), backend.client());
     connections = new Semaphore(options.connectionCount());
   }
 
@@ -109,7 +122,7 @@ final class MongoSession implements BackendSession {
   @Override
   public void verifySnapshot() {
     writeCounters.verifyUnchanged();
-    assumptions.forEach(backend.indexChecks()::verifyAssumption);
+    verifications.values().forEach(Futures::getResult);
   }
 
   @Override
@@ -134,11 +147,10 @@ final class MongoSession implements BackendSession {
   }
 
   private long countDocuments(String collection) {
-    long timeoutMillis = TimeUnit.NANOSECONDS.toMillis(options.deadlineNanos() - System.nanoTime());
     try {
       return backend
-          .database()
-          .withTimeout(Math.max(1, timeoutMillis), TimeUnit.MILLISECONDS)
+          .client()
+          .getDatabase(Duration.ofNanos(options.deadlineNanos() - System.nanoTime()))
           .getCollection(collection)
           .estimatedDocumentCount();
     } catch (MongoException exception) {
@@ -152,8 +164,7 @@ final class MongoSession implements BackendSession {
       for (Field field : collection.fields()) {
         if (collection.schemaKey() != null
             && mismatch.findValue(field) instanceof BsonValue value) {
-          new InferredFields(backend.schema(), collection.schemaKey())
-              .addValue(field.path(), value);
+          backend.sampler().addMismatch(collection, field, value);
         }
       }
     }
@@ -164,7 +175,9 @@ final class MongoSession implements BackendSession {
       synchronized (snapshotLock) {
         if (snapshotTime == null) {
           snapshotTime =
-              backend.clock().readTime(startNanos, this::throwIfCancelled, this::readOperationTime);
+              backend
+                  .clock()
+                  .readTime(backend.client()::getClient, startNanos, this::throwIfCancelled);
         }
       }
     } else if (!backend.allowsTornReads()) {
@@ -174,48 +187,82 @@ final class MongoSession implements BackendSession {
 
   private void addAssumption(IndexAssumption assumption) {
     SharedCheck.Reading reading = new SharedCheck.Reading(snapshotTime, System.nanoTime());
-    if (assumptions.putIfAbsent(assumption, reading) == null) {
-      backend.indexChecks().startVerification(assumption, reading);
-    }
-  }
-
-  private BsonTimestamp readOperationTime() {
-    MongoStatement statement = startStatement();
-    try {
-      BsonTimestamp time = statement.readOperationTime();
-      if (time == null) {
-        // The server was restarted without its replica set, which a discovery detects.
-        throw new SnapshotChangedException(backend.name());
-      }
-      return time;
-    } finally {
-      endStatement(statement);
-    }
+    var _ =
+        verifications.computeIfAbsent(
+            assumption, _ -> backend.indexChecks().startVerification(assumption, reading));
   }
 
   private CommandRunner createRunner(MongoFragment fragment, Consumer<MongoStatement> observer) {
-    List<CollectionHandle> collections = fragment.getCollections();
-    boolean overridesCollation =
-        collections.stream().anyMatch(one -> one.hasCollation() && !one.isView());
+    return (command, consumer) -> {
+      connections.acquireUninterruptibly();
+      try {
+        List<String> sourceNames =
+            fragment.getCollections().stream()
+                .flatMap(collection -> collection.transactionalSourceNames().stream())
+                .filter(name -> !scannedCollections.contains(name))
+                .distinct()
+                .toList();
+        if (sourceNames.isEmpty() || !tryTransaction(fragment, command, observer, consumer)) {
+          sourceNames.forEach(name -> waitForPreparedWrites(fragment, name, observer));
+          runCommand(fragment, command, false, observer, consumer);
+        }
+      } finally {
+        connections.release();
+      }
+    };
+  }
 
-    return (command, consumer) -> runCommand(command, overridesCollation, observer, consumer);
+  /** Returns false, before any document, if {@code command} cannot run in a transaction. */
+  private boolean tryTransaction(
+      MongoFragment fragment,
+      Command command,
+      Consumer<MongoStatement> observer,
+      Consumer<RawBsonDocument> consumer) {
+    Set<String> slowTexts = backend.slowFragmentTexts();
+    if (!slowTexts.isEmpty() && slowTexts.contains(fragment.getNativeText())) {
+      return false;
+    }
+    try {
+      runCommand(fragment, command, true, observer, consumer);
+      return true;
+    } catch (MongoCommandException exception) {
+      if (exception.getErrorCode() == MongoErrors.UNSUPPORTED_IN_TRANSACTION_CODE) {
+        return false;
+      }
+      if (MongoErrors.isTransactionAborted(exception)) {
+        slowTexts.add(fragment.getNativeText());
+        throw new SnapshotChangedException(backend.name());
+      }
+      throw exception;
+    }
+  }
+
+  /** A find command without a result needs no {@code getMore}, so it waits for each such write. */
+  private void waitForPreparedWrites(
+      MongoFragment fragment, String collection, Consumer<MongoStatement> observer) {
+    Command scan = new Command.Find(collection, SCAN_FILTER, new BsonDocument(), null, 0, 0);
+    runCommand(fragment, scan, false, observer, _ -> {});
+    scannedCollections.add(collection);
   }
 
   private void runCommand(
+      MongoFragment fragment,
       Command command,
-      boolean overridesCollation,
+      boolean usesTransaction,
       Consumer<MongoStatement> observer,
       Consumer<RawBsonDocument> consumer) {
-    connections.acquireUninterruptibly();
-    MongoStatement statement = null;
+    List<CollectionHandle> collections = fragment.getCollections();
+    MongoStatement statement = startStatement(usesTransaction);
     try {
-      statement = startStatement();
       observer.accept(statement);
-      statement.openCursor(command, overridesCollation);
-      statement.readDocuments(consumer);
+      statement.openCursor(
+          command,
+          collections.getFirst().name(),
+          fragment.getBatchSize().getDocumentCount(),
+          collections.stream().anyMatch(one -> one.hasCollation() && !one.isView()));
+      statement.readDocuments(fragment.getBatchSize(), consumer);
     } finally {
       endStatement(statement);
-      connections.release();
     }
   }
 
@@ -225,18 +272,19 @@ final class MongoSession implements BackendSession {
     }
   }
 
-  private synchronized MongoStatement startStatement() {
+  private synchronized MongoStatement startStatement(boolean usesTransaction) {
     throwIfCancelled();
     statements.add(
-        new MongoStatement(
-            backend.client(), backend.database(), options.deadlineNanos(), snapshotTime));
+        backend
+            .client()
+            .openStatement(
+                options.deadlineNanos(),
+                new MongoStatement.ReadMode(snapshotTime, usesTransaction)));
     return statements.getLast();
   }
 
-  private synchronized void endStatement(@Nullable MongoStatement statement) {
-    if (statement != null) {
-      statements.remove(statement);
-      statement.close();
-    }
+  private synchronized void endStatement(MongoStatement statement) {
+    statements.remove(statement);
+    backend.client().closeStatement(statement);
   }
 }

@@ -1,7 +1,13 @@
 package dev.shunter.connector.mongodb;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import com.mongodb.ClientSessionOptions;
 import com.mongodb.MongoException;
+import com.mongodb.MongoExecutionTimeoutException;
+import com.mongodb.ReadConcern;
+import com.mongodb.ReadPreference;
+import com.mongodb.TransactionOptions;
+import com.mongodb.WriteConcern;
 import com.mongodb.client.AggregateIterable;
 import com.mongodb.client.ClientSession;
 import com.mongodb.client.FindIterable;
@@ -9,20 +15,28 @@ import com.mongodb.client.MongoClient;
 import com.mongodb.client.MongoCursor;
 import com.mongodb.client.MongoDatabase;
 import com.mongodb.client.model.Collation;
-import com.mongodb.connection.ClusterType;
+import dev.shunter.connector.mongodb.pipeline.BatchSize;
 import dev.shunter.connector.mongodb.pipeline.Command;
 import dev.shunter.connector.mongodb.pipeline.Command.Aggregation;
 import dev.shunter.connector.mongodb.pipeline.Command.Find;
+import dev.shunter.core.concurrent.WorkMeter;
+import dev.shunter.core.connector.BackendUnavailableException;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
-import dev.shunter.core.vector.Batch;
+import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.bson.BsonArray;
 import org.bson.BsonDocument;
+import org.bson.BsonInt32;
+import org.bson.BsonInt64;
+import org.bson.BsonString;
 import org.bson.BsonTimestamp;
+import org.bson.BsonValue;
 import org.bson.RawBsonDocument;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -32,34 +46,51 @@ import org.slf4j.LoggerFactory;
 final class MongoStatement implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(MongoStatement.class);
 
-  /** The default of 101 documents in the first batch would cost a look-up a second round trip. */
-  private static final int BATCH_SIZE = 4 * Batch.TARGET_ROW_COUNT;
+  /** A command that was sent just before a cancellation can arrive after the first kill. */
+  private static final List<Duration> KILL_DELAYS =
+      List.of(Duration.ZERO, Duration.ofSeconds(1), Duration.ofSeconds(5));
 
-  static final BsonDocument PING = BsonDocument.parse("{ping: 1}");
-
-  /** A router knows the writes through other routers only after a command to all shards. */
-  private static final BsonDocument SHARD_BROADCAST =
-      BsonDocument.parse("{listDatabases: 1, nameOnly: true, authorizedDatabases: true}");
+  private static final TransactionOptions TRANSACTION_OPTIONS =
+      TransactionOptions.builder()
+          .readConcern(ReadConcern.DEFAULT)
+          .readPreference(ReadPreference.primary())
+          .writeConcern(WriteConcern.W1)
+          .build();
 
   private static final int KILL_TIMEOUT_SECONDS = 10;
   private static final Collation BYTEWISE = Collation.builder().locale("simple").build();
 
+  /**
+   * How a statement reads.
+   *
+   * @param snapshotTime null for a read without a snapshot
+   */
+  record ReadMode(@Nullable BsonTimestamp snapshotTime, boolean usesTransaction) {}
+
+  /** One blocking call of the driver. */
+  record Call(MongoStatement statement, Thread thread, long startNanos) {}
+
+  private final String backend;
+  private final ReadMode mode;
   private final MongoClient client;
   private final MongoDatabase database;
   private final long deadlineNanos;
   private final ClientSession session;
   private final BsonDocument sessionId;
   private @Nullable MongoCursor<RawBsonDocument> cursor;
-  private @Nullable Thread blockedThread;
-  private boolean isCancelled;
+  private @Nullable Call runningCall;
+  private @Nullable SqlException abortReason;
   private boolean isClosed;
 
-  /** Reads at {@code snapshotTime}, or without a snapshot if it is null. */
   MongoStatement(
+      String backend,
       MongoClient client,
       MongoDatabase database,
       long deadlineNanos,
-      @Nullable BsonTimestamp snapshotTime) {
+      ReadMode mode) {
+    this.backend = backend;
+    this.mode = mode;
+    BsonTimestamp snapshotTime = mode.usesTransaction() ? null : mode.snapshotTime();
     this.client = client;
     this.database = database;
     this.deadlineNanos = deadlineNanos;
@@ -75,18 +106,35 @@ final class MongoStatement implements AutoCloseable {
     }
   }
 
-  /** Returns the time of the primary's latest write, or null on a standalone server. */
-  @Nullable BsonTimestamp readOperationTime() {
-    boolean isSharded = client.getClusterDescription().getType() == ClusterType.SHARDED;
-    callInterruptibly(
-        () ->
-            client
-                .getDatabase("admin")
-                .runCommand(session, isSharded ? SHARD_BROADCAST : PING, RawBsonDocument.class));
-    return session.getOperationTime();
+  /**
+   * The driver cannot start a transaction at a given time, so a first command does, which reads no
+   * document. It waits until a majority of each shard of {@code collection} has reached that time.
+   */
+  private void startTransaction(String collection) {
+    BsonDocument readConcern =
+        ReadConcern.SNAPSHOT.asDocument().append("atClusterTime", mode.snapshotTime());
+    BsonDocument command =
+        new BsonDocument("find", new BsonString(collection))
+            .append("batchSize", new BsonInt32(0))
+            .append("maxTimeMS", new BsonInt64(BoundedRead.TIMEOUT.toMillis()))
+            .append("readConcern", readConcern);
+    session.startTransaction(TRANSACTION_OPTIONS);
+    try {
+      callInterruptibly(() -> database.runCommand(session, command, RawBsonDocument.class));
+    } catch (MongoExecutionTimeoutException exception) {
+      throw new BackendUnavailableException(
+          backend,
+          "a shard of \"%s\" did not provide a current snapshot in time; check its secondaries"
+              .formatted(collection),
+          exception);
+    }
   }
 
-  void openCursor(Command command, boolean overridesCollation) {
+  /** {@code collection} is one that {@code command} reads. */
+  void openCursor(Command command, String collection, int batchSize, boolean overridesCollation) {
+    if (mode.usesTransaction()) {
+      startTransaction(collection);
+    }
     long remainingNanos = deadlineNanos - System.nanoTime();
     if (remainingNanos <= 0) {
       throw MongoErrors.createTimeout();
@@ -101,22 +149,31 @@ final class MongoStatement implements AutoCloseable {
                       createFind(find)
                           .collation(collation)
                           .maxTime(timeout, TimeUnit.MILLISECONDS)
-                          .batchSize(BATCH_SIZE)
+                          .batchSize(batchSize)
                           .cursor();
                   case Aggregation aggregation ->
                       createAggregation(aggregation)
                           .collation(collation)
                           .maxTime(timeout, TimeUnit.MILLISECONDS)
-                          .batchSize(BATCH_SIZE)
+                          .batchSize(batchSize)
                           .cursor();
                 });
   }
 
-  void readDocuments(Consumer<RawBsonDocument> consumer) {
+  /** Charges each batch to the query's memory, twice: the driver copies it from its buffer. */
+  void readDocuments(BatchSize batchSize, Consumer<RawBsonDocument> consumer) {
     MongoCursor<RawBsonDocument> documents = cursor;
+    WorkMeter meter = WorkMeter.getCurrent();
     while (documents != null && callInterruptibly(documents::hasNext)) {
-      for (int count = documents.available(); count > 0; count--) {
-        consumer.accept(documents.next());
+      List<RawBsonDocument> batch =
+          Stream.generate(documents::next).limit(documents.available()).toList();
+      long byteCount = batch.stream().mapToLong(one -> one.getByteBuffer().remaining()).sum();
+      batchSize.recordBatch(batch.size(), byteCount);
+      try {
+        meter.chargeBytes(2 * byteCount);
+        batch.forEach(consumer);
+      } finally {
+        meter.releaseBytes(2 * byteCount);
       }
     }
     cursor = null;
@@ -125,34 +182,50 @@ final class MongoStatement implements AutoCloseable {
     }
   }
 
+  BsonValue getSessionId() {
+    return sessionId.getBinary("id");
+  }
+
+  synchronized Optional<Call> findCall() {
+    return Optional.ofNullable(runningCall);
+  }
+
+  void cancel() {
+    abort(createCancellation());
+  }
+
   /**
    * Interrupts the blocked virtual thread, which closes its socket, and kills the server session.
    * The session is marked so that the driver never gives its id to another statement.
    */
-  synchronized void cancel() {
-    if (isCancelled || isClosed) {
+  synchronized void abort(SqlException reason) {
+    if (abortReason != null || isClosed) {
       return;
     }
-    isCancelled = true;
+    abortReason = reason;
     session.getServerSession().markDirty();
-    if (blockedThread != null) {
-      blockedThread.interrupt();
+    if (runningCall != null) {
+      runningCall.thread().interrupt();
     }
-    Thread.startVirtualThread(this::killSession);
+    boolean isOpeningCursor = runningCall != null && cursor == null;
+    Thread.startVirtualThread(
+        () -> killSession(isOpeningCursor ? KILL_DELAYS : List.of(Duration.ZERO)));
   }
 
-  /** Never waits for the server: an open cursor is closed in the background. */
+  /** Never waits for the server: an open cursor or transaction is closed in the background. */
   @Override
   public synchronized void close() {
     isClosed = true;
     MongoCursor<RawBsonDocument> openCursor = cursor;
-    if (openCursor == null) {
+    if (openCursor == null && !mode.usesTransaction()) {
       session.close();
     } else {
       Thread.startVirtualThread(
           () -> {
             try (session) {
-              openCursor.close();
+              if (openCursor != null) {
+                openCursor.close();
+              }
             }
           });
     }
@@ -183,33 +256,36 @@ final class MongoStatement implements AutoCloseable {
   /** Confines interrupts to the driver: one that reached the sink would close a spill file. */
   private <T> T callInterruptibly(Supplier<T> call) {
     synchronized (this) {
-      if (isCancelled) {
-        throw createCancellation();
+      if (abortReason != null) {
+        throw abortReason;
       }
-      blockedThread = Thread.currentThread();
+      runningCall = new Call(this, Thread.currentThread(), System.nanoTime());
     }
     try {
       return call.get();
     } catch (MongoException exception) {
       synchronized (this) {
-        throw isCancelled ? createCancellation() : exception;
+        throw abortReason != null ? abortReason : exception;
       }
     } finally {
       synchronized (this) {
-        blockedThread = null;
-        if (isCancelled) {
+        runningCall = null;
+        if (abortReason != null) {
           Thread.interrupted();
         }
       }
     }
   }
 
-  private void killSession() {
+  private void killSession(List<Duration> delays) {
     try {
-      client
-          .getDatabase("admin")
-          .withTimeout(KILL_TIMEOUT_SECONDS, TimeUnit.SECONDS)
-          .runCommand(new BsonDocument("killSessions", new BsonArray(List.of(sessionId))));
+      for (Duration delay : delays) {
+        Uninterruptibles.sleepUninterruptibly(delay);
+        client
+            .getDatabase("admin")
+            .withTimeout(KILL_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+            .runCommand(new BsonDocument("killSessions", new BsonArray(List.of(sessionId))));
+      }
     } catch (MongoException | IllegalStateException exception) {
       LOGGER.debug("Could not kill a MongoDB session; its maxTimeMS will end it", exception);
     }

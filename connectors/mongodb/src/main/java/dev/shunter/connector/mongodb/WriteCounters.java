@@ -1,6 +1,5 @@
 package dev.shunter.connector.mongodb;
 
-import com.mongodb.MongoException;
 import com.mongodb.client.MongoDatabase;
 import dev.shunter.connector.mongodb.schema.CollectionHandle;
 import dev.shunter.core.connector.SnapshotChangedException;
@@ -8,7 +7,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import org.bson.BsonDocument;
 
 /**
@@ -16,19 +15,17 @@ import org.bson.BsonDocument;
  * can return a document twice there, or miss it, if a write moves it within an index. Thread-safe.
  */
 final class WriteCounters {
-  /** A reading is not cancelled with its session, since a cancelled session is verified too. */
-  static final int TIMEOUT_SECONDS = 5;
-
   /**
    * MongoDB counts a command when it ends, and its storage engine counts each document's write when
-   * it starts, which reveals a command that is still running.
+   * it starts, which reveals a command that is still running. The counters restart with a
+   * collection that replaces this one, which has another file.
    */
   private static final List<BsonDocument> STAGES =
       List.of(
           BsonDocument.parse("{$collStats: {latencyStats: {}, storageStats: {}}}"),
           BsonDocument.parse(
               """
-              {$project: {commands: '$latencyStats.writes.ops', documents: [
+              {$project: {file: '$storageStats.wiredTiger.uri', commands: '$latencyStats.writes.ops', documents: [
                 '$storageStats.wiredTiger.cursor.insert calls',
                 '$storageStats.wiredTiger.cursor.modify',
                 '$storageStats.wiredTiger.cursor.update calls',
@@ -43,12 +40,12 @@ final class WriteCounters {
       BsonDocument.parse("{dbHash: 1, collections: ['$none']}");
 
   private final String backend;
-  private final MongoDatabase database;
+  private final ReplaceableClient client;
   private final Map<String, List<BsonDocument>> initialCounts = new HashMap<>();
 
-  WriteCounters(String backend, MongoDatabase database) {
+  WriteCounters(String backend, ReplaceableClient client) {
     this.backend = backend;
-    this.database = database;
+    this.client = client;
   }
 
   /** Reads the counters of the collections that the session is about to read for the first time. */
@@ -60,11 +57,7 @@ final class WriteCounters {
           .forEach(name -> initialCounts.computeIfAbsent(name, this::readCount));
     }
     if (initialCounts.size() > watchedCount) {
-      try {
-        database.withTimeout(TIMEOUT_SECONDS, TimeUnit.SECONDS).runCommand(WRITE_BARRIER);
-      } catch (MongoException exception) {
-        throw MongoErrors.translate(backend, null, exception);
-      }
+      readCounters(database -> database.runCommand(WRITE_BARRIER));
     }
   }
 
@@ -80,14 +73,20 @@ final class WriteCounters {
   }
 
   private List<BsonDocument> readCount(String name) {
-    try {
-      return database
-          .withTimeout(TIMEOUT_SECONDS, TimeUnit.SECONDS)
-          .getCollection(name, BsonDocument.class)
-          .aggregate(STAGES)
-          .into(new ArrayList<>());
-    } catch (MongoException exception) {
-      throw MongoErrors.translate(backend, null, exception);
-    }
+    return readCounters(
+        database ->
+            database
+                .getCollection(name, BsonDocument.class)
+                .aggregate(STAGES)
+                .into(new ArrayList<>()));
+  }
+
+  /** A reading is not cancelled with its session, since a cancelled session is verified too. */
+  private <T> T readCounters(Function<MongoDatabase, T> reader) {
+    return BoundedRead.runAttempts(
+        backend,
+        "its write counters",
+        () -> {},
+        () -> reader.apply(client.getDatabase(BoundedRead.TIMEOUT)));
   }
 }

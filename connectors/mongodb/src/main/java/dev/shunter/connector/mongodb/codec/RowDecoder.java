@@ -173,13 +173,15 @@ public final class RowDecoder {
     }
 
     private void writeConverted(int column, BsonValue value) {
+      if (fields.get(column).isTypedBy(value)) {
+        throw createMismatch(column, value);
+      }
       try {
         output
             .getColumn(column)
             .appendValue(ValueConverter.convertValue(value, fields.get(column)));
       } catch (ArithmeticException _) {
-        throw new MismatchException(
-            backend, fields.get(column), BsonTypes.getName(value.getBsonType()), value);
+        throw createMismatch(column, value);
       }
     }
 
@@ -189,6 +191,11 @@ public final class RowDecoder {
       }
       output.getColumn(column).appendNull();
     }
+  }
+
+  private MismatchException createMismatch(int column, BsonValue value) {
+    return new MismatchException(
+        backend, fields.get(column), BsonTypes.getName(value.getBsonType()), value);
   }
 
   private MismatchException createMismatch(int column, BsonType type) {

@@ -71,7 +71,7 @@ final class Containment {
 
   private static BsonDocument renderQuery(Field field, @Nullable Object contained) {
     if (contained == null) {
-      return new FieldComparison(field, false).selectNothing();
+      return new FieldComparison(field, false, false).selectNothing();
     }
     BsonArray conditions = new BsonArray();
     if (field.type().kind() == TypeKind.JSONB) {

@@ -5,6 +5,7 @@ import dev.shunter.connector.mongodb.schema.Field;
 import dev.shunter.core.datetime.DateTimes;
 import dev.shunter.core.expression.ComparisonOperator;
 import dev.shunter.core.type.TypeKind;
+import java.math.BigDecimal;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneOffset;
@@ -26,8 +27,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param field with the type in which it is compared
  * @param isLocalTime whether the field holds local times, which are compared with instants
+ * @param isInteger whether the column has an integer type, in which a fraction is a mismatch
  */
-record FieldComparison(Field field, boolean isLocalTime) {
+record FieldComparison(Field field, boolean isLocalTime, boolean isInteger) {
   private static final BsonDouble NAN = new BsonDouble(Double.NaN);
   private static final Duration LARGEST_TRANSITION = Duration.ofHours(25);
 
@@ -52,6 +54,24 @@ record FieldComparison(Field field, boolean isLocalTime) {
 
   /** Selects the documents for which {@code field operator value} is true. */
   BsonDocument renderComparison(
+      ComparisonOperator operator, @Nullable Object value, Bindings bindings) {
+    BsonDocument query = renderExactComparison(operator, value, bindings);
+    return findNearestFraction(value) instanceof BsonDouble fraction
+        ? new BsonDocument("$or", new BsonArray(List.of(query, createQuery("$eq", fraction))))
+        : query;
+  }
+
+  /**
+   * A stored double 10.1 differs from the decimal 10.1, but equals it once the column is widened.
+   * The query selects that double too, so that it is reported as a mismatch.
+   */
+  private @Nullable BsonDouble findNearestFraction(@Nullable Object value) {
+    return isInteger && value instanceof BigDecimal number && number.doubleValue() % 1 != 0
+        ? new BsonDouble(number.doubleValue())
+        : null;
+  }
+
+  private BsonDocument renderExactComparison(
       ComparisonOperator operator, @Nullable Object value, Bindings bindings) {
     String operatorName = getOperatorName(operator);
     boolean isNullSafe =
@@ -93,6 +113,9 @@ record FieldComparison(Field field, boolean isLocalTime) {
           value == null ? null : encodeValue(localizeValue(value, bindings), bindings);
       if (encoded != null) {
         members.add(encoded);
+      }
+      if (expectedResult && findNearestFraction(value) instanceof BsonDouble fraction) {
+        members.add(fraction);
       }
     }
     if (!expectedResult && !values.isEmpty()) {

@@ -46,6 +46,7 @@ public final class MongoFragment implements PreparedFragment {
   private final List<KeyList> divisibleKeyLists;
   private final Template stages;
   private final BsonDocument projection = new BsonDocument("_id", new BsonInt32(0));
+  private final BatchSize batchSize = new BatchSize();
   private final RowDecoder decoder;
   private final @Nullable CompiledExpression residual;
   private final int[] outputIndexes;
@@ -121,6 +122,10 @@ public final class MongoFragment implements PreparedFragment {
 
   public List<IndexAssumption> getIndexAssumptions() {
     return indexAssumptions;
+  }
+
+  public BatchSize getBatchSize() {
+    return batchSize;
   }
 
   public boolean isBareScan() {

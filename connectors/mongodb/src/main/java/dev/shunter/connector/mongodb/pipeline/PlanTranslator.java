@@ -174,6 +174,8 @@ public final class PlanTranslator {
       if (collection == null) {
         throw new UnsupportedException();
       }
+      // A transaction does not allow $unionWith.
+      require(collections.stream().allMatch(one -> one.transactionalSourceNames().isEmpty()));
       result.addStage(
           "$unionWith",
           createDocument(

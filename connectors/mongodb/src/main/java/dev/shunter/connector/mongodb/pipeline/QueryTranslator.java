@@ -16,10 +16,10 @@ import dev.shunter.core.expression.Expression.Not;
 import dev.shunter.core.expression.Expression.Or;
 import dev.shunter.core.type.Type;
 import dev.shunter.core.type.TypeKind;
+import dev.shunter.core.type.Types;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import org.bson.BsonArray;
 import org.bson.BsonBoolean;
 import org.bson.BsonDocument;
 import org.bson.BsonNull;
@@ -118,7 +118,6 @@ record QueryTranslator(Map<Column, Operand> columns) {
     if (field == null || field.field().encoding() != Encoding.NATIVE) {
       return null;
     }
-    String operatorName = expectedResult ? "$in" : "$nin";
     return new Constant(call.arguments().get(1))
         .createTemplate(
             (pattern, bindings) -> {
@@ -127,9 +126,7 @@ record QueryTranslator(Map<Column, Operand> columns) {
               }
               BsonRegularExpression regex =
                   LikeRegex.translatePattern(call, (String) pattern, bindings);
-              return field.createQuery(
-                  operatorName,
-                  new BsonArray(expectedResult ? List.of(regex) : List.of(regex, BsonNull.VALUE)));
+              return LikeRegex.createQuery(field, regex, expectedResult);
             },
             placeholder -> field.createQuery(expectedResult ? "$regex" : "$not", placeholder));
   }
@@ -143,10 +140,10 @@ record QueryTranslator(Map<Column, Operand> columns) {
       }
       Field field = inner.field();
       if (field.type().kind() == TypeKind.TIMESTAMP && type.equals(Type.TIMESTAMPTZ)) {
-        return new FieldComparison(field.withType(type), true);
+        return new FieldComparison(field.withType(type), true, false);
       }
       return FunctionTranslator.isWidening(field.type(), type)
-          ? new FieldComparison(field.withType(type), inner.isLocalTime())
+          ? new FieldComparison(field.withType(type), inner.isLocalTime(), inner.isInteger())
           : null;
     }
     Operand operand =
@@ -154,7 +151,7 @@ record QueryTranslator(Map<Column, Operand> columns) {
     return operand != null
             && operand.hasPath()
             && (operand.field().isComparable() || operand.getType().equals(Type.UUID))
-        ? new FieldComparison(operand.field(), false)
+        ? new FieldComparison(operand.field(), false, Types.isInteger(operand.getType()))
         : null;
   }
 }

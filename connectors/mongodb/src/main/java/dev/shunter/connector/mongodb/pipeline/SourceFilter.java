@@ -19,7 +19,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import org.bson.BsonDocument;
 import org.jspecify.annotations.Nullable;
 
 /** The conditions on the documents of a collection, and what its indexes can do for them. */
@@ -47,6 +46,7 @@ final class SourceFilter {
   SourceFilter(CollectionHandle collection, List<Field> scannedFields) {
     this.collection = collection;
     this.scannedFields = scannedFields;
+    indexAssumptions.add(collection.identities());
     if (!collection.uniquePaths().isEmpty()) {
       indexAssumptions.add(new UniqueKey(collection.name(), collection.uniquePaths()));
     }
@@ -66,13 +66,14 @@ final class SourceFilter {
 
   /** Returns false if no index starts with {@code path}, so that only the query can check it. */
   boolean addSearchedField(String path) {
-    BsonDocument key = collection.indexKeysByFirstPath().get(path);
-    if (key == null) {
+    String indexName = collection.indexNamesByFirstPath().get(path);
+    if (indexName == null) {
       return false;
     }
     scannedFields.stream()
         .filter(field -> field.path().equals(path) && field.isComparable())
-        .forEach(field -> indexAssumptions.add(new SearchedField(collection.name(), field, key)));
+        .forEach(
+            field -> indexAssumptions.add(new SearchedField(collection.name(), field, indexName)));
     return true;
   }
 

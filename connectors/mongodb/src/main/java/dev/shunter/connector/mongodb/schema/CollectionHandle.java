@@ -16,38 +16,42 @@ import org.jspecify.annotations.Nullable;
  *
  * @param schemaKey identifies the collection in the inferred schema; null if columns are declared
  * @param sourceNames the collections whose writes change its documents
+ * @param transactionalSourceNames on a sharded cluster, those of them that a transaction can write
+ * @param identities those of the collection, or of the view and all that it reads
  * @param fields one per column
- * @param untypedPaths those of the inferred columns of which no value was sampled
  * @param indexes the paths of each usable index
  * @param uniquePaths the primary key, if it depends on a unique index that could be dropped
  * @param trustedPaths the indexed paths in which no value of a wrong type is known; a filter on
  *     them does not test each document for such values, because that would defeat the index
- * @param indexKeysByFirstPath the key of one index for each path with which an index starts
+ * @param indexNamesByFirstPath the name of one index for each path with which an index starts
  * @param hasCollation whether the collection's default collation must be overridden
  * @param isView whether it is a view or a time series, whose collation cannot be overridden
+ * @param timeField null unless it is a time series
  * @param supportsSnapshots whether the server is a replica set or a sharded cluster
  */
 public record CollectionHandle(
     String name,
     @Nullable String schemaKey,
     Set<String> sourceNames,
+    Set<String> transactionalSourceNames,
+    IndexAssumption.SourceIdentities identities,
     List<Field> fields,
-    Set<String> untypedPaths,
     List<List<String>> indexes,
     Set<String> uniquePaths,
     Set<String> trustedPaths,
-    Map<String, BsonDocument> indexKeysByFirstPath,
+    Map<String, String> indexNamesByFirstPath,
     boolean hasCollation,
     boolean isView,
+    @Nullable String timeField,
     boolean supportsSnapshots)
     implements Table.Indexable, InferredSchema.Handle {
   @Override
   public boolean isUntyped(int columnIndex) {
-    return untypedPaths.contains(fields.get(columnIndex).path());
+    return fields.get(columnIndex).encoding() == Field.Encoding.UNTYPED;
   }
 
   public boolean hasIndexStartingWith(String path) {
-    return indexKeysByFirstPath.containsKey(path);
+    return indexNamesByFirstPath.containsKey(path);
   }
 
   @Override

@@ -1,16 +1,16 @@
 package dev.shunter.connector.mongodb.schema;
 
+import static dev.shunter.connector.mongodb.schema.NewDocumentSampler.NEWEST_FIRST;
+
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.mongodb.MongoException;
-import com.mongodb.MongoExecutionTimeoutException;
-import com.mongodb.MongoOperationTimeoutException;
-import com.mongodb.client.MongoCollection;
-import com.mongodb.client.MongoDatabase;
+import com.mongodb.client.FindIterable;
 import com.mongodb.client.MongoIterable;
 import com.mongodb.client.model.Aggregates;
 import com.mongodb.client.model.Filters;
 import dev.shunter.core.catalog.Table;
+import dev.shunter.core.connector.BackendUnavailableException;
 import dev.shunter.core.connector.InferredSchema;
 import dev.shunter.core.error.SqlException;
 import java.time.Duration;
@@ -19,30 +19,30 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import org.bson.BsonArray;
 import org.bson.BsonDocument;
-import org.bson.BsonInt32;
 import org.bson.BsonInt64;
+import org.bson.BsonNull;
+import org.bson.BsonValue;
 import org.bson.Document;
+import org.bson.RawBsonDocument;
 import org.bson.conversions.Bson;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Reads documents of undeclared collections, and adds what they show to the inferred schema. */
 public final class CollectionSampler implements InferredSchema.ColumnSearch {
   private static final Logger LOGGER = LoggerFactory.getLogger(CollectionSampler.class);
-  private static final BsonDocument NEWEST_FIRST = new BsonDocument("$natural", new BsonInt32(-1));
-  private static final int MAXIMUM_NEW_DOCUMENT_COUNT = 100_000;
   private static final int MAXIMUM_CANDIDATE_PATH_COUNT = 64;
-  private static final int BATCH_SIZE = 5000;
   private static final Duration SAMPLE_TIMEOUT = Duration.ofSeconds(5);
-  private static final Duration NEW_DOCUMENTS_TIMEOUT = Duration.ofSeconds(1);
   private static final Duration SHORT_SEARCH_TIMEOUT = Duration.ofMillis(100);
   private static final Duration SLOW_SAMPLE_DURATION = Duration.ofSeconds(1);
   private static final Duration SLOW_VIEW_INTERVAL = Duration.ofMinutes(10);
 
-  private final MongoDatabase database;
+  private final DocumentReader reader;
+  private final NewDocumentSampler newDocuments;
   private final int sampleSize;
   private final Function<MongoException, SqlException> errorTranslator;
   private final InferredSchema schema = new InferredSchema(this);
@@ -55,11 +55,12 @@ public final class CollectionSampler implements InferredSchema.ColumnSearch {
 
   /** The first and last {@code sampleSize} documents decide the type of a new column. */
   public CollectionSampler(
-      MongoDatabase database,
+      DocumentReader reader,
       int sampleSize,
       Function<MongoException, SqlException> errorTranslator) {
     this.errorTranslator = errorTranslator;
-    this.database = database;
+    this.reader = reader;
+    newDocuments = new NewDocumentSampler(reader);
     this.sampleSize = sampleSize;
   }
 
@@ -67,43 +68,60 @@ public final class CollectionSampler implements InferredSchema.ColumnSearch {
     return schema;
   }
 
-  /** Returns false if the view did not return its first documents within the timeout. */
-  public boolean sampleView(String name, String schemaKey) {
+  /**
+   * Returns false if the view did not return its first documents within the timeout.
+   *
+   * @param timeField null unless the view is a time series
+   */
+  public boolean sampleView(
+      String name, String schemaKey, @Nullable String timeField, boolean readsNewDocuments) {
     if (slowViews.getIfPresent(schemaKey) instanceof Boolean wasComplete) {
       return wasComplete;
     }
     long startNanos = System.nanoTime();
-    Shape sample = new Shape();
-    boolean isComplete =
-        readUntilTimeout(openCollection(name, SAMPLE_TIMEOUT).find().limit(sampleSize), sample);
-    new InferredFields(schema, schemaKey).addSample(sample);
+    InferredFields fields = new InferredFields(schema, schemaKey);
+    Shape sample = startSample(fields);
+    boolean isComplete = readSample(findDocuments(name, SAMPLE_TIMEOUT).limit(sampleSize), sample);
     if (System.nanoTime() - startNanos > SLOW_SAMPLE_DURATION.toNanos()) {
       slowViews.put(schemaKey, isComplete);
+    } else if (readsNewDocuments) {
+      sampleNewViewDocuments(name, schemaKey, timeField, sample);
     }
+    fields.addSample(sample);
     return isComplete;
   }
 
-  /** If {@code readsNewDocuments}, also reads those that were added since the last such call. */
-  public void sampleCollection(String name, String schemaKey, boolean readsNewDocuments) {
-    MongoCollection<BsonDocument> collection = database.getCollection(name, BsonDocument.class);
-    InferredFields fields = new InferredFields(schema, schemaKey);
-    if (fields.isEmpty()) {
-      documentCounts.invalidate(schemaKey);
+  private void sampleNewViewDocuments(
+      String name, String schemaKey, @Nullable String timeField, Shape sample) {
+    if (slowViews.getIfPresent(schemaKey) == null
+        && !newDocuments.readNewDocuments(name, schemaKey, timeField, 0, sample)) {
+      slowViews.put(schemaKey, true);
     }
-    Shape sample = new Shape();
+  }
+
+  /**
+   * If {@code readsNewDocuments}, also reads those that were added since the last such call.
+   * Returns false if the collection did not return its first documents within the timeout.
+   */
+  public boolean sampleCollection(String name, String schemaKey, boolean readsNewDocuments) {
+    InferredFields fields = new InferredFields(schema, schemaKey);
+    Shape sample = startSample(fields);
     int tailSize = sampleSize / 2;
-    collection.find().limit(sampleSize - tailSize).forEach(sample::addValue);
-    if (tailSize > 0) {
-      collection.find().hint(NEWEST_FIRST).limit(tailSize).forEach(sample::addValue);
+    boolean isComplete =
+        readSample(findDocuments(name, SAMPLE_TIMEOUT).limit(sampleSize - tailSize), sample);
+    if (isComplete && tailSize > 0) {
+      readSample(findDocuments(name, SAMPLE_TIMEOUT).hint(NEWEST_FIRST).limit(tailSize), sample);
     }
     fields.addSample(sample);
-    long documentCount = collection.estimatedDocumentCount();
+    long documentCount = countDocuments(name);
     long newCount = documentCount - documentCounts.asMap().getOrDefault(schemaKey, 0L);
+    if (readsNewDocuments) {
+      newDocuments.readNewDocuments(name, schemaKey, null, newCount, sample);
+      fields.addSample(sample);
+      documentCounts.put(schemaKey, documentCount);
+      searchFirstValues(name, fields, SHORT_SEARCH_TIMEOUT);
+    }
     if (newCount > tailSize) {
-      if (readsNewDocuments) {
-        readNewestDocuments(name, newCount, sample);
-        fields.addSample(sample);
-      }
       searchFractions(
           name,
           fields,
@@ -111,9 +129,16 @@ public final class CollectionSampler implements InferredSchema.ColumnSearch {
           newCount,
           readsNewDocuments ? SAMPLE_TIMEOUT : SHORT_SEARCH_TIMEOUT);
     }
-    if (readsNewDocuments) {
-      documentCounts.put(schemaKey, documentCount);
+    return isComplete;
+  }
+
+  /** Without facts, which the server may have cleared, all documents count as new. */
+  private Shape startSample(InferredFields fields) {
+    if (fields.isEmpty()) {
+      documentCounts.invalidate(fields.getSchemaKey());
+      newDocuments.forgetPosition(fields.getSchemaKey());
     }
+    return fields.createSample(List.of());
   }
 
   @Override
@@ -121,25 +146,53 @@ public final class CollectionSampler implements InferredSchema.ColumnSearch {
     CollectionHandle handle = getHandle(table);
     String schemaKey = Objects.requireNonNull(handle.schemaKey());
     InferredFields fields = getFields(handle);
+    Shape sample = fields.createSample(List.of());
     try {
       if (handle.isView()) {
-        if (!handle.untypedPaths().isEmpty()) {
-          sampleView(handle.name(), schemaKey);
+        if (fields.isEmpty() || !fields.findUntypedPaths().isEmpty()) {
+          sampleView(handle.name(), schemaKey, handle.timeField(), true);
+          return;
         }
+        sampleNewViewDocuments(handle.name(), schemaKey, handle.timeField(), sample);
       } else if (fields.isEmpty()) {
         sampleCollection(handle.name(), schemaKey, true);
       } else {
-        long documentCount = database.getCollection(handle.name()).estimatedDocumentCount();
+        long documentCount = countDocuments(handle.name());
         long newCount = documentCount - documentCounts.asMap().getOrDefault(schemaKey, 0L);
-        if (newCount != 0) {
-          Shape sample = new Shape();
-          readNewestDocuments(handle.name(), newCount > 0 ? newCount : sampleSize, sample);
-          fields.addSample(sample);
-          documentCounts.put(schemaKey, documentCount);
-        }
+        newDocuments.readNewDocuments(handle.name(), schemaKey, null, newCount, sample);
+        documentCounts.put(schemaKey, documentCount);
       }
+      fields.addSample(sample);
     } catch (MongoException exception) {
       throw errorTranslator.apply(exception);
+    }
+  }
+
+  /**
+   * Adds the facts of {@code value}, which a query read from {@code field} of an inferred table.
+   */
+  public void addMismatch(CollectionHandle handle, Field field, BsonValue value) {
+    InferredFields fields = getFields(handle);
+    if (field.encoding() == Field.Encoding.UNTYPED) {
+      try {
+        searchFirstValues(handle.name(), fields, NewDocumentSampler.TIMEOUT);
+      } catch (MongoException exception) {
+        throw errorTranslator.apply(exception);
+      }
+    }
+    fields.addValue(field.path(), value);
+  }
+
+  /** Types the untyped columns that updates have given values. */
+  private void searchFirstValues(String name, InferredFields fields, Duration timeout) {
+    List<Bson> tests =
+        fields.findUntypedPaths().stream()
+            .map(path -> Filters.nin(path, BsonNull.VALUE, new BsonArray()))
+            .toList();
+    if (!tests.isEmpty()) {
+      Shape sample = fields.createSample(List.of());
+      readMatches(name, Filters.or(tests), timeout, sample);
+      fields.addSample(sample);
     }
   }
 
@@ -155,15 +208,6 @@ public final class CollectionSampler implements InferredSchema.ColumnSearch {
 
   private InferredFields getFields(CollectionHandle handle) {
     return new InferredFields(schema, Objects.requireNonNull(handle.schemaKey()));
-  }
-
-  private void readNewestDocuments(String name, long documentCount, Shape sample) {
-    readUntilTimeout(
-        openCollection(name, NEW_DOCUMENTS_TIMEOUT)
-            .find()
-            .hint(NEWEST_FIRST)
-            .limit((int) Math.min(documentCount, MAXIMUM_NEW_DOCUMENT_COUNT)),
-        sample);
   }
 
   @Override
@@ -200,9 +244,10 @@ public final class CollectionSampler implements InferredSchema.ColumnSearch {
               Aggregates.match(
                   Filters.or(paths.stream().map(CollectionSampler::selectFractions).toList())),
               Aggregates.limit(1));
-      Shape sample = new Shape();
-      if (!readUntilTimeout(
-          openCollection(name, Duration.ofNanos(deadlineNanos - System.nanoTime()))
+      Shape sample = fields.createSample(List.of());
+      if (!readSample(
+          reader
+              .openCollection(name, Duration.ofNanos(deadlineNanos - System.nanoTime()))
               .aggregate(stages.subList(isLimited ? 0 : 1, stages.size()))
               .hint(isLimited ? NEWEST_FIRST : null),
           sample)) {
@@ -234,24 +279,21 @@ public final class CollectionSampler implements InferredSchema.ColumnSearch {
   @Override
   public void searchColumn(Table table, String columnName, long deadlineNanos) {
     CollectionHandle handle = getHandle(table);
-    List<Bson> tests = listCandidatePaths(columnName).stream().map(Filters::exists).toList();
-    if (handle.schemaKey() == null || tests.isEmpty()) {
+    List<String> paths = listCandidatePaths(columnName);
+    if (handle.schemaKey() == null || paths.isEmpty()) {
       return;
     }
-    Shape sample = new Shape();
+    Shape sample = getFields(handle).createSample(paths);
     try {
-      // A cursor returns nothing until its batch is full, so a rare field needs a limit of 1.
-      Duration timeout = Duration.ofNanos(deadlineNanos - System.nanoTime());
-      readUntilTimeout(
-          openCollection(handle.name(), timeout).find(Filters.or(tests)).limit(1), sample);
-      if (!sample.listPaths().isEmpty()) {
-        readUntilTimeout(
-            openCollection(handle.name(), NEW_DOCUMENTS_TIMEOUT)
-                .find(Filters.or(tests))
-                .limit(sampleSize),
-            sample);
-      }
+      readMatches(
+          handle.name(),
+          Filters.or(paths.stream().map(Filters::exists).toList()),
+          Duration.ofNanos(deadlineNanos - System.nanoTime()),
+          sample);
     } catch (MongoException exception) {
+      if (errorTranslator.apply(exception) instanceof BackendUnavailableException outage) {
+        throw outage;
+      }
       LOGGER.warn("Cannot search {} for a field: {}", table, exception.getMessage());
     }
     getFields(handle).addNamedColumn(sample, columnName);
@@ -273,19 +315,25 @@ public final class CollectionSampler implements InferredSchema.ColumnSearch {
     return paths;
   }
 
-  private MongoCollection<BsonDocument> openCollection(String name, Duration timeout) {
-    return database
-        .getCollection(name, BsonDocument.class)
-        .withTimeout(Math.max(1, timeout.toMillis()), TimeUnit.MILLISECONDS);
+  /** A cursor returns nothing until its batch is full, so a rare match needs a limit of 1. */
+  private void readMatches(String name, Bson filter, Duration timeout, Shape sample) {
+    readSample(findDocuments(name, timeout).filter(filter).limit(1), sample);
+    if (!sample.listPaths().isEmpty()) {
+      readSample(
+          findDocuments(name, NewDocumentSampler.TIMEOUT).filter(filter).limit(sampleSize), sample);
+    }
+  }
+
+  private long countDocuments(String name) {
+    return reader.openCollection(name, SAMPLE_TIMEOUT).estimatedDocumentCount();
+  }
+
+  private FindIterable<RawBsonDocument> findDocuments(String name, Duration timeout) {
+    return reader.openCollection(name, timeout).find();
   }
 
   /** Returns false after a timeout, which leaves the documents read so far in {@code sample}. */
-  private static boolean readUntilTimeout(MongoIterable<BsonDocument> documents, Shape sample) {
-    try {
-      documents.batchSize(BATCH_SIZE).forEach(sample::addValue);
-      return true;
-    } catch (MongoOperationTimeoutException | MongoExecutionTimeoutException _) {
-      return false;
-    }
+  private boolean readSample(MongoIterable<RawBsonDocument> documents, Shape sample) {
+    return reader.readDocuments(documents, sample::addDocument) != DocumentReader.Outcome.TIMEOUT;
   }
 }

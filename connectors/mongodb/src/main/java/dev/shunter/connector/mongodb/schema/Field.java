@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Set;
 import org.bson.BsonDocument;
 import org.bson.BsonType;
+import org.bson.BsonValue;
 
 /**
  * Where a column lies in a document, and how it is stored there.
@@ -24,7 +25,9 @@ public record Field(
     /** An ObjectId, as 24 lower-case hexadecimal digits. */
     OBJECT_ID,
     /** An array of a sum of the field's type and a count, as their numeric quotient. */
-    AVERAGE
+    AVERAGE,
+    /** Null or an empty array, as jsonb. Any other value is a mismatch, which types the column. */
+    UNTYPED
   }
 
   /** Describes a value that a pipeline computes. */
@@ -42,6 +45,12 @@ public record Field(
 
   public Field withType(Type newType) {
     return new Field(table, name, path, newType, encoding, isNullable);
+  }
+
+  /** Tests whether {@code value} gives this field its first type. */
+  public boolean isTypedBy(BsonValue value) {
+    return encoding == Encoding.UNTYPED
+        && !Shape.describeValue(value).inferTypeName().equals(Shape.UNKNOWN_TYPE);
   }
 
   public Field withNulls() {

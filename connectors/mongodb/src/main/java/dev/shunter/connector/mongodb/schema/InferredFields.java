@@ -1,12 +1,17 @@
 package dev.shunter.connector.mongodb.schema;
 
 import dev.shunter.connector.mongodb.schema.TableDeclaration.ColumnDeclaration;
+import dev.shunter.core.connector.InferredNames;
 import dev.shunter.core.connector.InferredSchema;
+import dev.shunter.core.type.Type;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.SequencedMap;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeSet;
@@ -47,9 +52,14 @@ public final class InferredFields {
     if (value.isNull()) {
       addAttribute(path, NULLABLE);
     }
-    Shape shape = new Shape();
-    shape.addValue(value);
-    widenColumn(path, shape);
+    widenColumn(path, Shape.describeValue(value));
+  }
+
+  /** Returns an empty sample that records the paths of all columns, and {@code otherPaths}. */
+  Shape createSample(List<String> otherPaths) {
+    List<String> paths = new ArrayList<>(otherPaths);
+    paths.addAll(attributesByPath.keySet());
+    return new Shape(paths);
   }
 
   public String getSchemaKey() {
@@ -61,7 +71,7 @@ public final class InferredFields {
   }
 
   /** Returns the paths of the columns that are jsonb only because no value of them was seen. */
-  public Set<String> findUntypedPaths() {
+  Set<String> findUntypedPaths() {
     return getPaths().stream()
         .filter(path -> getTypeName(path).equals(Shape.UNKNOWN_TYPE))
         .collect(Collectors.toUnmodifiableSet());
@@ -101,18 +111,25 @@ public final class InferredFields {
   public List<Field> listFields(String table, boolean isView) {
     List<String> paths = new ArrayList<>(getPaths());
     paths.sort(Comparator.comparingInt(this::getPosition));
-    // A top-level field keeps its own name; a nested one that collides with it gets a suffix.
-    Set<String> names = new HashSet<>(paths);
+    paths = paths.subList(0, Math.min(paths.size(), Shape.MAXIMUM_COLUMN_COUNT));
+    // Of fields that appear together, a top-level one keeps its name, and a nested one gets a
+    // suffix.
+    SequencedMap<String, String> preferredNames = new LinkedHashMap<>();
+    paths.stream()
+        .sorted(Comparator.comparing(path -> path.contains(".")))
+        .forEachOrdered(path -> preferredNames.put(path, formatName(path)));
+    Map<String, String> names =
+        new InferredNames(schema, schemaKey).assignNames(preferredNames, Set.of());
     List<Field> fields = new ArrayList<>();
-    for (String path : paths.subList(0, Math.min(paths.size(), Shape.MAXIMUM_COLUMN_COUNT))) {
-      String name = formatName(path);
-      while (path.contains(".") && !names.add(name)) {
-        name += "_";
-      }
-      String type = getTypeName(path).replace(Shape.UNKNOWN_TYPE, "jsonb");
+    for (String path : paths) {
+      String name = Objects.requireNonNull(names.get(path));
+      String type = getTypeName(path);
       boolean isId = path.equals(ID_PATH) && !isView && !type.equals("jsonb");
       boolean isNullable = !isId || getAttributes(path).contains(NULLABLE);
-      fields.add(new ColumnDeclaration(name, type, path, isNullable).createField(table, false));
+      fields.add(
+          getTypeName(path).equals(Shape.UNKNOWN_TYPE)
+              ? new Field(table, name, path, Type.JSONB, Field.Encoding.UNTYPED, true)
+              : new ColumnDeclaration(name, type, path, isNullable).createField(table, false));
     }
     return List.copyOf(fields);
   }

@@ -1,15 +1,22 @@
 package dev.shunter.connector.mongodb.schema;
 
 import java.math.BigDecimal;
+import java.util.Collection;
 import java.util.EnumSet;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
 import org.bson.BsonBinarySubType;
+import org.bson.BsonDocument;
+import org.bson.BsonDocumentReader;
+import org.bson.BsonReader;
 import org.bson.BsonType;
 import org.bson.BsonValue;
+import org.bson.RawBsonDocument;
 import org.bson.types.Decimal128;
 import org.jspecify.annotations.Nullable;
 
@@ -26,18 +33,71 @@ final class Shape {
   /** PostgreSQL's limit. */
   static final int MAXIMUM_COLUMN_COUNT = 1600;
 
+  /** Bounds the memory of a sample. A subdocument that needs further shapes becomes a map. */
+  private static final int MAXIMUM_SHAPE_COUNT = 20_000;
+
+  /** A field with a longer path is treated as not addressable, which bounds a shape's size. */
+  private static final int MAXIMUM_PATH_LENGTH = 1000;
+
+  /** What the shapes of one sample share. */
+  private static final class Tree {
+    final NavigableSet<String> retainedPaths;
+    int shapeCount;
+
+    Tree(Collection<String> retainedPaths) {
+      this.retainedPaths = new TreeSet<>(retainedPaths);
+    }
+
+    /** Tests whether {@code path} is a retained path or an ancestor of one. */
+    boolean isRetained(String path) {
+      return retainedPaths.contains(path)
+          || (retainedPaths.ceiling(path + '.') instanceof String next
+              && next.startsWith(path + '.'));
+    }
+  }
+
+  private final Tree tree;
+  private final String path;
   private final Set<BsonType> types = EnumSet.noneOf(BsonType.class);
   private final Map<String, Shape> fields = new LinkedHashMap<>();
   private final Set<String> widerTypeNames = new TreeSet<>();
   private @Nullable Shape elements;
+
+  /** Whether this subdocument is one jsonb column. It then has only its retained fields. */
+  private boolean isMap;
+
+  /** Creates an empty sample, which records {@code retainedPaths} even inside a map. */
+  Shape(Collection<String> retainedPaths) {
+    this(new Tree(retainedPaths), "");
+  }
+
+  private Shape(Tree tree, String path) {
+    this.tree = tree;
+    this.path = path;
+  }
+
+  /** Returns the shape of {@code value} without its nested fields. */
+  static Shape describeValue(BsonValue value) {
+    Shape shape = new Shape(Set.of());
+    try (BsonReader reader = new BsonDocumentReader(new BsonDocument("value", value))) {
+      reader.readStartDocument();
+      reader.readBsonType();
+      reader.skipName();
+      shape.addValue(reader, MAXIMUM_DEPTH);
+    }
+    return shape;
+  }
 
   /** Tests whether a field name can be part of a path in a query. */
   static boolean isAddressable(String name) {
     return !name.isEmpty() && !name.startsWith("$") && !name.contains(".") && !name.contains("\0");
   }
 
-  void addValue(BsonValue value) {
-    addValue(value, 0);
+  /** Reads the bytes of {@code document}, whose decoded form could be many times as large. */
+  void addDocument(RawBsonDocument document) {
+    try (BsonReader reader = document.asBsonReader()) {
+      addFields(reader, 0);
+    }
   }
 
   /** Returns the types that some value needs because bigint or uuid cannot hold it. */
@@ -78,40 +138,102 @@ final class Shape {
   /** Returns the shapes that become columns, by path and in order of first occurrence. */
   Map<String, Shape> listLeaves() {
     Map<String, Shape> leaves = new LinkedHashMap<>();
-    collectPaths("", leaves, false);
+    collectPaths(leaves, false);
     return leaves;
   }
 
   /** Returns the shapes of all fields and subdocuments, by path. */
   Map<String, Shape> listPaths() {
     Map<String, Shape> paths = new LinkedHashMap<>();
-    collectPaths("", paths, true);
+    collectPaths(paths, true);
     return paths;
   }
 
-  private void addValue(BsonValue value, int depth) {
-    if (!value.isNull()) {
-      types.add(value.getBsonType());
+  private void addValue(BsonReader reader, int depth) {
+    BsonType type = reader.getCurrentBsonType();
+    if (type != BsonType.NULL) {
+      types.add(type);
     }
-    if (value.isDocument() && depth < MAXIMUM_DEPTH) {
-      for (Map.Entry<String, BsonValue> field : value.asDocument().entrySet()) {
-        if (fields.size() < MAXIMUM_COLUMN_COUNT || fields.containsKey(field.getKey())) {
-          fields
-              .computeIfAbsent(field.getKey(), _ -> new Shape())
-              .addValue(field.getValue(), depth + 1);
-        }
+    if (type == BsonType.DOCUMENT && depth < MAXIMUM_DEPTH) {
+      addFields(reader, depth);
+    } else if (type == BsonType.ARRAY) {
+      addElements(reader);
+    } else if (type == BsonType.DOUBLE) {
+      addWiderType("float8", !isBigint(reader.readDouble()));
+    } else if (type == BsonType.DECIMAL128) {
+      addWiderType("numeric", !isBigint(reader.readDecimal128()));
+    } else {
+      addWiderType(
+          "bytea",
+          type == BsonType.BINARY
+              && reader.peekBinarySubType() != BsonBinarySubType.UUID_STANDARD.getValue());
+      reader.skipValue();
+    }
+  }
+
+  private void addWiderType(String typeName, boolean isNeeded) {
+    if (isNeeded) {
+      widerTypeNames.add(typeName);
+    }
+  }
+
+  private void addElements(BsonReader reader) {
+    Shape elementShape = elements == null ? new Shape(tree, path) : elements;
+    elements = elementShape;
+    reader.readStartArray();
+    while (reader.readBsonType() != BsonType.END_OF_DOCUMENT) {
+      elementShape.addValue(reader, MAXIMUM_DEPTH);
+    }
+    reader.readEndArray();
+  }
+
+  private void addFields(BsonReader reader, int depth) {
+    reader.readStartDocument();
+    while (reader.readBsonType() != BsonType.END_OF_DOCUMENT) {
+      String name = reader.readName();
+      Shape field = fields.containsKey(name) ? fields.get(name) : createField(name);
+      if (field == null) {
+        reader.skipValue();
+      } else {
+        field.addValue(reader, depth + 1);
       }
-    } else if (value.isArray()) {
-      Shape elementShape = elements == null ? new Shape() : elements;
-      elements = elementShape;
-      value.asArray().forEach(element -> elementShape.addValue(element, MAXIMUM_DEPTH));
-    } else if (value.isBinary()
-        && value.asBinary().getType() != BsonBinarySubType.UUID_STANDARD.getValue()) {
-      widerTypeNames.add("bytea");
-    } else if (value.isDouble() && !isBigint(value.asDouble().getValue())) {
-      widerTypeNames.add("float8");
-    } else if (value.isDecimal128() && !isBigint(value.asDecimal128().getValue())) {
-      widerTypeNames.add("numeric");
+    }
+    reader.readEndDocument();
+  }
+
+  /** Returns null for a field that the sample omits. */
+  private @Nullable Shape createField(String name) {
+    boolean isRoot = path.isEmpty();
+    String fieldPath = isRoot ? name : path + '.' + name;
+    boolean isRecorded =
+        isAddressable(name)
+            && fieldPath.length() <= MAXIMUM_PATH_LENGTH
+            && (isRoot
+                ? fields.size() < MAXIMUM_COLUMN_COUNT
+                : !isMap
+                    && fields.size() < MAXIMUM_FLATTENED_FIELD_COUNT
+                    && tree.shapeCount < MAXIMUM_SHAPE_COUNT);
+    if (!isRecorded && !isRoot && !isMap) {
+      convertToMap();
+    }
+    if (!isRecorded && !(isAddressable(name) && tree.isRetained(fieldPath))) {
+      return null;
+    }
+    Shape field = new Shape(tree, fieldPath);
+    fields.put(name, field);
+    tree.shapeCount++;
+    return field;
+  }
+
+  private void convertToMap() {
+    isMap = true;
+    for (Iterator<Shape> iterator = fields.values().iterator(); iterator.hasNext(); ) {
+      Shape field = iterator.next();
+      if (!tree.isRetained(field.path)) {
+        field.convertToMap();
+        iterator.remove();
+        tree.shapeCount--;
+      }
     }
   }
 
@@ -130,21 +252,17 @@ final class Shape {
   }
 
   private boolean isFlattenable() {
-    return isOnly(BsonType.DOCUMENT)
-        && !fields.isEmpty()
-        && fields.size() <= MAXIMUM_FLATTENED_FIELD_COUNT
-        && fields.keySet().stream().allMatch(Shape::isAddressable);
+    return isOnly(BsonType.DOCUMENT) && !fields.isEmpty() && !isMap;
   }
 
-  private void collectPaths(String prefix, Map<String, Shape> paths, boolean includesAll) {
-    fields.forEach(
-        (name, shape) -> {
-          if (isAddressable(name) && (includesAll || !shape.isFlattenable())) {
-            paths.put(prefix + name, shape);
-          }
-          if (isAddressable(name) && (includesAll || shape.isFlattenable())) {
-            shape.collectPaths(prefix + name + ".", paths, includesAll);
-          }
-        });
+  private void collectPaths(Map<String, Shape> paths, boolean includesAll) {
+    for (Shape field : fields.values()) {
+      if (includesAll || !field.isFlattenable()) {
+        paths.put(field.path, field);
+      }
+      if (includesAll || field.isFlattenable()) {
+        field.collectPaths(paths, includesAll);
+      }
+    }
   }
 }

@@ -89,25 +89,26 @@ public final class GraphTypes {
   }
 
   /** Returns the most frequent type of sampled values, or null if none of them has a SQL type. */
-  static @Nullable Type inferType(Collection<?> values) {
-    Map<Type, Integer> counts = new HashMap<>();
-    for (Object value : values) {
-      Type type = findValueType(value);
+  static @Nullable Type inferType(Collection<SampledValue> values) {
+    Map<Type, Long> counts = new HashMap<>();
+    for (SampledValue value : values) {
+      Type type = findValueType(value.value());
       if (type != null) {
-        counts.merge(type, 1, Integer::sum);
+        counts.merge(type, value.count(), Long::sum);
       }
     }
     WIDER_TYPES.forEach((integerType, floatType) -> widenIntegers(counts, integerType, floatType));
     return counts.keySet().stream()
-        .max(Comparator.<Type, Integer>comparing(counts::get).thenComparing(Type::toString))
+        .max(Comparator.<Type, Long>comparing(counts::get).thenComparing(Type::toString))
         .orElse(null);
   }
 
   /** Returns null unless one of {@code values} fits a wider type, but not {@code type}. */
-  static @Nullable Type findWiderType(Type type, Collection<?> values) {
+  static @Nullable Type findWiderType(Type type, Collection<SampledValue> values) {
     Type widerType = WIDER_TYPES.get(type);
     return widerType != null
             && values.stream()
+                .map(SampledValue::value)
                 .anyMatch(
                     value ->
                         GraphValues.convertValue(value, type) == null
@@ -116,9 +117,9 @@ public final class GraphTypes {
         : null;
   }
 
-  private static void widenIntegers(Map<Type, Integer> counts, Type integerType, Type floatType) {
+  private static void widenIntegers(Map<Type, Long> counts, Type integerType, Type floatType) {
     if (counts.containsKey(integerType) && counts.containsKey(floatType)) {
-      counts.merge(floatType, counts.remove(integerType), Integer::sum);
+      counts.merge(floatType, counts.remove(integerType), Long::sum);
     }
   }
 
@@ -130,7 +131,7 @@ public final class GraphTypes {
       case String _ -> Type.TEXT;
       case byte[] _ -> Type.BYTEA;
       case List<?> elements -> {
-        Type elementType = inferType(elements);
+        Type elementType = inferType(elements.stream().map(SampledValue::createSingle).toList());
         yield elementType == null || elementType.kind() == TypeKind.ARRAY
             ? null
             : Type.createArray(elementType);

@@ -3,7 +3,7 @@ package dev.shunter.connector.neo4j.schema;
 import static java.util.Objects.requireNonNull;
 
 import dev.shunter.core.catalog.Table;
-import dev.shunter.core.catalog.TableColumn;
+import dev.shunter.core.connector.BackendUnavailableException;
 import dev.shunter.core.connector.InferredSchema;
 import dev.shunter.core.connector.SnapshotChangedException;
 import dev.shunter.core.error.SqlException;
@@ -12,13 +12,13 @@ import dev.shunter.core.type.Type;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -35,6 +35,20 @@ public final class PropertySampler implements InferredSchema.ColumnSearch {
   private static final double SURVEY_GROWTH_FACTOR = 1.1;
   private static final Duration SURVEY_TIMEOUT = Duration.ofSeconds(5);
 
+  private static final Duration SHORT_TIMEOUT = Duration.ofSeconds(1);
+
+  /** A sample omits a longer list or byte array, which could exceed the memory of a response. */
+  private static final int MAXIMUM_LIST_SIZE = 8_000_000;
+
+  /** Continues a query of elements with one row for each of their properties. */
+  private static final String PROPERTY_CLAUSES =
+      " UNWIND keys(entity) AS name WITH name, " + shortenValue("entity[name]") + " AS value";
+
+  /** Returns one value of each type, and how many have that type. */
+  private static final String SUMMARY_CLAUSES =
+      PROPERTY_CLAUSES
+          + " RETURN name, max(value), count(*), valueType(value), toIntegerOrNull(value) = value";
+
   /** PostgreSQL's limit, less the element ids. */
   private static final int MAXIMUM_PROPERTY_COUNT = 1597;
 
@@ -42,6 +56,9 @@ public final class PropertySampler implements InferredSchema.ColumnSearch {
   private final InferredSchema schema = new InferredSchema(this);
   private final Map<String, Long> sampledCounts = new ConcurrentHashMap<>();
   private final Map<String, Long> surveyedCounts = new ConcurrentHashMap<>();
+
+  /** The number of elements of each table up to which new ones have been read. */
+  private final Map<String, Long> coveredCounts = new ConcurrentHashMap<>();
 
   public PropertySampler(GraphQueries queries) {
     this.queries = queries;
@@ -51,8 +68,17 @@ public final class PropertySampler implements InferredSchema.ColumnSearch {
     return schema;
   }
 
-  /** Adds new properties with their most frequent type, and widens known ones. */
+  /** Widens the properties whose values, which a query has read, need a wider type. */
   public void addValues(String schemaKey, Map<String, List<Object>> valuesByProperty) {
+    valuesByProperty.forEach(
+        (property, values) ->
+            addSample(
+                schemaKey,
+                Map.of(property, values.stream().map(SampledValue::createSingle).toList())));
+  }
+
+  /** Adds new properties with their most frequent type, and widens known ones. */
+  private void addSample(String schemaKey, Map<String, List<SampledValue>> valuesByProperty) {
     Map<String, Type> types = getTypes(schemaKey);
     valuesByProperty.forEach(
         (property, values) -> {
@@ -92,19 +118,22 @@ public final class PropertySampler implements InferredSchema.ColumnSearch {
       surveyedCounts.remove(schemaKey);
     }
     String match = "MATCH " + table.formatPattern("entity", "", "");
-    String unwind = " UNWIND keys(entity) AS name WITH name, entity[name] AS value RETURN name, ";
     long count = countElements(table);
     addRows(
         schemaKey,
         queries.queryRows(
-            match + " WITH entity LIMIT " + SAMPLE_SIZE + unwind + shortenText("value")));
+            match
+                + " WITH entity LIMIT "
+                + SAMPLE_SIZE
+                + PROPERTY_CLAUSES
+                + " RETURN name, value, 1"));
     sampledCounts.put(schemaKey, count);
     if (maySurvey && needsSurvey(schemaKey, count)) {
       surveyedCounts.put(schemaKey, count);
       tryAddRows(
           schemaKey,
-          "%s WITH entity LIMIT %d WHERE rand() < $share%smax(value), valueType(value), toIntegerOrNull(value) = value"
-              .formatted(match, SURVEY_RANGE, unwind),
+          "%s WITH entity LIMIT %d WHERE rand() < $share%s"
+              .formatted(match, SURVEY_RANGE, SUMMARY_CLAUSES),
           Map.of("share", (double) SURVEY_SIZE / count),
           SURVEY_TIMEOUT);
       if (count > SURVEY_SIZE) {
@@ -115,6 +144,23 @@ public final class PropertySampler implements InferredSchema.ColumnSearch {
             SURVEY_TIMEOUT);
       }
     }
+    if (maySurvey) {
+      sampleLastElements(schemaKey, table, count);
+    }
+  }
+
+  /** A scan returns elements in the order of their ids, so most new ones come last. */
+  private void sampleLastElements(String schemaKey, TableDeclaration table, long count) {
+    long coveredCount = coveredCounts.getOrDefault(schemaKey, count);
+    if (count > Math.max(coveredCount, SAMPLE_SIZE)) {
+      tryAddRows(
+          schemaKey,
+          "MATCH %s WITH entity SKIP $skip LIMIT %d%s"
+              .formatted(table.formatPattern("entity", "", ""), SURVEY_SIZE, SUMMARY_CLAUSES),
+          Map.of("skip", Math.max(coveredCount, count - SURVEY_SIZE)),
+          SHORT_TIMEOUT);
+    }
+    coveredCounts.put(schemaKey, count);
   }
 
   @Override
@@ -126,14 +172,21 @@ public final class PropertySampler implements InferredSchema.ColumnSearch {
     if ((count != sampledCount && Math.min(count, sampledCount) < SAMPLE_SIZE)
         || needsSurvey(schemaKey, count)) {
       sampleTable(schemaKey, handle.declaration(), true);
+    } else {
+      sampleLastElements(schemaKey, handle.declaration(), count);
     }
   }
 
   @Override
   public boolean isOutdated(Table table) {
-    return getTypes(requireNonNull(getHandle(table).schemaKey())).entrySet().stream()
-        .map(property -> new TableColumn(property.getKey(), property.getValue(), true))
-        .anyMatch(Predicate.not(Set.copyOf(table.columns())::contains));
+    GraphTable handle = getHandle(table);
+    Map<String, Type> servedTypes = new HashMap<>();
+    for (int index = 0; index < handle.columns().size(); index++) {
+      servedTypes.put(handle.columns().get(index).property(), table.columns().get(index).type());
+    }
+    return !servedTypes
+        .entrySet()
+        .containsAll(getTypes(requireNonNull(handle.schemaKey())).entrySet());
   }
 
   private static GraphTable getHandle(Table table) {
@@ -177,7 +230,7 @@ public final class PropertySampler implements InferredSchema.ColumnSearch {
             + " UNWIND [name IN $names WHERE entity[name] IS :: FLOAT NOT NULL OR entity[name] IS :: LIST<FLOAT> NOT NULL] AS name"
             + " WITH name, entity[name] AS value"
             + " WHERE any(one IN [] + value WHERE NOT coalesce(toIntegerOrNull(one) = one, false))"
-            + " RETURN name, max(value), valueType(value)";
+            + " RETURN name, max(value), count(*), valueType(value)";
     long deadlineNanos = System.nanoTime() + timeout.toNanos();
     while (!names.isEmpty() && deadlineNanos - System.nanoTime() > 0) {
       try {
@@ -204,43 +257,54 @@ public final class PropertySampler implements InferredSchema.ColumnSearch {
     }
     String query =
         ("MATCH %1$s WHERE entity.%2$s IS NOT NULL RETURN $name, "
-                + shortenText("entity.%2$s")
-                + " LIMIT ")
+                + shortenValue("entity.%2$s")
+                + ", 1 LIMIT ")
             .formatted(
                 handle.declaration().formatPattern("entity", "", ""),
                 CypherNames.quoteName(columnName));
     Map<String, String> parameters = Map.of("name", columnName);
     Duration timeout = Duration.ofNanos(deadlineNanos - System.nanoTime());
-    // The first match ends the search for a rare property; more may widen its type.
-    if (tryAddRows(handle.schemaKey(), query + 1, parameters, timeout)) {
-      tryAddRows(handle.schemaKey(), query + SAMPLE_SIZE, parameters, Duration.ofSeconds(1));
+    // The first match ends the search for a rare property; further ones decide its type.
+    List<List<?>> rows = new ArrayList<>(tryQueryRows(query + 1, parameters, timeout));
+    if (!rows.isEmpty()) {
+      rows.addAll(
+          tryQueryRows(query + SAMPLE_SIZE, parameters, SHORT_TIMEOUT).stream().skip(1).toList());
+      addRows(handle.schemaKey(), rows);
     }
   }
 
   /** Only the type of a text matters. STARTS WITH is null for any other type. */
-  private static String shortenText(String value) {
-    return "CASE WHEN " + value + " STARTS WITH '' THEN '' ELSE " + value + " END";
+  private static String shortenValue(String value) {
+    return ("CASE WHEN %1$s STARTS WITH '' THEN '' WHEN NOT %1$s IS :: LIST<ANY> THEN %1$s"
+            + " WHEN %1$s[0] STARTS WITH '' THEN [''] WHEN size(%1$s) <= %2$d THEN %1$s END")
+        .formatted(value, MAXIMUM_LIST_SIZE);
   }
 
-  /** Returns whether {@code query} completed with at least one row. */
-  private boolean tryAddRows(
+  private void tryAddRows(
       String schemaKey, String query, Map<String, ?> parameters, Duration timeout) {
+    addRows(schemaKey, tryQueryRows(query, parameters, timeout));
+  }
+
+  /** Returns no rows after any failure but an outage. */
+  private List<List<?>> tryQueryRows(String query, Map<String, ?> parameters, Duration timeout) {
     try {
-      List<List<?>> rows = queries.queryRows(query, parameters, timeout);
-      addRows(schemaKey, rows);
-      return !rows.isEmpty();
+      return queries.queryRows(query, parameters, timeout);
+    } catch (BackendUnavailableException exception) {
+      throw exception;
     } catch (SqlException exception) {
       LOGGER.info("A search for properties ended early: {}", exception.getMessage());
-      return false;
+      return List.of();
     }
   }
 
-  /** Each row starts with a property's name and a value. */
+  /** Each row starts with a property's name, a value, and the number of values like it. */
   private void addRows(String schemaKey, List<List<?>> rows) {
-    Map<String, List<Object>> values = new TreeMap<>();
+    Map<String, List<SampledValue>> values = new TreeMap<>();
     for (List<?> row : rows) {
-      values.computeIfAbsent((String) row.getFirst(), _ -> new ArrayList<>()).add(row.get(1));
+      values
+          .computeIfAbsent((String) row.getFirst(), _ -> new ArrayList<>())
+          .add(new SampledValue(row.get(1), (Long) row.get(2)));
     }
-    addValues(schemaKey, values);
+    addSample(schemaKey, values);
   }
 }

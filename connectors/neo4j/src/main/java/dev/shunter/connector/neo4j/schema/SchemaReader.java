@@ -1,10 +1,13 @@
 package dev.shunter.connector.neo4j.schema;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.shunter.connector.neo4j.schema.GraphTable.StoredColumn;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.catalog.TableColumn;
 import dev.shunter.core.catalog.UnservedRelation;
 import dev.shunter.core.connector.Discovery;
+import dev.shunter.core.connector.InferredNames;
 import dev.shunter.core.connector.RelationFilter;
 import dev.shunter.core.connector.SnapshotChangedException;
 import dev.shunter.core.error.SqlException;
@@ -15,12 +18,15 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Builds the declared tables, and a sampled table for every other label and relationship type. */
@@ -38,6 +44,14 @@ public final class SchemaReader {
       WHERE state = 'ONLINE' AND size(properties) = 1
       RETURN entityType = 'NODE', labelsOrTypes[0], properties[0], owningConstraint IS NOT NULL
       """;
+
+  private static final String LABEL_PREFIX = "label:";
+  private static final String TYPE_PREFIX = "type:";
+  private static final String PROPERTY_PREFIX = "property:";
+
+  /** The failures that the data of one table can cause. */
+  private static final Set<SqlState> TABLE_FAILURE_STATES =
+      Set.of(SqlState.FDW_ERROR, SqlState.OUT_OF_MEMORY);
 
   private record IndexKey(boolean isNode, String name, String property) {}
 
@@ -73,17 +87,30 @@ public final class SchemaReader {
       mentionedLabels.add(table.endLabel());
       mentionedTypes.add(table.relationship());
     }
+    InferredNames names = new InferredNames(sampler.getSchema(), databaseId);
+    SequencedMap<String, String> preferredNames = new LinkedHashMap<>();
+    for (String label : listNames("CALL db.labels()", names, LABEL_PREFIX, mentionedLabels)) {
+      preferredNames.put(LABEL_PREFIX + label, label);
+    }
+    for (String type :
+        listNames("CALL db.relationshipTypes()", names, TYPE_PREFIX, mentionedTypes)) {
+      preferredNames.put(TYPE_PREFIX + type, type);
+    }
     Map<String, TableDeclaration> declarations = new TreeMap<>(declared);
-    for (String label : listNames("CALL db.labels()", mentionedLabels)) {
-      declarations.put(
-          chooseUnusedName(label, declarations.keySet()),
-          TableDeclaration.createUndeclared(label, null));
-    }
-    for (String type : listNames("CALL db.relationshipTypes()", mentionedTypes)) {
-      declarations.put(
-          chooseUnusedName(type, declarations.keySet()),
-          TableDeclaration.createUndeclared(null, type));
-    }
+    names
+        .assignNames(preferredNames, declared.keySet())
+        .forEach(
+            (key, tableName) -> {
+              String name = requireNonNull(preferredNames.get(key));
+              // A filter may name a table by its full name, which is truncated here.
+              if (tableName.startsWith(name) || filter.isIncluded(backendName, name)) {
+                declarations.put(
+                    tableName,
+                    key.startsWith(LABEL_PREFIX)
+                        ? TableDeclaration.createUndeclared(name, null)
+                        : TableDeclaration.createUndeclared(null, name));
+              }
+            });
     declarations.keySet().removeIf(name -> !filter.isIncluded(backendName, name));
     List<Table> tables = new ArrayList<>();
     List<UnservedRelation> unservedRelations = new ArrayList<>();
@@ -92,7 +119,7 @@ public final class SchemaReader {
           try {
             tables.add(createTable(name, declaration));
           } catch (SqlException exception) {
-            if (exception.getState() != SqlState.FDW_ERROR) {
+            if (!TABLE_FAILURE_STATES.contains(exception.getState())) {
               throw exception;
             }
             unservedRelations.add(
@@ -103,9 +130,15 @@ public final class SchemaReader {
     return new Discovery(tables, unservedRelations);
   }
 
-  private List<String> listNames(String query, Set<@Nullable String> excludedNames) {
-    return queries.queryRows(query).stream()
-        .map(row -> (String) row.getFirst())
+  /** {@code query} lists only the names in use, but a table outlasts its last element. */
+  private List<String> listNames(
+      String query, InferredNames names, String keyPrefix, Set<@Nullable String> excludedNames) {
+    return Stream.concat(
+            queries.queryRows(query).stream().map(row -> (String) row.getFirst()),
+            names.listKeys().stream()
+                .filter(key -> key.startsWith(keyPrefix))
+                .map(key -> key.substring(keyPrefix.length())))
+        .distinct()
         .filter(name -> !excludedNames.contains(name))
         .sorted()
         .toList();
@@ -199,29 +232,31 @@ public final class SchemaReader {
       // A sampled element was deleted meanwhile; the known properties stay.
     }
     Map<String, Type> types = sampler.getTypes(schemaKey);
+    List<Source> sources =
+        table.label() == null ? List.of(Source.values()) : List.of(Source.ENTITY);
+    SequencedMap<String, String> preferredNames = new LinkedHashMap<>();
+    types.keySet().forEach(property -> preferredNames.put(PROPERTY_PREFIX + property, property));
+    sources.forEach(source -> preferredNames.put(source.name(), getIdColumnName(source)));
+    Map<String, String> names =
+        new InferredNames(sampler.getSchema(), schemaKey).assignNames(preferredNames, Set.of());
     List<ColumnDeclaration> columns = new ArrayList<>();
-    for (Source source :
-        table.label() == null ? List.of(Source.values()) : List.of(Source.ENTITY)) {
-      String name =
-          switch (source) {
-            case ENTITY -> "element_id";
-            case START -> "start_element_id";
-            case END -> "end_element_id";
-          };
-      columns.add(
-          new ColumnDeclaration(
-              chooseUnusedName(name, types.keySet()),
-              "text",
-              ColumnDeclaration.ELEMENT_ID,
-              source));
+    for (Source source : sources) {
+      String name = requireNonNull(names.get(source.name()));
+      columns.add(new ColumnDeclaration(name, "text", ColumnDeclaration.ELEMENT_ID, source));
     }
     types.forEach(
-        (property, type) ->
-            columns.add(new ColumnDeclaration(property, type.toString(), null, null)));
+        (property, type) -> {
+          String name = requireNonNull(names.get(PROPERTY_PREFIX + property));
+          columns.add(new ColumnDeclaration(name, type.toString(), property, null));
+        });
     return columns;
   }
 
-  private static String chooseUnusedName(String name, Set<String> usedNames) {
-    return usedNames.contains(name) ? chooseUnusedName(name + "_", usedNames) : name;
+  private static String getIdColumnName(Source source) {
+    return switch (source) {
+      case ENTITY -> "element_id";
+      case START -> "start_element_id";
+      case END -> "end_element_id";
+    };
   }
 }

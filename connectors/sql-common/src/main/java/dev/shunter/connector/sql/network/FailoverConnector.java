@@ -49,6 +49,11 @@ public final class FailoverConnector implements Connector {
     this.backendName = backendName;
     this.hosts = hosts;
     currentHost = new AtomicReference<>(hosts.getFirst());
+    // The server replicates the facts of the first host's schema.
+    if (hosts.getFirst().connector().findInferredSchema() instanceof InferredSchema schema) {
+      hosts.forEach(
+          host -> Objects.requireNonNull(host.connector().findInferredSchema()).shareFacts(schema));
+    }
   }
 
   /**
@@ -185,7 +190,7 @@ public final class FailoverConnector implements Connector {
             .<Callable<Host>>map(
                 host ->
                     () -> {
-                      prepareHost(host.connector(), failedHost.connector());
+                      prepareHost(host.connector());
                       return host;
                     })
             .toList();
@@ -199,14 +204,9 @@ public final class FailoverConnector implements Connector {
     throw failure;
   }
 
-  /**
-   * A connector learns its server's settings in a discovery, and must know every inferred column.
-   */
-  private static void prepareHost(Connector connector, Connector previous) {
+  /** A connector learns its server's settings in a discovery. */
+  private static void prepareHost(Connector connector) {
     connector.checkHealth();
-    if (connector.findInferredSchema() instanceof InferredSchema schema) {
-      schema.addFacts(Objects.requireNonNull(previous.findInferredSchema()).getFacts());
-    }
     connector.discoverRelations((_, _) -> false);
   }
 

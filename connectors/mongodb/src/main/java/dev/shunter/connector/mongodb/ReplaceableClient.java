@@ -1,0 +1,131 @@
+package dev.shunter.connector.mongodb;
+
+import com.mongodb.MongoClientSettings;
+import com.mongodb.MongoTimeoutException;
+import com.mongodb.client.MongoClient;
+import com.mongodb.client.MongoClients;
+import com.mongodb.client.MongoDatabase;
+import dev.shunter.core.connector.SnapshotChangedException;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The driver's client, which is replaced if it gets no response while a new one does. Its
+ * connections may have been dropped without a reset, or it may reject the primary of a restored
+ * replica set for a lower election id. Thread-safe.
+ */
+final class ReplaceableClient implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ReplaceableClient.class);
+
+  /** The wait for the current client before a new one is tested, and after that has responded. */
+  private static final Duration RESPONSE_TIMEOUT = Duration.ofSeconds(1);
+
+  /** Exceeds the timeouts of the reads that are not registered as statements. */
+  private static final Duration CLOSE_DELAY = Duration.ofSeconds(30);
+
+  private final String backend;
+  private final MongoClientSettings settings;
+  private final String databaseName;
+  private final Map<MongoStatement, MongoClient> clientsByStatement = new ConcurrentHashMap<>();
+  private final LostStatements lostStatements;
+  private volatile MongoClient client;
+  private boolean isClosed;
+
+  ReplaceableClient(String backend, MongoClientSettings settings, String databaseName) {
+    this.backend = backend;
+    this.settings = settings;
+    this.databaseName = databaseName;
+    lostStatements = new LostStatements(backend);
+    client = MongoClients.create(settings);
+  }
+
+  MongoClient getClient() {
+    return client;
+  }
+
+  MongoDatabase getDatabase(Duration timeout) {
+    return client
+        .getDatabase(databaseName)
+        .withTimeout(Math.max(1, timeout.toMillis()), TimeUnit.MILLISECONDS);
+  }
+
+  /** A replacement of the client aborts the statement, until {@link #closeStatement}. */
+  MongoStatement openStatement(long deadlineNanos, MongoStatement.ReadMode mode) {
+    MongoClient current = client;
+    MongoStatement statement =
+        new MongoStatement(
+            backend, current, current.getDatabase(databaseName), deadlineNanos, mode);
+    clientsByStatement.put(statement, current);
+    if (!current.equals(client)) {
+      statement.abort(new SnapshotChangedException(backend));
+    }
+    return statement;
+  }
+
+  void closeStatement(MongoStatement statement) {
+    clientsByStatement.remove(statement);
+    statement.close();
+  }
+
+  /** Runs {@code probe}, which needs a timeout of its own, and throws its failure. */
+  void checkClient(Function<MongoClient, ?> probe) {
+    MongoClient current = client;
+    CompletableFuture<?> response = Futures.startTask(() -> probe.apply(current));
+    if (Futures.waitUntilDone(response, RESPONSE_TIMEOUT, () -> {})
+        && !(response.isCompletedExceptionally()
+            && response.exceptionNow() instanceof MongoTimeoutException)) {
+      Futures.getResult(response);
+      lostStatements.startSearch(current, clientsByStatement.keySet());
+      return;
+    }
+    MongoClient candidate = MongoClients.create(settings);
+    try {
+      CompletableFuture<?> candidateResponse = Futures.startTask(() -> probe.apply(candidate));
+      CompletableFuture.anyOf(response, candidateResponse).exceptionally(_ -> false).join();
+      if (!hasSucceeded(response)) {
+        Futures.getResult(candidateResponse);
+        Futures.waitUntilDone(response, RESPONSE_TIMEOUT, () -> {});
+        if (!hasSucceeded(response)) {
+          replaceClient(current, candidate);
+        }
+      }
+    } finally {
+      if (!candidate.equals(client)) {
+        Thread.startVirtualThread(candidate::close);
+      }
+    }
+  }
+
+  private static boolean hasSucceeded(CompletableFuture<?> response) {
+    return response.state() == CompletableFuture.State.SUCCESS;
+  }
+
+  private synchronized void replaceClient(MongoClient previous, MongoClient replacement) {
+    if (isClosed || !previous.equals(client)) {
+      return;
+    }
+    LOGGER.warn("Backend {} responds only on new connections; replacing the old ones", backend);
+    client = replacement;
+    clientsByStatement.forEach(
+        (statement, statementClient) -> {
+          if (statementClient.equals(previous)) {
+            statement.abort(new SnapshotChangedException(backend));
+          }
+        });
+    CompletableFuture.delayedExecutor(
+            CLOSE_DELAY.toSeconds(), TimeUnit.SECONDS, Thread::startVirtualThread)
+        .execute(previous::close);
+  }
+
+  @Override
+  public synchronized void close() {
+    isClosed = true;
+    client.close();
+  }
+}

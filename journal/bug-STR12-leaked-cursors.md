@@ -1,0 +1,12 @@
+# STR12: timeouts left cursors open in MongoDB
+
+**Found by.** Independent stress testing.
+
+**Symptom.** After 1,600 scans with short timeouts, about 40 cursors stayed open.
+
+**Cause.** `killSessions` could overtake the command that opens the cursor.
+
+**Fix.** A statement that is cancelled while it opens its cursor repeats the kill after 1 s and after 5 s more. Cost: two
+more commands for such a cancellation.
+
+**Test.** `MongoReplicaSetTest.killsACursorThatOpensAfterTheCancellation`.

@@ -1,0 +1,98 @@
+package dev.shunter.systemtest.conformance;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.charset.StandardCharsets;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
+
+/** Forwards connections to a local port, and can delay or discard their traffic without a reset. */
+final class DroppingProxy implements AutoCloseable {
+  private final ServerSocket listener = new ServerSocket(0, 0, InetAddress.getLoopbackAddress());
+  private final Set<Socket> sockets = ConcurrentHashMap.newKeySet();
+  private final Set<Socket> droppedSockets = ConcurrentHashMap.newKeySet();
+
+  private final AtomicReference<String> droppedText = new AtomicReference<>();
+  private volatile Consumer<String> requestObserver = _ -> {};
+
+  DroppingProxy(int targetPort) throws IOException {
+    Thread.startVirtualThread(() -> acceptConnections(targetPort));
+  }
+
+  int getPort() {
+    return listener.getLocalPort();
+  }
+
+  /** Affects the open connections only. */
+  void dropConnections() {
+    droppedSockets.addAll(sockets);
+  }
+
+  /** Drops the next connection that carries a request with {@code text}. */
+  void dropNextRequest(String text) {
+    droppedText.set(text);
+  }
+
+  /** Delays each request that contains {@code text}, and returns a future of the first delivery. */
+  CompletableFuture<?> delayRequests(String text, Runnable delay) {
+    CompletableFuture<Boolean> delivery = new CompletableFuture<>();
+    requestObserver =
+        request -> {
+          if (request.contains(text)) {
+            delay.run();
+            delivery.complete(true);
+          }
+        };
+    return delivery;
+  }
+
+  @Override
+  public void close() throws IOException {
+    listener.close();
+    for (Socket socket : sockets) {
+      socket.close();
+    }
+  }
+
+  private void acceptConnections(int targetPort) {
+    try {
+      while (true) {
+        Socket client = listener.accept();
+        Socket server = new Socket(InetAddress.getLoopbackAddress(), targetPort);
+        sockets.addAll(Set.of(client, server));
+        Thread.startVirtualThread(() -> forwardBytes(client, server));
+        Thread.startVirtualThread(() -> forwardBytes(server, client));
+      }
+    } catch (IOException _) {
+      // The listener was closed.
+    }
+  }
+
+  private void forwardBytes(Socket source, Socket destination) {
+    byte[] buffer = new byte[1 << 16];
+    try (source) {
+      for (int count; (count = source.getInputStream().read(buffer)) >= 0; ) {
+        if (source.getLocalPort() == getPort()) {
+          String request = new String(buffer, 0, count, StandardCharsets.ISO_8859_1);
+          requestObserver.accept(request);
+          if (droppedText.get() instanceof String text
+              && request.contains(text)
+              && droppedText.compareAndSet(text, null)) {
+            droppedSockets.add(source);
+          }
+        }
+        if (!droppedSockets.contains(source)) {
+          destination.getOutputStream().write(buffer, 0, count);
+        }
+      }
+      destination.shutdownOutput();
+    } catch (IOException _) {
+      // One side has closed its connection.
+    }
+  }
+}

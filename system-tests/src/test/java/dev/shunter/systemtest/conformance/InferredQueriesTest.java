@@ -1,0 +1,164 @@
+package dev.shunter.systemtest.conformance;
+
+import static dev.shunter.systemtest.support.Conditions.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import com.mongodb.MongoNamespace;
+import com.mongodb.client.MongoClient;
+import com.mongodb.client.MongoCollection;
+import com.mongodb.client.model.Filters;
+import com.mongodb.client.model.Indexes;
+import com.mongodb.client.model.Updates;
+import dev.shunter.sandbox.Engines;
+import dev.shunter.sandbox.Sandbox;
+import dev.shunter.sandbox.SandboxOptions;
+import dev.shunter.sandbox.data.BackendKind;
+import dev.shunter.sandbox.data.DatasetSchema;
+import dev.shunter.sandbox.engine.MongoDbServer;
+import dev.shunter.systemtest.support.Queries;
+import dev.shunter.systemtest.support.SharedFixtures;
+import dev.shunter.testing.KnownBug;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.bson.Document;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Queries of inferred MongoDB collections through a planner. */
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+final class InferredQueriesTest {
+  private static final String BACKEND = "store";
+
+  private Sandbox sandbox;
+  private MongoClient client;
+  private int collectionCount;
+
+  @BeforeAll
+  void startSandbox() {
+    sandbox =
+        Sandbox.up(
+            SandboxOptions.createBuilder(SharedFixtures.createDirectory("inferred"))
+                .schema(new DatasetSchema(Map.of(BACKEND, BackendKind.DOCUMENT_STORE), List.of()))
+                .dataDirectory(SharedFixtures.createDirectory("inferred-data"))
+                .engines(Engines.REAL)
+                .plannerCount(1)
+                .plannerJavaOptions("-Xmx512m")
+                .build());
+    client = ((MongoDbServer) sandbox.getBackendServer(BACKEND)).openClient();
+    getCollection("quotes").insertOne(Document.parse("{amount: NumberDecimal('10.5')}"));
+  }
+
+  @AfterAll
+  void stopSandbox() {
+    try (Sandbox _ = sandbox;
+        MongoClient _ = client) {
+      // Both are closed, even if one of them was never created.
+    }
+  }
+
+  /** HIST1 and HIST4. A query's own timeout would give 57014. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"SELECT * FROM %s WHERE _id = 7", "SELECT price / 2 FROM %s WHERE _id = 7"})
+  void refusesQueriesThatSampleAFrozenBackend(String template) throws Exception {
+    String query = template.formatted(BACKEND + "." + createPrices());
+    readValue("learned", query);
+    sandbox.pause(BACKEND);
+    try {
+      List<CompletableFuture<Throwable>> failures =
+          IntStream.range(0, 20)
+              .mapToObj(
+                  _ ->
+                      CompletableFuture.supplyAsync(
+                          () -> catchThrowable(() -> readValue("learned", "9s", query)),
+                          Thread::startVirtualThread))
+              .toList();
+
+      assertThat(failures)
+          .map(CompletableFuture::join)
+          .allSatisfy(
+              failure -> assertThat(failure).hasFieldOrPropertyWithValue("SQLState", "HV00N"));
+    } finally {
+      sandbox.resume(BACKEND);
+      waitUntil(
+          "the backend is available",
+          MongoDeployment.TIMEOUT,
+          () -> catchThrowable(() -> readValue("learned", query)) == null);
+    }
+  }
+
+  /** DOC1. */
+  @ParameterizedTest
+  @CsvSource({
+    "push, SELECT max(_id) FROM %s WHERE price = 10.5 OR price = 11.5",
+    "bind, SELECT max(p._id) FROM %s p JOIN store.quotes q ON q.amount = p.price"
+  })
+  @KnownBug(id = "DOC1", symptom = "expected: \"1500\"", isIntermittent = true)
+  void findsAFractionInAnInferredIntegerColumn(String policy, String template) throws SQLException {
+    String name = createPrices();
+    getCollection(name).updateOne(Filters.eq(1500), Updates.set("price", 10.5));
+
+    assertThat(readValue(policy, template.formatted(BACKEND + "." + name))).isEqualTo("1500");
+  }
+
+  /** STR2. A shape for each of the 6 million paths would exceed the planner's heap. */
+  @Test
+  void infersNestedMapsInBoundedMemory() throws SQLException {
+    for (int day = 0; day < 1000; day++) {
+      Document shipments = new Document();
+      for (int shipment = 0; shipment < 1500; shipment++) {
+        shipments.append(day + "s" + shipment, new Document("a", 1).append("b", 1).append("c", 1));
+      }
+      getCollection("stats").insertOne(new Document("days", new Document("d" + day, shipments)));
+    }
+    try {
+      assertThat(readValue("learned", "SELECT pg_typeof(days)::text FROM store.stats LIMIT 1"))
+          .isEqualTo("jsonb");
+      assertThat(readValue("learned", "SELECT sum(days_d7_7s9_a) FROM store.stats")).isEqualTo("1");
+    } finally {
+      getCollection("stats").drop();
+    }
+  }
+
+  /** Returns the name of a new collection that the planner has sampled, with an indexed price. */
+  private String createPrices() throws SQLException {
+    String name = "prices" + collectionCount++;
+    getCollection("staging")
+        .insertMany(
+            IntStream.range(0, 3000)
+                .mapToObj(id -> new Document("_id", id).append("price", id % 100).append("n", 1))
+                .toList());
+    getCollection("staging").createIndex(Indexes.ascending("price"));
+    getCollection("staging").renameCollection(new MongoNamespace(BACKEND, name));
+    readValue("learned", "SELECT * FROM " + BACKEND + "." + name + " LIMIT 1");
+    return name;
+  }
+
+  private MongoCollection<Document> getCollection(String name) {
+    return client.getDatabase(BACKEND).getCollection(name);
+  }
+
+  private String readValue(String policy, String query) throws SQLException {
+    return readValue(policy, "60s", query);
+  }
+
+  private String readValue(String policy, String timeout, String query) throws SQLException {
+    try (Connection connection = SharedFixtures.openConnection(sandbox, 0);
+        Statement statement = connection.createStatement()) {
+      statement.execute(
+          "SET statement_timeout = '%s'; SET shunter.policy = %s".formatted(timeout, policy));
+      return Queries.readValue(connection, query);
+    }
+  }
+}

@@ -1,0 +1,296 @@
+package dev.shunter.systemtest.conformance;
+
+import static dev.shunter.systemtest.support.Conditions.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.shunter.core.catalog.TableColumn;
+import dev.shunter.core.concurrent.WorkMeter;
+import dev.shunter.core.connector.BackendSession;
+import dev.shunter.core.connector.InferredSchema;
+import dev.shunter.core.connector.SnapshotChangedException;
+import dev.shunter.systemtest.conformance.MongoDeployment.Server;
+import java.io.IOException;
+import java.time.ZoneOffset;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Collections of a standalone server that are large, or change after their discovery. */
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+final class MongoChangingCollectionsTest {
+  private final MongoDeployment deployment = new MongoDeployment();
+  private Server server;
+  private ConnectorHarness harness;
+
+  @BeforeAll
+  void startServer() throws IOException {
+    server = deployment.startServer();
+  }
+
+  @AfterAll
+  void stopServer() {
+    deployment.close();
+  }
+
+  @BeforeEach
+  void createConnector() {
+    server.getDatabase().drop();
+    harness = MongoDeployment.createHarness(server.getUri());
+  }
+
+  @AfterEach
+  void closeConnector() {
+    harness.close();
+  }
+
+  /** DOC11. */
+  @ParameterizedTest
+  @CsvSource({
+    "body LIKE '%FATAL%', 1 2",
+    "body ILIKE 'x%fat_l%y', 1 2",
+    "body LIKE '%x%FATAL%', 1 2",
+    "body LIKE '%FATALy', 1 2",
+    "body NOT LIKE '%FATAL%', 3"
+  })
+  void findsAMatchAtTheEndOfALongText(String condition, String expectedIds) {
+    server.insertDocuments(
+        "logs",
+        "{_id: 1, body: 'xFATALy'}",
+        "{_id: 2, body: '" + "x".repeat(2_500_000) + "FATALy'}",
+        "{_id: 3, body: 'x'}",
+        "{_id: 4, body: null}");
+    String query = "SELECT _id FROM logs WHERE " + condition + " ORDER BY 1";
+
+    assertThat(harness.discoverTables().runPushed(query, ZoneOffset.UTC).outcome().rows())
+        .containsExactly(expectedIds.split(" "));
+  }
+
+  /** DOC2. The second connector stands for a planner that starts with the stored facts. */
+  @Test
+  void keepsTheNameOfAColumnThatANewFieldWouldHave() {
+    server.insertDocuments("orders", "{_id: 1, customer: {id: 3}}");
+    harness.discoverTables();
+    server.insertDocuments("orders", "{_id: 2, customer_id: 4}");
+    harness.discoverTables();
+    server.insertDocuments("orders", "{_id: 3, customer_id_: 5}");
+    String query = "SELECT max(customer_id), max(customer_id_), max(customer_id__) FROM orders";
+
+    assertThat(harness.discoverTables().readRows(query)).containsExactly("3|4|5");
+    try (ConnectorHarness other = MongoDeployment.createHarness(server.getUri())) {
+      other.getConnector().findInferredSchema().addFacts(getSchema().getFacts());
+      assertThat(other.discoverTables().readRows(query)).containsExactly("3|4|5");
+    }
+  }
+
+  /** DOC10. */
+  @Test
+  void truncatesLongNames() {
+    String name = "n".repeat(70);
+    server.insertDocuments(name, "{%s: {a: 1, b: 2}}".formatted(name));
+
+    assertThat(
+            harness
+                .discoverTables()
+                .readRows("SELECT %1$s_a, %2$s_1 FROM %1$s".formatted(name, "n".repeat(61))))
+        .containsExactly("1|2");
+  }
+
+  /** KC15 = KA23. */
+  @Test
+  void chargesTheDriversBatchesAndShrinksThemForLargeDocuments() {
+    server.insertSeries("pages", 40, "{n: %d, body: '" + "x".repeat(1 << 20) + "'}");
+    ConnectorHarness.BoundFragment scan =
+        harness.discoverTables().prepareQuery("SELECT body FROM pages");
+
+    assertThat(new PeakMeter().measureScan(scan)).isGreaterThan(16 << 20);
+    assertThat(new PeakMeter().measureScan(scan)).isBetween(1L << 20, 8L << 20);
+  }
+
+  private final class PeakMeter extends WorkMeter {
+    private long peakByteCount;
+
+    @Override
+    protected void reserveMemory(long byteCount) {
+      peakByteCount = Math.max(peakByteCount, byteCount);
+    }
+
+    long measureScan(ConnectorHarness.BoundFragment scan) {
+      try (BackendSession session = harness.openSession(false, 1)) {
+        assertThat(runAsCurrent(() -> scan.readRows(session))).hasSize(40);
+      }
+      return peakByteCount;
+    }
+  }
+
+  /** STR11. */
+  @Test
+  void servesTheOtherTablesIfOneSampleTimesOut() {
+    server.insertDocuments("large", "{n: 1}");
+    server.insertDocuments("small", "{n: 2}");
+    server.runAdminCommand(
+        """
+        {configureFailPoint: 'failCommand', mode: 'alwaysOn',
+         data: {failCommands: ['find'], namespace: 'store.large', errorCode: 50}}
+        """);
+    try {
+      assertThat(harness.discoverTables().readRows("SELECT n FROM small")).containsExactly("2");
+    } finally {
+      server.runAdminCommand("{configureFailPoint: 'failCommand', mode: 'off'}");
+    }
+  }
+
+  /** DOC13. */
+  @Test
+  void detectsAReplacementWithEqualWriteCounters() {
+    String replacement =
+        "{aggregate: 1, cursor: {}, pipeline: [{$documents: [{n: %d}]}, {$out: 'debits'}]}";
+    server.runCommand(replacement.formatted(0));
+    server.runCommand(replacement.formatted(1));
+    try (BackendSession session = harness.discoverTables().openSession(true, 1)) {
+      harness.prepareQuery("SELECT n FROM debits").readRows(session);
+      session.verifySnapshot();
+
+      server.runCommand(replacement.formatted(2));
+
+      assertThatThrownBy(session::verifySnapshot).isInstanceOf(SnapshotChangedException.class);
+    }
+  }
+
+  /** DOC7. */
+  @Test
+  void detectsAReplacedCollectionAndARedefinedView() {
+    server.insertDocuments("users", "{name: 'a'}");
+    server.insertDocuments("orders", "{name: 'a'}");
+    server.runCommand("{create: 'names', viewOn: 'orders', pipeline: []}");
+    harness.discoverTables();
+    server.getDatabase().getCollection("users").drop();
+    server.runCommand("{create: 'users', collation: {locale: 'en', strength: 1}}");
+    server.insertDocuments("users", "{name: 'a'}", "{name: 'A'}");
+    server.runCommand("{collMod: 'names', viewOn: 'users', pipeline: []}");
+
+    for (String table : List.of("users", "names")) {
+      assertThatThrownBy(() -> harness.readRows("SELECT name FROM " + table + " WHERE name = 'a'"))
+          .isInstanceOf(SnapshotChangedException.class);
+    }
+    assertThat(harness.discoverTables().readRows("SELECT name FROM users WHERE name = 'a'"))
+        .containsExactly("a");
+  }
+
+  /** DOC5. */
+  @Test
+  void servesACollectionWhileAnIndexIsBuilt() throws Exception {
+    server.insertSeries("items", 10, "{n: %d}");
+    String failPoint = "{configureFailPoint: 'hangAfterStartingIndexBuild', mode: '%s'}";
+    server.runAdminCommand(failPoint.formatted("alwaysOn"));
+    CompletableFuture<?> build =
+        CompletableFuture.runAsync(
+            () ->
+                server.runCommand("{createIndexes: 'items', indexes: [{key: {n: 1}, name: 'n'}]}"),
+            Thread::startVirtualThread);
+    try {
+      waitUntil(
+          "the build has started",
+          MongoDeployment.TIMEOUT,
+          () -> server.runCommand("{listIndexes: 'items'}").toJson().contains("\"n\""));
+
+      assertThat(harness.discoverTables().getTable("items").accessPaths())
+          .containsExactly(List.of(0));
+    } finally {
+      server.runAdminCommand(failPoint.formatted("off"));
+      build.join();
+    }
+  }
+
+  /** DOC6. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "collation: {locale: 'en'}",
+        "unique: true",
+        "partialFilterExpression: {n: {$gt: 5}}"
+      })
+  void servesACollectionWithTwoIndexesOfOneKey(String option) {
+    server.insertSeries("items", 10, "{n: %d}");
+    server.runCommand(
+        "{createIndexes: 'items', indexes: [{key: {n: 1}, name: 'a'}, {key: {n: 1}, name: 'b', %s}]}"
+            .formatted(option));
+
+    assertThat(harness.discoverTables().readRows("SELECT n FROM items WHERE n = 3"))
+        .containsExactly("3");
+  }
+
+  /** DOC8. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void typesANullFieldThatAnUpdateHasFilled(boolean isReadFirst) {
+    server.insertSeries("orders", 3000, "{_id: %d, reason: null, tags: []}");
+    harness.discoverTables();
+    server.runCommand(
+        "{update: 'orders', updates: [{q: {_id: 1500}, u: {$set: {reason: 'damaged', tags: [1]}}}]}");
+    String query = "SELECT reason, tags FROM orders WHERE _id = 1500";
+
+    if (isReadFirst) {
+      assertThatThrownBy(() -> harness.readRows(query)).hasMessageContaining("BSON string");
+    }
+
+    assertThat(harness.discoverTables().readRows(query)).containsExactly("damaged|{1}");
+  }
+
+  /** DOC4. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          readings | {create: 'readings', timeseries: {timeField: 'at'}}
+          readings | {create: 'readings', capped: true, size: 10000000, max: 2000}
+          recent   | {create: 'recent', viewOn: 'readings', pipeline: [{$match: {n: {$gte: 0}}}]}
+          """)
+  void samplesNewDocumentsWhoseCountIsUnknown(String table, String definition) {
+    server.runCommand(definition);
+    server.insertSeries("readings", 2000, "{n: %1$d, at: new Date(%1$d)}");
+    harness.discoverTables();
+    server.insertDocuments("readings", "{n: 1, at: new Date(5000), humidity: 1}");
+    server.insertSeries("readings", 700, "{n: %1$d, at: new Date(6%1$03d)}");
+
+    getSchema().getColumnSearch().sampleNewRows(harness.getTable(table));
+
+    assertThat(getSchema().getColumnSearch().isOutdated(harness.getTable(table))).isTrue();
+    harness.discoverTables();
+    assertThat(listColumnNames(table)).contains("humidity");
+  }
+
+  /** DOC1. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"price = 10.1", "price IN (10.1, 11.1)", "price >= 10.1 AND price < 10.2"})
+  void widensAColumnWhoseFractionIsNotExactlyTheDecimal(String condition) {
+    server.insertSeries("products", 3000, "{_id: %1$d, price: %1$d}");
+    server.runCommand("{createIndexes: 'products', indexes: [{key: {price: 1}, name: 'price'}]}");
+    harness.discoverTables();
+    server.runCommand("{update: 'products', updates: [{q: {_id: 1500}, u: {price: 10.1}}]}");
+    String query = "SELECT _id FROM products WHERE " + condition;
+
+    assertThatThrownBy(() -> harness.readRows(query)).hasMessageContaining("BSON double");
+
+    assertThat(harness.discoverTables().readRows(query)).containsExactly("1500");
+  }
+
+  private InferredSchema getSchema() {
+    return harness.getConnector().findInferredSchema();
+  }
+
+  private List<String> listColumnNames(String table) {
+    return harness.getTable(table).columns().stream().map(TableColumn::name).toList();
+  }
+}

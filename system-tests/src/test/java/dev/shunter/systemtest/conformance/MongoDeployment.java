@@ -1,0 +1,136 @@
+package dev.shunter.systemtest.conformance;
+
+import static dev.shunter.systemtest.support.Conditions.waitUntil;
+
+import com.mongodb.client.MongoClient;
+import com.mongodb.client.MongoClients;
+import com.mongodb.client.MongoDatabase;
+import dev.shunter.sandbox.engine.EngineInstaller;
+import dev.shunter.sandbox.process.Commands;
+import dev.shunter.sandbox.process.ManagedProcess;
+import dev.shunter.sandbox.process.PortAllocator;
+import dev.shunter.systemtest.support.SharedFixtures;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import org.bson.BsonDocument;
+
+/** MongoDB processes with default query settings, which one test or test class owns. */
+final class MongoDeployment implements AutoCloseable {
+  static final String DATABASE = "store";
+  static final Duration TIMEOUT = Duration.ofSeconds(90);
+
+  /** One process, and a direct connection to it. */
+  record Server(ManagedProcess process, int port, MongoClient client) {
+    String getAddress() {
+      return "127.0.0.1:" + port;
+    }
+
+    String getUri() {
+      return "mongodb://" + getAddress() + "/";
+    }
+
+    MongoDatabase getDatabase() {
+      return client.getDatabase(DATABASE);
+    }
+
+    BsonDocument runCommand(String command) {
+      return getDatabase().runCommand(BsonDocument.parse(command), BsonDocument.class);
+    }
+
+    BsonDocument runAdminCommand(String command) {
+      return client
+          .getDatabase("admin")
+          .runCommand(BsonDocument.parse(command), BsonDocument.class);
+    }
+
+    void insertDocuments(String collection, String... documents) {
+      getDatabase()
+          .getCollection(collection, BsonDocument.class)
+          .insertMany(Arrays.stream(documents).map(BsonDocument::parse).toList());
+    }
+
+    /** Inserts {@code template} formatted with each index from 0 to {@code count} - 1. */
+    void insertSeries(String collection, int count, String template) {
+      String[] documents = new String[count];
+      Arrays.setAll(documents, template::formatted);
+      insertDocuments(collection, documents);
+    }
+
+    void waitUntilPrimary() throws Exception {
+      waitUntil(
+          "the server is the primary",
+          TIMEOUT,
+          () -> runAdminCommand("{hello: 1}").getBoolean("isWritablePrimary").getValue());
+    }
+  }
+
+  private final List<Server> servers = new ArrayList<>();
+
+  static ConnectorHarness createHarness(String uri) {
+    return new ConnectorHarness(
+        DATABASE, Map.of("type", "mongodb", "uri", uri, "database", DATABASE));
+  }
+
+  Server startServer(String... options) throws IOException {
+    return startServer(PortAllocator.allocateRange(1), options);
+  }
+
+  Server startServer(int port, String... options) throws IOException {
+    Path directory = SharedFixtures.createDirectory("mongod");
+    return startProcess(
+        directory,
+        port,
+        Commands.createCommand(
+            EngineInstaller.createDefault().installMongoDb(),
+            List.of("--dbpath", Files.createDirectory(directory.resolve("data"))),
+            List.of("--wiredTigerCacheSizeGB", "0.25", "--setParameter", "enableTestCommands=1"),
+            List.of(options)));
+  }
+
+  /** Starts the only member of the replica set {@code name}. */
+  Server startPrimary(String name, int port, String... options) throws Exception {
+    List<String> allOptions = new ArrayList<>(List.of("--replSet", name, "--oplogSize", "200"));
+    allOptions.addAll(List.of(options));
+    Server server = startServer(port, allOptions.toArray(String[]::new));
+    server.runAdminCommand(
+        "{replSetInitiate: {_id: '%s', configsvr: %s, members: [{_id: 0, host: '%s'}]}}"
+            .formatted(name, allOptions.contains("--configsvr"), server.getAddress()));
+    server.waitUntilPrimary();
+    return server;
+  }
+
+  Server startRouter(Server configurationServer) {
+    return startProcess(
+        SharedFixtures.createDirectory("mongos"),
+        PortAllocator.allocateRange(1),
+        Commands.createCommand(
+            EngineInstaller.createDefault().installMongoDb().resolveSibling("mongos"),
+            List.of("--configdb", "config/" + configurationServer.getAddress())));
+  }
+
+  private Server startProcess(Path directory, int port, List<String> command) {
+    String uri = "mongodb://127.0.0.1:" + port + "/?directConnection=true&heartbeatFrequencyMS=500";
+    Server server =
+        new Server(new ManagedProcess("mongodb", directory), port, MongoClients.create(uri));
+    servers.add(server);
+    server.process.launch(
+        Commands.createCommand(
+            command,
+            List.of("--bind_ip", "127.0.0.1", "--port", port, "--nounixsocket", "--quiet"),
+            List.of("--setParameter", "diagnosticDataCollectionEnabled=false")));
+    server.process.waitUntilReady(() -> server.runAdminCommand("{ping: 1}"));
+    return server;
+  }
+
+  @Override
+  public void close() {
+    servers.forEach(server -> server.process.kill());
+    servers.forEach(server -> Thread.startVirtualThread(server.client::close));
+  }
+}

@@ -1,0 +1,188 @@
+package dev.shunter.systemtest.conformance;
+
+import static dev.shunter.systemtest.conformance.MongoDeployment.TIMEOUT;
+import static dev.shunter.systemtest.conformance.MongoDeployment.createHarness;
+import static dev.shunter.systemtest.support.Conditions.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import com.mongodb.client.ClientSession;
+import com.mongodb.client.MongoCollection;
+import com.mongodb.client.model.Filters;
+import com.mongodb.client.model.Updates;
+import dev.shunter.core.connector.BackendSession;
+import dev.shunter.core.connector.BackendUnavailableException;
+import dev.shunter.core.connector.SnapshotChangedException;
+import dev.shunter.sandbox.process.PortAllocator;
+import dev.shunter.systemtest.conformance.MongoDeployment.Server;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import org.bson.Document;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A router and two shards, each of which holds half of the accounts. */
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+final class MongoShardedClusterTest {
+  private static final int ACCOUNT_COUNT = 40_000;
+
+  private final MongoDeployment deployment = new MongoDeployment();
+  private final List<Server> shards = new ArrayList<>();
+  private Server router;
+
+  @BeforeAll
+  void startCluster() throws Exception {
+    router =
+        deployment.startRouter(
+            deployment.startPrimary("config", PortAllocator.allocateRange(1), "--configsvr"));
+    for (String name : List.of("first", "second")) {
+      shards.add(deployment.startPrimary(name, PortAllocator.allocateRange(1), "--shardsvr"));
+      router.runAdminCommand("{addShard: '%s/%s'}".formatted(name, shards.getLast().getAddress()));
+    }
+    router.runAdminCommand("{enableSharding: 'store', primaryShard: 'first'}");
+    router.runAdminCommand("{shardCollection: 'store.accounts', key: {_id: 1}}");
+    router.runAdminCommand("{split: 'store.accounts', middle: {_id: 20000}}");
+    router.runAdminCommand("{moveChunk: 'store.accounts', find: {_id: 20000}, to: 'second'}");
+    router.insertSeries("accounts", ACCOUNT_COUNT, "{_id: %d, balance: 1}");
+    router.insertDocuments("closed", "{balance: 0}");
+    router.runCommand(
+        "{create: 'all_accounts', viewOn: 'accounts', pipeline: [{$unionWith: 'closed'}]}");
+  }
+
+  @AfterAll
+  void stopCluster() {
+    deployment.close();
+  }
+
+  /** DOC14. The transaction has committed on the first shard, and is prepared on the second. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT sum(balance) FROM accounts",
+        "SELECT sum(balance) OVER () FROM accounts LIMIT 1",
+        "SELECT sum(balance) FROM all_accounts",
+        "SELECT sum(balance) FROM (SELECT balance FROM accounts UNION ALL SELECT balance FROM closed) u"
+      })
+  void waitsForATransactionThatOneShardHasNotCommitted(String query) throws Exception {
+    MongoCollection<Document> accounts = router.getDatabase().getCollection("accounts");
+    try (ConnectorHarness harness = createHarness(router.getUri()).discoverTables();
+        ClientSession writer = router.client().startSession()) {
+      Document firstAccount = accounts.find(Filters.eq(19_999)).first();
+      writer.startTransaction();
+      accounts.updateOne(writer, Filters.eq(19_999), Updates.inc("balance", -3));
+      accounts.updateOne(writer, Filters.eq(39_999), Updates.inc("balance", 3));
+      setCommitFailPoint("alwaysOn");
+      CompletableFuture<?> commit;
+      CompletableFuture<List<String>> rows;
+      try {
+        commit = CompletableFuture.runAsync(writer::commitTransaction, Thread::startVirtualThread);
+        waitUntil(
+            "the first shard has committed",
+            TIMEOUT,
+            () -> !accounts.find(Filters.eq(19_999)).first().equals(firstAccount));
+        rows =
+            CompletableFuture.supplyAsync(
+                () -> harness.readRows(query), Thread::startVirtualThread);
+        // Gives a read that does not wait the time to finish.
+        var _ = catchThrowable(() -> rows.get(2, TimeUnit.SECONDS));
+      } finally {
+        setCommitFailPoint("off");
+      }
+      commit.join();
+
+      assertThat(rows.join()).containsExactly(Integer.toString(ACCOUNT_COUNT));
+    }
+  }
+
+  /** DOC14. */
+  @Test
+  void repeatsAReadThatOutlastsItsTransactionWithoutOne() throws Exception {
+    try (ConnectorHarness harness = createHarness(router.getUri()).discoverTables()) {
+      ConnectorHarness.BoundFragment scan = harness.prepareQuery("SELECT balance FROM accounts");
+      setTransactionLifetime(1);
+      try (BackendSession session = harness.openSession(false, 1)) {
+        assertThatThrownBy(() -> scan.executeIn(session, 1, _ -> waitUntilNoTransactionIsOpen()))
+            .isInstanceOf(SnapshotChangedException.class);
+      }
+      try (BackendSession session = harness.openSession(false, 1)) {
+        List<Integer> rowCounts = new ArrayList<>();
+        scan.executeIn(
+            session,
+            1,
+            batch -> {
+              waitUntilNoTransactionIsOpen();
+              rowCounts.add(batch.rowCount());
+            });
+        assertThat(rowCounts.stream().mapToInt(count -> count).sum()).isEqualTo(ACCOUNT_COUNT);
+      }
+    } finally {
+      setTransactionLifetime(60);
+    }
+  }
+
+  /** HIST6. */
+  @Test
+  void refusesAllQueriesWhileAShardIsFrozen() {
+    try (ConnectorHarness harness = createHarness(router.getUri()).discoverTables()) {
+      shards.getLast().process().signalTree("STOP");
+      try {
+        List<CompletableFuture<?>> queries =
+            IntStream.range(0, 20)
+                .<CompletableFuture<?>>mapToObj(
+                    _ ->
+                        CompletableFuture.runAsync(
+                            () -> harness.readRows("SELECT balance FROM closed"),
+                            Thread::startVirtualThread))
+                .toList();
+        assertThatThrownBy(harness.getConnector()::checkHealth)
+            .isInstanceOf(BackendUnavailableException.class);
+        assertThat(CompletableFuture.allOf(queries.toArray(CompletableFuture<?>[]::new)))
+            .failsWithin(Duration.ofSeconds(15))
+            .withThrowableThat()
+            .withCauseInstanceOf(BackendUnavailableException.class);
+      } finally {
+        shards.getLast().process().signalTree("CONT");
+      }
+    }
+  }
+
+  private void setCommitFailPoint(String mode) {
+    shards
+        .getLast()
+        .runAdminCommand("{configureFailPoint: 'hangBeforeCommitingTxn', mode: '" + mode + "'}");
+  }
+
+  private void setTransactionLifetime(int seconds) {
+    shards.forEach(
+        shard ->
+            shard.runAdminCommand(
+                "{setParameter: 1, transactionLifetimeLimitSeconds: " + seconds + "}"));
+  }
+
+  private void waitUntilNoTransactionIsOpen() {
+    for (Server shard : shards) {
+      shard
+          .process()
+          .waitUntilReady(
+              () -> {
+                if (shard
+                        .runAdminCommand("{serverStatus: 1}")
+                        .getDocument("transactions")
+                        .getNumber("currentOpen")
+                        .intValue()
+                    > 0) {
+                  throw new IllegalStateException("a transaction is open");
+                }
+              });
+    }
+  }
+}

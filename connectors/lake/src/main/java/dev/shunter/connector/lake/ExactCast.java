@@ -1,5 +1,7 @@
 package dev.shunter.connector.lake;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
 import dev.shunter.core.expression.Column;
@@ -59,16 +61,17 @@ final class ExactCast {
       }
     } else if (converted instanceof Double number
         && !(value instanceof Double)
-        && BigDecimal.valueOf(number)
-                .compareTo(
-                    value instanceof Long integer
-                        ? BigDecimal.valueOf(integer)
-                        : (BigDecimal) value)
-            != 0) {
+        && isRounded(value instanceof Long integer ? BigDecimal.valueOf(integer) : (BigDecimal) requireNonNull(value), number)) {
       throw new SqlException(
           SqlState.FDW_INVALID_DATA_TYPE,
           "%s holds a %s value that would be rounded in %s, the type that other files give the column"
               .formatted(location, sourceType, targetType));
     }
+  }
+
+  /** An integer must be exact. Few decimal fractions are, so theirs may be the shortest text. */
+  private static boolean isRounded(BigDecimal value, double number) {
+    return new BigDecimal(number).compareTo(value) != 0
+        && (value.stripTrailingZeros().scale() <= 0 || BigDecimal.valueOf(number).compareTo(value) != 0);
   }
 }

@@ -133,7 +133,7 @@ final class FileFinder {
         entries.directories().stream()
             .filter(
                 directory ->
-                    directory.object().path().length() > key.prefix().length() + 1
+                    !directory.object().path().equals(key.prefix())
                         && canMatch(directory))
             .map(
                 directory ->

@@ -92,11 +92,11 @@ final class FileSampler {
     List<FileScan.Selection> rowGroups =
         scan.selectRowGroups(fragment.getPredicate().createZoneTest(context));
     int runLength = Math.ceilDiv(request.rowCount(), SAMPLE_RUN_COUNT);
-    long fileRowCount = rowGroups.stream().mapToLong(group -> group.rows().length()).sum();
+    long fileRowCount = rowGroups.stream().mapToLong(FileScan.Selection::getEndRow).sum();
     long startRow = (long) (position.fraction() * Math.max(0, fileRowCount - runLength));
     List<FileScan.Selection> selections = new ArrayList<>();
     for (FileScan.Selection group : rowGroups) {
-      int length = group.rows().length();
+      int length = group.getEndRow();
       if (startRow < length && startRow + runLength > 0) {
         selections.add(
             scan.narrowSelection(
@@ -106,7 +106,7 @@ final class FileSampler {
       }
       startRow -= length;
     }
-    selections.removeIf(selection -> selection.rows().isEmpty());
+    selections.removeIf(selection -> selection.getEndRow() == 0);
     scan.readSelections(
         selections,
         batch -> {

@@ -1,5 +1,11 @@
 package dev.shunter.connector.lake;
 
+import dev.shunter.connector.lake.parquet.FieldSchema;
+import dev.shunter.connector.lake.parquet.MemoryCharge;
+
+import static dev.shunter.connector.lake.parquet.RowReader.selectAllRows;
+import org.roaringbitmap.RoaringBitmap;
+
 import static java.util.Objects.requireNonNull;
 
 import dev.shunter.connector.lake.parquet.ColumnReader;
@@ -38,9 +44,19 @@ final class FileScan {
   /**
    * The rows of a row group that can match.
    *
+   * @param rowSubset null if all {@code rowCount} rows of the row group are selected
    * @param byteCount the size of {@code byteRanges}, which hold the pages of those rows
    */
-  record Selection(int rowGroupIndex, BitSet rows, List<ByteRange> byteRanges, long byteCount) {}
+  record Selection(int rowGroupIndex, int rowCount, @Nullable BitSet rowSubset, List<ByteRange> byteRanges, long byteCount) {
+    BitSet getRows() {
+      return rowSubset != null ? rowSubset : selectAllRows(rowCount);
+    }
+
+    /** Returns the index that follows the last selected row. */
+    int getEndRow() {
+      return rowSubset != null ? rowSubset.length() : rowCount;
+    }
+  }
 
   private final LakeResources resources;
   private final LakeFragment fragment;
@@ -82,6 +98,26 @@ final class FileScan {
     return zoneTest.canMatch(column -> getSource(column).getFileRange());
   }
 
+  /** Returns the heap size of this scan with {@code selections}, before they are read. */
+  long estimatePlanByteCount(List<Selection> selections) {
+    long byteCount = file.estimateFooterByteCount();
+    for (Selection selection : selections) {
+      byteCount += selection.rowSubset() == null ? 0 : selection.rowSubset().size() / Byte.SIZE;
+    }
+    return byteCount;
+  }
+
+  /** Estimates the memory that the column readers of {@code selection} hold at once. */
+  long estimateReaderByteCount(Selection selection) {
+    long byteCount = 0;
+    for (ColumnSource source : sources.values()) {
+      if (source instanceof ColumnSource.Stored stored) {
+        byteCount += stored.column().estimateReaderByteCount(selection.rowGroupIndex());
+      }
+    }
+    return byteCount;
+  }
+
   List<Selection> selectRowGroups(ZoneTest zoneTest) {
     if (!canMatch(zoneTest)) {
       return List.of();
@@ -90,7 +126,8 @@ final class FileScan {
         .getProjectionInputs()
         .forEach(column -> sources.computeIfAbsent(column, this::createSource));
     List<Selection> selections = new ArrayList<>();
-    BitSet deletedRows =
+    long subsetByteCount = 0;
+ RoaringBitmap deletedRows =
         dataFile.logEntry() == null ? null : dataFile.logEntry().readDeletedRows(file, scope);
     long endRow = 0;
     for (int index = 0; index < file.getRowGroupCount(); index++) {
@@ -100,10 +137,11 @@ final class FileScan {
       if (file.getRowCount(index) > 0
           && zoneTest.canMatch(column -> getSource(column).getRowGroupRange(rowGroupIndex))
           && canKeysMatch(zoneTest, rowGroupIndex)) {
-        BitSet rows = new BitSet();
-        rows.set(0, file.getRowCount(index));
-        if (deletedRows != null) {
-          rows.andNot(deletedRows.get(Math.toIntExact(firstRow), Math.toIntExact(endRow)));
+        WorkMeter.requireTemporaryBytes(subsetByteCount + file.getRowCount(index) / Byte.SIZE);
+ BitSet rows = selectAllRows(file.getRowCount(index));
+        if (deletedRows != null && !deletedRows.isEmpty()) {
+          int rowOffset = Math.toIntExact(firstRow);
+          deletedRows.forEachInRange(rowOffset, file.getRowCount(index), position -> rows.clear(position - rowOffset));
         }
         Selection selection = createSelection(index, rows);
         if (selection.byteCount() >= MINIMUM_INDEXED_BYTE_COUNT
@@ -114,6 +152,7 @@ final class FileScan {
         }
         if (!rows.isEmpty()) {
           selections.add(selection);
+ subsetByteCount += selection.rowSubset() == null ? 0 : rows.size() / Byte.SIZE;
         }
       }
     }
@@ -122,7 +161,7 @@ final class FileScan {
 
   /** Returns the rows of {@code selection} from {@code startRow} and before {@code endRow}. */
   Selection narrowSelection(Selection selection, int startRow, int endRow) {
-    BitSet rows = selection.rows().get(0, endRow);
+    BitSet rows = selection.getRows().get(0, endRow);
     rows.clear(0, startRow);
     file.loadPageIndexes(scope);
     return createSelection(selection.rowGroupIndex(), rows);
@@ -134,56 +173,56 @@ final class FileScan {
         Math.min(
             RangeBuffers.MAXIMUM_REQUEST_LENGTH,
             selections.stream().mapToLong(Selection::byteCount).sum());
-    WorkMeter meter = WorkMeter.getCurrent();
-    try {
-      meter.chargeBytes(byteCount);
-      decodeSelections(selections, consumer);
-    } finally {
-      meter.releaseBytes(byteCount);
+    try (MemoryCharge memory = new MemoryCharge()) {
+      memory.addBytes(byteCount);
+      RangeBuffers buffers =
+          file.fetchRanges(
+              selections.stream().flatMap(selection -> selection.byteRanges().stream()).toList(),
+              resources.copies(),
+              scope);
+      for (Selection selection : selections) {
+        try (MemoryCharge readerMemory = new MemoryCharge()) {
+          if (!decodeSelection(selection, buffers, readerMemory, consumer)) {
+            return;
+          }
+        }
+      }
     }
   }
 
-  private void decodeSelections(List<Selection> selections, Predicate<Batch> consumer) {
-    RangeBuffers buffers =
-        file.fetchRanges(
-            selections.stream().flatMap(selection -> selection.byteRanges().stream()).toList(),
-            resources.copies(),
-            scope);
-    for (Selection selection : selections) {
-      boolean hasMatch = false;
-      int[] rows = new int[computeBatchRowCount(selection.rowGroupIndex())];
-      Map<Column, ColumnReader> readers = new HashMap<>();
-      sources.forEach(
-          (column, source) ->
-              readers.put(
-                  column, source.openReader(selection.rowGroupIndex(), selection.rows(), buffers)));
-      int nextRow = selection.rows().nextSetBit(0);
-      int runEnd = 0;
-      while (nextRow >= 0) {
-        scope.throwIfAborted();
-        int rowCount = 0;
-        while (nextRow >= 0 && rowCount < rows.length) {
-          runEnd = nextRow < runEnd ? runEnd : selection.rows().nextClearBit(nextRow);
-          int runLength = Math.min(rows.length - rowCount, runEnd - nextRow);
-          for (int index = 0; index < runLength; index++) {
-            rows[rowCount + index] = nextRow + index;
-          }
-          rowCount += runLength;
-          nextRow = selection.rows().nextSetBit(nextRow + runLength);
+  /** Returns false if {@code consumer} did. */
+  private boolean decodeSelection(Selection selection, RangeBuffers buffers, MemoryCharge memory, Predicate<Batch> consumer) {
+    memory.addBytes(selection.rowCount() / Byte.SIZE);
+    BitSet selectedRows = selection.getRows();
+    boolean hasMatch = false;
+    int[] rows = new int[computeBatchRowCount(selection.rowGroupIndex())];
+    Map<Column, ColumnReader> readers = new HashMap<>();
+    sources.forEach((column, source) -> readers.put(column, source.openReader(selection.rowGroupIndex(), selectedRows, buffers, memory)));
+    int nextRow = selectedRows.nextSetBit(0);
+    int runEnd = 0;
+    while (nextRow >= 0) {
+      scope.throwIfAborted();
+      int rowCount = 0;
+      while (nextRow >= 0 && rowCount < rows.length) {
+        runEnd = nextRow < runEnd ? runEnd : selectedRows.nextClearBit(nextRow);
+        int runLength = Math.min(rows.length - rowCount, runEnd - nextRow);
+        for (int index = 0; index < runLength; index++) {
+          rows[rowCount + index] = nextRow + index;
         }
-        int batchRowCount = rowCount;
-        Batch batch =
-            WorkMeter.getCurrent()
-                .<@Nullable Batch>runComputation(() -> readMatches(readers, rows, batchRowCount));
-        if (batch != null && !consumer.test(batch)) {
-          return;
-        }
-        hasMatch |= batch != null;
+        rowCount += runLength;
+        nextRow = selectedRows.nextSetBit(nextRow + runLength);
       }
-      if (!hasMatch) {
-        indexKeys(selection, buffers);
+      int batchRowCount = rowCount;
+      Batch batch = WorkMeter.getCurrent().<@Nullable Batch>runComputation(() -> readMatches(readers, rows, batchRowCount));
+      if (batch != null && !consumer.test(batch)) {
+        return false;
       }
+      hasMatch |= batch != null;
     }
+    if (!hasMatch) {
+      indexKeys(selection, buffers);
+    }
+    return true;
   }
 
   private boolean canKeysMatch(ZoneTest zoneTest, int rowGroupIndex) {
@@ -200,7 +239,7 @@ final class FileScan {
 
   /** Indexes a row group that was read for no match, so that later look-ups can skip it. */
   private void indexKeys(Selection selection, RangeBuffers buffers) {
-    if (selection.rows().nextClearBit(0) == file.getRowCount(selection.rowGroupIndex())) {
+    if (selection.rowSubset() == null) {
       for (Column column : fragment.getPredicate().getKeyColumns()) {
         if (findIndexedField(column) instanceof FileColumn field) {
           resources.keyIndex().addRowGroup(field, selection.rowGroupIndex(), buffers);
@@ -294,7 +333,8 @@ final class FileScan {
         byteRanges.addAll(stored.column().getByteRanges(rowGroupIndex, rows));
       }
     }
-    return new Selection(rowGroupIndex, rows, byteRanges, ByteRange.sumLengths(byteRanges));
+    int rowCount = file.getRowCount(rowGroupIndex);
+ return new Selection(rowGroupIndex, rowCount, rows.nextClearBit(0) < rowCount ? rows : null, byteRanges, ByteRange.sumLengths(byteRanges));
   }
 
   private ColumnSource getSource(Column column) {
@@ -305,8 +345,13 @@ final class FileScan {
     TableColumn tableColumn = fragment.getTableColumn(column);
     Type tableType = tableColumn.type();
     LogEntry entry = dataFile.logEntry();
-    FileColumn stored =
-        entry == null ? file.findColumn(tableColumn.name()) : entry.findField(tableColumn, file);
+    FieldSchema schema = entry == null ? null : entry.findStoredField(tableColumn);
+    FileColumn stored = null;
+    if (schema != null) {
+      stored = file.findColumn(schema);
+    } else if (entry == null) {
+      stored = file.findColumn(tableColumn.name());
+    }
     if (stored == null
         || stored.getType().kind() == TypeKind.UNKNOWN
         || fragment.isPartitionValue(dataFile, column)) {
@@ -318,13 +363,8 @@ final class FileScan {
           tableType, isInPath ? dataFile.parsePartitionValue(tableColumn) : null);
     }
     stored.requireSupported();
-    // A log says that a column holds instants, where INT96 cannot.
-    boolean isInstant =
-        entry != null
-            && tableType.equals(Type.TIMESTAMPTZ)
-            && stored.getType().equals(Type.TIMESTAMP);
-    if (isInstant || stored.getType().equals(tableType)) {
-      return new ColumnSource.Stored(stored, null);
+    if (hasSameValues(stored.getType(), tableType, entry != null)) {
+      return new ColumnSource.Stored(stored, schema, null);
     }
     if (!tableType.equals(TypeWidening.findCommonType(tableType, stored.getType()))) {
       throw new SqlException(
@@ -341,6 +381,17 @@ final class FileScan {
         "column \"%s\" in file \"%s\" of backend \"%s\""
             .formatted(tableColumn.name(), dataFile.object().path(), resources.backendName());
     return new ColumnSource.Stored(
-        stored, new ExactCast(stored.getType(), tableType, context, location));
+        stored, schema, new ExactCast(stored.getType(), tableType, context, location));
+  }
+
+  /** Tests whether values of {@code storedType} are values of {@code tableType} without a conversion. */
+  private static boolean hasSameValues(Type storedType, Type tableType, boolean hasLog) {
+    if (storedType.kind() == TypeKind.ARRAY && tableType.kind() == TypeKind.ARRAY) {
+      return hasSameValues(storedType.getElementType(), tableType.getElementType(), hasLog);
+    }
+    // A log says that a column holds instants, where INT96 cannot.
+    return storedType.equals(tableType)
+        || storedType.kind() == TypeKind.UNKNOWN
+        || (hasLog && tableType.equals(Type.TIMESTAMPTZ) && storedType.equals(Type.TIMESTAMP));
   }
 }

@@ -1,5 +1,11 @@
 package dev.shunter.connector.lake;
 
+import java.util.concurrent.ConcurrentSkipListMap;
+
+import dev.shunter.connector.lake.parquet.MemoryCharge;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicInteger;
+
 import dev.shunter.connector.lake.parquet.FooterCache;
 import dev.shunter.connector.lake.store.ReadScope;
 import dev.shunter.connector.lake.store.StoredObject;
@@ -32,6 +38,12 @@ final class TableScan {
   private static final long MAXIMUM_TASK_BYTE_COUNT = 4 << 20;
 
   private static final int MAXIMUM_THREAD_COUNT = 16;
+
+  /** Files are planned up to this size of their footers and row bitmaps, and then read. */
+  private static final long WINDOW_BYTE_COUNT = Runtime.getRuntime().maxMemory() / 128;
+
+  /** Fewer threads read a wide table, so that their pages fit into the default query memory. */
+  private static final long CONCURRENT_READER_BYTE_COUNT = Runtime.getRuntime().maxMemory() / 8;
 
   private record ReadTask(FileScan fileScan, List<FileScan.Selection> selections) {}
 
@@ -88,35 +100,59 @@ final class TableScan {
       return;
     }
     try (ReadScope statementScope = scope.createChild()) {
-      AtomicReferenceArray<List<ReadTask>> tasksByFile =
-          new AtomicReferenceArray<>(candidates.size());
-      IntConsumer planner =
-          index -> tasksByFile.set(index, planTasks(candidates.get(index), statementScope));
-      if (candidates.stream().allMatch(file -> footers.containsFile(file.object()))) {
-        IntStream.range(0, candidates.size()).forEach(planner);
-      } else {
-        runTasks(candidates.size(), statementScope, planner);
+      AtomicInteger nextFileIndex = new AtomicInteger();
+      while (nextFileIndex.get() < candidates.size()) {
+        scanWindow(candidates, nextFileIndex, statementScope);
       }
-      List<ReadTask> tasks =
-          IntStream.range(0, candidates.size())
-              .mapToObj(tasksByFile::get)
-              .flatMap(List::stream)
-              .toList();
+    }
+  }
+
+  /** Plans and reads the next of {@code files}, and advances {@code nextFileIndex} past them. */
+  private void scanWindow(List<DataFile> files, AtomicInteger nextFileIndex, ReadScope readScope) {
+    Map<Integer, List<ReadTask>> tasksByFileIndex = new ConcurrentSkipListMap<>();
+    AtomicLong planByteCount = new AtomicLong();
+    IntConsumer planner =
+        _ -> {
+          while (planByteCount.get() < WINDOW_BYTE_COUNT) {
+            int index = nextFileIndex.getAndIncrement();
+            if (index >= files.size()) {
+              return;
+            }
+            List<ReadTask> tasks = planTasks(files.get(index), readScope);
+            if (!tasks.isEmpty()) {
+              tasksByFileIndex.put(index, tasks);
+              planByteCount.addAndGet(
+                  tasks.getFirst().fileScan().estimatePlanByteCount(tasks.stream().flatMap(task -> task.selections().stream()).toList()));
+            }
+          }
+        };
+    List<DataFile> remainingFiles = files.subList(nextFileIndex.get(), files.size());
+    if (remainingFiles.stream().allMatch(file -> footers.containsFile(file.object()))) {
+      planner.accept(0);
+    } else {
+      runTasks(Math.min(remainingFiles.size(), Math.max(threadCount, MAXIMUM_THREAD_COUNT)), Integer.MAX_VALUE, readScope, planner);
+    }
+    List<ReadTask> tasks = tasksByFileIndex.values().stream().flatMap(List::stream).toList();
+    long readerByteCount =
+        tasks.stream().mapToLong(task -> task.fileScan().estimateReaderByteCount(task.selections().getFirst())).reduce(1, Math::max);
+    try (MemoryCharge memory = new MemoryCharge()) {
+      memory.addBytes(planByteCount.get());
       runTasks(
           tasks.size(),
-          statementScope,
-          index -> readTask(tasks.get(index), statementScope, this::emitBatch));
+          Math.clamp(CONCURRENT_READER_BYTE_COUNT / readerByteCount, 1, Integer.MAX_VALUE),
+          readScope,
+          index -> readTask(tasks.get(index), readScope, this::emitBatch));
     }
   }
 
   /** The planner does not know the number of requests, so they borrow connections. */
-  private void runTasks(int taskCount, ReadScope readScope, IntConsumer task) {
-    int missingCount = Math.min(MAXIMUM_THREAD_COUNT, taskCount) - threadCount;
+  private void runTasks(int taskCount, int threadLimit, ReadScope readScope, IntConsumer task) {
+    int missingCount = Math.min(Math.min(MAXIMUM_THREAD_COUNT, threadLimit), taskCount) - threadCount;
     if (missingCount > 0) {
       spareConnections.borrowConnections(
           missingCount, count -> readScope.runTasks(taskCount, threadCount + count, task));
     } else {
-      readScope.runTasks(taskCount, threadCount, task);
+      readScope.runTasks(taskCount, Math.min(threadCount, threadLimit), task);
     }
   }
 

@@ -1,5 +1,10 @@
 package dev.shunter.connector.lake;
 
+import org.apache.parquet.column.ParquetProperties.WriterVersion;
+
+import com.google.common.collect.ObjectArrays;
+import static dev.shunter.connector.lake.LakeFixture.readFirstValues;
+
 import static dev.shunter.connector.lake.LakeFixture.compareColumn;
 import static dev.shunter.connector.lake.LakeFixture.createScan;
 import static dev.shunter.connector.lake.LakeFixture.findReasons;
@@ -172,16 +177,48 @@ final class DeltaTest extends MockS3Suite {
     assertThat(findReasons(connector).get("silver_rates")).contains("futureFeature");
   }
 
-  private static List<Object> readFirstValues(Connector source, PreparedFragment fragment) {
-    List<Object> values = new ArrayList<>();
-    try (BackendSession session = LakeFixture.openSession(source, false)) {
-      session.executeFragment(
-          fragment,
-          new FragmentArguments(
-              new EvaluationContext(List.of(), ZoneOffset.UTC, 0, null), List.of(), 1),
-          batch -> values.add(batch.getColumn(0).getValue(0)));
-    }
-    return values;
+  /** FILE8. */
+  @Test
+  void matchesNamesInAnyCase() throws Exception {
+    Map<String, Map<String, Object>> action = addFile("1.parquet", "SELECT {'AB': 1} AS \"S\"", "x");
+    action.get("add").put("partitionValues", Map.of("P", "x"));
+    commitActions(createProtocol(), createMetadata("none", formatField("s", createStruct(formatField("ab", "long", 3, "ab")), 1, "s")), action);
+    Scan scan = createScan(connector, "silver_rates");
+    assertThat(readRows(connector, scan)).containsExactly("{\"ab\": 1}|x");
+    LakeFixture.writeRecords(tableDirectory.resolve("2.parquet"), "optional group s {optional int64 Ab; optional int64 aB;}", Map.of(), WriterVersion.PARQUET_1_0, 1, (row, _) -> row.addGroup("s"));
+    commitActions(createAddAction("2.parquet", "y"));
+    assertThatThrownBy(() -> readRows(connector, scan)).hasMessageContainingAll("Ab", "aB", "both match");
+  }
+
+  /** FILE3. */
+  @Test
+  void matchesStructMembersByPhysicalName() throws Exception {
+    Object struct = createStruct(formatField("a", "long", 3, "b"), formatField("b", "long", 4, "a"), formatField("c", "long", 5, "col-5"));
+    commitActions(
+        createProtocol("columnMapping"),
+        createMetadata("name", formatField("s", createList(struct), 1, "s")),
+        addFile("1.parquet", "SELECT [{c: 3, a: 1, b: 2}, NULL, {c: 6, a: 4, b: 5}] AS s", "x"));
+    assertThat(readRows(connector, createScan(connector, "silver_rates")))
+        .containsExactly("[{\"a\": 2, \"b\": 1, \"c\": null}, null, {\"a\": 5, \"b\": 4, \"c\": null}]|x");
+  }
+
+  /** FILE9. Like INT96, the stored timestamps are not adjusted to UTC. */
+  @Test
+  void readsNestedTimestampsAsInstants() throws Exception {
+    commitActions(
+        createProtocol(),
+        createMetadata("none", formatField("s", createStruct(formatField("t", "timestamp", 3, "t")), 1, "s"), formatField("l", createList("timestamp"), 4, "l")),
+        addFile("1.parquet", "SELECT {t: t} AS s, [t] AS l FROM (SELECT TIMESTAMP '2024-01-01 10:00' AS t)", "x"));
+    assertThat(readRows(connector, createScan(connector, "silver_rates")))
+        .containsExactly("{\"t\": \"2024-01-01T10:00:00+00:00\"}|{\"2024-01-01 10:00:00+00\"}|x");
+  }
+
+  private static Object createStruct(JsonNode... fields) {
+    return Map.of("type", "struct", "fields", fields);
+  }
+
+  private static Object createList(Object elementType) {
+    return Map.of("type", "array", "elementType", elementType, "containsNull", true);
   }
 
   private static Object createProtocol(String... features) {
@@ -201,10 +238,11 @@ final class DeltaTest extends MockS3Suite {
   /** Describes a table with one bigint column and the partition column {@code p}. */
   private static Map<String, Map<String, Object>> createMetadata(
       String mappingMode, String name, String physicalName) {
-    String schema =
-        "{\"type\":\"struct\",\"fields\":[%s,%s]}"
-            .formatted(
-                formatField(name, "long", 1, physicalName), formatField("p", "string", 2, "p"));
+    return createMetadata(mappingMode, formatField(name, "long", 1, physicalName));
+  }
+
+  private static Map<String, Map<String, Object>> createMetadata(String mappingMode, JsonNode... fields) {
+    String schema = JSON.valueToTree(createStruct(ObjectArrays.concat(fields, formatField("p", "string", 2, "p")))).toString();
     return Map.of(
         "metaData",
         Map.of(
@@ -220,7 +258,7 @@ final class DeltaTest extends MockS3Suite {
             Map.of("delta.columnMapping.mode", mappingMode)));
   }
 
-  private static JsonNode formatField(String name, String type, int id, String physicalName) {
+  private static JsonNode formatField(String name, Object type, int id, String physicalName) {
     Map<String, Object> mapping =
         Map.of("delta.columnMapping.id", id, "delta.columnMapping.physicalName", physicalName);
     return JSON.valueToTree(
@@ -229,8 +267,12 @@ final class DeltaTest extends MockS3Suite {
 
   private Map<String, Map<String, Object>> addFile(String path, String query, String partition)
       throws Exception {
+    writeQuery(tableDirectory.resolve(path), query);
+    return createAddAction(path, partition);
+  }
+
+  private Map<String, Map<String, Object>> createAddAction(String path, String partition) throws IOException {
     Path file = tableDirectory.resolve(path);
-    writeQuery(file, query);
     return Map.of(
         "add",
         new HashMap<>(

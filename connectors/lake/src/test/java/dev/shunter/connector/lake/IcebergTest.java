@@ -1,5 +1,20 @@
 package dev.shunter.connector.lake;
 
+import org.apache.parquet.example.data.Group;
+import org.apache.parquet.hadoop.ParquetWriter;
+import org.apache.parquet.conf.PlainParquetConfiguration;
+import org.junit.jupiter.params.provider.ValueSource;
+import dev.shunter.core.plan.Plans;
+import org.apache.parquet.hadoop.example.ExampleParquetWriter;
+import org.apache.parquet.schema.MessageType;
+import org.apache.parquet.example.data.simple.SimpleGroup;
+import java.util.Arrays;
+import dev.shunter.core.error.SqlState;
+import dev.shunter.core.error.SqlException;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.apache.parquet.schema.MessageTypeParser;
+import org.apache.parquet.io.LocalOutputFile;
+
 import static dev.shunter.connector.lake.LakeFixture.compareColumn;
 import static dev.shunter.connector.lake.LakeFixture.createScan;
 import static dev.shunter.connector.lake.LakeFixture.findReasons;
@@ -110,7 +125,7 @@ final class IcebergTest {
     assertThat(readRows(connector, createScan(connector, "silver_rates")))
         .containsExactly("1|x|{\"a\": 5}|7");
     table.updateSchema().deleteColumn("s.a").addColumn("s", "a", Types.IntegerType.get()).commit();
-    assertThatThrownBy(this::readIds).hasMessageContaining("within a struct");
+    assertThat(readTable()).containsExactly("1|x|{\"a\": null}|7");
   }
 
   @Test
@@ -176,8 +191,163 @@ final class IcebergTest {
     }
   }
 
-  private List<String> readIds() {
-    return readRows(connector, createScan(connector, "silver_rates")).stream()
+  /** FILE1. */
+  @Test
+  void neverServesThePathHistoryOfATableThatMovedToACatalog() throws Exception {
+    appendRows(1, 2);
+    Path catalogFile = Path.of(fixture.current().metadataFileLocation());
+    Files.copy(catalogFile, catalogFile.resolveSibling("v9.metadata.json"));
+    try (Connector byPath = LakeFixture.openDirectory(directory)) {
+      Scan scan = createScan(byPath, "silver_rates");
+      assertThat(readRows(byPath, scan)).hasSize(1);
+      appendRows(2, 3);
+      assertThatThrownBy(() -> readRows(byPath, scan)).hasMessageContaining("iceberg_catalog");
+    }
+    assertThat(readIds()).containsExactly("1", "2");
+  }
+
+  /** FILE18. */
+  @Test
+  void neverServesADroppedTableInPlaceOfItsSuccessor() throws Exception {
+    appendRows(1, 2);
+    appendRows(2, 3);
+    IcebergFixture successor = new IcebergFixture();
+    successor.commit(null, TableMetadata.newTableMetadata(SCHEMA, table.spec(), table.location(), Map.of()));
+    table = new BaseTable(successor, "rates");
+    appendRows(7, 8);
+    assertThat(findReasons(connector).get("silver_rates")).contains("two Iceberg histories");
+    appendRows(8, 9);
+    appendRows(9, 10);
+    assertThat(readIds()).containsExactly("7", "8", "9");
+  }
+
+  /** FILE2. The data file does not store {@code p}. */
+  @Test
+  void takesTheKeysOfEqualityDeletesFromPartitionsAndDefaults() throws Exception {
+    appendRows(1, 4);
+    commitEqualityDeletes("SELECT 1 AS id, 'x' AS p", "{id: 1, p: 2}", 1, 2);
+    assertThat(readIds()).containsExactly("2", "3");
+    table.updateProperties().set("format-version", "3").commit();
+    table.updateSchema().addColumn("d", Types.IntegerType.get(), org.apache.iceberg.expressions.Literal.of(7)).commit();
+    commitEqualityDeletes("SELECT unnest([2, 3]) AS id, unnest([7, 8]) AS d", "{id: 1, d: 5}", 1, 5);
+    assertThat(readIds()).containsExactly("3");
+  }
+
+  /** FILE13. */
+  @Test
+  void comparesTheKeysOfEqualityDeletesInTheTypesOfTheTable() throws Exception {
+    table.updateProperties().set("format-version", "3").commit();
+    table.updateSchema().addColumn("t", Types.TimestampNanoType.withoutZone()).addColumn("u", Types.StringType.get()).commit();
+    String time = "'2024-01-01 00:00:00.000000%s'::TIMESTAMP_NS AS t";
+    appendFile("SELECT 1 AS id, " + time.formatted("100") + " UNION ALL SELECT 2, " + time.formatted("200"), "{id: 1, t: 5}");
+    commitEqualityDeletes("SELECT " + time.formatted("100"), "{t: 5}", 5);
+    assertThat(readIds()).containsExactly("2");
+    appendFile("SELECT 3 AS id, 'k'::BLOB AS u", "{id: 1, u: 6}");
+    commitEqualityDeletes("SELECT 'k' AS u", "{u: 6}", 6);
+    assertThat(readRows(connector, Plans.createScan(createScan(connector, "silver_rates").table(), List.of(0)))).containsExactly("2");
+  }
+
+  /** FILE9. */
+  @Test
+  void givesStructMembersTheNamesAndTypesOfTheTable() throws Exception {
+    table.updateSchema().addColumn("s", "f", Types.FloatType.get()).commit();
+    appendFile("SELECT 1 AS id, {a: 5, f: 0.1::FLOAT} AS s", "{id: 1, s: {__duckdb_field_id: 3, a: 4, f: 5}}");
+    table.updateSchema().updateColumn("s.f", Types.DoubleType.get()).commit();
+    assertThat(readTable()).containsExactly("1|x|{\"a\": 5, \"f\": 0.10000000149011612}");
+    table.updateSchema().renameColumn("s.a", "b").commit();
+    assertThat(readTable()).containsExactly("1|x|{\"b\": 5, \"f\": 0.10000000149011612}");
+  }
+
+  /** FILE10. A length of 0 stands for a cut after the Avro header. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 17, 40})
+  void refusesATruncatedManifestListUntilItIsRepaired(int removedLength) throws Exception {
+    Scan scan = createScan(connector, "silver_rates");
+    appendRows(1, 2);
+    Path file = Path.of(table.currentSnapshot().manifestListLocation());
+    byte[] content = Files.readAllBytes(file);
+    int headerLength = com.google.common.primitives.Bytes.indexOf(content, Arrays.copyOfRange(content, content.length - 16, content.length)) + 16;
+    Files.write(file, Arrays.copyOf(content, removedLength == 0 ? headerLength : content.length - removedLength));
+    assertThatThrownBy(() -> readRows(connector, scan))
+        .isInstanceOfSatisfying(SqlException.class, failure -> assertThat(failure.getState()).isEqualTo(SqlState.DATA_CORRUPTED));
+    Files.write(file, content);
+    assertThat(readIds()).containsExactly("1");
+  }
+
+  /** FILE19, and the totals that stay too high after such a file is removed. */
+  @Test
+  void readsAFileThatWasAppendedTwice() throws Exception {
+    DataFile file = appendRows(1, 2);
+    table.newAppend().appendFile(file).commit();
+    assertThat(LakeFixture.readSplits(connector, createScan(connector, "silver_rates"))).containsExactly(1L, 1L);
+    appendRows(2, 3);
+    table.newDelete().deleteFile(file).commit();
+    assertThat(readIds()).containsExactly("2");
+    appendRows(3, 4);
+    assertThat(readIds()).containsExactly("2", "3");
+  }
+
+  /** FILE6. */
+  @Test
+  void readsAFileThatIsImportedAgainUnderItsName() throws Exception {
+    DataFile first = appendRows(1, 2);
+    assertThat(readIds()).containsExactly("1");
+    table.newDelete().deleteFile(first).commit();
+    fileCount = 0;
+    assertThat(appendRows(5, 6).fileSizeInBytes()).isEqualTo(first.fileSizeInBytes());
+    Scan scan = createScan(connector, "silver_rates");
+    assertThat(readRows(connector, new Filter(scan, compareColumn(scan, "id", ComparisonOperator.EQUAL, 5L)))).hasSize(1);
+  }
+
+  /** FILE7. The small first row group is planned before the page indexes are loaded. */
+  @Test
+  void readsDeletedRowsWhilePageIndexesAreLoaded() throws Exception {
+    Path file = Files.createDirectories(Path.of(table.location(), "data")).resolve("indexed.parquet");
+    MessageType schema = MessageTypeParser.parseMessageType("message rows {required int32 id = 1; required binary padding = 9;}");
+    try (ParquetWriter<Group> writer =
+        ExampleParquetWriter.builder(new LocalOutputFile(file))
+            .withConf(new PlainParquetConfiguration())
+            .withType(schema)
+            .withRowGroupSize(200_000L).withPageRowCountLimit(50)
+            .build()) {
+      for (int id = 0; id < 20_000; id++) {
+        writer.write(new SimpleGroup(schema).append("id", id).append("padding", id < 300 ? id + "x".repeat(1000) : ""));
+      }
+    }
+    table.newAppend().appendFile(describeFile(file).withRecordCount(20_000).build()).commit();
+    table.newRowDelta().addDeletes(writeDeletes("SELECT '" + file + "' AS file_path, 5::BIGINT AS pos", "auto").ofPositionDeletes().build()).commit();
+    Scan scan = createScan(connector, "silver_rates");
+    assertThat(readRows(connector, new Filter(scan, compareColumn(scan, "id", ComparisonOperator.GREATER, -1L)))).hasSize(19_999);
+  }
+
+  /** FILE17. */
+  @Test
+  void neverServesADataDirectoryAsAPlainTable() throws Exception {
+    table.updateProperties().set("write.data.path", directory.resolve("known").toString()).commit();
+    writeQuery(directory.resolve("known/a.parquet"), "SELECT 1 AS id", "FIELD_IDS auto");
+    writeQuery(directory.resolve("named/00000-0-" + UUID.randomUUID() + ".parquet"), "SELECT 1 AS id", "FIELD_IDS auto");
+    writeQuery(directory.resolve("numbered/a.parquet"), "SELECT 1 AS id", "FIELD_IDS auto");
+    writeQuery(directory.resolve("random/" + UUID.randomUUID() + ".parquet"), "SELECT 1 AS id");
+    assertThat(findReasons(connector)).containsOnlyKeys("known", "named").allSatisfy((_, reason) -> assertThat(reason).contains("Iceberg"));
+  }
+
+  private void commitEqualityDeletes(String query, String fieldIds, int... keyFieldIds) throws Exception {
+    table.newRowDelta().addDeletes(writeDeletes(query, fieldIds).ofEqualityDeletes(keyFieldIds).build()).commit();
+  }
+
+  private void appendFile(String query, String fieldIds) throws Exception {
+    table.newAppend().appendFile(describeFile(writeFile(query, fieldIds)).withRecordCount(2).build()).commit();
+  }
+
+  private DataFiles.Builder describeFile(Path file) {
+    return DataFiles.builder(table.spec()).withInputFile(fixture.newInputFile(file.toString())).withPartitionPath("p=x");
+  }
+
+  private List<String> readTable() {
+    return readRows(connector, createScan(connector, "silver_rates"));
+  }
+
+  private List<String> readIds() { return readTable().stream()
         .map(row -> row.substring(0, row.indexOf('|')))
         .toList();
   }
@@ -195,10 +365,7 @@ final class IcebergTest {
             "{id: 1, s: {__duckdb_field_id: 3, a: 4}}");
     Map<Integer, ByteBuffer> lowerBounds =
         Map.of(1, Conversions.toByteBuffer(Types.IntegerType.get(), firstId));
-    return DataFiles.builder(table.spec())
-        .withInputFile(fixture.newInputFile(file.toString()))
-        .withPartitionPath("p=x")
-        .withMetrics(new Metrics((long) endId - firstId, null, null, null, null, lowerBounds, null))
+    return describeFile(file).withMetrics(new Metrics((long) endId - firstId, null, null, null, null, lowerBounds, null))
         .build();
   }
 

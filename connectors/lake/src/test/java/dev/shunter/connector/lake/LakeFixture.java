@@ -1,5 +1,8 @@
 package dev.shunter.connector.lake;
 
+import dev.shunter.core.connector.SplittingConnector;
+import dev.shunter.core.connector.PreparedFragment;
+
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.catalog.UnservedRelation;
@@ -204,5 +207,26 @@ final class LakeFixture {
           }
         });
     return rows;
+  }
+
+  /** Returns the first value of each batch. */
+  static List<Object> readFirstValues(Connector source, PreparedFragment fragment) {
+    List<Object> values = new ArrayList<>();
+    try (BackendSession session = openSession(source, false)) {
+      session.executeFragment(
+          fragment,
+          new FragmentArguments(new EvaluationContext(List.of(), ZoneOffset.UTC, 0, null), List.of(), 1),
+          batch -> values.add(batch.getColumn(0).getValue(0)));
+    }
+    return values;
+  }
+
+  /** As {@link #readFirstValues}, for all splits of {@code scan}. */
+  static List<Object> readSplits(Connector connector, Scan scan) {
+    SplittingConnector splitter = (SplittingConnector) connector;
+    PreparedFragment fragment = connector.prepareFragment(scan);
+    return readFirstValues(connector, splitter.prepareSplitListing(fragment, 2)).stream()
+        .flatMap(split -> readFirstValues(connector, splitter.prepareSplit(fragment, (byte[]) split)).stream())
+        .toList();
   }
 }

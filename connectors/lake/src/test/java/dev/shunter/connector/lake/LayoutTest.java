@@ -1,5 +1,8 @@
 package dev.shunter.connector.lake;
 
+import dev.shunter.connector.lake.snapshot.ListingKey;
+import dev.shunter.connector.lake.store.DirectoryStore;
+
 import static dev.shunter.connector.lake.LakeFixture.compareColumn;
 import static dev.shunter.connector.lake.LakeFixture.createScan;
 import static dev.shunter.connector.lake.LakeFixture.findReasons;
@@ -215,6 +218,34 @@ final class LayoutTest {
     Files.createSymbolicLink(directory.resolve("t/2.parquet"), directory.resolve("absent"));
     assertThat(findReasons(connector).get("t")).contains("t/2.parquet");
     assertThat(readTable("u")).containsExactly("1");
+  }
+
+  /** FILE20. A dangling link is unreadable for every user, unlike a directory without permissions. */
+  @Test
+  void neverListsAnUnreadablePartitionAsEmpty() throws Exception {
+    writeFiles("t/day=1/a.parquet");
+    Files.createSymbolicLink(directory.resolve("t/day=2"), directory.resolve("absent"));
+    assertThat(new ListingKey.Directory("t/day=2/", true).listObjects(new DirectoryStore("lake", directory)))
+        .singleElement()
+        .satisfies(object -> assertThat(object.size()).isNegative());
+  }
+
+  /** FILE21. */
+  @ParameterizedTest
+  @CsvSource({"_delta_log, cannot be read", "_spark_metadata, Spark", ".hoodie, Hudi"})
+  void neverReadsATableWithAnUnreadableLogAsPlainFiles(String marker, String expectedReason) throws Exception {
+    writeFiles("t/a.parquet");
+    Files.createSymbolicLink(directory.resolve("t/" + marker), directory.resolve("absent"));
+    assertThat(connector.discoverTables()).isEmpty();
+    assertThat(findReasons(connector).get("t")).contains(expectedReason);
+  }
+
+  /** FILE23. */
+  @Test
+  void omitsTheSuccessorOfAFileUntilItIsRenamed() throws Exception {
+    writeFiles("t/a.parquet", "t/tmp_b.parquet", "t/tmp_a.parquet", "t/a.parquet.6eF5b5da", "u.parquet", "tmp_u.parquet");
+    assertThat(readTable("t")).containsExactly("0", "1");
+    assertThat(readTable("tmp_u")).containsExactly("5");
   }
 
   /** Writes one row per file, whose value is the index of its path. */

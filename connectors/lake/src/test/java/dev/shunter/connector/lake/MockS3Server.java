@@ -35,6 +35,9 @@ final class MockS3Server implements AutoCloseable {
   private static final String BUCKET_PATH = "/bucket";
   private static final int PAGE_SIZE = 2;
 
+ /** The name of a directory that stands for an empty segment of a key. */
+ static final String EMPTY_SEGMENT = "EMPTY";
+
   /** A response that is computed, and then withheld until {@code released} completes. */
   record Pause(boolean isRead, CompletableFuture<Void> reached, CompletableFuture<Void> released) {}
 
@@ -136,7 +139,7 @@ final class MockS3Server implements AutoCloseable {
     String expectedVersion = exchange.getRequestHeaders().getFirst("If-Match");
     readLengths.add((long) range.length());
     return files
-        .listObjects(exchange.getRequestURI().getPath().substring(BUCKET_PATH.length() + 1), false)
+        .listObjects(convertKeyToPath(exchange.getRequestURI().getPath().substring(BUCKET_PATH.length() + 1)), false)
         .stream()
         .filter(object -> expectedVersion == null || object.version().equals(expectedVersion))
         .findFirst()
@@ -149,7 +152,7 @@ final class MockS3Server implements AutoCloseable {
         Arrays.stream(query.split("&", -1))
             .map(pair -> pair.split("=", 2))
             .collect(Collectors.toMap(pair -> pair[0], pair -> pair.length == 2 ? pair[1] : ""));
-    String prefix = parameters.get("prefix");
+    String prefix = convertKeyToPath(parameters.get("prefix"));
     boolean isRecursive = !parameters.containsKey("delimiter");
     listedPrefixes.add(isRecursive ? prefix + "*" : prefix);
     String startKey = parameters.getOrDefault("continuation-token", "");
@@ -165,7 +168,7 @@ final class MockS3Server implements AutoCloseable {
     StringBuilder xml = new StringBuilder("<ListBucketResult><EncodingType>url</EncodingType>");
     for (StoredObject object : objects.stream().limit(PAGE_SIZE).toList()) {
       lastKey = object.path();
-      String key = URLEncoder.encode(lastKey, UTF_8);
+      String key = URLEncoder.encode(lastKey.replace(EMPTY_SEGMENT, ""), UTF_8);
       xml.append(
           object.isDirectory()
               ? "<CommonPrefixes><Prefix>%s</Prefix></CommonPrefixes>".formatted(key)
@@ -182,4 +185,8 @@ final class MockS3Server implements AutoCloseable {
         .toString()
         .getBytes(UTF_8);
   }
+
+private static String convertKeyToPath(String key) {
+ return key.replace("//", "/" + EMPTY_SEGMENT + "/");
+}
 }

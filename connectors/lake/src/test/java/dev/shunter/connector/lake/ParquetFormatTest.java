@@ -104,8 +104,60 @@ final class ParquetFormatTest {
         .endsWith("9999|v9999|NULL|4999.5");
   }
 
+  /** FILE4. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      quoteCharacter = '`',
+      textBlock =
+          """
+      MAP {0.07: 1, 0.19: 2}; {"0.07": 1, "0.19": 2}
+      MAP {0.5::DOUBLE: 1, 2::DOUBLE: 2}; {"2": 2, "0.5": 1}
+      MAP {[0.5]: 1, [1.5]: 2}; {"[0.5]": 1, "[1.5]": 2}
+      MAP {{a: 1}: 1}; {"{\\"a\\": 1}": 1}
+      """)
+  void keepsEveryKeyOfAMap(String expression, String expectedText) throws Exception {
+    writeQuery(directory.resolve("t.parquet"), "SELECT " + expression + " AS v");
+    assertThat(readRows(connector, createScan(connector, "t"))).containsExactly(expectedText);
+  }
+
+  /** FILE4. */
   @Test
-  void keepsNanThatStatisticsOmit() throws Exception {
+  void refusesMapKeysThatDifferOnlyInNanoseconds() throws Exception {
+    writeQuery(
+        directory.resolve("t.parquet"),
+        "SELECT MAP {'2024-01-01 00:00:00.0000001'::TIMESTAMP_NS: 1, '2024-01-01 00:00:00.0000002'::TIMESTAMP_NS: 2} AS v");
+    assertThatThrownBy(() -> readRows(connector, createScan(connector, "t"))).hasMessageContaining("two keys");
+  }
+
+  /** FILE15. */
+  @Test
+  void widensAnIntegerToDoubleOnlyIfItIsExact() throws Exception {
+    writeQuery(directory.resolve("t/1.parquet"), "SELECT 1152921504606846976 AS a");
+    writeQuery(directory.resolve("t/2.parquet"), "SELECT 0.5::DOUBLE AS a");
+    assertThat(readRows(connector, createScan(connector, "t"))).hasSize(2);
+    writeQuery(directory.resolve("t/3.parquet"), "SELECT 1700000000123000000 AS a");
+    assertThatThrownBy(() -> readRows(connector, createScan(connector, "t"))).hasMessageContainingAll("t/3.parquet", "rounded");
+  }
+
+  /** FILE16. */
+  @Test
+  void takesTheElementTypeOfUntypedListsFromOtherFiles() throws Exception {
+    Path file = Files.createDirectory(directory.resolve("t")).resolve("1.parquet");
+    writeRecords(
+        file,
+        "optional group v (LIST) {repeated group list {optional int32 element (UNKNOWN);}}",
+        Map.of(),
+        WriterVersion.PARQUET_1_0,
+        1,
+        (row, _) -> row.addGroup("v"));
+    assertThat(createScan(connector, "t").columns().getFirst().type()).hasToString("text[]");
+    assertThat(readRows(connector, createScan(connector, "t"))).containsExactly("{}");
+    writeQuery(directory.resolve("t/2.parquet"), "SELECT [7] AS v");
+    assertThat(readRows(connector, createScan(connector, "t"))).containsExactly("{}", "{7}");
+  }
+
+  @Test void keepsNanThatStatisticsOmit() throws Exception {
     writeRecords(
         directory.resolve("t/java.parquet"),
         "optional double x;",

@@ -1,5 +1,9 @@
 package dev.shunter.connector.lake;
 
+import java.util.Map;
+import dev.shunter.connector.lake.LakeConfiguration.TableDeclaration;
+import dev.shunter.core.connector.Connector;
+
 import static dev.shunter.connector.lake.LakeFixture.createScan;
 import static dev.shunter.connector.lake.LakeFixture.matchKeys;
 import static dev.shunter.connector.lake.LakeFixture.openSession;
@@ -198,6 +202,19 @@ final class SnapshotTest extends MockS3Suite {
     Thread.sleep(100);
     Files.write(file, content);
     assertThat(rows.join()).containsExactly("1");
+  }
+
+  /** FILE11. */
+  @Test
+  void listsMatchingPartitionsBelowAnEmptyKeySegment() throws Exception {
+    for (int index = 0; index < 20; index++) {
+      copyFile("w/p=" + index + "/1.parquet");
+    }
+    copyFile("w/" + MockS3Server.EMPTY_SEGMENT + "/p=3/2.parquet");
+    try (Connector declared = server.openConnector(Map.of("tables", Map.of("w", new TableDeclaration("w", List.of(), List.of(), null))))) {
+      Scan scan = createScan(declared, "w");
+      assertThat(readRows(declared, new Filter(scan, matchKeys(scan, "p", List.of(3L))))).hasSize(2);
+    }
   }
 
   private void selectStore(boolean isS3) {

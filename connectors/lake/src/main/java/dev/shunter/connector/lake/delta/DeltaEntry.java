@@ -1,5 +1,12 @@
 package dev.shunter.connector.lake.delta;
 
+import dev.shunter.connector.lake.parquet.FieldSchema;
+import io.delta.kernel.types.StringType;
+import java.util.TreeMap;
+
+import org.roaringbitmap.RoaringBitmap;
+import dev.shunter.connector.lake.parquet.FieldSchema.Shape;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
@@ -47,17 +54,21 @@ final class DeltaEntry implements LogEntry {
   private final DeltaEngine engine;
   private final StructType schema;
   private final ColumnMappingMode mappingMode;
-  private final Map<String, @Nullable String> partitionValues;
+  
+/** Delta's names are case-insensitive. */
+ private final Map<String, @Nullable String> partitionValues = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+
+
   private final String statistics;
   private final @Nullable DeletionVectorDescriptor deletionVector;
   private final Map<String, ValueRange> ranges = new ConcurrentHashMap<>();
-  private final Supplier<BitSet> deletedRows = Suppliers.memoize(this::loadDeletedRows);
+  private final Supplier<RoaringBitmap> deletedRows = Suppliers.memoize(this::loadDeletedRows);
 
   private DeltaEntry(Row scanFile, AddFile action, Snapshot snapshot, DeltaEngine engine) {
     this.engine = engine;
     schema = snapshot.getSchema();
     mappingMode = ColumnMapping.getColumnMappingMode(snapshot.getTableProperties());
-    partitionValues = InternalScanFileUtils.getPartitionValues(scanFile);
+    partitionValues.putAll(InternalScanFileUtils.getPartitionValues(scanFile));
     statistics = action.getStatsJson().orElse("{}");
     deletionVector = InternalScanFileUtils.getDeletionVectorDescriptorFromRow(scanFile);
   }
@@ -81,19 +92,8 @@ final class DeltaEntry implements LogEntry {
   }
 
   @Override
-  public @Nullable FileColumn findField(TableColumn column, ParquetFile file) {
-    if (partitionValues.containsKey(getPhysicalName(column))) {
-      return null;
-    }
-    StructField definition = schema.get(column.name());
-    FileColumn field =
-        mappingMode == ColumnMappingMode.ID && file.hasFieldIds()
-            ? file.findColumn(ColumnMapping.getColumnId(definition))
-            : file.findColumn(getPhysicalName(column));
-    if (field != null) {
-      field.requireMembers(streamMemberNames(definition.getDataType()).toList(), Map.of());
-    }
-    return field;
+  public @Nullable FieldSchema findStoredField(TableColumn column) {
+    return partitionValues.containsKey(getPhysicalName(column)) ? null : convertField(schema.get(column.name()));
   }
 
   @Override
@@ -108,12 +108,11 @@ final class DeltaEntry implements LogEntry {
   }
 
   @Override
-  public BitSet readDeletedRows(ParquetFile file, ReadScope scope) {
+  public RoaringBitmap readDeletedRows(ParquetFile file, ReadScope scope) {
     return deletedRows.get();
   }
 
-  private BitSet loadDeletedRows() {
-    BitSet rows = new BitSet(0);
+  private RoaringBitmap loadDeletedRows() { RoaringBitmap rows = new RoaringBitmap();
     if (deletionVector != null) {
       try {
         for (long position :
@@ -121,7 +120,7 @@ final class DeltaEntry implements LogEntry {
                     engine, DeltaFiles.TABLE_LOCATION, deletionVector)
                 ._2
                 .toArray()) {
-          rows.set(Math.toIntExact(position));
+          rows.add(Math.toIntExact(position));
         }
       } catch (RuntimeException e) {
         throw MetadataFiles.translateFailure(e);
@@ -154,23 +153,31 @@ final class DeltaEntry implements LogEntry {
   }
 
   private String getPhysicalName(TableColumn column) {
-    return mappingMode == ColumnMappingMode.NONE
-        ? column.name()
-        : ColumnMapping.getPhysicalName(schema.get(column.name()));
+    return getPhysicalName(schema.get(column.name()));
   }
 
-  private static Stream<String> streamMemberNames(DataType type) {
+  private String getPhysicalName(StructField field) {
+    return mappingMode == ColumnMappingMode.NONE ? field.getName() : ColumnMapping.getPhysicalName(field);
+  }
+
+  private FieldSchema convertField(StructField field) {
+    Integer fieldId = mappingMode == ColumnMappingMode.ID ? ColumnMapping.getColumnId(field) : null;
+    return convertField(field.getName(), field.getDataType(), new FieldSchema.Identity(fieldId, List.of(getPhysicalName(field)), true));
+  }
+
+  /** The elements, keys and values of a field have its {@code name} and {@code identity}. */
+  private FieldSchema convertField(String name, DataType type, FieldSchema.Identity identity) {
     return switch (type) {
       case StructType struct ->
-          struct.fields().stream()
-              .flatMap(
-                  field ->
-                      Stream.concat(
-                          Stream.of(field.getName()), streamMemberNames(field.getDataType())));
-      case ArrayType array -> streamMemberNames(array.getElementType());
+          new FieldSchema(name, Shape.STRUCT, Type.JSONB, identity, struct.fields().stream().map(this::convertField).toList(), null);
+      case ArrayType array ->
+          new FieldSchema(name, Shape.LIST, Type.JSONB, identity, List.of(convertField(name, array.getElementType(), identity)), null);
       case MapType map ->
-          Stream.concat(streamMemberNames(map.getKeyType()), streamMemberNames(map.getValueType()));
-      default -> Stream.empty();
+          new FieldSchema(name, Shape.MAP, Type.JSONB, identity,
+              List.of(convertField(name, map.getKeyType(), identity), convertField(name, map.getValueType(), identity)), null);
+      // A collation has no effect within jsonb.
+      case StringType _ -> new FieldSchema(name, Shape.PRIMITIVE, Type.TEXT, identity, List.of(), null);
+      default -> new FieldSchema(name, Shape.PRIMITIVE, DeltaLog.convertType(type), identity, List.of(), null);
     };
   }
 }

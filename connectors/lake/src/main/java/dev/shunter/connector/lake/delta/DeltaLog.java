@@ -29,9 +29,7 @@ import java.util.List;
 public record DeltaLog(String prefix) implements TableLog {
   @Override
   public List<StoredObject> listObjects(ObjectStore store) {
-    return store.listObjects(prefix + "_delta_log/", false).stream()
-        .filter(object -> object.getFileName().matches("\\d.*\\.(json|parquet)"))
-        .toList();
+    return TableLog.listLogFiles(store, prefix + "_delta_log/", name -> name.matches("\\d.*\\.(json|parquet)"));
   }
 
   @Override
@@ -57,7 +55,7 @@ public record DeltaLog(String prefix) implements TableLog {
     return new TableVersion(columns, snapshot.getPartitionColumnNames(), dataFiles);
   }
 
-  private static Type convertType(DataType type) {
+  static Type convertType(DataType type) {
     return switch (type) {
       case DecimalType decimal -> Type.createNumeric(decimal.getPrecision(), decimal.getScale());
       case StructType _, MapType _ -> Type.JSONB;

@@ -72,7 +72,7 @@ public final class IcebergCatalog implements AutoCloseable {
     @Override
     public TableVersion readVersion(List<StoredObject> objects, MetadataFiles files) {
       return new IcebergTable(
-              files.describeFile(files.resolvePath(objects.getFirst().path())), null, files)
+              IcebergTable.readMetadata(files.describeFile(files.resolvePath(objects.getFirst().path())), files), null, files)
           .readVersion();
     }
   }

@@ -1,5 +1,16 @@
 package dev.shunter.connector.lake.iceberg;
 
+import java.util.function.UnaryOperator;
+import dev.shunter.connector.lake.parquet.FieldSchema;
+import java.util.concurrent.atomic.AtomicInteger;
+import dev.shunter.core.error.SqlState;
+import dev.shunter.core.error.SqlException;
+import dev.shunter.connector.lake.parquet.ValuePromotion;
+
+import org.roaringbitmap.RoaringBitmap;
+import org.apache.iceberg.types.Types;
+import org.apache.iceberg.types.Types.NestedField;
+
 import static java.util.Objects.requireNonNull;
 
 import com.github.benmanes.caffeine.cache.Cache;
@@ -50,8 +61,7 @@ final class IcebergDeletes {
     this.files = files;
   }
 
-  BitSet findDeletedRows(FileScanTask task, ParquetFile dataFile, ReadScope scope) {
-    BitSet rows = new BitSet(0);
+  RoaringBitmap findDeletedRows(FileScanTask task, IcebergEntry entry, ParquetFile dataFile, ReadScope scope) { RoaringBitmap rows = new RoaringBitmap();
     Map<List<Integer>, List<Set<List<@Nullable Object>>>> keysByFieldIds = new HashMap<>();
     for (DeleteFile delete : task.deletes()) {
       if (delete.content() == FileContent.EQUALITY_DELETES) {
@@ -60,19 +70,22 @@ final class IcebergDeletes {
             .add(getDeletedKeys(delete, scope));
       } else {
         readPositions(
-            delete, task.file().location(), scope, position -> rows.set(Math.toIntExact(position)));
+            delete, task.file().location(), scope, position -> rows.add(Math.toIntExact(position)));
       }
     }
     keysByFieldIds.forEach(
         (fieldIds, keySets) -> {
-          Iterator<List<@Nullable Object>> keys = streamKeys(dataFile, fieldIds, scope).iterator();
-          for (int position = 0; keys.hasNext(); position++) {
-            List<@Nullable Object> key = keys.next();
-            if (keySets.stream().anyMatch(deletedKeys -> deletedKeys.contains(key))) {
-              rows.set(position);
-            }
-          }
+          AtomicInteger nextPosition = new AtomicInteger();
+          streamKeys(dataFile, entry, fieldIds, scope)
+              .forEachOrdered(
+                  key -> {
+                    int position = nextPosition.getAndIncrement();
+                    if (keySets.stream().anyMatch(deletedKeys -> deletedKeys.contains(key))) {
+                      rows.add(position);
+                    }
+                  });
         });
+    rows.runOptimize();
     return rows;
   }
 
@@ -99,8 +112,7 @@ final class IcebergDeletes {
     if (keys == null) {
       keys =
           streamKeys(
-                  files.openParquet(table.describeFile(delete), scope),
-                  delete.equalityFieldIds(),
+                  files.openParquet(table.describeFile(delete), scope), null, delete.equalityFieldIds(),
                   scope)
               .collect(Collectors.toSet());
       keysByLocation.put(delete.location(), keys);
@@ -108,15 +120,38 @@ final class IcebergDeletes {
     return keys;
   }
 
-  private Stream<List<@Nullable Object>> streamKeys(
-      ParquetFile file, List<Integer> fieldIds, ReadScope scope) {
+  /**
+   * Returns the key of each row, with the precision and the types of the table's schema.
+   *
+   * @param entry the entry of a data file; null for a delete file, which stores all key columns
+   */
+  private Stream<List<@Nullable Object>> streamKeys(ParquetFile file, @Nullable IcebergEntry entry, List<Integer> fieldIds, ReadScope scope) {
     List<@Nullable FileColumn> fields = new ArrayList<>();
-    fieldIds.forEach(fieldId -> fields.add(table.findField(fieldId, file)));
+    List<UnaryOperator<@Nullable Object>> converters = new ArrayList<>();
+    for (int fieldId : fieldIds) {
+      NestedField definition = table.getSchema().asStruct().field(fieldId);
+      boolean hasNanoseconds = definition.type() instanceof Types.TimestampNanoType;
+      FieldSchema schema = entry == null ? table.convertField(definition) : entry.findStoredField(definition);
+      if (schema != null && file.findColumn(schema) instanceof FileColumn field) {
+        fields.add(hasNanoseconds ? field.convertToNanoseconds() : field);
+        UnaryOperator<Object> promotion = ValuePromotion.createPromotion(field.getType(), hasNanoseconds ? field.getType() : schema.type()).function();
+        converters.add(value -> value == null ? null : promotion.apply(value));
+      } else if (entry != null) {
+        Object internalValue = entry.getInternalConstant(definition);
+        Object constant = hasNanoseconds ? internalValue : IcebergTypes.convertValue(definition.type(), internalValue);
+        fields.add(null);
+        converters.add(_ -> constant);
+      } else {
+        throw new SqlException(SqlState.DATA_CORRUPTED, "an Iceberg file of equality deletes lacks its key column \"" + definition.name() + "\"");
+      }
+    }
     return RowReader.streamRows(file, fields, scope)
         .map(
             row -> {
-              row.replaceAll(
-                  value -> value instanceof byte[] bytes ? ByteBuffer.wrap(bytes) : value);
+              for (int index = 0; index < row.size(); index++) {
+                Object value = converters.get(index).apply(row.get(index));
+                row.set(index, value instanceof byte[] bytes ? ByteBuffer.wrap(bytes) : value);
+              }
               return row;
             });
   }

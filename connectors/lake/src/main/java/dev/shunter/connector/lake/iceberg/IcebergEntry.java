@@ -1,5 +1,9 @@
 package dev.shunter.connector.lake.iceberg;
 
+import dev.shunter.connector.lake.parquet.FieldSchema;
+
+import org.roaringbitmap.RoaringBitmap;
+
 import dev.shunter.connector.lake.parquet.FileColumn;
 import dev.shunter.connector.lake.parquet.ParquetFile;
 import dev.shunter.connector.lake.parquet.ValueRange;
@@ -39,7 +43,7 @@ final class IcebergEntry implements LogEntry {
   private final FileScanTask task;
   private final IcebergDeletes deletes;
   private final Map<Integer, ?> partitionValues;
-  private volatile @Nullable BitSet deletedRows;
+  private volatile @Nullable RoaringBitmap deletedRows;
 
   IcebergEntry(IcebergTable table, FileScanTask task, IcebergDeletes deletes) {
     this.table = table;
@@ -64,38 +68,30 @@ final class IcebergEntry implements LogEntry {
   }
 
   @Override
-  public @Nullable FileColumn findField(TableColumn column, ParquetFile file) {
-    NestedField definition = getDefinition(column);
-    FileColumn field =
-        partitionValues.containsKey(definition.fieldId())
-            ? null
-            : table.findField(definition.fieldId(), file);
-    if (field != null) {
-      List<NestedField> members = streamMembers(definition).toList();
-      field.requireMembers(
-          members.stream().map(NestedField::name).toList(),
-          file.hasFieldIds()
-              ? members.stream().collect(Collectors.toMap(NestedField::fieldId, NestedField::name))
-              : Map.of());
-    }
-    return field;
+  public @Nullable FieldSchema findStoredField(TableColumn column) {
+    return findStoredField(getDefinition(column));
+  }
+
+  @Nullable FieldSchema findStoredField(NestedField definition) {
+    return partitionValues.containsKey(definition.fieldId()) ? null : table.convertField(definition);
   }
 
   @Override
   public @Nullable Object getConstant(TableColumn column) {
     NestedField definition = getDefinition(column);
-    return IcebergTypes.convertValue(
-        definition.type(),
-        partitionValues.containsKey(definition.fieldId())
-            ? partitionValues.get(definition.fieldId())
-            : definition.initialDefault());
+    return IcebergTypes.convertValue(definition.type(), getInternalConstant(definition));
+  }
+
+  /** As {@link #getConstant}, but in Iceberg's internal representation. */
+  @Nullable Object getInternalConstant(NestedField definition) {
+    return partitionValues.containsKey(definition.fieldId()) ? partitionValues.get(definition.fieldId()) : definition.initialDefault();
   }
 
   @Override
-  public BitSet readDeletedRows(ParquetFile file, ReadScope scope) {
-    BitSet rows = deletedRows;
+  public RoaringBitmap readDeletedRows(ParquetFile file, ReadScope scope) {
+    RoaringBitmap rows = deletedRows;
     if (rows == null) {
-      rows = deletes.findDeletedRows(task, file, scope);
+      rows = deletes.findDeletedRows(task, this, file, scope);
       deletedRows = rows;
     }
     return rows;
@@ -118,14 +114,4 @@ final class IcebergEntry implements LogEntry {
         definition.type(), Conversions.fromByteBuffer(definition.type(), bytes));
   }
 
-  private static Stream<NestedField> streamMembers(NestedField parent) {
-    return parent.type().isNestedType()
-        ? parent.type().asNestedType().fields().stream()
-            .flatMap(
-                child ->
-                    parent.type().isStructType()
-                        ? Stream.concat(Stream.of(child), streamMembers(child))
-                        : streamMembers(child))
-        : Stream.empty();
-  }
 }

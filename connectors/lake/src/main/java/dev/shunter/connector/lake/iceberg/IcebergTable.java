@@ -1,5 +1,12 @@
 package dev.shunter.connector.lake.iceberg;
 
+import dev.shunter.connector.lake.parquet.FieldSchema;
+
+import dev.shunter.connector.lake.parquet.FieldSchema.Shape;
+import com.google.common.collect.Multiset;
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Lists;
+
 import dev.shunter.connector.lake.parquet.FileColumn;
 import dev.shunter.connector.lake.parquet.ParquetFile;
 import dev.shunter.connector.lake.store.StoredObject;
@@ -50,15 +57,17 @@ final class IcebergTable implements FileIO {
   private final @Nullable NameMapping nameMapping;
 
   /** A {@code prefix} replaces the location in the metadata, so that a copied table is readable. */
-  IcebergTable(StoredObject metadataFile, @Nullable String prefix, MetadataFiles files) {
+  IcebergTable(TableMetadata metadata, @Nullable String prefix, MetadataFiles files) {
     this.files = files;
-    metadata =
-        TableMetadataParser.read(
-            new InMemoryInputFile(metadataFile.path(), files.readBytes(metadataFile)));
+    this.metadata = metadata;
     this.prefix =
         prefix != null ? prefix : files.resolvePath(metadata.location().replaceFirst("/?$", "/"));
     String mapping = metadata.properties().get(TableProperties.DEFAULT_NAME_MAPPING);
     nameMapping = mapping == null ? null : NameMappingParser.fromJson(mapping);
+  }
+
+  static TableMetadata readMetadata(StoredObject metadataFile, MetadataFiles files) {
+    return TableMetadataParser.read(new InMemoryInputFile(metadataFile.path(), files.readBytes(metadataFile)));
   }
 
   TableVersion readVersion() {
@@ -77,7 +86,8 @@ final class IcebergTable implements FileIO {
             .filter(Objects::nonNull)
             .map(field -> field.name())
             .toList();
-    List<DataFile> dataFiles = new ArrayList<>();
+    ManifestLists.requireAllManifests(metadata, this);
+ List<FileScanTask> fileTasks = new ArrayList<>();
     IcebergDeletes deletes = new IcebergDeletes(this, files);
     BaseTable table = new BaseTable(new StaticTableOperations(metadata, this), prefix, _ -> {});
     try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
@@ -96,12 +106,21 @@ final class IcebergTable implements FileIO {
                   + MAXIMUM_DELETED_KEY_COUNT
                   + " equality deletes apply to one file; compact the table");
         }
-        dataFiles.add(
-            new DataFile(
-                describeFile(task.file()), Map.of(), new IcebergEntry(this, task, deletes)));
+        fileTasks.add(task);
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
+    }
+    Multiset<String> locations = HashMultiset.create(Lists.transform(fileTasks, task -> task.file().location()));
+    List<DataFile> dataFiles = new ArrayList<>();
+    for (FileScanTask task : fileTasks) {
+      ContentFile<?> file = task.file();
+      // The entries of a file that was appended twice need different objects, which identify them in splits.
+      StoredObject object =
+          locations.count(file.location()) == 1
+              ? describeFile(file)
+              : describeFile(file.location(), file.fileSizeInBytes(), file.manifestLocation() + "#" + file.pos());
+      dataFiles.add(new DataFile(object, Map.of(), new IcebergEntry(this, task, deletes)));
     }
     return new TableVersion(columns, partitionNames, dataFiles);
   }
@@ -110,49 +129,50 @@ final class IcebergTable implements FileIO {
     return metadata.schema();
   }
 
+  /** A later commit can add another file under the same location, so the version names the commit. */
   StoredObject describeFile(ContentFile<?> file) {
-    return describeFile(file.location(), file.fileSizeInBytes());
+    // Format 1 has no sequence numbers.
+    String commitId = file.fileSequenceNumber() instanceof Long number && number > 0 ? number.toString() : file.manifestLocation();
+    return describeFile(file.location(), file.fileSizeInBytes(), commitId);
   }
 
-  private StoredObject describeFile(String location, long size) {
-    return StoredObject.createImmutable(
-        files.resolvePath(location, metadata.location(), prefix),
-        size,
-        String.valueOf(metadata.uuid()));
+  private StoredObject describeFile(String location, long size, String commitId) {
+    return StoredObject.createImmutable(files.resolvePath(location, metadata.location(), prefix), size, metadata.uuid() + "@" + commitId);
   }
 
-  /** Finds a top-level field by its id, or by the name mapping in an imported file. */
-  @Nullable FileColumn findField(int fieldId, ParquetFile file) {
-    if (file.hasFieldIds()) {
-      return file.findColumn(fieldId);
+  /** Returns a field that files identify by its id, or by the name mapping if they were imported. */
+  FieldSchema convertField(NestedField field) {
+    List<String> storedNames = null;
+    if (nameMapping != null) {
+      storedNames = nameMapping.find(field.fieldId()) instanceof MappedField mapped ? List.copyOf(mapped.names()) : List.of();
     }
-    if (nameMapping == null) {
-      throw new UnservedTableException(
-          "a file in \""
-              + prefix
-              + "\" has no field ids, and its Iceberg table has no name mapping");
-    }
-    MappedField field = nameMapping.find(fieldId);
-    return field == null
-        ? null
-        : field.names().stream()
-            .map(file::findColumn)
-            .filter(Objects::nonNull)
-            .findFirst()
-            .orElse(null);
+    Shape shape =
+        switch (field.type().typeId()) {
+          case STRUCT -> Shape.STRUCT;
+          case LIST -> Shape.LIST;
+          case MAP -> Shape.MAP;
+          default -> Shape.PRIMITIVE;
+        };
+    return new FieldSchema(
+        field.name(),
+        shape,
+        IcebergTypes.convertType(field.type()),
+        new FieldSchema.Identity(field.fieldId(), storedNames, false),
+        shape == Shape.PRIMITIVE ? List.of() : field.type().asNestedType().fields().stream().map(this::convertField).toList(),
+        IcebergTypes.convertValue(field.type(), field.initialDefault()));
   }
 
+  /** Opens a manifest list, whose size the metadata does not record. */
   @Override
   public InputFile newInputFile(String location) {
-    return new InMemoryInputFile(
-        location,
-        files.readBytes(
-            files.describeFile(files.resolvePath(location, metadata.location(), prefix))));
+    byte[] content = files.readBytes(files.describeFile(files.resolvePath(location, metadata.location(), prefix)));
+    ManifestLists.requireCompleteBlocks(location, content);
+    return new InMemoryInputFile(location, content);
   }
 
   @Override
   public InputFile newInputFile(String location, long size) {
-    return new InMemoryInputFile(location, files.readBytes(describeFile(location, size)));
+    return new InMemoryInputFile(location, files.readBytes(describeFile(location, size, "")));
   }
 
   @Override
@@ -168,10 +188,9 @@ final class IcebergTable implements FileIO {
   private void requireSupportedDeletes(DeleteFile file) {
     requireSupportedFormat(file);
     for (int fieldId : Objects.requireNonNullElse(file.equalityFieldIds(), List.<Integer>of())) {
-      NestedField column = getSchema().asStruct().field(fieldId);
-      if (column == null || column.initialDefault() != null) {
+      if (getSchema().asStruct().field(fieldId) == null) {
         throw new UnservedTableException(
-            "Iceberg equality deletes on a nested, dropped or defaulted column are not supported");
+            "Iceberg equality deletes on a nested or dropped column are not supported");
       }
     }
   }

@@ -1,5 +1,7 @@
 package dev.shunter.connector.lake.parquet;
 
+import java.util.function.BiFunction;
+
 import dev.hardwood.internal.thrift.ColumnIndexReader;
 import dev.hardwood.internal.thrift.OffsetIndexReader;
 import dev.hardwood.internal.thrift.ThriftCompactReader;
@@ -49,16 +51,29 @@ public final class FileColumn {
   private volatile @Nullable ValueRange fileRange;
 
   FileColumn(ParquetFile file, SchemaNode field, boolean hasDuplicateName) {
+    this(file, field, hasDuplicateName, (_, decoder) -> decoder);
+  }
+
+  private FileColumn(ParquetFile file, SchemaNode field, boolean hasDuplicateName, BiFunction<ColumnSchema, ValueDecoder, ValueDecoder> decoderAdapter) {
     this.file = file;
     this.field = field;
     if (hasDuplicateName) {
       defects.add("two columns have this name");
     }
     collectLeaves(field);
+    for (int index = 0; index < decoders.size(); index++) {
+      decoders.set(index, decoderAdapter.apply(file.getLeafSchema(leafIndexes.get(index)), decoders.get(index)));
+    }
     isFlat = field instanceof PrimitiveNode && field.repetitionType() != RepetitionType.REPEATED;
     type = isFlat ? decoders.getFirst().type() : NestedReader.getType(field, decoders);
     rowGroupRanges = new AtomicReferenceArray<>(file.getRowGroupCount());
     pageIndexes = new AtomicReferenceArray<>(file.getRowGroupCount());
+  }
+
+  /** Returns this date or timestamp column as a bigint column of nanoseconds since the epoch. */
+  public FileColumn convertToNanoseconds() {
+    requireSupported();
+    return new FileColumn(file, field, false, ValueDecoders::createNanosecondDecoder);
   }
 
   public Type getType() {
@@ -71,25 +86,6 @@ public final class FileColumn {
       throw file.createFailure(
           SqlState.FEATURE_NOT_SUPPORTED,
           "column \"" + field.name() + "\": " + defects.getFirst(),
-          null);
-    }
-  }
-
-  /**
-   * Throws 0A000 unless the structs within this field have exactly the members of a table's schema,
-   * since the keys of the jsonb value are the file's names.
-   */
-  public void requireMembers(List<String> names, Map<Integer, String> namesByFieldId) {
-    if (!NestedReader.streamMemberNames(field)
-            .sorted()
-            .toList()
-            .equals(names.stream().sorted().toList())
-        || !file.getNamesByFieldId().entrySet().containsAll(namesByFieldId.entrySet())) {
-      throw file.createFailure(
-          SqlState.FEATURE_NOT_SUPPORTED,
-          "column \""
-              + field.name()
-              + "\": schema evolution and column mapping within a struct are not supported",
           null);
     }
   }
@@ -136,6 +132,15 @@ public final class FileColumn {
     return byteCount;
   }
 
+  /** Estimates the memory of a reader of a row group, assuming pages of the usual size. */
+  public long estimateReaderByteCount(int rowGroupIndex) {
+    long byteCount = 0;
+    for (int leafIndex : leafIndexes) {
+      byteCount += PageCursor.estimateByteCount(file.getChunk(rowGroupIndex, leafIndex).metaData());
+    }
+    return byteCount;
+  }
+
   /** Returns the bytes that {@link #openReader} needs for {@code rows}. */
   public List<ByteRange> getByteRanges(int rowGroupIndex, BitSet rows) {
     List<ByteRange> ranges = new ArrayList<>();
@@ -145,20 +150,24 @@ public final class FileColumn {
     return ranges;
   }
 
-  public ColumnReader openReader(int rowGroupIndex, BitSet rows, RangeBuffers buffers) {
+  /**
+   * Opens a reader, whose pages stay charged to {@code memory} until the caller closes that.
+   *
+   * @param schema the column's definition in a Delta or Iceberg table, which nested values follow
+   */
+  public ColumnReader openReader(int rowGroupIndex, BitSet rows, @Nullable FieldSchema schema, RangeBuffers buffers, MemoryCharge memory) {
     List<PageCursor> cursors = new ArrayList<>();
     for (int leafIndex : leafIndexes) {
-      cursors.add(
-          new PageCursor(
-              file.getChunk(rowGroupIndex, leafIndex).metaData(),
-              file.getLeafSchema(leafIndex),
-              planSegments(rowGroupIndex, leafIndex, rows),
-              buffers));
+      ByteRange chunkRange = getChunkRange(rowGroupIndex, leafIndex);
+      // The page indexes may have been loaded since getByteRanges chose the whole chunk.
+      List<PageCursor.Segment> segments =
+          buffers.containsRange(chunkRange) ? List.of(new PageCursor.Segment(chunkRange, 0)) : planSegments(rowGroupIndex, leafIndex, rows);
+      cursors.add(new PageCursor(file.getChunk(rowGroupIndex, leafIndex).metaData(), file.getLeafSchema(leafIndex), segments, buffers, memory));
     }
     ColumnReader reader =
         isFlat
             ? openFlatReader(cursors.getFirst(), decoders.getFirst())
-            : new NestedReader(field, type, cursors, decoders);
+            : new NestedReader(this, field, schema, cursors, decoders);
     return (rowIndexes, rowCount) -> {
       try {
         return reader.readRows(rowIndexes, rowCount);
@@ -167,15 +176,18 @@ public final class FileColumn {
         if (e instanceof SqlException error && !error.getState().isDataError()) {
           throw error;
         }
-        throw new SqlException(
-            SqlState.FDW_INVALID_DATA_TYPE,
-            "column \"%s\" in file %s holds a value that is not of type %s: %s"
-                .formatted(field.name(), file.describeLocation(), type, e.getMessage()),
-            e);
-      } catch (RuntimeException e) {
+        throw createTypeFailure(e.getMessage(), e);
+} catch (RuntimeException e) {
         throw file.createReadFailure(e);
       }
     };
+  }
+
+  SqlException createTypeFailure(@Nullable String reason, @Nullable Exception cause) {
+    return new SqlException(
+        SqlState.FDW_INVALID_DATA_TYPE,
+        "column \"%s\" in file %s holds a value that is not of type %s: %s".formatted(field.name(), file.describeLocation(), type, reason),
+        cause);
   }
 
   ParquetFile getFile() {
@@ -192,19 +204,25 @@ public final class FileColumn {
         : new IntegerReader(cursor, decoder.type(), decoder.conversion());
   }
 
-  private List<PageCursor.Segment> planSegments(int rowGroupIndex, int leafIndex, BitSet rows) {
+  private ByteRange getChunkRange(int rowGroupIndex, int leafIndex) {
     ColumnMetaData chunk = file.getChunk(rowGroupIndex, leafIndex).metaData();
     Long dictionaryOffset = chunk.dictionaryPageOffset();
     long start =
         dictionaryOffset != null && dictionaryOffset > 0
             ? Math.min(dictionaryOffset, chunk.dataPageOffset())
             : chunk.dataPageOffset();
+    return new ByteRange(start, start + chunk.totalCompressedSize());
+  }
+
+  private List<PageCursor.Segment> planSegments(int rowGroupIndex, int leafIndex, BitSet rows) {
+    ByteRange chunkRange = getChunkRange(rowGroupIndex, leafIndex);
+    long start = chunkRange.start();
     int rowCount = file.getRowCount(rowGroupIndex);
     List<PageLocation> pages =
         rows.nextClearBit(0) >= rowCount ? List.of() : getPageIndex(rowGroupIndex).locations();
     if (pages.isEmpty()) {
       return List.of(
-          new PageCursor.Segment(new ByteRange(start, start + chunk.totalCompressedSize()), 0));
+          new PageCursor.Segment(chunkRange, 0));
     }
     List<PageCursor.Segment> segments = new ArrayList<>();
     if (start < pages.getFirst().offset()) {

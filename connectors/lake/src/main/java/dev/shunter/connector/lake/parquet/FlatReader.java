@@ -9,6 +9,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads a column that has one value per row. */
 final class FlatReader implements ColumnReader {
+  /** The object header, the array header and the map entry of a converted dictionary entry. */
+  private static final int ENTRY_BYTE_COUNT = 64;
+
   private final PageCursor cursor;
   private final ValueDecoder decoder;
 
@@ -53,7 +56,8 @@ final class FlatReader implements ColumnReader {
     byte[] entry = ((ByteArrayPage) page).get(index);
     Object value = dictionaryValues.get(entry);
     if (value == null) {
-      value = decoder.decodeValue(page, index);
+      cursor.chargeDerivedBytes(entry.length + ENTRY_BYTE_COUNT);
+ value = decoder.decodeValue(page, index);
       dictionaryValues.put(entry, value);
     }
     output.appendValue(value);

@@ -8,7 +8,7 @@ import dev.shunter.connector.lake.store.StoredObject;
 
 /** The parsed footers and page indexes of files, keyed by version and bounded in size. */
 public final class FooterCache {
-  private static final long MAXIMUM_BYTE_COUNT = 256L << 20;
+  private static final long MAXIMUM_BYTE_COUNT = Runtime.getRuntime().maxMemory() / 16;
 
   private final String backendName;
   private final ObjectStore store;

@@ -1,5 +1,11 @@
 package dev.shunter.connector.lake.parquet;
 
+import java.util.Set;
+import java.util.EnumSet;
+import java.util.function.Consumer;
+
+import dev.shunter.connector.lake.parquet.FieldSchema.Shape;
+
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
@@ -34,10 +40,19 @@ import org.jspecify.annotations.Nullable;
 final class NestedReader implements ColumnReader {
   private static final ObjectMapper JSON = new ObjectMapper();
 
-  private final SchemaNode field;
+  /** The kinds whose stored values can have nanoseconds, which their text omits. */
+  private static final Set<TypeKind> TRUNCATED_KINDS = EnumSet.of(TypeKind.TIME, TypeKind.TIMESTAMP, TypeKind.TIMESTAMPTZ);
+
+  private final FileColumn column;
   private final Type type;
+  private final ValueReader rowReader;
   private final Map<SchemaNode, List<Leaf>> leavesByNode = new IdentityHashMap<>();
   private int nextRow;
+
+  /** Consumes the next value of a node. */
+  private interface ValueReader {
+    @Nullable Object readValue();
+  }
 
   /** The position in the level and value stream of one leaf column. */
   private static final class Leaf {
@@ -68,14 +83,16 @@ final class NestedReader implements ColumnReader {
     }
   }
 
-  NestedReader(SchemaNode field, Type type, List<PageCursor> cursors, List<ValueDecoder> decoders) {
-    this.field = field;
-    this.type = type;
+  /** With a {@code schema}, jsonb values have its members and types instead of the file's. */
+  NestedReader(FileColumn column, SchemaNode field, @Nullable FieldSchema schema, List<PageCursor> cursors, List<ValueDecoder> decoders) {
+    this.column = column;
+    type = column.getType();
     assignLeaves(
         field,
         IntStream.range(0, cursors.size())
             .mapToObj(index -> new Leaf(cursors.get(index), decoders.get(index)))
             .iterator());
+    rowReader = createFieldReader(field, schema);
   }
 
   static Type getType(SchemaNode field, List<ValueDecoder> decoders) {
@@ -90,25 +107,7 @@ final class NestedReader implements ColumnReader {
     if (!(element instanceof PrimitiveNode) || element.maxRepetitionLevel() != 1) {
       return Type.JSONB;
     }
-    Type elementType = decoders.getFirst().type();
-    return Type.createArray(elementType.kind() == TypeKind.UNKNOWN ? Type.TEXT : elementType);
-  }
-
-  /** Returns the names of all struct members within {@code node}. */
-  static Stream<String> streamMemberNames(SchemaNode node) {
-    if (!(node instanceof GroupNode group)) {
-      return Stream.empty();
-    }
-    boolean isStruct = !group.isList() && !group.isMap();
-    List<SchemaNode> children =
-        !isStruct
-                && group.children().getFirst() instanceof GroupNode wrapper
-                && (group.isMap() || isElementWrapper(group, wrapper))
-            ? wrapper.children()
-            : group.children();
-    return Stream.concat(
-        isStruct ? children.stream().map(SchemaNode::name) : Stream.empty(),
-        children.stream().flatMap(NestedReader::streamMemberNames));
+    return Type.createArray(decoders.getFirst().type());
   }
 
   @Override
@@ -117,7 +116,7 @@ final class NestedReader implements ColumnReader {
     for (int position = 0; position < rowCount; position++) {
       Object value = null;
       for (; nextRow <= rows[position]; nextRow++) {
-        value = readField(field);
+        value = rowReader.readValue();
       }
       output.appendValue(
           value == null || type.kind() == TypeKind.ARRAY ? value : formatJsonb(value));
@@ -125,9 +124,7 @@ final class NestedReader implements ColumnReader {
     return output.build();
   }
 
-  private static Object formatJsonb(Object value) {
-    try {
-      return TextCodec.parse(Type.JSONB, JSON.writeValueAsString(value), ZoneOffset.UTC);
+  private static String formatJsonb(Object value) { try { return (String) TextCodec.parse(Type.JSONB, JSON.writeValueAsString(value), ZoneOffset.UTC);
     } catch (JsonProcessingException e) {
       throw new UncheckedIOException(e);
     }
@@ -144,13 +141,114 @@ final class NestedReader implements ColumnReader {
     return leaves;
   }
 
-  private @Nullable Object readField(SchemaNode node) {
+  private ValueReader createFieldReader(SchemaNode node, @Nullable FieldSchema schema) {
     if (node.repetitionType() == RepetitionType.REPEATED) {
-      List<@Nullable Object> elements = new ArrayList<>();
-      readRepetitions(node, () -> elements.add(readInstance(node)));
-      return elements;
+      return createListReader(node, createInstanceReader(node, getChildSchema(schema, Shape.LIST, 0)));
     }
-    return skipIfUndefined(node) ? null : readInstance(node);
+    ValueReader instanceReader = createInstanceReader(node, schema);
+    return () -> skipIfUndefined(node) ? null : instanceReader.readValue();
+  }
+
+  /** Returns a reader of one occurrence of a node that is known to be present. */
+  private ValueReader createInstanceReader(SchemaNode node, @Nullable FieldSchema schema) {
+    if (!(node instanceof GroupNode group)) {
+      return createLeafReader(getLeaves(node).getFirst(), schema);
+    }
+    SchemaNode firstChild = group.children().getFirst();
+    if (group.isList()) {
+      FieldSchema element = getChildSchema(schema, Shape.LIST, 0);
+      return createListReader(
+          firstChild,
+          isElementWrapper(group, firstChild)
+              ? createFieldReader(((GroupNode) firstChild).children().getFirst(), element)
+              : createInstanceReader(firstChild, element));
+    }
+    return group.isMap() && firstChild instanceof GroupNode entry ? createMapReader(entry, schema) : createStructReader(group, schema);
+  }
+
+  private ValueReader createLeafReader(Leaf leaf, @Nullable FieldSchema schema) {
+    Type storedType = leaf.decoder.type();
+    if (type.kind() == TypeKind.ARRAY || storedType.kind() == TypeKind.UNKNOWN) {
+      return leaf::takeValue;
+    }
+    requireShape(schema, Shape.PRIMITIVE);
+    ValuePromotion promotion = ValuePromotion.createPromotion(storedType, schema == null ? storedType : schema.type());
+    return () -> convertToJson(promotion.type(), promotion.function().apply(requireNonNull(leaf.takeValue())));
+  }
+
+  private ValueReader createListReader(SchemaNode repeated, ValueReader elementReader) {
+    return () -> {
+      List<@Nullable Object> elements = new ArrayList<>();
+      readRepetitions(repeated, () -> elements.add(elementReader.readValue()));
+      return elements;
+    };
+  }
+
+  /** The last value of a repeated key counts, as the format specifies. */
+  private ValueReader createMapReader(GroupNode entry, @Nullable FieldSchema schema) {
+    SchemaNode keyNode = entry.children().getFirst();
+    ValueReader keyReader = createFieldReader(keyNode, getChildSchema(schema, Shape.MAP, 0));
+    ValueReader valueReader =
+        entry.children().size() > 1 ? createFieldReader(entry.children().get(1), getChildSchema(schema, Shape.MAP, 1)) : () -> null;
+    boolean canKeysCollide = keyNode instanceof GroupNode || TRUNCATED_KINDS.contains(getLeaves(keyNode).getFirst().decoder.type().kind());
+    return () -> {
+      Map<String, @Nullable Object> members = new LinkedHashMap<>();
+      readRepetitions(
+          entry,
+          () -> {
+            String key = formatKey(keyReader.readValue());
+            if (canKeysCollide && members.containsKey(key)) {
+              throw column.createTypeFailure("two keys of a map have the text " + key, null);
+            }
+            members.put(key, valueReader.readValue());
+          });
+      return members;
+    };
+  }
+
+  private ValueReader createStructReader(GroupNode struct, @Nullable FieldSchema schema) {
+    requireShape(schema, Shape.STRUCT);
+    Map<SchemaNode, FieldSchema> membersByNode = new IdentityHashMap<>();
+    Map<String, @Nullable Object> absentMembers = new LinkedHashMap<>();
+    for (FieldSchema member : schema == null ? List.<FieldSchema>of() : schema.children()) {
+      if (column.getFile().getResolver().findChild(struct, member) instanceof SchemaNode child) {
+        membersByNode.put(child, member);
+      } else {
+        absentMembers.put(member.name(), member.defaultValue() instanceof Object value ? convertToJson(member.type(), value) : null);
+      }
+    }
+    List<Consumer<Map<String, @Nullable Object>>> memberReaders = new ArrayList<>();
+    for (SchemaNode child : struct.children()) {
+      FieldSchema member = membersByNode.get(child);
+      ValueReader reader = createFieldReader(child, member);
+      String name = member == null ? child.name() : member.name();
+      // A dropped member is consumed too, because its levels position the enclosing nodes.
+      memberReaders.add(schema != null && member == null ? _ -> reader.readValue() : members -> members.put(name, reader.readValue()));
+    }
+    return () -> {
+      Map<String, @Nullable Object> members = new LinkedHashMap<>(absentMembers);
+      memberReaders.forEach(reader -> reader.accept(members));
+      return members;
+    };
+  }
+
+  private @Nullable FieldSchema getChildSchema(@Nullable FieldSchema schema, Shape storedShape, int childIndex) {
+    requireShape(schema, storedShape);
+    return schema == null ? null : schema.children().get(childIndex);
+  }
+
+  private void requireShape(@Nullable FieldSchema schema, Shape storedShape) {
+    if (schema != null && schema.shape() != storedShape) {
+      throw column.createTypeFailure("\"%s\" is a %s in the table and a %s in the file".formatted(schema.name(), schema.shape(), storedShape), null);
+    }
+  }
+
+  private static String formatKey(@Nullable Object key) {
+    return switch (key) {
+      case RawValue raw -> raw.rawValue().toString();
+      case Map<?, ?> _, List<?> _ -> formatJsonb(key);
+      case null, default -> String.valueOf(key);
+    };
   }
 
   private void readRepetitions(SchemaNode node, Runnable instanceReader) {
@@ -159,42 +257,6 @@ final class NestedReader implements ColumnReader {
         instanceReader.run();
       } while (getLeaves(node).getFirst().isRepeating(node));
     }
-  }
-
-  /** Reads one occurrence of a node that is known to be present. */
-  private @Nullable Object readInstance(SchemaNode node) {
-    if (!(node instanceof GroupNode group)) {
-      Leaf leaf = getLeaves(node).getFirst();
-      Object value = leaf.takeValue();
-      return value == null || type.kind() == TypeKind.ARRAY
-          ? value
-          : convertToJson(leaf.decoder.type(), value);
-    }
-    SchemaNode firstChild = group.children().getFirst();
-    if (group.isList()) {
-      boolean isWrapped = isElementWrapper(group, firstChild);
-      List<@Nullable Object> elements = new ArrayList<>();
-      readRepetitions(
-          firstChild,
-          () ->
-              elements.add(
-                  isWrapped
-                      ? readField(((GroupNode) firstChild).children().getFirst())
-                      : readInstance(firstChild)));
-      return elements;
-    }
-    Map<String, @Nullable Object> members = new LinkedHashMap<>();
-    if (group.isMap() && firstChild instanceof GroupNode entry) {
-      readRepetitions(
-          entry,
-          () ->
-              members.put(
-                  String.valueOf(readField(entry.children().getFirst())),
-                  entry.children().size() > 1 ? readField(entry.children().get(1)) : null));
-    } else {
-      group.children().forEach(child -> members.put(child.name(), readField(child)));
-    }
-    return members;
   }
 
   private boolean skipIfUndefined(SchemaNode node) {

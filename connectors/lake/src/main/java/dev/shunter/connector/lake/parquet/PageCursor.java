@@ -1,5 +1,8 @@
 package dev.shunter.connector.lake.parquet;
 
+import java.util.Arrays;
+import java.util.Objects;
+
 import static java.util.Objects.requireNonNull;
 
 import dev.hardwood.internal.compression.DecompressorFactory;
@@ -33,6 +36,12 @@ final class PageCursor {
   private static final int MAXIMUM_HEADER_LENGTH = 32 << 20;
   private static final DecompressorFactory DECOMPRESSORS = new HeapDecompressors();
 
+  /** The default size of a dictionary and of a data page in common writers. */
+  private static final int TYPICAL_PAGE_LENGTH = 1 << 20;
+
+  /** The header and the padding of a decoded binary value. */
+  private static final int ARRAY_OVERHEAD_BYTE_COUNT = 20;
+
   /** Consecutive pages, of which the first data page starts at value {@code firstValueIndex}. */
   record Segment(ByteRange range, int firstValueIndex) {}
 
@@ -40,6 +49,10 @@ final class PageCursor {
   private final ColumnSchema schema;
   private final Iterator<Segment> segments;
   private final RangeBuffers buffers;
+  private final MemoryCharge memory;
+  private long windowByteCount;
+  private long dictionaryByteCount;
+  private long pageByteCount;
   private ByteBuffer remainingBytes = ByteBuffer.allocate(0);
   private @Nullable PageHeader dictionaryHeader;
   private @Nullable ByteBuffer dictionaryBytes;
@@ -55,11 +68,22 @@ final class PageCursor {
   private boolean isDictionaryEncoded;
 
   PageCursor(
-      ColumnMetaData chunk, ColumnSchema schema, List<Segment> segments, RangeBuffers buffers) {
+      ColumnMetaData chunk, ColumnSchema schema, List<Segment> segments, RangeBuffers buffers, MemoryCharge memory) {
+ this.memory = memory;
     this.chunk = chunk;
     this.schema = schema;
     this.segments = segments.iterator();
     this.buffers = buffers;
+  }
+
+  /** Estimates the memory of a cursor of {@code chunk}, which holds a dictionary and a data page. */
+  static long estimateByteCount(ColumnMetaData chunk) {
+    return 3 * Math.min(chunk.totalUncompressedSize(), 2 * TYPICAL_PAGE_LENGTH);
+  }
+
+  /** Charges an object that a reader derives from the dictionary, and holds as long as this cursor. */
+  void chargeDerivedBytes(long byteCount) {
+    memory.addBytes(byteCount);
   }
 
   /** Returns the page that holds a value of the chunk; indexes must not decrease. */
@@ -119,8 +143,7 @@ final class PageCursor {
       return;
     }
     int length = headerReader.getBytesRead() + header.compressedPageSize();
-    // A page is in memory compressed, decompressed and decoded.
-    WorkMeter.requireTemporaryBytes(length + 2L * header.uncompressedPageSize());
+    
     if (length > remainingBytes.limit()) {
       extendWindow(length);
     }
@@ -131,17 +154,20 @@ final class PageCursor {
       case DICTIONARY_PAGE -> {
         dictionaryHeader = header;
         dictionaryBytes = pageBytes.slice(headerReader.getBytesRead(), header.compressedPageSize());
+        if (!buffers.isInMemory()) {
+          // A slice would retain the whole window.
+          dictionaryByteCount = updateCharge(dictionaryByteCount, dictionaryBytes.remaining());
+          dictionaryBytes = ByteBuffer.allocate(dictionaryBytes.remaining()).put(dictionaryBytes).flip();
+        }
       }
       case DATA_PAGE -> {
         DataPageHeader data = header.dataPageHeader();
         checkLevelEncoding(schema.maxDefinitionLevel(), data.definitionLevelEncoding());
         checkLevelEncoding(schema.maxRepetitionLevel(), data.repetitionLevelEncoding());
-        enterDataPage(pageBytes, data.numValues(), data.encoding(), targetIndex);
+        enterDataPage(header, pageBytes, data.numValues(), data.encoding(), targetIndex);
       }
       case DATA_PAGE_V2 ->
-          enterDataPage(
-              pageBytes,
-              header.dataPageHeaderV2().numValues(),
+          enterDataPage(header, pageBytes, header.dataPageHeaderV2().numValues(),
               header.dataPageHeaderV2().encoding(),
               targetIndex);
       case INDEX_PAGE -> {}
@@ -149,7 +175,26 @@ final class PageCursor {
   }
 
   private void extendWindow(int minimumLength) {
-    remainingBytes = buffers.readPrefix(new ByteRange(offset, segmentEnd), minimumLength);
+    ByteRange range = new ByteRange(offset, segmentEnd);
+    windowByteCount = updateCharge(windowByteCount, buffers.getWindowLength(range, minimumLength));
+    remainingBytes = buffers.readPrefix(range, minimumLength);
+  }
+
+  /** Replaces a charge of {@code oldByteCount} by one of {@code newByteCount}, and returns that. */
+  private long updateCharge(long oldByteCount, long newByteCount) {
+    memory.addBytes(newByteCount - oldByteCount);
+    return newByteCount;
+  }
+
+  /** Returns the heap size of {@code valueCount} decoded values that own {@code contentLength} bytes if binary. */
+  private long estimateDecodedByteCount(long valueCount, long contentLength) {
+    return switch (schema.type()) {
+      case BOOLEAN -> valueCount;
+      case INT32, FLOAT -> valueCount * Integer.BYTES;
+      case INT64, DOUBLE -> valueCount * Long.BYTES;
+      case INT96, BYTE_ARRAY, FIXED_LEN_BYTE_ARRAY ->
+          valueCount * Integer.BYTES + (contentLength == 0 ? 0 : contentLength + valueCount * ARRAY_OVERHEAD_BYTE_COUNT);
+    };
   }
 
   /** Hardwood decodes all levels as RLE, whatever the page declares. */
@@ -168,6 +213,8 @@ final class PageCursor {
         throw new IOException("the dictionary of column " + schema.name() + " fails its checksum");
       }
     }
+    WorkMeter.requireTemporaryBytes(header.uncompressedPageSize());
+    dictionaryByteCount = updateCharge(dictionaryByteCount, estimateDecodedByteCount(header.dictionaryPageHeader().numValues(), header.uncompressedPageSize()));
     return Dictionary.parse(
         DECOMPRESSORS
             .getDecompressor(chunk.codec())
@@ -178,7 +225,7 @@ final class PageCursor {
   }
 
   private void enterDataPage(
-      ByteBuffer pageBytes, int valueCount, Encoding encoding, int targetIndex) throws IOException {
+      PageHeader header, ByteBuffer pageBytes, int valueCount, Encoding encoding, int targetIndex) throws IOException {
     pageStart = pageEnd;
     pageEnd += valueCount;
     if (targetIndex < pageEnd) {
@@ -186,10 +233,19 @@ final class PageCursor {
           encoding == Encoding.RLE_DICTIONARY || encoding == Encoding.PLAIN_DICTIONARY;
       if (isDictionaryEncoded && dictionary == null && dictionaryHeader != null) {
         dictionary = readDictionary(dictionaryHeader, requireNonNull(dictionaryBytes));
+ dictionaryBytes = null;
       }
       // The previous page can be large, so it must be collectable meanwhile.
       page = null;
+      long levelByteCount = (long) valueCount * Integer.BYTES * (Math.min(1, schema.maxDefinitionLevel()) + Math.min(1, schema.maxRepetitionLevel()));
+      pageByteCount = updateCharge(pageByteCount, levelByteCount + estimateDecodedByteCount(valueCount, isDictionaryEncoded ? 0 : header.uncompressedPageSize()));
+      WorkMeter.requireTemporaryBytes(header.uncompressedPageSize());
       page = new PageDecoder(chunk, schema, DECOMPRESSORS).decodePage(pageBytes, dictionary);
+      if (encoding == Encoding.DELTA_BYTE_ARRAY && page instanceof Page.ByteArrayPage binaryPage) {
+        // The page stores a common prefix once, but each decoded value repeats it.
+        long contentLength = Arrays.stream(binaryPage.values()).filter(Objects::nonNull).mapToLong(value -> value.length).sum();
+        pageByteCount = updateCharge(pageByteCount, levelByteCount + estimateDecodedByteCount(valueCount, contentLength));
+      }
     }
   }
 }

@@ -1,5 +1,7 @@
 package dev.shunter.connector.lake.parquet;
 
+import dev.shunter.core.concurrent.WorkMeter;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.hardwood.internal.thrift.FileMetaDataReader;
@@ -57,7 +59,7 @@ public final class ParquetFile {
   private final FileSchema schema;
   private final Map<String, FileColumn> columns = new LinkedHashMap<>();
   private final List<ByteRange> indexRanges = new ArrayList<>();
-  private final Map<Integer, String> namesByFieldId = new HashMap<>();
+  private final FieldResolver resolver;
   private final int footerLength;
   private volatile @Nullable RangeBuffers indexBuffers;
 
@@ -75,12 +77,8 @@ public final class ParquetFile {
       for (SchemaNode field : schema.getRootNode().children()) {
         columns.put(field.name(), new FileColumn(this, field, columns.containsKey(field.name())));
       }
-      for (SchemaElement element : metadata.schema().subList(1, metadata.schema().size())) {
-        if (element.fieldId() != null && element.fieldId() >= 0) {
-          namesByFieldId.put(element.fieldId(), element.name());
-        }
-      }
-      for (RowGroup rowGroup : metadata.rowGroups()) {
+      resolver = new FieldResolver(this, schema.getRootNode(), metadata.schema());
+for (RowGroup rowGroup : metadata.rowGroups()) {
         for (ColumnChunk chunk : rowGroup.columns()) {
           Stream.of(getOffsetIndexRange(chunk), getColumnIndexRange(chunk))
               .filter(Objects::nonNull)
@@ -103,17 +101,22 @@ public final class ParquetFile {
     return columns.get(name);
   }
 
-  /** Finds a top-level field by the id that a table format gave it. */
-  public @Nullable FileColumn findColumn(int fieldId) {
-    return columns.get(namesByFieldId.get(fieldId));
+  /** Finds the top-level field that stores a column of a Delta or Iceberg table. */
+  public @Nullable FileColumn findColumn(FieldSchema column) {
+    return resolver.findChild(schema.getRootNode(), column) instanceof SchemaNode field ? columns.get(field.name()) : null;
   }
 
   public boolean hasFieldIds() {
-    return !namesByFieldId.isEmpty();
+    return resolver.hasFieldIds();
   }
 
-  Map<Integer, String> getNamesByFieldId() {
-    return namesByFieldId;
+  FieldResolver getResolver() {
+    return resolver;
+  }
+
+  /** Returns the approximate heap size of the parsed footer. */
+  public long estimateFooterByteCount() {
+    return (long) footerLength * METADATA_EXPANSION;
   }
 
   public boolean hasProperty(String key) {
@@ -131,6 +134,7 @@ public final class ParquetFile {
   /** Fetches the page indexes unless they are present; returns false if the file has none. */
   public boolean loadPageIndexes(ReadScope scope) {
     if (indexBuffers == null && !indexRanges.isEmpty()) {
+      WorkMeter.requireTemporaryBytes(ByteRange.sumLengths(indexRanges));
       indexBuffers =
           RangeBuffers.fetchRanges(
               store, object, requireInFile(indexRanges), ChunkCopies.NONE, scope);
@@ -272,6 +276,7 @@ public final class ParquetFile {
     if (length <= 0 || length > size - TRAILER_LENGTH) {
       throw new IOException("its footer length is " + length + " and its size is " + size);
     }
+    WorkMeter.requireTemporaryBytes((long) length * METADATA_EXPANSION);
     return length <= footerEnd
         ? ByteBuffer.wrap(tail).slice(footerEnd - length, length)
         : ByteBuffer.wrap(

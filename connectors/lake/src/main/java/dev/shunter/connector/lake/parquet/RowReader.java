@@ -27,9 +27,9 @@ public final class RowReader {
 
   /** Returns the boxed values of a whole chunk, decoding one batch at a time. */
   static Stream<@Nullable Object> streamValues(
-      FileColumn field, int rowGroupIndex, RangeBuffers buffers) {
-    BitSet rows = selectAllRows(field.getFile(), rowGroupIndex);
-    ColumnReader reader = field.openReader(rowGroupIndex, rows, buffers);
+      FileColumn field, int rowGroupIndex, RangeBuffers buffers, MemoryCharge memory) {
+    BitSet rows = selectAllRows(field.getFile().getRowCount(rowGroupIndex));
+    ColumnReader reader = field.openReader(rowGroupIndex, rows, null, buffers, memory);
     return IntStream.iterate(
             0, start -> start < rows.length(), start -> start + Batch.TARGET_ROW_COUNT)
         .mapToObj(
@@ -44,8 +44,9 @@ public final class RowReader {
 
   private static Stream<List<@Nullable Object>> streamRowGroup(
       ParquetFile file, int rowGroupIndex, List<@Nullable FileColumn> fields, ReadScope scope) {
-    BitSet rows = selectAllRows(file, rowGroupIndex);
-    List<@Nullable Iterator<@Nullable Object>> columns = new ArrayList<>();
+    BitSet rows = selectAllRows(file.getRowCount(rowGroupIndex));
+    MemoryCharge memory = new MemoryCharge();
+ List<@Nullable Iterator<@Nullable Object>> columns = new ArrayList<>();
     for (FileColumn field : fields) {
       if (field == null) {
         columns.add(null);
@@ -53,7 +54,7 @@ public final class RowReader {
         field.requireSupported();
         RangeBuffers buffers =
             file.fetchRanges(field.getByteRanges(rowGroupIndex, rows), ChunkCopies.NONE, scope);
-        columns.add(streamValues(field, rowGroupIndex, buffers).iterator());
+        columns.add(streamValues(field, rowGroupIndex, buffers, memory).iterator());
       }
     }
     return rows.stream()
@@ -61,13 +62,10 @@ public final class RowReader {
             _ -> {
               List<@Nullable Object> values = new ArrayList<>();
               columns.forEach(column -> values.add(column == null ? null : column.next()));
-              return values;
-            });
+              return values; }).onClose(memory::close);
   }
 
-  private static BitSet selectAllRows(ParquetFile file, int rowGroupIndex) {
-    BitSet rows = new BitSet();
-    rows.set(0, file.getRowCount(rowGroupIndex));
+  public static BitSet selectAllRows(int rowCount) { BitSet rows = new BitSet(rowCount); rows.set(0, rowCount);
     return rows;
   }
 }

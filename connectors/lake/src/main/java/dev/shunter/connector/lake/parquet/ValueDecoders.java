@@ -1,5 +1,7 @@
 package dev.shunter.connector.lake.parquet;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.hardwood.internal.reader.Page.BooleanPage;
 import dev.hardwood.internal.reader.Page.ByteArrayPage;
 import dev.hardwood.internal.reader.Page.DoublePage;
@@ -30,7 +32,7 @@ import java.util.function.Function;
 
 /** The mapping from Parquet's physical and logical types to SQL types. */
 final class ValueDecoders {
-  private static final long MICROSECONDS_PER_DAY = 86_400_000_000L;
+  static final long MICROSECONDS_PER_DAY = 86_400_000_000L;
   private static final long JULIAN_DAY_OF_EPOCH = 2_440_588;
   private static final long FIRST_GREGORIAN_DAY = LocalDate.of(1582, 10, 15).toEpochDay();
   private static final long START_OF_1900 =
@@ -83,8 +85,7 @@ final class ValueDecoders {
           createBytesDecoder(
               Type.UUID,
               true,
-              bytes ->
-                  new UUID(ByteBuffer.wrap(bytes).getLong(0), ByteBuffer.wrap(bytes).getLong(8)));
+              ValueDecoders::decodeUuid);
       case LogicalType.Float16Type _ ->
           createBytesDecoder(
               Type.REAL,
@@ -117,6 +118,21 @@ final class ValueDecoders {
                           convertTimestamp(value, timestamp.unit(), isLegacy), earliest)));
       case null, default -> createPhysicalDecoder(schema.type(), isLegacy, earliest);
     };
+  }
+
+  /** Decodes a date or timestamp column, whose usual decoder is {@code decoder}, to nanoseconds since the epoch. */
+  static ValueDecoder createNanosecondDecoder(ColumnSchema schema, ValueDecoder decoder) {
+    if (schema.logicalType() instanceof LogicalType.TimestampType timestamp && timestamp.unit() == LogicalType.TimeUnit.NANOS) {
+      return createLongDecoder(Type.BIGINT, true, Conversion.IDENTITY);
+    }
+    long factor = decoder.type().equals(Type.DATE) ? 1000 * MICROSECONDS_PER_DAY : 1000;
+    return new ValueDecoder(
+        Type.BIGINT,
+        false,
+        (page, index, output) -> {
+          long remainder = page instanceof ByteArrayPage int96 ? Math.floorMod(wrapLittleEndian(int96.get(index)).getLong(), 1000) : 0;
+          output.appendLong(Math.multiplyExact((Long) requireNonNull(decoder.decodeValue(page, index)), factor) + remainder);
+        });
   }
 
   private static ValueDecoder createPhysicalDecoder(
@@ -205,7 +221,11 @@ final class ValueDecoders {
             output.appendValue(conversion.apply(((ByteArrayPage) page).get(index))));
   }
 
-  private static String decodeText(byte[] bytes) {
+  static UUID decodeUuid(byte[] bytes) {
+    return new UUID(ByteBuffer.wrap(bytes).getLong(0), ByteBuffer.wrap(bytes).getLong(8));
+  }
+
+  static String decodeText(byte[] bytes) {
     return Bytes.decodeUtf8(bytes, 0, bytes.length);
   }
 

@@ -1,5 +1,7 @@
 package dev.shunter.connector.lake.snapshot;
 
+import dev.shunter.connector.lake.table.DataPaths;
+
 import dev.shunter.connector.lake.store.ObjectStore;
 import dev.shunter.connector.lake.store.StoredObject;
 import dev.shunter.connector.lake.table.TableFiles;
@@ -17,7 +19,7 @@ public sealed interface ListingKey {
   record Directory(String prefix, boolean isRecursive) implements ListingKey {
     @Override
     public List<StoredObject> listObjects(ObjectStore store) {
-      return store.listObjects(prefix, isRecursive).stream()
+      return DataPaths.removePendingReplacements(store.listObjects(prefix, isRecursive)).stream()
           .filter(object -> TableFiles.isSignificant(object, prefix))
           .toList();
     }

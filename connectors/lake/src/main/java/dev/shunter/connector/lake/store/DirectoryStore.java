@@ -49,7 +49,7 @@ public final class DirectoryStore implements ObjectStore {
             @Override
             public FileVisitResult visitFile(Path file, BasicFileAttributes attributes) {
               if (attributes.isSymbolicLink()) {
-                objects.add(describeUnreadable(file, "the target of the link is missing"));
+                objects.add(describeUnreadable(file, prefix, "the target of the link is missing"));
               } else if (!attributes.isOther()) {
                 objects.add(describeFile(file, attributes));
               }
@@ -62,9 +62,9 @@ public final class DirectoryStore implements ObjectStore {
               switch (failure) {
                 case NoSuchFileException _ -> {}
                 case AccessDeniedException _ when !file.equals(root) ->
-                    objects.add(describeUnreadable(file, "permission denied"));
+                    objects.add(describeUnreadable(file, prefix, "permission denied"));
                 case FileSystemLoopException _ ->
-                    objects.add(describeUnreadable(file, "the link forms a cycle"));
+                    objects.add(describeUnreadable(file, prefix, "the link forms a cycle"));
                 default -> throw failure;
               }
               return FileVisitResult.CONTINUE;
@@ -133,13 +133,18 @@ public final class DirectoryStore implements ObjectStore {
 
   private StoredObject describeFile(Path file, BasicFileAttributes attributes) {
     return new StoredObject(
-        root.relativize(file).toString() + (attributes.isDirectory() ? "/" : ""),
+        formatPath(file, attributes.isDirectory()),
         attributes.isDirectory() ? 0 : attributes.size(),
         attributes.fileKey() + "@" + attributes.lastModifiedTime().to(TimeUnit.NANOSECONDS),
         attributes.lastModifiedTime().toMillis());
   }
 
-  private StoredObject describeUnreadable(Path file, String reason) {
-    return new StoredObject(root.relativize(file).toString(), -1, reason, 0);
+  /** The listed {@code prefix} itself is a directory if its name says so, whatever is accessible. */
+  private StoredObject describeUnreadable(Path file, String prefix, String reason) {
+    return new StoredObject(file.equals(root.resolve(prefix)) ? prefix : formatPath(file, Files.isDirectory(file)), -1, reason, 0);
+  }
+
+  private String formatPath(Path file, boolean isDirectory) {
+    return root.relativize(file) + (isDirectory && !file.equals(root) ? "/" : "");
   }
 }

@@ -73,7 +73,8 @@ public final class RangeBuffers {
       List<ByteRange> ranges,
       ChunkCopies copies,
       ReadScope scope) {
-    return ByteRange.sumLengths(ranges) <= MAXIMUM_REQUEST_LENGTH
+    // The gaps between coalesced ranges stay in memory too.
+    return ByteRange.sumLengths(ranges) <= MAXIMUM_REQUEST_LENGTH && ByteRange.sumLengths(coalesceRanges(ranges)) <= 2L * MAXIMUM_REQUEST_LENGTH
         ? fetchRanges(store, object, ranges, copies, scope)
         : new RangeBuffers(
             store,
@@ -86,6 +87,15 @@ public final class RangeBuffers {
     return windowLength == 0;
   }
 
+  public boolean containsRange(ByteRange range) {
+    return contents.containsKey(range);
+  }
+
+  /** Returns how many bytes {@link #readPrefix} allocates for the same arguments. */
+  public long getWindowLength(ByteRange range, int minimumLength) {
+    return isInMemory() ? 0 : Math.min(range.end() - range.start(), (long) minimumLength + windowLength);
+  }
+
   /** Returns the bytes of one of the fetched ranges. */
   public ByteBuffer getBytes(ByteRange range) {
     return requireNonNull(contents.get(range)).duplicate();
@@ -96,7 +106,7 @@ public final class RangeBuffers {
     if (isInMemory()) {
       return getBytes(range);
     }
-    long end = Math.min(range.end(), range.start() + minimumLength + windowLength);
+    long end = range.start() + getWindowLength(range, minimumLength);
     return ByteBuffer.wrap(store.readRange(object, new ByteRange(range.start(), end), scope));
   }
 

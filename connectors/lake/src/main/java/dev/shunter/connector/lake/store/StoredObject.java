@@ -7,7 +7,7 @@ import dev.shunter.core.error.SqlState;
 /**
  * One version of a file, or a directory.
  *
- * @param path relative to the lake's location, with slashes; that of a directory ends with one
+ * @param path relative to the lake's location, with slashes; that of an inner directory ends with one
  * @param size negative if the entry exists and cannot be read; {@code version} is then the reason
  * @param version changes whenever the content does; empty for a directory if the store has none
  * @param modifiedMillis distinguishes two objects of equal content
@@ -15,9 +15,8 @@ import dev.shunter.core.error.SqlState;
 public record StoredObject(String path, long size, String version, long modifiedMillis) {
   private static final String IMMUTABLE_PREFIX = "immutable:";
 
-  /** Describes a file that the log of the table {@code tableId} lists, and so never changes. */
-  public static StoredObject createImmutable(String path, long size, String tableId) {
-    return new StoredObject(path, size, IMMUTABLE_PREFIX + tableId, 0);
+  /** Describes a file that a table's log lists, and so never changes. {@code entryId} identifies the table and the commit. */
+  public static StoredObject createImmutable(String path, long size, String entryId) { return new StoredObject(path, size, IMMUTABLE_PREFIX + entryId, 0);
   }
 
   public static StoredObject createDirectory(String path) {
@@ -39,7 +38,7 @@ public record StoredObject(String path, long size, String version, long modified
   }
 
   public boolean isDirectory() {
-    return path.endsWith("/");
+    return path.isEmpty() || path.endsWith("/");
   }
 
   public String getFileName() {

@@ -1,5 +1,9 @@
 package dev.shunter.connector.lake.table;
 
+import java.util.stream.Collectors;
+import java.util.regex.Matcher;
+import java.util.Set;
+
 import dev.shunter.connector.lake.store.StoredObject;
 import java.util.Arrays;
 import java.util.List;
@@ -13,6 +17,10 @@ public final class DataPaths {
   private static final Pattern HIDDEN_PATH =
       Pattern.compile(
           "(^|/)(\\.|_[^/=]*(/|$)|lost\\+found(/|$))|\\.(tmp|temp|crc|partial|inprogress|_COPYING_)$");
+  /** What DuckDB and download tools add to the name of a file while they write its successor. */
+  private static final Pattern REPLACEMENT_AFFIX =
+      Pattern.compile("(?<![^/])tmp_(?=[^/]+$)|(?<=\\.parquet)\\.(\\p{XDigit}{8}|part|filepart|crdownload)$");
+
   private static final Pattern DATA_NAME =
       Pattern.compile("part-\\d.*|.*\\.(orc|avro)|(?![A-Z]+$)[^.]*");
   private static final Pattern TEXT_NAME =
@@ -28,6 +36,18 @@ public final class DataPaths {
   /** Tests whether a path, relative to a table or a location, is a marker or uncommitted output. */
   public static boolean isHidden(String relativePath) {
     return HIDDEN_PATH.matcher(relativePath).find();
+  }
+
+  /** Omits the files that are about to be renamed over another of {@code objects}. */
+  public static List<StoredObject> removePendingReplacements(List<StoredObject> objects) {
+    Set<String> paths = objects.stream().map(StoredObject::path).collect(Collectors.toSet());
+    return objects.stream()
+        .filter(
+            object -> {
+              Matcher matcher = REPLACEMENT_AFFIX.matcher(object.path());
+              return !matcher.find() || !paths.contains(matcher.replaceFirst(""));
+            })
+        .toList();
   }
 
   /** Tests whether a prefix denotes a directory, as opposed to one file. */

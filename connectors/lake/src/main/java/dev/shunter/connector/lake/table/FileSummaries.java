@@ -1,5 +1,7 @@
 package dev.shunter.connector.lake.table;
 
+import java.util.regex.Pattern;
+
 import static java.util.Objects.requireNonNull;
 
 import com.github.benmanes.caffeine.cache.Cache;
@@ -31,6 +33,9 @@ public final class FileSummaries {
   private static final int MAXIMUM_FILE_COUNT = 500_000;
   private static final int THREAD_COUNT = 8;
 
+  /** Spark's and Flink's plain files start with {@code part-}. */
+  private static final Pattern ICEBERG_NAME = Pattern.compile("(?!part-).*\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}.*");
+
   /**
    * The schema of a file.
    *
@@ -40,8 +45,7 @@ public final class FileSummaries {
    */
   record Summary(
       List<TableColumn> columns,
-      Set<String> independentNames,
-      @Nullable TableFormat format,
+      Set<String> independentNames, boolean hasFieldIds, @Nullable TableFormat format,
       @Nullable SqlException failure) {
     boolean lacksColumn(String name) {
       return failure == null && columns.stream().noneMatch(column -> column.name().equals(name));
@@ -87,7 +91,10 @@ public final class FileSummaries {
       throw e;
     } catch (SqlException e) {
       scope.throwIfAborted();
-      summary = new Summary(List.of(), Set.of(), null, e);
+      if (e.getState() == SqlState.OUT_OF_MEMORY) {
+        throw e;
+      }
+      summary = new Summary(List.of(), Set.of(), false, null, e);
     }
     // Rights can change without a new version.
     if (!summary.hasFailed(SqlState.INSUFFICIENT_PRIVILEGE)
@@ -109,12 +116,20 @@ public final class FileSummaries {
             .map(TableColumn::name)
             .collect(Collectors.toUnmodifiableSet());
     TableFormat format = null;
-    if (footer.hasProperty("iceberg.schema")) {
+    if (footer.hasProperty("iceberg.schema") || hasIcebergName(file, footer)) {
       format = TableFormat.ICEBERG;
     } else if (footer.hasProperty("hoodie_min_record_key")) {
       format = TableFormat.HUDI;
     }
-    return new Summary(List.copyOf(columns), independentNames, format, null);
+    return new Summary(List.copyOf(columns), independentNames, footer.hasFieldIds(), format, null);
+  }
+
+  /**
+   * Iceberg's writers outside Java add no property, but field ids and a UUID in the name. The
+   * Protobuf and Thrift writers of parquet-java also add field ids, and name their model.
+   */
+  private static boolean hasIcebergName(DataFile file, ParquetFile footer) {
+    return footer.hasFieldIds() && !footer.hasProperty("writer.model.name") && ICEBERG_NAME.matcher(file.object().getFileName()).matches();
   }
 
   /** Tests whether the statistics prove that every stored value is the directory's. */

@@ -1,5 +1,9 @@
 package dev.shunter.connector.lake.table;
 
+import dev.shunter.connector.lake.parquet.FieldSchema;
+
+import org.roaringbitmap.RoaringBitmap;
+
 import dev.shunter.connector.lake.parquet.FileColumn;
 import dev.shunter.connector.lake.parquet.ParquetFile;
 import dev.shunter.connector.lake.parquet.ValueRange;
@@ -13,12 +17,12 @@ public interface LogEntry {
   /** Returns the column's statistics, without I/O. */
   ValueRange getRange(TableColumn column);
 
-  /** Returns the field that stores the column, or null if all rows have {@link #getConstant}. */
-  @Nullable FileColumn findField(TableColumn column, ParquetFile file);
+  /** Returns the column's definition, or null if the log gives its value as {@link #getConstant}. */
+  @Nullable FieldSchema findStoredField(TableColumn column);
 
   /** Returns the partition value or the default of a column that is not read from the file. */
   @Nullable Object getConstant(TableColumn column);
 
   /** Returns the positions in the file of its deleted rows. */
-  BitSet readDeletedRows(ParquetFile file, ReadScope scope);
+  RoaringBitmap readDeletedRows(ParquetFile file, ReadScope scope);
 }

@@ -37,6 +37,7 @@ public final class TableDiscovery {
   private final ObjectStore store;
   private final TableLogs logs;
   private final RelationFilter filter;
+ private final IcebergDataPaths icebergDataPaths;
   private final NavigableMap<String, StoredObject> objects = new TreeMap<>();
   private final Map<String, TableFormat> formatsByPrefix = new HashMap<>();
   private final Map<String, String> prefixesByName = new HashMap<>();
@@ -58,6 +59,7 @@ public final class TableDiscovery {
     this.tableFiles = tableFiles;
     this.schemas = schemas;
     this.filter = filter;
+ icebergDataPaths = new IcebergDataPaths(objects.values(), tableFiles.getVersions().getFiles());
   }
 
   public Discovery discoverRelations() {
@@ -181,9 +183,7 @@ public final class TableDiscovery {
 
   private void addParquetTable(String name, String prefix) {
     List<StoredObject> covered =
-        objects.tailMap(prefix).values().stream()
-            .takeWhile(object -> DataPaths.isCovered(object.path(), prefix))
-            .toList();
+        DataPaths.removePendingReplacements(objects.tailMap(prefix).values().stream().takeWhile(object -> DataPaths.isCovered(object.path(), prefix)).toList());
     Set<StoredObject> unusedObjects =
         covered.stream()
             .filter(
@@ -204,7 +204,13 @@ public final class TableDiscovery {
       }
       return;
     }
-    files.keySet().forEach(file -> unusedObjects.remove(file.object()));
+    files.forEach(
+        (file, summary) -> {
+          if (summary.hasFieldIds() && icebergDataPaths.containsPath(file.object().path())) {
+            throw new UnservedTableException(TableFormat.ICEBERG.describeRefusal());
+          }
+          unusedObjects.remove(file.object());
+        });
     for (StoredObject object : unusedObjects) {
       addUnserved(
           prefix + object.getFileName().replaceFirst(".*\\.", "*."),

@@ -54,6 +54,12 @@ public final class TableFiles {
             || COMMIT_MARKER.matcher(object.path()).matches());
   }
 
+  static void requireReadable(StoredObject object) {
+    if (object.size() < 0) {
+      throw new UnservedTableException("\"" + object.path() + "\" cannot be read: " + object.version());
+    }
+  }
+
   /**
    * Interprets a listing of all or a part of {@code table}.
    *
@@ -168,11 +174,8 @@ public final class TableFiles {
             : new UnservedTableException(root.format().describeRefusal());
       }
       if (object.size() != 0 && layout.findTablePrefix(object.path()) != null) {
-        if (object.size() < 0) {
-          throw new UnservedTableException(
-              "\"" + object.path() + "\" cannot be read: " + object.version());
-        }
-        candidates.add(DataFile.parsePath(object, prefix));
+        requireReadable(object);
+candidates.add(DataFile.parsePath(object, prefix));
       }
     }
     Map<DataFile, Summary> files = summaries.summarizeFiles(candidates, scope);

@@ -6,11 +6,11 @@ import org.jspecify.annotations.Nullable;
 
 /** The formats whose Parquet files include deleted or uncommitted rows, and their marker paths. */
 public enum TableFormat {
-  DELTA("Delta Lake", "_delta_log/"),
+  DELTA("Delta Lake", "_delta_log(/|$)"),
   ICEBERG("Iceberg", "metadata/[^/]*\\.metadata\\.json(\\.gz)?$"),
-  HUDI("Hudi", "\\.hoodie(/|_partition_metadata)"),
+  HUDI("Hudi", "\\.hoodie(/|$|_partition_metadata)"),
   PAIMON("Paimon", "snapshot/snapshot-\\d+$"),
-  SPARK_STREAMING("Spark streaming", "_spark_metadata/"),
+  SPARK_STREAMING("Spark streaming", "_spark_metadata(/|$)"),
   DUCKLAKE("DuckLake", "ducklake-[\\p{XDigit}-]{36}[^/]*$"),
   /** Only a padded number counts at the top level, where {@code base_2024} is a table's name. */
   HIVE_ACID(

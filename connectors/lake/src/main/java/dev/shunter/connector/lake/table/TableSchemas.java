@@ -87,7 +87,7 @@ public final class TableSchemas {
     types.forEach(
         (name, type) ->
             columns.add(
-                new TableColumn(name, type.kind() == TypeKind.UNKNOWN ? Type.TEXT : type, true)));
+                new TableColumn(name, replaceUnknownType(type), true)));
 
     return createTable(
         tableName,
@@ -99,6 +99,15 @@ public final class TableSchemas {
             listingNames,
             TableHandle.canSplitFiles(files.keySet()),
             null));
+  }
+
+  /** Gives the type text to a column, or to the elements of a list, that no file has a value of. */
+  private static Type replaceUnknownType(Type type) {
+    return switch (type.kind()) {
+      case UNKNOWN -> Type.TEXT;
+      case ARRAY -> Type.createArray(replaceUnknownType(type.getElementType()));
+      default -> type;
+    };
   }
 
   private Set<String> findListingNames(String tableName, Map<DataFile, Summary> files) {

@@ -55,4 +55,8 @@ public final class TableVersions {
           new TableVersion(List.of(), List.of(), List.of()), MetadataFiles.translateFailure(e));
     }
   }
+
+  MetadataFiles getFiles() {
+ return files;
+ }
 }

@@ -1,0 +1,73 @@
+package dev.shunter.connector.lake.iceberg;
+
+import java.util.Arrays;
+import dev.shunter.core.error.SqlState;
+import java.io.IOException;
+import dev.shunter.core.error.SqlException;
+import java.util.Objects;
+import java.util.Map;
+import org.apache.iceberg.TableMetadata;
+
+import org.apache.avro.file.DataFileConstants;
+import org.apache.avro.file.DataFileReader;
+import org.apache.avro.file.SeekableByteArrayInput;
+import org.apache.avro.generic.GenericDatumReader;
+import org.apache.iceberg.ManifestFile;
+import org.apache.iceberg.Snapshot;
+import org.apache.iceberg.SnapshotSummary;
+import org.apache.iceberg.io.FileIO;
+
+/** Detects a truncated manifest list, which Avro's reader takes for a shorter one. */
+final class ManifestLists {
+  private ManifestLists() {}
+
+  /** Throws XX001 unless {@code content} ends with the sync marker that ends its header. */
+  static void requireCompleteBlocks(String location, byte[] content) {
+    int headerLength;
+    try (DataFileReader<Object> reader = new DataFileReader<>(new SeekableByteArrayInput(content), new GenericDatumReader<>())) {
+      headerLength = (int) reader.previousSync();
+    } catch (IOException _) {
+      throw createFailure(location, "it has no complete Avro header");
+    }
+    int markerLength = DataFileConstants.SYNC_SIZE;
+    if (!Arrays.equals(content, headerLength - markerLength, headerLength, content, content.length - markerLength, content.length)) {
+      throw createFailure(location, "it ends inside an Avro block");
+    }
+  }
+
+  /** Throws XX001 if the current snapshot has fewer files than its summary, as after a cut between blocks. */
+  static void requireAllManifests(TableMetadata metadata, FileIO io) {
+    Snapshot snapshot = metadata.currentSnapshot();
+    long missingCount = snapshot == null ? 0 : countMissingFiles(snapshot, io);
+    if (missingCount > 0 && (snapshot.allManifests(io).isEmpty() || isNewDeficit(metadata, missingCount, io))) {
+      throw createFailure(snapshot.manifestListLocation(), "it lacks " + missingCount + " files that the snapshot's summary counts");
+    }
+  }
+
+  /** Removing a file that was appended twice leaves the totals of all later summaries too high. */
+  private static boolean isNewDeficit(TableMetadata metadata, long missingCount, FileIO io) {
+    Snapshot snapshot = metadata.currentSnapshot();
+    return !snapshot.summary().containsKey(SnapshotSummary.DELETED_DUPLICATE_FILES)
+        && (snapshot.parentId() == null
+            || (metadata.snapshot(snapshot.parentId()) instanceof Snapshot parent && missingCount > countMissingFiles(parent, io)));
+  }
+
+  /** Returns 0 if the summary or the manifest list omits its optional counts. */
+  private static long countMissingFiles(Snapshot snapshot, FileIO io) {
+    Map<String, String> summary = Objects.requireNonNullElse(snapshot.summary(), Map.of());
+    long missingCount =
+        Long.parseLong(summary.getOrDefault(SnapshotSummary.TOTAL_DATA_FILES_PROP, "0"))
+            + Long.parseLong(summary.getOrDefault(SnapshotSummary.TOTAL_DELETE_FILES_PROP, "0"));
+    for (ManifestFile manifest : snapshot.allManifests(io)) {
+      if (manifest.addedFilesCount() == null || manifest.existingFilesCount() == null) {
+        return 0;
+      }
+      missingCount -= manifest.addedFilesCount() + manifest.existingFilesCount();
+    }
+    return missingCount;
+  }
+
+  private static SqlException createFailure(String location, String reason) {
+    return new SqlException(SqlState.DATA_CORRUPTED, "the Iceberg manifest list \"%s\" is truncated: %s".formatted(location, reason));
+  }
+}

@@ -1,0 +1,24 @@
+package dev.shunter.connector.lake.parquet;
+
+import dev.shunter.core.concurrent.WorkMeter;
+
+/** Bytes that are charged to the creating thread's meter until {@link #close}. Not thread-safe. */
+public final class MemoryCharge implements AutoCloseable {
+  private final WorkMeter meter = WorkMeter.getCurrent();
+  private long byteCount;
+
+  /** Raises 53200 if the statement has no memory left. A negative count releases bytes. */
+  public void addBytes(long addedByteCount) {
+    byteCount += addedByteCount;
+    if (addedByteCount >= 0) {
+      meter.chargeBytes(addedByteCount);
+    } else {
+      meter.releaseBytes(-addedByteCount);
+    }
+  }
+
+  @Override
+  public void close() {
+    addBytes(-byteCount);
+  }
+}

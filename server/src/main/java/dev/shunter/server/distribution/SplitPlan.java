@@ -1,5 +1,11 @@
 package dev.shunter.server.distribution;
 
+import dev.shunter.core.expression.Expressions;
+import dev.shunter.core.type.Type;
+
+import dev.shunter.sql.algebra.PlanExpressions;
+import dev.shunter.core.conversion.Casts;
+
 import static java.util.Objects.requireNonNull;
 
 import dev.shunter.core.catalog.Table;
@@ -63,12 +69,21 @@ record SplitPlan(PlanNode scan, PlanNode partial, PlanNode whole) {
             true,
             _ -> true,
             lastColumnId::incrementAndGet);
-    return split == null
-        ? null
+    return split == null || needsSession(split.partial()) ? null
         : new SplitPlan(
             getScanChain(split.partial()),
             split.partial(),
             replaceNode(fragment, aggregate, split.operators().getLast()));
+  }
+
+  /** Casts of the OID alias types read the catalog through the client's session, which peers lack. */
+  private static boolean needsSession(PlanNode plan) {
+    return PlanExpressions.getAll(plan).stream()
+        .anyMatch(expression -> Expressions.containsMatch(expression, operand -> containsObjectAlias(operand.type())));
+  }
+
+  private static boolean containsObjectAlias(Type type) {
+    return Casts.isObjectAlias(type) || type.components().stream().anyMatch(SplitPlan::containsObjectAlias);
   }
 
   /**

@@ -1,5 +1,9 @@
 package dev.shunter.connector.lake;
 
+import java.util.Objects;
+import dev.shunter.core.catalog.TableColumn;
+import dev.shunter.connector.lake.store.StoredObject;
+
 import dev.shunter.connector.lake.parquet.ValueRange;
 import dev.shunter.connector.lake.snapshot.LakeSnapshot;
 import dev.shunter.connector.lake.snapshot.ListedObjects;
@@ -51,7 +55,7 @@ final class FileFinder {
         if (table.log() != null) {
           keys.add(new ListingKey.Log(table.prefix(), table.log()));
         } else if (table.listingNames().isEmpty()) {
-          keys.add(new Directory(table.prefix(), DataPaths.isDirectory(table.prefix())));
+          keys.add(createWholeKey(table.prefix()));
         }
       }
     }
@@ -66,8 +70,7 @@ final class FileFinder {
             ? walkDirectories(snapshot, tableFiles, scope).stream()
             : snapshot
                 .pinListings(List.of(new ListingKey.Log(handle.prefix(), handle.log())))
-                .getFirst()
-                .getEntries(fragment.getTable(), tableFiles, scope)
+                .getFirst().getEntries(fragment.getTable(), true, tableFiles, scope)
                 .files()
                 .stream()
                 .filter(this::canMatch);
@@ -81,6 +84,8 @@ final class FileFinder {
   private List<DataFile> walkDirectories(
       LakeSnapshot snapshot, TableFiles tableFiles, ReadScope scope) {
     List<DataFile> files = new ArrayList<>();
+    Directory wholeKey = createWholeKey(fragment.getHandle().prefix());
+    Set<TableColumn> unverifiedColumns = new HashSet<>(fragment.getScannedColumns());
     List<Directory> keys = List.of(createKey(fragment.getHandle().prefix(), Set.of(), snapshot));
     while (!keys.isEmpty()) {
       List<ListedObjects> listings = snapshot.pinListings(addPredictedKeys(keys, snapshot));
@@ -91,13 +96,8 @@ final class FileFinder {
           throw new SqlException(
               SqlState.UNDEFINED_TABLE, "table " + fragment.getTable() + " was removed or moved");
         }
-        TableEntries entries =
-            listings.get(index).getEntries(fragment.getTable(), tableFiles, scope);
-        if (entries.hasNewColumn() && fragment.readsAllColumns()) {
-          throw new SqlException(
-              SqlState.FDW_ERROR,
-              "table " + fragment.getTable() + " has a new column; repeat the query");
-        }
+        TableEntries entries = getEntries(listings.get(index), key.equals(wholeKey), tableFiles, scope);
+        unverifiedColumns.removeIf(column -> key.equals(wholeKey) || entries.storedColumns().contains(column));
         List<Directory> innerKeys = findInnerKeys(key, entries, snapshot);
         nextKeys.addAll(innerKeys);
         if (!innerKeys.contains(new Directory(key.prefix(), true))) {
@@ -106,7 +106,38 @@ final class FileFinder {
       }
       keys = nextKeys;
     }
+    if (!files.isEmpty() && !hasDefiningFiles(unverifiedColumns, snapshot, tableFiles)) {
+      var _ = getEntries(snapshot.pinListings(List.of(wholeKey)).getFirst(), true, tableFiles, scope);
+    }
     return files;
+  }
+
+  /** Throws HV000 if {@code listing} shows that the scanned columns are outdated. */
+  private TableEntries getEntries(ListedObjects listing, boolean isWholeTable, TableFiles tableFiles, ReadScope scope) {
+    TableEntries entries = listing.getEntries(fragment.getTable(), isWholeTable, tableFiles, scope);
+    if (entries.hasNewColumn() && fragment.readsAllColumns()) {
+      throw new SqlException(SqlState.FDW_ERROR, "table " + fragment.getTable() + " has a new column; repeat the query");
+    }
+    return entries;
+  }
+
+  /** Tests whether the files that gave {@code columns} their types at the last discovery are unchanged. */
+  private boolean hasDefiningFiles(Set<TableColumn> columns, LakeSnapshot snapshot, TableFiles tableFiles) {
+    List<StoredObject> objects =
+        columns.stream()
+            .map(column -> tableFiles.getSchemaChanges().findDefiningFile(fragment.getHandle().prefix(), column))
+            .filter(Objects::nonNull)
+            .distinct()
+            .toList();
+    return objects.isEmpty()
+        || snapshot.pinListings(objects.stream().map(object -> createWholeKey(object.path())).toList()).stream()
+            .flatMap(listing -> listing.getObjects().stream())
+            .toList()
+            .equals(objects);
+  }
+
+  private static Directory createWholeKey(String prefix) {
+    return new Directory(prefix, DataPaths.isDirectory(prefix));
   }
 
   /** Appends the listings that earlier ones led to, so that all levels are listed concurrently. */
@@ -148,7 +179,7 @@ final class FileFinder {
   }
 
   private Directory createKey(String prefix, Set<String> decidedNames, LakeSnapshot snapshot) {
-    Directory recursiveKey = new Directory(prefix, DataPaths.isDirectory(prefix));
+    Directory recursiveKey = createWholeKey(prefix);
     TableHandle handle = fragment.getHandle();
     boolean canPrune =
         !handle.listingNames().isEmpty()

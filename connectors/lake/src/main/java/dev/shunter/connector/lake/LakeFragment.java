@@ -154,6 +154,10 @@ final class LakeFragment implements PreparedFragment {
     return chain.scan().table();
   }
 
+  List<TableColumn> getScannedColumns() {
+    return chain.scan().columnIndexes().stream().map(getTable().columns()::get).toList();
+  }
+
   boolean readsAllColumns() {
     return chain.scan().columns().size() == getTable().columns().size();
   }

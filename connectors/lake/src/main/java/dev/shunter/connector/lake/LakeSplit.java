@@ -116,7 +116,7 @@ record LakeSplit(
       List<DataFile> files =
           table.log() == null
               ? objects.stream().map(object -> DataFile.parsePath(object, prefix)).toList()
-              : tableFiles.selectEntries(scan.getTable(), logObjects, scope).files().stream()
+              : tableFiles.selectEntries(scan.getTable(), logObjects, true, scope).files().stream()
                   .filter(file -> objects.contains(file.object()))
                   .toList();
       if (files.size() == parts.size()) {

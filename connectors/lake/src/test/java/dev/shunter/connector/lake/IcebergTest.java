@@ -1,5 +1,7 @@
 package dev.shunter.connector.lake;
 
+import java.nio.file.attribute.FileTime;
+
 import org.apache.parquet.example.data.Group;
 import org.apache.parquet.hadoop.ParquetWriter;
 import org.apache.parquet.conf.PlainParquetConfiguration;
@@ -204,6 +206,26 @@ final class IcebergTest {
       assertThatThrownBy(() -> readRows(byPath, scan)).hasMessageContaining("iceberg_catalog");
     }
     assertThat(readIds()).containsExactly("1", "2");
+  }
+
+  /** FILE1. */
+  @Test
+  void neverServesADeltaLogThatIcebergHasOvertaken() throws Exception {
+    DataFile file = appendRows(1, 2);
+    Path commit = Files.createDirectory(Path.of(table.location(), "_delta_log")).resolve("%020d.json".formatted(0));
+    Files.writeString(
+        commit,
+        """
+        {"protocol":{"minReaderVersion":1,"minWriterVersion":2}}
+        {"metaData":{"id":"x","format":{"provider":"parquet"},"partitionColumns":[],"configuration":{},"schemaString":"%s"}}
+        {"add":{"path":"data/0.parquet","partitionValues":{},"size":%d,"modificationTime":0,"dataChange":true}}
+        """
+            .formatted("{'type':'struct','fields':[{'name':'id','type':'integer','nullable':true,'metadata':{}}]}".replace("'", "\\\""), file.fileSizeInBytes()));
+    Files.setLastModifiedTime(commit, FileTime.fromMillis(0));
+    Scan scan = createScan(connector, "silver_rates");
+    assertThat(readRows(connector, scan)).containsExactly("1");
+    appendRows(2, 3);
+    assertThatThrownBy(() -> readRows(connector, scan)).hasMessageContaining("newer than its Delta log");
   }
 
   /** FILE18. */

@@ -1,5 +1,7 @@
 package dev.shunter.connector.lake;
 
+import dev.shunter.testing.KnownBug;
+
 import dev.shunter.connector.lake.snapshot.ListingKey;
 import dev.shunter.connector.lake.store.DirectoryStore;
 
@@ -61,16 +63,15 @@ final class LayoutTest {
         "finance/invoices/a.parquet",
         "finance/refunds/year=2024/a.parquet",
         "events/2024/01/a.parquet",
-        "events/2025/01/a.parquet",
-        "a/b/1.parquet",
-        "a_b/1.parquet");
+        "events/2025/01/a.parquet", "a/b/1.parquet", "a_b/1.parquet");
     assertThat(connector.discoverTables())
         .extracting(Table::name)
-        .containsExactlyInAnyOrder("a_b", "events", "finance_invoices", "finance_refunds");
+        .containsExactlyInAnyOrder("events", "finance_invoices", "finance_refunds");
     assertThat(readTable("finance_refunds")).containsExactly("1|2024");
     assertThat(readTable("events")).containsExactly("2", "3");
-    assertThat(readTable("a_b")).containsExactly("5");
-    assertThat(findReasons(connector)).containsOnlyKeys("a/b/");
+    assertThat(findReasons(connector)).containsOnlyKeys("a_b");
+    declarePaths(Map.of("a_b", "a_b"));
+    assertThat(readTable("a_b")).containsExactly("5"); assertThat(findReasons(connector)).containsOnlyKeys("a/b/");
   }
 
   @Test
@@ -246,6 +247,46 @@ final class LayoutTest {
     writeFiles("t/a.parquet", "t/tmp_b.parquet", "t/tmp_a.parquet", "t/a.parquet.6eF5b5da", "u.parquet", "tmp_u.parquet");
     assertThat(readTable("t")).containsExactly("0", "1");
     assertThat(readTable("tmp_u")).containsExactly("5");
+  }
+
+  /** FILE12. */
+  @Test
+  void servesNeitherOfTwoTablesWithOneName() throws Exception {
+    writeFiles("sales/1.parquet", "sales.parquet", "rates.parquet");
+    writeText("rates/1.csv");
+    assertThat(connector.discoverTables()).extracting(Table::name).containsExactly("rates");
+    assertThat(findReasons(connector).get("sales")).contains("\"sales.parquet\"", "\"sales/\"");
+  }
+
+  /** FILE5. With 20 partitions, the filter narrows the listing. */
+  @ParameterizedTest
+  @CsvSource({"2, 7 AS v", "2, 7 AS x", "20, 7 AS v", "20, 7 AS x"})
+  void noticesANarrowedOrVanishedColumn(int partitionCount, String newColumn) throws Exception {
+    String query = "SELECT %s, range AS p FROM range(" + partitionCount + ")";
+    writeQuery(directory.resolve("t"), query.formatted("7.5::DOUBLE AS v, 0 AS x"), "PARTITION_BY p");
+    Scan outdatedScan = createScan(connector, "t");
+    writeQuery(directory.resolve("t/p=1/data_0.parquet"), "SELECT 8 AS v");
+    assertThat(readMatches(outdatedScan, "p", 1L)).containsExactly("8|NULL|1");
+    writeQuery(directory.resolve("t"), query.formatted(newColumn), "PARTITION_BY p", "OVERWRITE");
+    assertThatThrownBy(() -> readMatches(outdatedScan, "p", 1L)).hasMessageContaining("schema has changed");
+  }
+
+  /** KA11. */
+  @Test
+  @KnownBug(id = "KA11", symptom = "Expecting code to raise a throwable")
+  void noticesANewColumnInAnUnlistedPartition() throws Exception {
+    writeQuery(directory.resolve("t"), "SELECT 0 AS v, range AS p FROM range(20)", "PARTITION_BY p");
+    Scan outdatedScan = createScan(connector, "t");
+    writeQuery(directory.resolve("t/p=3/late.parquet"), "SELECT 1 AS v, 2 AS w");
+    assertThatThrownBy(() -> readMatches(outdatedScan, "p", 4L)).hasMessageContaining("new column");
+  }
+
+  /** KA14. */
+  @Test
+  @KnownBug(id = "KA14", symptom = "not to contain")
+  void keepsDifferentDatasetsWithEqualColumnsApart() throws Exception {
+    writeFiles("finance/invoices.parquet", "finance/refunds.parquet");
+    assertThat(connector.discoverTables()).extracting(Table::name).doesNotContain("finance");
   }
 
   /** Writes one row per file, whose value is the index of its path. */

@@ -41,6 +41,11 @@ final class MockS3Server implements AutoCloseable {
   /** A response that is computed, and then withheld until {@code released} completes. */
   record Pause(boolean isRead, CompletableFuture<Void> reached, CompletableFuture<Void> released) {}
 
+  /** Runs before each page of a listing. */
+  interface PageListener {
+    void preparePage(boolean isFirstPage) throws IOException;
+  }
+
   private final DirectoryStore files;
   private final HttpServer server;
   private final Queue<Long> readLengths = new ConcurrentLinkedQueue<>();
@@ -51,6 +56,8 @@ final class MockS3Server implements AutoCloseable {
   private final Queue<Integer> errorStatuses = new ConcurrentLinkedQueue<>();
 
   private volatile String lastAuthorization;
+ private volatile boolean hasEmptyListings;
+ private volatile PageListener pageListener = _ -> {};
 
   static {
     System.setProperty("sun.net.httpserver.nodelay", "true");
@@ -100,6 +107,14 @@ final class MockS3Server implements AutoCloseable {
     errorStatuses.addAll(List.of(statuses));
   }
 
+  void setEmptyListings(boolean isEnabled) {
+    hasEmptyListings = isEnabled;
+  }
+
+  void setPageListener(PageListener listener) {
+    pageListener = listener;
+  }
+
   void cutNextReads(int count) {
     cutCount.set(count);
   }
@@ -125,7 +140,7 @@ final class MockS3Server implements AutoCloseable {
         pause.released().join();
       }
       exchange.sendResponseHeaders(
-          body.length == 0 ? 412 : isRead ? 206 : 200, body.length == 0 ? -1 : body.length);
+          body.length == 0 ? (exchange.getRequestHeaders().containsKey("If-Match") ? 412 : 404) : isRead ? 206 : 200, body.length == 0 ? -1 : body.length);
       exchange
           .getResponseBody()
           .write(body, 0, isRead && cutCount.getAndDecrement() > 0 ? body.length / 2 : body.length);
@@ -147,7 +162,7 @@ final class MockS3Server implements AutoCloseable {
         .orElse(new byte[0]);
   }
 
-  private byte[] listObjects(String query) {
+  private byte[] listObjects(String query) throws IOException {
     Map<String, String> parameters =
         Arrays.stream(query.split("&", -1))
             .map(pair -> pair.split("=", 2))
@@ -156,13 +171,13 @@ final class MockS3Server implements AutoCloseable {
     boolean isRecursive = !parameters.containsKey("delimiter");
     listedPrefixes.add(isRecursive ? prefix + "*" : prefix);
     String startKey = parameters.getOrDefault("continuation-token", "");
-    List<StoredObject> objects =
-        files.listObjects(prefix, isRecursive).stream()
+    pageListener.preparePage(startKey.isEmpty());
+ List<StoredObject> objects = files.listObjects(prefix, isRecursive).stream()
             .filter(
                 object ->
                     !object.isDirectory()
                         || (!isRecursive && object.path().length() > prefix.length() + 1))
-            .filter(object -> object.path().compareTo(startKey) > 0)
+            .filter(object -> !hasEmptyListings && object.path().compareTo(startKey) > 0)
             .toList();
     String lastKey = startKey;
     StringBuilder xml = new StringBuilder("<ListBucketResult><EncodingType>url</EncodingType>");

@@ -1,5 +1,11 @@
 package dev.shunter.connector.lake;
 
+import java.util.concurrent.atomic.AtomicInteger;
+import dev.shunter.core.connector.BackendUnavailableException;
+
+import dev.shunter.testing.KnownBug;
+import java.nio.file.attribute.FileTime;
+
 import java.util.Map;
 import dev.shunter.connector.lake.LakeConfiguration.TableDeclaration;
 import dev.shunter.core.connector.Connector;
@@ -216,6 +222,65 @@ final class SnapshotTest extends MockS3Suite {
       assertThat(readRows(declared, new Filter(scan, matchKeys(scan, "p", List.of(3L))))).hasSize(2);
     }
   }
+
+  /** FILE22. */
+  @Test
+  void takesAnEmptyListingOfExistingObjectsForAnOutage() throws Exception {
+    Scan scan = createScan(connector, "t");
+    server.setEmptyListings(true);
+    assertThatThrownBy(() -> readRows(connector, scan)).isInstanceOf(BackendUnavailableException.class);
+    assertThatThrownBy(connector::discoverTables).isInstanceOf(BackendUnavailableException.class);
+    assertThatThrownBy(connector::checkHealth).isInstanceOf(BackendUnavailableException.class);
+    server.setEmptyListings(false);
+    Files.delete(directory.resolve("t/a b+ü.parquet"));
+    Files.delete(directory.resolve("u/1.parquet"));
+    connector.checkHealth();
+    assertThat(connector.discoverTables()).isEmpty();
+  }
+
+  /** KA12. The file keeps its inode, size and modification time, as after {@code cp -p}. */
+  @Test
+  void seesAFileThatIsReplacedInPlaceWithItsModificationTime() throws Exception {
+    selectStore(false);
+    Path file = directory.resolve("u/1.parquet");
+    Path successor = directory.resolve("_successor");
+    writeQuery(successor, "SELECT 2 AS v");
+    Scan scan = createScan(connector, "u");
+    Filter filter = new Filter(scan, matchKeys(scan, "v", List.of(2L)));
+    assertThat(readRows(connector, filter)).isEmpty();
+    FileTime modificationTime = Files.getLastModifiedTime(file);
+    Files.write(file, Files.readAllBytes(successor));
+    Files.setLastModifiedTime(file, modificationTime);
+    assertThat(readRows(connector, filter)).containsExactly("2");
+  }
+
+  /** KA10. One file is always on the page that is not being listed. */
+  @Test
+  @KnownBug(id = "KA10", symptom = "Expected size: 4 but was: 3")
+  void findsAFileThatMovesDuringEveryListing() throws Exception {
+    for (String name : List.of("0", "3", "4")) {
+      copyFile("u/" + name + ".parquet");
+    }
+    Scan scan = createScan(connector, "u");
+    server.setPageListener(
+        isFirstPage -> Files.move(directory.resolve(isFirstPage ? "u/0.parquet" : "u/9.parquet"), directory.resolve(isFirstPage ? "u/9.parquet" : "u/0.parquet")));
+    assertThat(readRows(connector, scan)).hasSize(4);
+  }
+
+  /** KA13. */
+  @Test
+  @KnownBug(id = "KA13", symptom = "files kept changing")
+  void readsATableThatGrowsDuringEveryListing() throws Exception {
+    Scan scan = createScan(connector, "u");
+    AtomicInteger fileCount = new AtomicInteger(1);
+    server.setPageListener(
+        isFirstPage -> {
+          if (isFirstPage) {
+            copyFile("u/" + fileCount.incrementAndGet() + ".parquet");
+          }
+        });
+    assertThat(readRows(connector, scan)).isNotEmpty();
+    }
 
   private void selectStore(boolean isS3) {
     if (!isS3) {

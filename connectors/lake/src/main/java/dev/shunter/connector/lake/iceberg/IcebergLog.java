@@ -46,6 +46,10 @@ public record IcebergLog(String prefix, boolean assumesCommitted) implements Tab
 
   @Override
   public TableVersion readVersion(List<StoredObject> objects, MetadataFiles files) {
+    return new IcebergTable(readNewestMetadata(objects, files), prefix, files).readVersion();
+  }
+
+  TableMetadata readNewestMetadata(List<StoredObject> objects, MetadataFiles files) {
     Map<StoredObject, TableMetadata> contents = new HashMap<>();
     Function<StoredObject, TableMetadata> reader = object -> contents.computeIfAbsent(object, _ -> IcebergTable.readMetadata(object, files));
     List<StoredObject> catalogFiles = objects.stream().filter(IcebergLog::isCatalogFile).toList();
@@ -62,7 +66,7 @@ public record IcebergLog(String prefix, boolean assumesCommitted) implements Tab
           "\"%s\" is newer than \"%s\", so the directory holds two Iceberg histories; configure iceberg_catalog, or remove the files of the older history"
               .formatted(successor.path(), newest.path()));
     }
-    return new IcebergTable(reader.apply(newest), prefix, files).readVersion();
+    return reader.apply(newest);
   }
 
   /** A history ends at a number that more files have than the next, or at the last written file. */

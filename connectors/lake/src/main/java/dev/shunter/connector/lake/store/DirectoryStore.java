@@ -1,5 +1,12 @@
 package dev.shunter.connector.lake.store;
 
+import java.util.concurrent.locks.LockSupport;
+import java.time.Duration;
+import java.time.Instant;
+
+import java.nio.file.attribute.FileTime;
+import java.time.temporal.ChronoUnit;
+
 import dev.shunter.core.connector.BackendUnavailableException;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
@@ -21,8 +28,15 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 
-/** The files under a local directory. A version is a file's inode and modification time. */
+/** The files under a local directory. A version is a file's inode, modification time and change time. */
 public final class DirectoryStore implements ObjectStore {
+  /** Linux advances file times with the timer tick, which is at most 10 ms. */
+  private static final Duration TIME_RESOLUTION = Duration.ofMillis(20);
+
+  /** For a file system whose times are whole seconds. */
+  private static final Duration COARSE_TIME_RESOLUTION = Duration.ofSeconds(2);
+
+
   private final String backendName;
   private final Path root;
 
@@ -42,16 +56,20 @@ public final class DirectoryStore implements ObjectStore {
           new SimpleFileVisitor<>() {
             @Override
             public FileVisitResult preVisitDirectory(
-                Path directory, BasicFileAttributes attributes) {
+                Path directory, BasicFileAttributes attributes) throws IOException {
               return visitFile(directory, attributes);
             }
 
             @Override
-            public FileVisitResult visitFile(Path file, BasicFileAttributes attributes) {
+            public FileVisitResult visitFile(Path file, BasicFileAttributes attributes) throws IOException {
               if (attributes.isSymbolicLink()) {
                 objects.add(describeUnreadable(file, prefix, "the target of the link is missing"));
               } else if (!attributes.isOther()) {
-                objects.add(describeFile(file, attributes));
+                try {
+                  objects.add(describeFile(file, attributes));
+                } catch (IOException e) {
+                  return visitFileFailed(file, e);
+                }
               }
               return FileVisitResult.CONTINUE;
             }
@@ -85,7 +103,10 @@ public final class DirectoryStore implements ObjectStore {
     Path file = root.resolve(object.path());
     ByteBuffer buffer = ByteBuffer.allocate(range.length());
     try (FileChannel channel = FileChannel.open(file)) {
-      int readCount = 0;
+      if (!object.isImmutable()) {
+ awaitNextFileTime(file, scope);
+ }
+ int readCount = 0;
       while (buffer.hasRemaining() && readCount >= 0) {
         readCount = channel.read(buffer, range.start() + buffer.position());
       }
@@ -131,11 +152,26 @@ public final class DirectoryStore implements ObjectStore {
   @Override
   public void close() {}
 
-  private StoredObject describeFile(Path file, BasicFileAttributes attributes) {
+  /** Waits until a further write would change the version, so that no copy of older content keeps it. */
+  private static void awaitNextFileTime(Path file, ReadScope scope) throws IOException {
+    Instant changeTime = readChangeTime(file);
+    Duration resolution = changeTime.getNano() == 0 ? COARSE_TIME_RESOLUTION : TIME_RESOLUTION;
+    while (Duration.between(changeTime, Instant.now()).abs().compareTo(resolution) < 0) {
+      LockSupport.parkNanos(TIME_RESOLUTION.toNanos() / 4);
+      scope.throwIfAborted();
+    }
+  }
+
+  /** Unlike the modification time, the change time cannot be restored by {@code cp -p} or {@code tar}. */
+  private static Instant readChangeTime(Path file) throws IOException {
+    return ((FileTime) Files.getAttribute(file, "unix:ctime")).toInstant();
+  }
+
+  private StoredObject describeFile(Path file, BasicFileAttributes attributes) throws IOException {
     return new StoredObject(
         formatPath(file, attributes.isDirectory()),
         attributes.isDirectory() ? 0 : attributes.size(),
-        attributes.fileKey() + "@" + attributes.lastModifiedTime().to(TimeUnit.NANOSECONDS),
+        attributes.fileKey() + "@" + attributes.lastModifiedTime().to(TimeUnit.NANOSECONDS) + "@" + ChronoUnit.NANOS.between(Instant.EPOCH, readChangeTime(file)),
         attributes.lastModifiedTime().toMillis());
   }
 

@@ -1,5 +1,8 @@
 package dev.shunter.connector.lake.store;
 
+import com.google.common.collect.ImmutableSortedSet;
+import java.util.NavigableSet;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.github.benmanes.caffeine.cache.Cache;
@@ -38,6 +41,9 @@ public final class S3Store implements ObjectStore {
           .executor(Runnable::run)
           .build();
 
+  /** The objects of the last listing of the whole location. */
+  private volatile NavigableSet<String> knownPaths = ImmutableSortedSet.of();
+
   public S3Store(String backendName, S3Options options) {
     this.backendName = backendName;
     String prefix = options.location().getPath().replaceFirst("^/", "");
@@ -47,6 +53,43 @@ public final class S3Store implements ObjectStore {
 
   @Override
   public List<StoredObject> listObjects(String prefix, boolean isRecursive) {
+    List<StoredObject> objects = listAllPages(prefix, isRecursive);
+    boolean isWholeLocation = prefix.isEmpty() && isRecursive;
+    String omittedPath = null;
+    if (objects.isEmpty()) {
+      omittedPath = knownPaths.ceiling(prefix);
+    } else if (isWholeLocation) {
+      omittedPath = knownPaths.higher(objects.getLast().path());
+    }
+    if (omittedPath != null && omittedPath.startsWith(prefix) && hasObject(omittedPath, ReadScope.createWithoutDeadline())) {
+      // The object may have been written again after the listing.
+      objects = listAllPages(prefix, isRecursive);
+      if (objects.isEmpty() || (isWholeLocation && objects.getLast().path().compareTo(omittedPath) < 0)) {
+        throw createOmissionFailure(omittedPath);
+      }
+    }
+    if (isWholeLocation) {
+      knownPaths = objects.stream().filter(object -> object.size() > 0).map(StoredObject::path).collect(ImmutableSortedSet.toImmutableSortedSet(Comparator.naturalOrder()));
+    }
+    return objects;
+  }
+
+  /** Checks a listing that omits {@code path}, since SeaweedFS ends its listings early while it shuts down. */
+  private boolean hasObject(String path, ReadScope scope) {
+    S3Client.Response response = client.sendGet(keyPrefix + path, Map.of(), Map.of("Range", "bytes=0-0"), scope);
+    return switch (response.status()) {
+      case 200, 206, 416 -> true;
+      // S3 reports a missing object as forbidden to a user who may list only a prefix.
+      case 403, 404 -> false;
+      default -> throw createFailure("reading \"" + path + "\"", response);
+    };
+  }
+
+  private SqlException createOmissionFailure(String path) {
+    return new BackendUnavailableException(backendName, "the store's listing omits the existing object \"" + path + "\"", null);
+  }
+
+  private List<StoredObject> listAllPages(String prefix, boolean isRecursive) {
     List<StoredObject> objects = new ArrayList<>();
     Map<String, String> parameters = createListParameters(prefix);
     if (!isRecursive) {
@@ -112,10 +155,10 @@ public final class S3Store implements ObjectStore {
   public void checkHealth() {
     Map<String, String> parameters = createListParameters("");
     parameters.put("max-keys", "1");
+    ReadScope scope = ReadScope.createWithDeadline(System.nanoTime() + Connector.HEALTH_TIMEOUT.toNanos());
     try {
-      requestListing(
-          parameters,
-          ReadScope.createWithDeadline(System.nanoTime() + Connector.HEALTH_TIMEOUT.toNanos()));
+      if (requestListing(parameters, scope).isEmpty() && knownPaths.ceiling("") instanceof String path && hasObject(path, scope) && requestListing(parameters, scope).isEmpty()) { throw createOmissionFailure(path);
+      }
     } catch (BackendOverloadedException _) {
       // A store that throttles requests is reachable.
     } catch (SqlException e) {

@@ -1,5 +1,7 @@
 package dev.shunter.connector.lake.table;
 
+import java.util.HashSet;
+
 import static java.util.Objects.requireNonNull;
 
 import dev.shunter.connector.lake.store.ObjectStore;
@@ -40,7 +42,9 @@ public final class TableDiscovery {
  private final IcebergDataPaths icebergDataPaths;
   private final NavigableMap<String, StoredObject> objects = new TreeMap<>();
   private final Map<String, TableFormat> formatsByPrefix = new HashMap<>();
-  private final Map<String, String> prefixesByName = new HashMap<>();
+  private final Set<String> icebergPrefixes = new HashSet<>();
+ private final Map<String, TableLog> catalogLogs = new TreeMap<>();
+ private final Map<String, String> prefixesByName = new HashMap<>();
   private final List<Table> tables = new ArrayList<>();
   private final Set<UnservedRelation> unservedRelations = new LinkedHashSet<>();
 
@@ -63,14 +67,17 @@ public final class TableDiscovery {
   }
 
   public Discovery discoverRelations() {
-    logs.listCatalogTables()
-        .forEach(
+    catalogLogs.putAll(logs.listCatalogTables());
+ catalogLogs.forEach(
             (path, log) ->
                 addRelation(path.replace('/', '_'), path, name -> addLoggedTable(name, path, log)));
     for (StoredObject object : store.listObjects("", true)) {
       objects.put(object.path(), object);
       if (TableFormat.findRoot(object.path()) instanceof TableFormat.Root root) {
         formatsByPrefix.putIfAbsent(root.prefix(), root.format());
+        if (root.format() == TableFormat.ICEBERG) {
+          icebergPrefixes.add(root.prefix());
+        }
       }
     }
     findTablePrefixes().forEach(this::addStoredRelation);
@@ -82,7 +89,7 @@ public final class TableDiscovery {
     return new Discovery(tables, List.copyOf(unservedRelations));
   }
 
-  /** Orders the prefixes by their claim to a name: declared ones first, then the least nested. */
+  /** Orders the prefixes for their claims to names: declared ones first, then the least nested. */
   private List<String> findTablePrefixes() {
     Set<String> prefixes = new TreeSet<>();
     for (StoredObject object : objects.values()) {
@@ -133,35 +140,55 @@ public final class TableDiscovery {
           TableFormat format = requireNonNull(formatsByPrefix.get(root));
           if (!root.equals(prefix)) {
             throw new UnservedTableException(format.describeRefusal());
-          } else if (logs.openLog(new TableFormat.Root(root, format)) instanceof TableLog log) {
+          } else if (logs.openLog(new TableFormat.Root(root, format), icebergPrefixes.contains(root)) instanceof TableLog log) {
             addLoggedTable(name, prefix, log);
+          } else if (!layout.isDeclared(prefix)) {
+            prefixesByName.remove(name, prefix);
           }
         });
   }
 
-  /** Runs {@code adder} if the name is included and free, and reports its refusal. */
+  /** Runs {@code adder} if the name is included. Of two tables with one name, only a declared one is served. */
   private void addRelation(String name, String prefix, Consumer<String> adder) {
     if (!filter.isIncluded(backendName, name)) {
       return;
     }
-    if (prefixesByName.putIfAbsent(name, prefix) instanceof String owner) {
-      // A catalog usually keeps a table in the directory of its qualified name.
-      if (!(prefix.equals(owner + "/") && formatsByPrefix.get(prefix) == TableFormat.ICEBERG)) {
-        addUnserved(
-            prefix,
-            "\"%s\" has the name %s; declare this path under tables with another name"
-                .formatted(owner, name));
+    String owner = prefixesByName.putIfAbsent(name, prefix);
+    if (owner == null) {
+      if (runAdder(name, adder) instanceof String reason) {
+        addUnserved(name, reason);
       }
       return;
     }
+    boolean isOwnedByCatalog = catalogLogs.containsKey(owner);
+    // A catalog usually keeps a table in the directory of its qualified name.
+    if (isOwnedByCatalog && prefix.equals(owner + "/") && icebergPrefixes.contains(prefix)) {
+      return;
+    }
+    if (layout.isDeclared(owner) && !isOwnedByCatalog) {
+      addUnserved(prefix, "\"%s\" has the name %s; declare this path under tables with another name".formatted(owner, name));
+      return;
+    }
+    int tableCount = tables.size();
+    String reason = runAdder(name, adder);
+    if (reason != null && isOwnedByCatalog) {
+      addUnserved(prefix, reason);
+    } else if (reason != null || tables.subList(tableCount, tables.size()).stream().anyMatch(table -> table.name().equals(name))) {
+      tables.removeIf(table -> table.name().equals(name));
+      unservedRelations.removeIf(relation -> relation.name().equals(name));
+      addUnserved(name, "\"%s\" and \"%s\" both have this name; declare one of the paths under tables with another name, or rename it".formatted(owner, prefix));
+    }
+  }
+
+  /** Returns the reason if {@code adder} refuses the table. */
+  private static @Nullable String runAdder(String name, Consumer<String> adder) {
     try {
       adder.accept(name);
-    } catch (BackendUnavailableException
-        | BackendOverloadedException
-        | SnapshotChangedException e) {
+      return null;
+    } catch (BackendUnavailableException | BackendOverloadedException | SnapshotChangedException e) {
       throw e;
     } catch (SqlException e) {
-      addUnserved(name, requireNonNull(e.getMessage()));
+      return requireNonNull(e.getMessage());
     }
   }
 
@@ -198,9 +225,8 @@ public final class TableDiscovery {
             ? Map.of()
             : tableFiles.selectFiles(prefix, covered, ReadScope.createWithoutDeadline());
     if (files.isEmpty()) {
-      prefixesByName.remove(name);
-      if (!layout.isDeclared(prefix)) {
-        addUnserved(name, "\"" + prefix + "\" holds no Parquet data");
+      prefixesByName.remove(name, prefix);
+      if (!layout.isDeclared(prefix)) { addUnserved(prefixesByName.containsKey(name) ? prefix : name, "\"" + prefix + "\" holds no Parquet data");
       }
       return;
     }
@@ -220,7 +246,8 @@ public final class TableDiscovery {
       files.keySet().forEach(file -> addStoredRelation(file.object().path()));
     }
     tableFiles.rejectSeparateTables(prefix, files);
-    tables.add(schemas.createTable(name, prefix, files));
+    tableFiles.getSchemaChanges().recordDiscovery(prefix, files);
+ tables.add(schemas.createTable(name, prefix, files));
   }
 
   private void addUnserved(String name, String reason) {

@@ -34,6 +34,7 @@ public final class TableFiles {
   private final FileSummaries summaries;
   private final TableVersions versions;
   private final UnfinishedFiles unfinishedFiles;
+ private final SchemaChanges schemaChanges = new SchemaChanges();
 
   public TableFiles(
       LakeLayout layout,
@@ -66,29 +67,33 @@ public final class TableFiles {
    * @throws SqlException HV000, on which the server reads the tables again, if the listing
    *     contradicts {@code table}
    */
-  public TableEntries selectEntries(Table table, List<StoredObject> objects, ReadScope scope) {
+  public TableEntries selectEntries(Table table, List<StoredObject> objects, boolean isWholeTable, ReadScope scope) {
     TableHandle handle = (TableHandle) requireNonNull(table.handle());
     try {
       if (handle.log() == null) {
-        return selectPlainEntries(table, handle, objects, scope);
+        return selectPlainEntries(table, handle, objects, isWholeTable, scope);
       }
       TableVersion version = versions.getVersion(handle.log(), objects, scope);
       if (!version.columns().equals(table.columns())) {
         throw new UnservedTableException("its schema has changed; repeat the query");
       }
-      return new TableEntries(version.files(), List.of(), false);
+      return new TableEntries(version.files(), List.of(), false, Set.of(), false);
     } catch (UnservedTableException e) {
       throw new SqlException(
           SqlState.FDW_ERROR, "cannot read table " + table + ": " + e.getMessage(), e);
     }
   }
 
-  TableVersions getVersions() {
+  public SchemaChanges getSchemaChanges() {
+ return schemaChanges;
+ }
+
+ TableVersions getVersions() {
     return versions;
   }
 
   private TableEntries selectPlainEntries(
-      Table table, TableHandle handle, List<StoredObject> objects, ReadScope scope) {
+      Table table, TableHandle handle, List<StoredObject> objects, boolean isWholeTable, ReadScope scope) {
     Map<DataFile, Summary> files = selectFiles(handle.prefix(), objects, scope);
     rejectSeparateTables(handle.prefix(), files);
     for (StoredObject object : objects) {
@@ -122,6 +127,14 @@ public final class TableFiles {
           newNames.addAll(file.partitionValues().keySet());
         });
     table.columns().forEach(column -> newNames.remove(column.name()));
+    boolean hasNewColumn = !newNames.isEmpty();
+    if (isWholeTable && !files.isEmpty() && files.values().stream().allMatch(summary -> summary.failure() == null)) {
+      List<TableColumn> currentColumns = TableSchemas.deriveColumns(files);
+      SchemaChanges.rejectChangedColumns(table, currentColumns);
+      hasNewColumn = !currentColumns.equals(table.columns());
+    } else {
+      SchemaChanges.rejectWiderColumns(table, files);
+    }
     List<DataFile> directories =
         objects.stream()
             .filter(object -> object.isDirectory() && layout.findTablePrefix(object.path()) != null)
@@ -133,7 +146,7 @@ public final class TableFiles {
                         ? directory
                         : new DataFile(directory.object(), Map.of(), null))
             .toList();
-    return new TableEntries(List.copyOf(files.keySet()), directories, !newNames.isEmpty());
+    return new TableEntries(List.copyOf(files.keySet()), directories, hasNewColumn, Set.copyOf(SchemaChanges.findDefiningFiles(files).keySet()), files.values().stream().anyMatch(summary -> summary.hasFailed(SqlState.INSUFFICIENT_PRIVILEGE)));
   }
 
   private static boolean fitsPartitionTypes(DataFile file, Table table) {

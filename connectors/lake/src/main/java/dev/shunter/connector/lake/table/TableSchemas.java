@@ -53,8 +53,7 @@ public final class TableSchemas {
   }
 
   Table createTable(String tableName, String prefix, Map<DataFile, Summary> files) {
-    Map<String, Type> types = mergeColumns(files.values());
-    if (types.isEmpty()) {
+    if (files.values().stream().allMatch(summary -> summary.columns().isEmpty())) {
       SqlException failure = files.values().iterator().next().failure();
       // A table does not vanish while its only file is replaced; reading a bad file still fails.
       if (previousTables.get(prefix) instanceof Table previous) {
@@ -63,42 +62,45 @@ public final class TableSchemas {
       throw new UnservedTableException(
           failure == null ? "its files have no column" : requireNonNull(failure.getMessage()));
     }
-    Map<String, Set<String>> directoryValues = new LinkedHashMap<>();
-    for (DataFile file : files.keySet()) {
-      file.partitionValues()
-          .forEach(
-              (name, value) ->
-                  directoryValues.computeIfAbsent(name, _ -> new HashSet<>()).add(value));
-    }
-    Map<String, Type> inferredTypes = new LinkedHashMap<>();
-    directoryValues.forEach(
-        (name, values) -> {
-          if (types.getOrDefault(name, Type.UNKNOWN).kind() == TypeKind.UNKNOWN) {
-            inferredTypes.put(name, inferPartitionType(values));
-          }
-        });
-    types.putAll(inferredTypes);
-    Set<String> partitionNames = new LinkedHashSet<>(directoryValues.keySet());
+    Map<String, Type> inferredTypes = inferPartitionTypes(files, mergeColumns(files.values()));
+    Set<String> partitionNames = new LinkedHashSet<>();
+    files.keySet().forEach(file -> partitionNames.addAll(file.partitionValues().keySet()));
     files.values().forEach(summary -> partitionNames.removeAll(summary.independentNames()));
     Set<String> listingNames = findListingNames(tableName, files);
     partitionNames.addAll(listingNames);
 
-    List<TableColumn> columns = new ArrayList<>();
-    types.forEach(
-        (name, type) ->
-            columns.add(
-                new TableColumn(name, replaceUnknownType(type), true)));
-
-    return createTable(
-        tableName,
-        columns,
-        new TableHandle(
+    return createTable(tableName, deriveColumns(files),new TableHandle(
             prefix,
             Collections.unmodifiableSet(partitionNames),
             Map.copyOf(inferredTypes),
             listingNames,
             TableHandle.canSplitFiles(files.keySet()),
             null));
+  }
+
+  /** Returns the columns of a table that consists of {@code files}. */
+  static List<TableColumn> deriveColumns(Map<DataFile, Summary> files) {
+    Map<String, Type> types = mergeColumns(files.values());
+    types.putAll(inferPartitionTypes(files, types));
+    List<TableColumn> columns = new ArrayList<>();
+    types.forEach((name, type) -> columns.add(new TableColumn(name, replaceUnknownType(type), true)));
+    return columns;
+  }
+
+  /** Returns the types of the partition columns that have none in {@code storedTypes}. */
+  private static Map<String, Type> inferPartitionTypes(Map<DataFile, Summary> files, Map<String, Type> storedTypes) {
+    Map<String, Set<String>> directoryValues = new LinkedHashMap<>();
+    for (DataFile file : files.keySet()) {
+      file.partitionValues().forEach((name, value) -> directoryValues.computeIfAbsent(name, _ -> new HashSet<>()).add(value));
+    }
+    Map<String, Type> inferredTypes = new LinkedHashMap<>();
+    directoryValues.forEach(
+        (name, values) -> {
+          if (storedTypes.getOrDefault(name, Type.UNKNOWN).kind() == TypeKind.UNKNOWN) {
+            inferredTypes.put(name, inferPartitionType(values));
+          }
+        });
+    return inferredTypes;
   }
 
   /** Gives the type text to a column, or to the elements of a list, that no file has a value of. */
@@ -162,7 +164,7 @@ public final class TableSchemas {
   }
 
   /** Keeps the earlier type where two have no common one; reading the other file then fails. */
-  private static Map<String, Type> mergeColumns(Collection<Summary> summaries) {
+  static Map<String, Type> mergeColumns(Collection<Summary> summaries) {
     Map<String, Type> types = new LinkedHashMap<>();
     for (Summary summary : new LinkedHashSet<>(summaries)) {
       for (TableColumn column : summary.columns()) {

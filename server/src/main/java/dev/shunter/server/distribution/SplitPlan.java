@@ -1,16 +1,12 @@
 package dev.shunter.server.distribution;
 
-import dev.shunter.core.expression.Expressions;
-import dev.shunter.core.type.Type;
-
-import dev.shunter.sql.algebra.PlanExpressions;
-import dev.shunter.core.conversion.Casts;
-
 import static java.util.Objects.requireNonNull;
 
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.connector.SplittingConnector;
+import dev.shunter.core.conversion.Casts;
 import dev.shunter.core.expression.Column;
+import dev.shunter.core.expression.Expressions;
 import dev.shunter.core.plan.JoinKind;
 import dev.shunter.core.plan.PlanNode;
 import dev.shunter.core.plan.PlanNode.Aggregate;
@@ -20,8 +16,10 @@ import dev.shunter.core.plan.PlanNode.Project;
 import dev.shunter.core.plan.PlanNode.Scan;
 import dev.shunter.core.plan.PlanNode.SentTable;
 import dev.shunter.core.plan.Plans;
+import dev.shunter.core.type.Type;
 import dev.shunter.planner.graph.Operators;
 import dev.shunter.planner.graph.PartialAggregation;
+import dev.shunter.sql.algebra.PlanExpressions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -69,21 +67,28 @@ record SplitPlan(PlanNode scan, PlanNode partial, PlanNode whole) {
             true,
             _ -> true,
             lastColumnId::incrementAndGet);
-    return split == null || needsSession(split.partial()) ? null
+    return split == null || needsSession(split.partial())
+        ? null
         : new SplitPlan(
             getScanChain(split.partial()),
             split.partial(),
             replaceNode(fragment, aggregate, split.operators().getLast()));
   }
 
-  /** Casts of the OID alias types read the catalog through the client's session, which peers lack. */
+  /**
+   * Casts of the OID alias types read the catalog through the client's session, which peers lack.
+   */
   private static boolean needsSession(PlanNode plan) {
     return PlanExpressions.getAll(plan).stream()
-        .anyMatch(expression -> Expressions.containsMatch(expression, operand -> containsObjectAlias(operand.type())));
+        .anyMatch(
+            expression ->
+                Expressions.containsMatch(
+                    expression, operand -> containsObjectAlias(operand.type())));
   }
 
   private static boolean containsObjectAlias(Type type) {
-    return Casts.isObjectAlias(type) || type.components().stream().anyMatch(SplitPlan::containsObjectAlias);
+    return Casts.isObjectAlias(type)
+        || type.components().stream().anyMatch(SplitPlan::containsObjectAlias);
   }
 
   /**

@@ -70,7 +70,10 @@ final class LakeDistributionTest {
       }
       assertThat(runQueries(connection)).isEqualTo(expected);
       // FILE14: only the coordinator has the session that names a relation.
-      assertThat(readRows(connection, "SELECT (1259 + id / 1000000)::oid::regclass::text, count(*) FROM lake.facts GROUP BY 1"))
+      assertThat(
+              readRows(
+                  connection,
+                  "SELECT (1259 + id / 1000000)::oid::regclass::text, count(*) FROM lake.facts GROUP BY 1"))
           .containsExactly("pg_class");
       assertThat(sandbox.getLogFile("planner1"))
           .content()

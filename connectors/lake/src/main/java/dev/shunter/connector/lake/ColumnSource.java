@@ -1,10 +1,9 @@
 package dev.shunter.connector.lake;
 
-import dev.shunter.connector.lake.parquet.FieldSchema;
-import dev.shunter.connector.lake.parquet.MemoryCharge;
-
 import dev.shunter.connector.lake.parquet.ColumnReader;
+import dev.shunter.connector.lake.parquet.FieldSchema;
 import dev.shunter.connector.lake.parquet.FileColumn;
+import dev.shunter.connector.lake.parquet.MemoryCharge;
 import dev.shunter.connector.lake.parquet.ValueRange;
 import dev.shunter.connector.lake.store.RangeBuffers;
 import dev.shunter.core.type.Type;
@@ -20,9 +19,10 @@ sealed interface ColumnSource {
   ValueRange getRowGroupRange(int rowGroupIndex);
 
   /** Returns a reader of the selected rows of a row group, whose bytes are in {@code buffers}. */
-  ColumnReader openReader(int rowGroupIndex, BitSet rows, RangeBuffers buffers, MemoryCharge memory);
+  ColumnReader openReader(
+      int rowGroupIndex, BitSet rows, RangeBuffers buffers, MemoryCharge memory);
 
- /** A partition value, or the NULL of a column that the file lacks. */
+  /** A partition value, or the NULL of a column that the file lacks. */
   record Constant(Type type, @Nullable Object value) implements ColumnSource {
     @Override
     public ValueRange getFileRange() {
@@ -35,7 +35,9 @@ sealed interface ColumnSource {
     }
 
     @Override
-    public ColumnReader openReader(int rowGroupIndex, BitSet rows, RangeBuffers buffers, MemoryCharge memory) { return (_, rowCount) -> createConstantVector(type, value, rowCount);
+    public ColumnReader openReader(
+        int rowGroupIndex, BitSet rows, RangeBuffers buffers, MemoryCharge memory) {
+      return (_, rowCount) -> createConstantVector(type, value, rowCount);
     }
   }
 
@@ -45,7 +47,8 @@ sealed interface ColumnSource {
    * @param schema null for a plain Parquet table
    * @param conversion turns a batch of the file's type into the table's; null if they are the same
    */
-  record Stored(FileColumn column, @Nullable FieldSchema schema, @Nullable ExactCast conversion) implements ColumnSource {
+  record Stored(FileColumn column, @Nullable FieldSchema schema, @Nullable ExactCast conversion)
+      implements ColumnSource {
     @Override
     public ValueRange getFileRange() {
       return convertRange(column.getFileRange());
@@ -57,7 +60,9 @@ sealed interface ColumnSource {
     }
 
     @Override
-    public ColumnReader openReader(int rowGroupIndex, BitSet rows, RangeBuffers buffers, MemoryCharge memory) { ColumnReader reader = column.openReader(rowGroupIndex, rows, schema, buffers, memory);
+    public ColumnReader openReader(
+        int rowGroupIndex, BitSet rows, RangeBuffers buffers, MemoryCharge memory) {
+      ColumnReader reader = column.openReader(rowGroupIndex, rows, schema, buffers, memory);
       ExactCast cast = conversion;
       return cast == null
           ? reader

@@ -61,7 +61,11 @@ final class ExactCast {
       }
     } else if (converted instanceof Double number
         && !(value instanceof Double)
-        && isRounded(value instanceof Long integer ? BigDecimal.valueOf(integer) : (BigDecimal) requireNonNull(value), number)) {
+        && isRounded(
+            value instanceof Long integer
+                ? BigDecimal.valueOf(integer)
+                : (BigDecimal) requireNonNull(value),
+            number)) {
       throw new SqlException(
           SqlState.FDW_INVALID_DATA_TYPE,
           "%s holds a %s value that would be rounded in %s, the type that other files give the column"
@@ -72,6 +76,7 @@ final class ExactCast {
   /** An integer must be exact. Few decimal fractions are, so theirs may be the shortest text. */
   private static boolean isRounded(BigDecimal value, double number) {
     return new BigDecimal(number).compareTo(value) != 0
-        && (value.stripTrailingZeros().scale() <= 0 || BigDecimal.valueOf(number).compareTo(value) != 0);
+        && (value.stripTrailingZeros().scale() <= 0
+            || BigDecimal.valueOf(number).compareTo(value) != 0);
   }
 }

@@ -1,21 +1,19 @@
 package dev.shunter.connector.lake;
 
-import java.util.Objects;
-import dev.shunter.core.catalog.TableColumn;
-import dev.shunter.connector.lake.store.StoredObject;
-
 import dev.shunter.connector.lake.parquet.ValueRange;
 import dev.shunter.connector.lake.snapshot.LakeSnapshot;
 import dev.shunter.connector.lake.snapshot.ListedObjects;
 import dev.shunter.connector.lake.snapshot.ListingKey;
 import dev.shunter.connector.lake.snapshot.ListingKey.Directory;
 import dev.shunter.connector.lake.store.ReadScope;
+import dev.shunter.connector.lake.store.StoredObject;
 import dev.shunter.connector.lake.table.DataFile;
 import dev.shunter.connector.lake.table.DataPaths;
 import dev.shunter.connector.lake.table.LogEntry;
 import dev.shunter.connector.lake.table.TableEntries;
 import dev.shunter.connector.lake.table.TableFiles;
 import dev.shunter.connector.lake.table.TableHandle;
+import dev.shunter.core.catalog.TableColumn;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
 import dev.shunter.core.function.EvaluationContext;
@@ -26,6 +24,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
 
@@ -70,7 +69,8 @@ final class FileFinder {
             ? walkDirectories(snapshot, tableFiles, scope).stream()
             : snapshot
                 .pinListings(List.of(new ListingKey.Log(handle.prefix(), handle.log())))
-                .getFirst().getEntries(fragment.getTable(), true, tableFiles, scope)
+                .getFirst()
+                .getEntries(fragment.getTable(), true, tableFiles, scope)
                 .files()
                 .stream()
                 .filter(this::canMatch);
@@ -96,8 +96,10 @@ final class FileFinder {
           throw new SqlException(
               SqlState.UNDEFINED_TABLE, "table " + fragment.getTable() + " was removed or moved");
         }
-        TableEntries entries = getEntries(listings.get(index), key.equals(wholeKey), tableFiles, scope);
-        unverifiedColumns.removeIf(column -> key.equals(wholeKey) || entries.storedColumns().contains(column));
+        TableEntries entries =
+            getEntries(listings.get(index), key.equals(wholeKey), tableFiles, scope);
+        unverifiedColumns.removeIf(
+            column -> key.equals(wholeKey) || entries.storedColumns().contains(column));
         List<Directory> innerKeys = findInnerKeys(key, entries, snapshot);
         nextKeys.addAll(innerKeys);
         if (!innerKeys.contains(new Directory(key.prefix(), true))) {
@@ -107,30 +109,44 @@ final class FileFinder {
       keys = nextKeys;
     }
     if (!files.isEmpty() && !hasDefiningFiles(unverifiedColumns, snapshot, tableFiles)) {
-      var _ = getEntries(snapshot.pinListings(List.of(wholeKey)).getFirst(), true, tableFiles, scope);
+      var _ =
+          getEntries(snapshot.pinListings(List.of(wholeKey)).getFirst(), true, tableFiles, scope);
     }
     return files;
   }
 
   /** Throws HV000 if {@code listing} shows that the scanned columns are outdated. */
-  private TableEntries getEntries(ListedObjects listing, boolean isWholeTable, TableFiles tableFiles, ReadScope scope) {
+  private TableEntries getEntries(
+      ListedObjects listing, boolean isWholeTable, TableFiles tableFiles, ReadScope scope) {
     TableEntries entries = listing.getEntries(fragment.getTable(), isWholeTable, tableFiles, scope);
     if (entries.hasNewColumn() && fragment.readsAllColumns()) {
-      throw new SqlException(SqlState.FDW_ERROR, "table " + fragment.getTable() + " has a new column; repeat the query");
+      throw new SqlException(
+          SqlState.FDW_ERROR,
+          "table " + fragment.getTable() + " has a new column; repeat the query");
     }
     return entries;
   }
 
-  /** Tests whether the files that gave {@code columns} their types at the last discovery are unchanged. */
-  private boolean hasDefiningFiles(Set<TableColumn> columns, LakeSnapshot snapshot, TableFiles tableFiles) {
+  /**
+   * Tests whether the files that gave {@code columns} their types at the last discovery are
+   * unchanged.
+   */
+  private boolean hasDefiningFiles(
+      Set<TableColumn> columns, LakeSnapshot snapshot, TableFiles tableFiles) {
     List<StoredObject> objects =
         columns.stream()
-            .map(column -> tableFiles.getSchemaChanges().findDefiningFile(fragment.getHandle().prefix(), column))
+            .map(
+                column ->
+                    tableFiles
+                        .getSchemaChanges()
+                        .findDefiningFile(fragment.getHandle().prefix(), column))
             .filter(Objects::nonNull)
             .distinct()
             .toList();
     return objects.isEmpty()
-        || snapshot.pinListings(objects.stream().map(object -> createWholeKey(object.path())).toList()).stream()
+        || snapshot
+            .pinListings(objects.stream().map(object -> createWholeKey(object.path())).toList())
+            .stream()
             .flatMap(listing -> listing.getObjects().stream())
             .toList()
             .equals(objects);
@@ -163,9 +179,7 @@ final class FileFinder {
     List<Directory> keys =
         entries.directories().stream()
             .filter(
-                directory ->
-                    !directory.object().path().equals(key.prefix())
-                        && canMatch(directory))
+                directory -> !directory.object().path().equals(key.prefix()) && canMatch(directory))
             .map(
                 directory ->
                     createKey(

@@ -1,15 +1,12 @@
 package dev.shunter.connector.lake;
 
-import dev.shunter.connector.lake.parquet.FieldSchema;
-import dev.shunter.connector.lake.parquet.MemoryCharge;
-
 import static dev.shunter.connector.lake.parquet.RowReader.selectAllRows;
-import org.roaringbitmap.RoaringBitmap;
-
 import static java.util.Objects.requireNonNull;
 
 import dev.shunter.connector.lake.parquet.ColumnReader;
+import dev.shunter.connector.lake.parquet.FieldSchema;
 import dev.shunter.connector.lake.parquet.FileColumn;
+import dev.shunter.connector.lake.parquet.MemoryCharge;
 import dev.shunter.connector.lake.parquet.ParquetFile;
 import dev.shunter.connector.lake.parquet.ValueRange;
 import dev.shunter.connector.lake.store.ByteRange;
@@ -35,6 +32,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.RoaringBitmap;
 
 /** Reads the matching rows of one file. Columns are decoded only for rows that still match. */
 final class FileScan {
@@ -47,7 +45,12 @@ final class FileScan {
    * @param rowSubset null if all {@code rowCount} rows of the row group are selected
    * @param byteCount the size of {@code byteRanges}, which hold the pages of those rows
    */
-  record Selection(int rowGroupIndex, int rowCount, @Nullable BitSet rowSubset, List<ByteRange> byteRanges, long byteCount) {
+  record Selection(
+      int rowGroupIndex,
+      int rowCount,
+      @Nullable BitSet rowSubset,
+      List<ByteRange> byteRanges,
+      long byteCount) {
     BitSet getRows() {
       return rowSubset != null ? rowSubset : selectAllRows(rowCount);
     }
@@ -127,7 +130,7 @@ final class FileScan {
         .forEach(column -> sources.computeIfAbsent(column, this::createSource));
     List<Selection> selections = new ArrayList<>();
     long subsetByteCount = 0;
- RoaringBitmap deletedRows =
+    RoaringBitmap deletedRows =
         dataFile.logEntry() == null ? null : dataFile.logEntry().readDeletedRows(file, scope);
     long endRow = 0;
     for (int index = 0; index < file.getRowGroupCount(); index++) {
@@ -138,10 +141,11 @@ final class FileScan {
           && zoneTest.canMatch(column -> getSource(column).getRowGroupRange(rowGroupIndex))
           && canKeysMatch(zoneTest, rowGroupIndex)) {
         WorkMeter.requireTemporaryBytes(subsetByteCount + file.getRowCount(index) / Byte.SIZE);
- BitSet rows = selectAllRows(file.getRowCount(index));
+        BitSet rows = selectAllRows(file.getRowCount(index));
         if (deletedRows != null && !deletedRows.isEmpty()) {
           int rowOffset = Math.toIntExact(firstRow);
-          deletedRows.forEachInRange(rowOffset, file.getRowCount(index), position -> rows.clear(position - rowOffset));
+          deletedRows.forEachInRange(
+              rowOffset, file.getRowCount(index), position -> rows.clear(position - rowOffset));
         }
         Selection selection = createSelection(index, rows);
         if (selection.byteCount() >= MINIMUM_INDEXED_BYTE_COUNT
@@ -152,7 +156,7 @@ final class FileScan {
         }
         if (!rows.isEmpty()) {
           selections.add(selection);
- subsetByteCount += selection.rowSubset() == null ? 0 : rows.size() / Byte.SIZE;
+          subsetByteCount += selection.rowSubset() == null ? 0 : rows.size() / Byte.SIZE;
         }
       }
     }
@@ -191,13 +195,18 @@ final class FileScan {
   }
 
   /** Returns false if {@code consumer} did. */
-  private boolean decodeSelection(Selection selection, RangeBuffers buffers, MemoryCharge memory, Predicate<Batch> consumer) {
+  private boolean decodeSelection(
+      Selection selection, RangeBuffers buffers, MemoryCharge memory, Predicate<Batch> consumer) {
     memory.addBytes(selection.rowCount() / Byte.SIZE);
     BitSet selectedRows = selection.getRows();
     boolean hasMatch = false;
     int[] rows = new int[computeBatchRowCount(selection.rowGroupIndex())];
     Map<Column, ColumnReader> readers = new HashMap<>();
-    sources.forEach((column, source) -> readers.put(column, source.openReader(selection.rowGroupIndex(), selectedRows, buffers, memory)));
+    sources.forEach(
+        (column, source) ->
+            readers.put(
+                column,
+                source.openReader(selection.rowGroupIndex(), selectedRows, buffers, memory)));
     int nextRow = selectedRows.nextSetBit(0);
     int runEnd = 0;
     while (nextRow >= 0) {
@@ -213,7 +222,9 @@ final class FileScan {
         nextRow = selectedRows.nextSetBit(nextRow + runLength);
       }
       int batchRowCount = rowCount;
-      Batch batch = WorkMeter.getCurrent().<@Nullable Batch>runComputation(() -> readMatches(readers, rows, batchRowCount));
+      Batch batch =
+          WorkMeter.getCurrent()
+              .<@Nullable Batch>runComputation(() -> readMatches(readers, rows, batchRowCount));
       if (batch != null && !consumer.test(batch)) {
         return false;
       }
@@ -334,7 +345,12 @@ final class FileScan {
       }
     }
     int rowCount = file.getRowCount(rowGroupIndex);
- return new Selection(rowGroupIndex, rowCount, rows.nextClearBit(0) < rowCount ? rows : null, byteRanges, ByteRange.sumLengths(byteRanges));
+    return new Selection(
+        rowGroupIndex,
+        rowCount,
+        rows.nextClearBit(0) < rowCount ? rows : null,
+        byteRanges,
+        ByteRange.sumLengths(byteRanges));
   }
 
   private ColumnSource getSource(Column column) {
@@ -384,7 +400,10 @@ final class FileScan {
         stored, schema, new ExactCast(stored.getType(), tableType, context, location));
   }
 
-  /** Tests whether values of {@code storedType} are values of {@code tableType} without a conversion. */
+  /**
+   * Tests whether values of {@code storedType} are values of {@code tableType} without a
+   * conversion.
+   */
   private static boolean hasSameValues(Type storedType, Type tableType, boolean hasLog) {
     if (storedType.kind() == TypeKind.ARRAY && tableType.kind() == TypeKind.ARRAY) {
       return hasSameValues(storedType.getElementType(), tableType.getElementType(), hasLog);

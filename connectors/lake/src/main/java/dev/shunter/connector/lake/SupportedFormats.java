@@ -1,8 +1,7 @@
 package dev.shunter.connector.lake;
 
-import dev.shunter.connector.lake.iceberg.DualFormatLog;
-
 import dev.shunter.connector.lake.delta.DeltaLog;
+import dev.shunter.connector.lake.iceberg.DualFormatLog;
 import dev.shunter.connector.lake.iceberg.IcebergCatalog;
 import dev.shunter.connector.lake.iceberg.IcebergLog;
 import dev.shunter.connector.lake.table.TableFormat;
@@ -18,7 +17,10 @@ record SupportedFormats(@Nullable IcebergCatalog catalog, boolean assumesCommitt
   @Override
   public @Nullable TableLog openLog(TableFormat.Root root, boolean hasIcebergMetadata) {
     return switch (root.format()) {
-      case DELTA -> hasIcebergMetadata ? new DualFormatLog(new DeltaLog(root.prefix()), new IcebergLog(root.prefix(), true)) : new DeltaLog(root.prefix());
+      case DELTA ->
+          hasIcebergMetadata
+              ? new DualFormatLog(new DeltaLog(root.prefix()), new IcebergLog(root.prefix(), true))
+              : new DeltaLog(root.prefix());
       case ICEBERG -> catalog == null ? new IcebergLog(root.prefix(), assumesCommitted) : null;
       default -> throw new UnservedTableException(root.format().describeRefusal());
     };

@@ -1,12 +1,7 @@
 package dev.shunter.connector.lake;
 
-import java.util.concurrent.ConcurrentSkipListMap;
-
-import dev.shunter.connector.lake.parquet.MemoryCharge;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.atomic.AtomicInteger;
-
 import dev.shunter.connector.lake.parquet.FooterCache;
+import dev.shunter.connector.lake.parquet.MemoryCharge;
 import dev.shunter.connector.lake.store.ReadScope;
 import dev.shunter.connector.lake.store.StoredObject;
 import dev.shunter.connector.lake.table.DataFile;
@@ -25,7 +20,9 @@ import dev.shunter.core.vector.BatchSink;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntConsumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -122,7 +119,11 @@ final class TableScan {
             if (!tasks.isEmpty()) {
               tasksByFileIndex.put(index, tasks);
               planByteCount.addAndGet(
-                  tasks.getFirst().fileScan().estimatePlanByteCount(tasks.stream().flatMap(task -> task.selections().stream()).toList()));
+                  tasks
+                      .getFirst()
+                      .fileScan()
+                      .estimatePlanByteCount(
+                          tasks.stream().flatMap(task -> task.selections().stream()).toList()));
             }
           }
         };
@@ -130,11 +131,18 @@ final class TableScan {
     if (remainingFiles.stream().allMatch(file -> footers.containsFile(file.object()))) {
       planner.accept(0);
     } else {
-      runTasks(Math.min(remainingFiles.size(), Math.max(threadCount, MAXIMUM_THREAD_COUNT)), Integer.MAX_VALUE, readScope, planner);
+      runTasks(
+          Math.min(remainingFiles.size(), Math.max(threadCount, MAXIMUM_THREAD_COUNT)),
+          Integer.MAX_VALUE,
+          readScope,
+          planner);
     }
     List<ReadTask> tasks = tasksByFileIndex.values().stream().flatMap(List::stream).toList();
     long readerByteCount =
-        tasks.stream().mapToLong(task -> task.fileScan().estimateReaderByteCount(task.selections().getFirst())).reduce(1, Math::max);
+        tasks.stream()
+            .mapToLong(
+                task -> task.fileScan().estimateReaderByteCount(task.selections().getFirst()))
+            .reduce(1, Math::max);
     try (MemoryCharge memory = new MemoryCharge()) {
       memory.addBytes(planByteCount.get());
       runTasks(
@@ -147,7 +155,8 @@ final class TableScan {
 
   /** The planner does not know the number of requests, so they borrow connections. */
   private void runTasks(int taskCount, int threadLimit, ReadScope readScope, IntConsumer task) {
-    int missingCount = Math.min(Math.min(MAXIMUM_THREAD_COUNT, threadLimit), taskCount) - threadCount;
+    int missingCount =
+        Math.min(Math.min(MAXIMUM_THREAD_COUNT, threadLimit), taskCount) - threadCount;
     if (missingCount > 0) {
       spareConnections.borrowConnections(
           missingCount, count -> readScope.runTasks(taskCount, threadCount + count, task));

@@ -1,13 +1,9 @@
 package dev.shunter.connector.lake;
 
-import org.apache.parquet.column.ParquetProperties.WriterVersion;
-
-import com.google.common.collect.ObjectArrays;
-import static dev.shunter.connector.lake.LakeFixture.readFirstValues;
-
 import static dev.shunter.connector.lake.LakeFixture.compareColumn;
 import static dev.shunter.connector.lake.LakeFixture.createScan;
 import static dev.shunter.connector.lake.LakeFixture.findReasons;
+import static dev.shunter.connector.lake.LakeFixture.readFirstValues;
 import static dev.shunter.connector.lake.LakeFixture.readRows;
 import static dev.shunter.connector.lake.LakeFixture.writeQuery;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -16,13 +12,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.common.collect.Iterables;
-import dev.shunter.core.connector.BackendSession;
-import dev.shunter.core.connector.Connector;
-import dev.shunter.core.connector.FragmentArguments;
+import com.google.common.collect.ObjectArrays;
 import dev.shunter.core.connector.PreparedFragment;
 import dev.shunter.core.connector.SplittingConnector;
 import dev.shunter.core.expression.ComparisonOperator;
-import dev.shunter.core.function.EvaluationContext;
 import dev.shunter.core.plan.PlanNode.Filter;
 import dev.shunter.core.plan.PlanNode.Scan;
 import java.io.IOException;
@@ -30,13 +23,12 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.ZoneOffset;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import java.util.zip.CRC32;
+import org.apache.parquet.column.ParquetProperties.WriterVersion;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.roaringbitmap.RoaringBitmap;
@@ -180,26 +172,43 @@ final class DeltaTest extends MockS3Suite {
   /** FILE8. */
   @Test
   void matchesNamesInAnyCase() throws Exception {
-    Map<String, Map<String, Object>> action = addFile("1.parquet", "SELECT {'AB': 1} AS \"S\"", "x");
+    Map<String, Map<String, Object>> action =
+        addFile("1.parquet", "SELECT {'AB': 1} AS \"S\"", "x");
     action.get("add").put("partitionValues", Map.of("P", "x"));
-    commitActions(createProtocol(), createMetadata("none", formatField("s", createStruct(formatField("ab", "long", 3, "ab")), 1, "s")), action);
+    commitActions(
+        createProtocol(),
+        createMetadata(
+            "none", formatField("s", createStruct(formatField("ab", "long", 3, "ab")), 1, "s")),
+        action);
     Scan scan = createScan(connector, "silver_rates");
     assertThat(readRows(connector, scan)).containsExactly("{\"ab\": 1}|x");
-    LakeFixture.writeRecords(tableDirectory.resolve("2.parquet"), "optional group s {optional int64 Ab; optional int64 aB;}", Map.of(), WriterVersion.PARQUET_1_0, 1, (row, _) -> row.addGroup("s"));
+    LakeFixture.writeRecords(
+        tableDirectory.resolve("2.parquet"),
+        "optional group s {optional int64 Ab; optional int64 aB;}",
+        Map.of(),
+        WriterVersion.PARQUET_1_0,
+        1,
+        (row, _) -> row.addGroup("s"));
     commitActions(createAddAction("2.parquet", "y"));
-    assertThatThrownBy(() -> readRows(connector, scan)).hasMessageContainingAll("Ab", "aB", "both match");
+    assertThatThrownBy(() -> readRows(connector, scan))
+        .hasMessageContainingAll("Ab", "aB", "both match");
   }
 
   /** FILE3. */
   @Test
   void matchesStructMembersByPhysicalName() throws Exception {
-    Object struct = createStruct(formatField("a", "long", 3, "b"), formatField("b", "long", 4, "a"), formatField("c", "long", 5, "col-5"));
+    Object struct =
+        createStruct(
+            formatField("a", "long", 3, "b"),
+            formatField("b", "long", 4, "a"),
+            formatField("c", "long", 5, "col-5"));
     commitActions(
         createProtocol("columnMapping"),
         createMetadata("name", formatField("s", createList(struct), 1, "s")),
         addFile("1.parquet", "SELECT [{c: 3, a: 1, b: 2}, NULL, {c: 6, a: 4, b: 5}] AS s", "x"));
     assertThat(readRows(connector, createScan(connector, "silver_rates")))
-        .containsExactly("[{\"a\": 2, \"b\": 1, \"c\": null}, null, {\"a\": 5, \"b\": 4, \"c\": null}]|x");
+        .containsExactly(
+            "[{\"a\": 2, \"b\": 1, \"c\": null}, null, {\"a\": 5, \"b\": 4, \"c\": null}]|x");
   }
 
   /** FILE9. Like INT96, the stored timestamps are not adjusted to UTC. */
@@ -207,8 +216,14 @@ final class DeltaTest extends MockS3Suite {
   void readsNestedTimestampsAsInstants() throws Exception {
     commitActions(
         createProtocol(),
-        createMetadata("none", formatField("s", createStruct(formatField("t", "timestamp", 3, "t")), 1, "s"), formatField("l", createList("timestamp"), 4, "l")),
-        addFile("1.parquet", "SELECT {t: t} AS s, [t] AS l FROM (SELECT TIMESTAMP '2024-01-01 10:00' AS t)", "x"));
+        createMetadata(
+            "none",
+            formatField("s", createStruct(formatField("t", "timestamp", 3, "t")), 1, "s"),
+            formatField("l", createList("timestamp"), 4, "l")),
+        addFile(
+            "1.parquet",
+            "SELECT {t: t} AS s, [t] AS l FROM (SELECT TIMESTAMP '2024-01-01 10:00' AS t)",
+            "x"));
     assertThat(readRows(connector, createScan(connector, "silver_rates")))
         .containsExactly("{\"t\": \"2024-01-01T10:00:00+00:00\"}|{\"2024-01-01 10:00:00+00\"}|x");
   }
@@ -241,8 +256,12 @@ final class DeltaTest extends MockS3Suite {
     return createMetadata(mappingMode, formatField(name, "long", 1, physicalName));
   }
 
-  private static Map<String, Map<String, Object>> createMetadata(String mappingMode, JsonNode... fields) {
-    String schema = JSON.valueToTree(createStruct(ObjectArrays.concat(fields, formatField("p", "string", 2, "p")))).toString();
+  private static Map<String, Map<String, Object>> createMetadata(
+      String mappingMode, JsonNode... fields) {
+    String schema =
+        JSON.valueToTree(
+                createStruct(ObjectArrays.concat(fields, formatField("p", "string", 2, "p"))))
+            .toString();
     return Map.of(
         "metaData",
         Map.of(
@@ -271,7 +290,8 @@ final class DeltaTest extends MockS3Suite {
     return createAddAction(path, partition);
   }
 
-  private Map<String, Map<String, Object>> createAddAction(String path, String partition) throws IOException {
+  private Map<String, Map<String, Object>> createAddAction(String path, String partition)
+      throws IOException {
     Path file = tableDirectory.resolve(path);
     return Map.of(
         "add",

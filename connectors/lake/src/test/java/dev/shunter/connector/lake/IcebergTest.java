@@ -1,22 +1,5 @@
 package dev.shunter.connector.lake;
 
-import java.nio.file.attribute.FileTime;
-
-import org.apache.parquet.example.data.Group;
-import org.apache.parquet.hadoop.ParquetWriter;
-import org.apache.parquet.conf.PlainParquetConfiguration;
-import org.junit.jupiter.params.provider.ValueSource;
-import dev.shunter.core.plan.Plans;
-import org.apache.parquet.hadoop.example.ExampleParquetWriter;
-import org.apache.parquet.schema.MessageType;
-import org.apache.parquet.example.data.simple.SimpleGroup;
-import java.util.Arrays;
-import dev.shunter.core.error.SqlState;
-import dev.shunter.core.error.SqlException;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.apache.parquet.schema.MessageTypeParser;
-import org.apache.parquet.io.LocalOutputFile;
-
 import static dev.shunter.connector.lake.LakeFixture.compareColumn;
 import static dev.shunter.connector.lake.LakeFixture.createScan;
 import static dev.shunter.connector.lake.LakeFixture.findReasons;
@@ -29,13 +12,18 @@ import com.sun.net.httpserver.HttpServer;
 import dev.shunter.connector.lake.iceberg.IcebergCatalog;
 import dev.shunter.core.connector.BackendUnavailableException;
 import dev.shunter.core.connector.Connector;
+import dev.shunter.core.error.SqlException;
+import dev.shunter.core.error.SqlState;
 import dev.shunter.core.expression.ComparisonOperator;
 import dev.shunter.core.plan.PlanNode.Filter;
 import dev.shunter.core.plan.PlanNode.Scan;
+import dev.shunter.core.plan.Plans;
 import java.net.URI;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -54,9 +42,19 @@ import org.apache.iceberg.io.OutputFileFactory;
 import org.apache.iceberg.types.Conversions;
 import org.apache.iceberg.types.Types;
 import org.apache.iceberg.types.Types.NestedField;
+import org.apache.parquet.conf.PlainParquetConfiguration;
+import org.apache.parquet.example.data.Group;
+import org.apache.parquet.example.data.simple.SimpleGroup;
+import org.apache.parquet.hadoop.ParquetWriter;
+import org.apache.parquet.hadoop.example.ExampleParquetWriter;
+import org.apache.parquet.io.LocalOutputFile;
+import org.apache.parquet.schema.MessageType;
+import org.apache.parquet.schema.MessageTypeParser;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Iceberg tables whose metadata Apache Iceberg's library writes. */
 final class IcebergTest {
@@ -212,7 +210,9 @@ final class IcebergTest {
   @Test
   void neverServesADeltaLogThatIcebergHasOvertaken() throws Exception {
     DataFile file = appendRows(1, 2);
-    Path commit = Files.createDirectory(Path.of(table.location(), "_delta_log")).resolve("%020d.json".formatted(0));
+    Path commit =
+        Files.createDirectory(Path.of(table.location(), "_delta_log"))
+            .resolve("%020d.json".formatted(0));
     Files.writeString(
         commit,
         """
@@ -220,12 +220,16 @@ final class IcebergTest {
         {"metaData":{"id":"x","format":{"provider":"parquet"},"partitionColumns":[],"configuration":{},"schemaString":"%s"}}
         {"add":{"path":"data/0.parquet","partitionValues":{},"size":%d,"modificationTime":0,"dataChange":true}}
         """
-            .formatted("{'type':'struct','fields':[{'name':'id','type':'integer','nullable':true,'metadata':{}}]}".replace("'", "\\\""), file.fileSizeInBytes()));
+            .formatted(
+                "{'type':'struct','fields':[{'name':'id','type':'integer','nullable':true,'metadata':{}}]}"
+                    .replace("'", "\\\""),
+                file.fileSizeInBytes()));
     Files.setLastModifiedTime(commit, FileTime.fromMillis(0));
     Scan scan = createScan(connector, "silver_rates");
     assertThat(readRows(connector, scan)).containsExactly("1");
     appendRows(2, 3);
-    assertThatThrownBy(() -> readRows(connector, scan)).hasMessageContaining("newer than its Delta log");
+    assertThatThrownBy(() -> readRows(connector, scan))
+        .hasMessageContaining("newer than its Delta log");
   }
 
   /** FILE18. */
@@ -234,7 +238,8 @@ final class IcebergTest {
     appendRows(1, 2);
     appendRows(2, 3);
     IcebergFixture successor = new IcebergFixture();
-    successor.commit(null, TableMetadata.newTableMetadata(SCHEMA, table.spec(), table.location(), Map.of()));
+    successor.commit(
+        null, TableMetadata.newTableMetadata(SCHEMA, table.spec(), table.location(), Map.of()));
     table = new BaseTable(successor, "rates");
     appendRows(7, 8);
     assertThat(findReasons(connector).get("silver_rates")).contains("two Iceberg histories");
@@ -250,8 +255,12 @@ final class IcebergTest {
     commitEqualityDeletes("SELECT 1 AS id, 'x' AS p", "{id: 1, p: 2}", 1, 2);
     assertThat(readIds()).containsExactly("2", "3");
     table.updateProperties().set("format-version", "3").commit();
-    table.updateSchema().addColumn("d", Types.IntegerType.get(), org.apache.iceberg.expressions.Literal.of(7)).commit();
-    commitEqualityDeletes("SELECT unnest([2, 3]) AS id, unnest([7, 8]) AS d", "{id: 1, d: 5}", 1, 5);
+    table
+        .updateSchema()
+        .addColumn("d", Types.IntegerType.get(), org.apache.iceberg.expressions.Literal.of(7))
+        .commit();
+    commitEqualityDeletes(
+        "SELECT unnest([2, 3]) AS id, unnest([7, 8]) AS d", "{id: 1, d: 5}", 1, 5);
     assertThat(readIds()).containsExactly("3");
   }
 
@@ -259,21 +268,36 @@ final class IcebergTest {
   @Test
   void comparesTheKeysOfEqualityDeletesInTheTypesOfTheTable() throws Exception {
     table.updateProperties().set("format-version", "3").commit();
-    table.updateSchema().addColumn("t", Types.TimestampNanoType.withoutZone()).addColumn("u", Types.StringType.get()).commit();
+    table
+        .updateSchema()
+        .addColumn("t", Types.TimestampNanoType.withoutZone())
+        .addColumn("u", Types.StringType.get())
+        .commit();
     String time = "'2024-01-01 00:00:00.000000%s'::TIMESTAMP_NS AS t";
-    appendFile("SELECT 1 AS id, " + time.formatted("100") + " UNION ALL SELECT 2, " + time.formatted("200"), "{id: 1, t: 5}");
+    appendFile(
+        "SELECT 1 AS id, "
+            + time.formatted("100")
+            + " UNION ALL SELECT 2, "
+            + time.formatted("200"),
+        "{id: 1, t: 5}");
     commitEqualityDeletes("SELECT " + time.formatted("100"), "{t: 5}", 5);
     assertThat(readIds()).containsExactly("2");
     appendFile("SELECT 3 AS id, 'k'::BLOB AS u", "{id: 1, u: 6}");
     commitEqualityDeletes("SELECT 'k' AS u", "{u: 6}", 6);
-    assertThat(readRows(connector, Plans.createScan(createScan(connector, "silver_rates").table(), List.of(0)))).containsExactly("2");
+    assertThat(
+            readRows(
+                connector,
+                Plans.createScan(createScan(connector, "silver_rates").table(), List.of(0))))
+        .containsExactly("2");
   }
 
   /** FILE9. */
   @Test
   void givesStructMembersTheNamesAndTypesOfTheTable() throws Exception {
     table.updateSchema().addColumn("s", "f", Types.FloatType.get()).commit();
-    appendFile("SELECT 1 AS id, {a: 5, f: 0.1::FLOAT} AS s", "{id: 1, s: {__duckdb_field_id: 3, a: 4, f: 5}}");
+    appendFile(
+        "SELECT 1 AS id, {a: 5, f: 0.1::FLOAT} AS s",
+        "{id: 1, s: {__duckdb_field_id: 3, a: 4, f: 5}}");
     table.updateSchema().updateColumn("s.f", Types.DoubleType.get()).commit();
     assertThat(readTable()).containsExactly("1|x|{\"a\": 5, \"f\": 0.10000000149011612}");
     table.updateSchema().renameColumn("s.a", "b").commit();
@@ -288,10 +312,17 @@ final class IcebergTest {
     appendRows(1, 2);
     Path file = Path.of(table.currentSnapshot().manifestListLocation());
     byte[] content = Files.readAllBytes(file);
-    int headerLength = com.google.common.primitives.Bytes.indexOf(content, Arrays.copyOfRange(content, content.length - 16, content.length)) + 16;
-    Files.write(file, Arrays.copyOf(content, removedLength == 0 ? headerLength : content.length - removedLength));
+    int headerLength =
+        com.google.common.primitives.Bytes.indexOf(
+                content, Arrays.copyOfRange(content, content.length - 16, content.length))
+            + 16;
+    Files.write(
+        file,
+        Arrays.copyOf(content, removedLength == 0 ? headerLength : content.length - removedLength));
     assertThatThrownBy(() -> readRows(connector, scan))
-        .isInstanceOfSatisfying(SqlException.class, failure -> assertThat(failure.getState()).isEqualTo(SqlState.DATA_CORRUPTED));
+        .isInstanceOfSatisfying(
+            SqlException.class,
+            failure -> assertThat(failure.getState()).isEqualTo(SqlState.DATA_CORRUPTED));
     Files.write(file, content);
     assertThat(readIds()).containsExactly("1");
   }
@@ -301,7 +332,8 @@ final class IcebergTest {
   void readsAFileThatWasAppendedTwice() throws Exception {
     DataFile file = appendRows(1, 2);
     table.newAppend().appendFile(file).commit();
-    assertThat(LakeFixture.readSplits(connector, createScan(connector, "silver_rates"))).containsExactly(1L, 1L);
+    assertThat(LakeFixture.readSplits(connector, createScan(connector, "silver_rates")))
+        .containsExactly(1L, 1L);
     appendRows(2, 3);
     table.newDelete().deleteFile(file).commit();
     assertThat(readIds()).containsExactly("2");
@@ -318,28 +350,49 @@ final class IcebergTest {
     fileCount = 0;
     assertThat(appendRows(5, 6).fileSizeInBytes()).isEqualTo(first.fileSizeInBytes());
     Scan scan = createScan(connector, "silver_rates");
-    assertThat(readRows(connector, new Filter(scan, compareColumn(scan, "id", ComparisonOperator.EQUAL, 5L)))).hasSize(1);
+    assertThat(
+            readRows(
+                connector,
+                new Filter(scan, compareColumn(scan, "id", ComparisonOperator.EQUAL, 5L))))
+        .hasSize(1);
   }
 
   /** FILE7. The small first row group is planned before the page indexes are loaded. */
   @Test
   void readsDeletedRowsWhilePageIndexesAreLoaded() throws Exception {
-    Path file = Files.createDirectories(Path.of(table.location(), "data")).resolve("indexed.parquet");
-    MessageType schema = MessageTypeParser.parseMessageType("message rows {required int32 id = 1; required binary padding = 9;}");
+    Path file =
+        Files.createDirectories(Path.of(table.location(), "data")).resolve("indexed.parquet");
+    MessageType schema =
+        MessageTypeParser.parseMessageType(
+            "message rows {required int32 id = 1; required binary padding = 9;}");
     try (ParquetWriter<Group> writer =
         ExampleParquetWriter.builder(new LocalOutputFile(file))
             .withConf(new PlainParquetConfiguration())
             .withType(schema)
-            .withRowGroupSize(200_000L).withPageRowCountLimit(50)
+            .withRowGroupSize(200_000L)
+            .withPageRowCountLimit(50)
             .build()) {
       for (int id = 0; id < 20_000; id++) {
-        writer.write(new SimpleGroup(schema).append("id", id).append("padding", id < 300 ? id + "x".repeat(1000) : ""));
+        writer.write(
+            new SimpleGroup(schema)
+                .append("id", id)
+                .append("padding", id < 300 ? id + "x".repeat(1000) : ""));
       }
     }
     table.newAppend().appendFile(describeFile(file).withRecordCount(20_000).build()).commit();
-    table.newRowDelta().addDeletes(writeDeletes("SELECT '" + file + "' AS file_path, 5::BIGINT AS pos", "auto").ofPositionDeletes().build()).commit();
+    table
+        .newRowDelta()
+        .addDeletes(
+            writeDeletes("SELECT '" + file + "' AS file_path, 5::BIGINT AS pos", "auto")
+                .ofPositionDeletes()
+                .build())
+        .commit();
     Scan scan = createScan(connector, "silver_rates");
-    assertThat(readRows(connector, new Filter(scan, compareColumn(scan, "id", ComparisonOperator.GREATER, -1L)))).hasSize(19_999);
+    assertThat(
+            readRows(
+                connector,
+                new Filter(scan, compareColumn(scan, "id", ComparisonOperator.GREATER, -1L))))
+        .hasSize(19_999);
   }
 
   /** FILE17. */
@@ -347,31 +400,44 @@ final class IcebergTest {
   void neverServesADataDirectoryAsAPlainTable() throws Exception {
     table.updateProperties().set("write.data.path", directory.resolve("known").toString()).commit();
     writeQuery(directory.resolve("known/a.parquet"), "SELECT 1 AS id", "FIELD_IDS auto");
-    writeQuery(directory.resolve("named/00000-0-" + UUID.randomUUID() + ".parquet"), "SELECT 1 AS id", "FIELD_IDS auto");
+    writeQuery(
+        directory.resolve("named/00000-0-" + UUID.randomUUID() + ".parquet"),
+        "SELECT 1 AS id",
+        "FIELD_IDS auto");
     writeQuery(directory.resolve("numbered/a.parquet"), "SELECT 1 AS id", "FIELD_IDS auto");
     writeQuery(directory.resolve("random/" + UUID.randomUUID() + ".parquet"), "SELECT 1 AS id");
-    assertThat(findReasons(connector)).containsOnlyKeys("known", "named").allSatisfy((_, reason) -> assertThat(reason).contains("Iceberg"));
+    assertThat(findReasons(connector))
+        .containsOnlyKeys("known", "named")
+        .allSatisfy((_, reason) -> assertThat(reason).contains("Iceberg"));
   }
 
-  private void commitEqualityDeletes(String query, String fieldIds, int... keyFieldIds) throws Exception {
-    table.newRowDelta().addDeletes(writeDeletes(query, fieldIds).ofEqualityDeletes(keyFieldIds).build()).commit();
+  private void commitEqualityDeletes(String query, String fieldIds, int... keyFieldIds)
+      throws Exception {
+    table
+        .newRowDelta()
+        .addDeletes(writeDeletes(query, fieldIds).ofEqualityDeletes(keyFieldIds).build())
+        .commit();
   }
 
   private void appendFile(String query, String fieldIds) throws Exception {
-    table.newAppend().appendFile(describeFile(writeFile(query, fieldIds)).withRecordCount(2).build()).commit();
+    table
+        .newAppend()
+        .appendFile(describeFile(writeFile(query, fieldIds)).withRecordCount(2).build())
+        .commit();
   }
 
   private DataFiles.Builder describeFile(Path file) {
-    return DataFiles.builder(table.spec()).withInputFile(fixture.newInputFile(file.toString())).withPartitionPath("p=x");
+    return DataFiles.builder(table.spec())
+        .withInputFile(fixture.newInputFile(file.toString()))
+        .withPartitionPath("p=x");
   }
 
   private List<String> readTable() {
     return readRows(connector, createScan(connector, "silver_rates"));
   }
 
-  private List<String> readIds() { return readTable().stream()
-        .map(row -> row.substring(0, row.indexOf('|')))
-        .toList();
+  private List<String> readIds() {
+    return readTable().stream().map(row -> row.substring(0, row.indexOf('|'))).toList();
   }
 
   private DataFile appendRows(int firstId, int endId) throws Exception {
@@ -387,7 +453,8 @@ final class IcebergTest {
             "{id: 1, s: {__duckdb_field_id: 3, a: 4}}");
     Map<Integer, ByteBuffer> lowerBounds =
         Map.of(1, Conversions.toByteBuffer(Types.IntegerType.get(), firstId));
-    return describeFile(file).withMetrics(new Metrics((long) endId - firstId, null, null, null, null, lowerBounds, null))
+    return describeFile(file)
+        .withMetrics(new Metrics((long) endId - firstId, null, null, null, null, lowerBounds, null))
         .build();
   }
 

@@ -1,16 +1,15 @@
 package dev.shunter.connector.lake;
 
-import dev.shunter.core.connector.SplittingConnector;
-import dev.shunter.core.connector.PreparedFragment;
-
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.catalog.UnservedRelation;
 import dev.shunter.core.connector.BackendSession;
 import dev.shunter.core.connector.Connector;
 import dev.shunter.core.connector.FragmentArguments;
+import dev.shunter.core.connector.PreparedFragment;
 import dev.shunter.core.connector.RelationFilter;
 import dev.shunter.core.connector.SessionOptions;
+import dev.shunter.core.connector.SplittingConnector;
 import dev.shunter.core.conversion.TextCodec;
 import dev.shunter.core.expression.Column;
 import dev.shunter.core.expression.ComparisonOperator;
@@ -215,7 +214,8 @@ final class LakeFixture {
     try (BackendSession session = openSession(source, false)) {
       session.executeFragment(
           fragment,
-          new FragmentArguments(new EvaluationContext(List.of(), ZoneOffset.UTC, 0, null), List.of(), 1),
+          new FragmentArguments(
+              new EvaluationContext(List.of(), ZoneOffset.UTC, 0, null), List.of(), 1),
           batch -> values.add(batch.getColumn(0).getValue(0)));
     }
     return values;
@@ -226,7 +226,10 @@ final class LakeFixture {
     SplittingConnector splitter = (SplittingConnector) connector;
     PreparedFragment fragment = connector.prepareFragment(scan);
     return readFirstValues(connector, splitter.prepareSplitListing(fragment, 2)).stream()
-        .flatMap(split -> readFirstValues(connector, splitter.prepareSplit(fragment, (byte[]) split)).stream())
+        .flatMap(
+            split ->
+                readFirstValues(connector, splitter.prepareSplit(fragment, (byte[]) split))
+                    .stream())
         .toList();
   }
 }

@@ -1,10 +1,5 @@
 package dev.shunter.connector.lake;
 
-import dev.shunter.testing.KnownBug;
-
-import dev.shunter.connector.lake.snapshot.ListingKey;
-import dev.shunter.connector.lake.store.DirectoryStore;
-
 import static dev.shunter.connector.lake.LakeFixture.compareColumn;
 import static dev.shunter.connector.lake.LakeFixture.createScan;
 import static dev.shunter.connector.lake.LakeFixture.findReasons;
@@ -15,11 +10,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Maps;
 import dev.shunter.connector.lake.LakeConfiguration.TableDeclaration;
+import dev.shunter.connector.lake.snapshot.ListingKey;
+import dev.shunter.connector.lake.store.DirectoryStore;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.connector.Connector;
 import dev.shunter.core.expression.ComparisonOperator;
 import dev.shunter.core.plan.PlanNode.Filter;
 import dev.shunter.core.plan.PlanNode.Scan;
+import dev.shunter.testing.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -63,7 +61,9 @@ final class LayoutTest {
         "finance/invoices/a.parquet",
         "finance/refunds/year=2024/a.parquet",
         "events/2024/01/a.parquet",
-        "events/2025/01/a.parquet", "a/b/1.parquet", "a_b/1.parquet");
+        "events/2025/01/a.parquet",
+        "a/b/1.parquet",
+        "a_b/1.parquet");
     assertThat(connector.discoverTables())
         .extracting(Table::name)
         .containsExactlyInAnyOrder("events", "finance_invoices", "finance_refunds");
@@ -71,7 +71,8 @@ final class LayoutTest {
     assertThat(readTable("events")).containsExactly("2", "3");
     assertThat(findReasons(connector)).containsOnlyKeys("a_b");
     declarePaths(Map.of("a_b", "a_b"));
-    assertThat(readTable("a_b")).containsExactly("5"); assertThat(findReasons(connector)).containsOnlyKeys("a/b/");
+    assertThat(readTable("a_b")).containsExactly("5");
+    assertThat(findReasons(connector)).containsOnlyKeys("a/b/");
   }
 
   @Test
@@ -221,12 +222,16 @@ final class LayoutTest {
     assertThat(readTable("u")).containsExactly("1");
   }
 
-  /** FILE20. A dangling link is unreadable for every user, unlike a directory without permissions. */
+  /**
+   * FILE20. A dangling link is unreadable for every user, unlike a directory without permissions.
+   */
   @Test
   void neverListsAnUnreadablePartitionAsEmpty() throws Exception {
     writeFiles("t/day=1/a.parquet");
     Files.createSymbolicLink(directory.resolve("t/day=2"), directory.resolve("absent"));
-    assertThat(new ListingKey.Directory("t/day=2/", true).listObjects(new DirectoryStore("lake", directory)))
+    assertThat(
+            new ListingKey.Directory("t/day=2/", true)
+                .listObjects(new DirectoryStore("lake", directory)))
         .singleElement()
         .satisfies(object -> assertThat(object.size()).isNegative());
   }
@@ -234,7 +239,8 @@ final class LayoutTest {
   /** FILE21. */
   @ParameterizedTest
   @CsvSource({"_delta_log, cannot be read", "_spark_metadata, Spark", ".hoodie, Hudi"})
-  void neverReadsATableWithAnUnreadableLogAsPlainFiles(String marker, String expectedReason) throws Exception {
+  void neverReadsATableWithAnUnreadableLogAsPlainFiles(String marker, String expectedReason)
+      throws Exception {
     writeFiles("t/a.parquet");
     Files.createSymbolicLink(directory.resolve("t/" + marker), directory.resolve("absent"));
     assertThat(connector.discoverTables()).isEmpty();
@@ -244,7 +250,13 @@ final class LayoutTest {
   /** FILE23. */
   @Test
   void omitsTheSuccessorOfAFileUntilItIsRenamed() throws Exception {
-    writeFiles("t/a.parquet", "t/tmp_b.parquet", "t/tmp_a.parquet", "t/a.parquet.6eF5b5da", "u.parquet", "tmp_u.parquet");
+    writeFiles(
+        "t/a.parquet",
+        "t/tmp_b.parquet",
+        "t/tmp_a.parquet",
+        "t/a.parquet.6eF5b5da",
+        "u.parquet",
+        "tmp_u.parquet");
     assertThat(readTable("t")).containsExactly("0", "1");
     assertThat(readTable("tmp_u")).containsExactly("5");
   }
@@ -263,19 +275,22 @@ final class LayoutTest {
   @CsvSource({"2, 7 AS v", "2, 7 AS x", "20, 7 AS v", "20, 7 AS x"})
   void noticesANarrowedOrVanishedColumn(int partitionCount, String newColumn) throws Exception {
     String query = "SELECT %s, range AS p FROM range(" + partitionCount + ")";
-    writeQuery(directory.resolve("t"), query.formatted("7.5::DOUBLE AS v, 0 AS x"), "PARTITION_BY p");
+    writeQuery(
+        directory.resolve("t"), query.formatted("7.5::DOUBLE AS v, 0 AS x"), "PARTITION_BY p");
     Scan outdatedScan = createScan(connector, "t");
     writeQuery(directory.resolve("t/p=1/data_0.parquet"), "SELECT 8 AS v");
     assertThat(readMatches(outdatedScan, "p", 1L)).containsExactly("8|NULL|1");
     writeQuery(directory.resolve("t"), query.formatted(newColumn), "PARTITION_BY p", "OVERWRITE");
-    assertThatThrownBy(() -> readMatches(outdatedScan, "p", 1L)).hasMessageContaining("schema has changed");
+    assertThatThrownBy(() -> readMatches(outdatedScan, "p", 1L))
+        .hasMessageContaining("schema has changed");
   }
 
   /** KA11. */
   @Test
   @KnownBug(id = "KA11", symptom = "Expecting code to raise a throwable")
   void noticesANewColumnInAnUnlistedPartition() throws Exception {
-    writeQuery(directory.resolve("t"), "SELECT 0 AS v, range AS p FROM range(20)", "PARTITION_BY p");
+    writeQuery(
+        directory.resolve("t"), "SELECT 0 AS v, range AS p FROM range(20)", "PARTITION_BY p");
     Scan outdatedScan = createScan(connector, "t");
     writeQuery(directory.resolve("t/p=3/late.parquet"), "SELECT 1 AS v, 2 AS w");
     assertThatThrownBy(() -> readMatches(outdatedScan, "p", 4L)).hasMessageContaining("new column");

@@ -35,8 +35,8 @@ final class MockS3Server implements AutoCloseable {
   private static final String BUCKET_PATH = "/bucket";
   private static final int PAGE_SIZE = 2;
 
- /** The name of a directory that stands for an empty segment of a key. */
- static final String EMPTY_SEGMENT = "EMPTY";
+  /** The name of a directory that stands for an empty segment of a key. */
+  static final String EMPTY_SEGMENT = "EMPTY";
 
   /** A response that is computed, and then withheld until {@code released} completes. */
   record Pause(boolean isRead, CompletableFuture<Void> reached, CompletableFuture<Void> released) {}
@@ -56,8 +56,8 @@ final class MockS3Server implements AutoCloseable {
   private final Queue<Integer> errorStatuses = new ConcurrentLinkedQueue<>();
 
   private volatile String lastAuthorization;
- private volatile boolean hasEmptyListings;
- private volatile PageListener pageListener = _ -> {};
+  private volatile boolean hasEmptyListings;
+  private volatile PageListener pageListener = _ -> {};
 
   static {
     System.setProperty("sun.net.httpserver.nodelay", "true");
@@ -140,7 +140,10 @@ final class MockS3Server implements AutoCloseable {
         pause.released().join();
       }
       exchange.sendResponseHeaders(
-          body.length == 0 ? (exchange.getRequestHeaders().containsKey("If-Match") ? 412 : 404) : isRead ? 206 : 200, body.length == 0 ? -1 : body.length);
+          body.length == 0
+              ? (exchange.getRequestHeaders().containsKey("If-Match") ? 412 : 404)
+              : isRead ? 206 : 200,
+          body.length == 0 ? -1 : body.length);
       exchange
           .getResponseBody()
           .write(body, 0, isRead && cutCount.getAndDecrement() > 0 ? body.length / 2 : body.length);
@@ -154,7 +157,10 @@ final class MockS3Server implements AutoCloseable {
     String expectedVersion = exchange.getRequestHeaders().getFirst("If-Match");
     readLengths.add((long) range.length());
     return files
-        .listObjects(convertKeyToPath(exchange.getRequestURI().getPath().substring(BUCKET_PATH.length() + 1)), false)
+        .listObjects(
+            convertKeyToPath(
+                exchange.getRequestURI().getPath().substring(BUCKET_PATH.length() + 1)),
+            false)
         .stream()
         .filter(object -> expectedVersion == null || object.version().equals(expectedVersion))
         .findFirst()
@@ -172,7 +178,8 @@ final class MockS3Server implements AutoCloseable {
     listedPrefixes.add(isRecursive ? prefix + "*" : prefix);
     String startKey = parameters.getOrDefault("continuation-token", "");
     pageListener.preparePage(startKey.isEmpty());
- List<StoredObject> objects = files.listObjects(prefix, isRecursive).stream()
+    List<StoredObject> objects =
+        files.listObjects(prefix, isRecursive).stream()
             .filter(
                 object ->
                     !object.isDirectory()
@@ -201,7 +208,7 @@ final class MockS3Server implements AutoCloseable {
         .getBytes(UTF_8);
   }
 
-private static String convertKeyToPath(String key) {
- return key.replace("//", "/" + EMPTY_SEGMENT + "/");
-}
+  private static String convertKeyToPath(String key) {
+    return key.replace("//", "/" + EMPTY_SEGMENT + "/");
+  }
 }

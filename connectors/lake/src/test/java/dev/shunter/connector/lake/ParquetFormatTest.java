@@ -127,7 +127,8 @@ final class ParquetFormatTest {
     writeQuery(
         directory.resolve("t.parquet"),
         "SELECT MAP {'2024-01-01 00:00:00.0000001'::TIMESTAMP_NS: 1, '2024-01-01 00:00:00.0000002'::TIMESTAMP_NS: 2} AS v");
-    assertThatThrownBy(() -> readRows(connector, createScan(connector, "t"))).hasMessageContaining("two keys");
+    assertThatThrownBy(() -> readRows(connector, createScan(connector, "t")))
+        .hasMessageContaining("two keys");
   }
 
   /** FILE15. */
@@ -137,7 +138,8 @@ final class ParquetFormatTest {
     writeQuery(directory.resolve("t/2.parquet"), "SELECT 0.5::DOUBLE AS a");
     assertThat(readRows(connector, createScan(connector, "t"))).hasSize(2);
     writeQuery(directory.resolve("t/3.parquet"), "SELECT 1700000000123000000 AS a");
-    assertThatThrownBy(() -> readRows(connector, createScan(connector, "t"))).hasMessageContainingAll("t/3.parquet", "rounded");
+    assertThatThrownBy(() -> readRows(connector, createScan(connector, "t")))
+        .hasMessageContainingAll("t/3.parquet", "rounded");
   }
 
   /** FILE16. */
@@ -157,7 +159,8 @@ final class ParquetFormatTest {
     assertThat(readRows(connector, createScan(connector, "t"))).containsExactly("{}", "{7}");
   }
 
-  @Test void keepsNanThatStatisticsOmit() throws Exception {
+  @Test
+  void keepsNanThatStatisticsOmit() throws Exception {
     writeRecords(
         directory.resolve("t/java.parquet"),
         "optional double x;",

@@ -1,31 +1,31 @@
 package dev.shunter.connector.lake;
 
-import dev.shunter.core.plan.PlanNode.Project;
-import dev.shunter.core.connector.PreparedFragment;
-import java.util.stream.Collectors;
-import dev.shunter.core.error.SqlException;
-import dev.shunter.core.concurrent.WorkMeter;
-import dev.shunter.core.plan.PlanNode;
-import dev.shunter.core.plan.Plans;
-import dev.shunter.core.function.EvaluationContext;
-import java.nio.file.Path;
-import dev.shunter.core.connector.Connector;
-import java.time.ZoneOffset;
-import dev.shunter.core.connector.FragmentArguments;
-import java.util.List;
-import org.junit.jupiter.api.Test;
-import java.util.stream.IntStream;
-import dev.shunter.core.plan.PlanNode.Scan;
-import dev.shunter.core.connector.BackendSession;
-import dev.shunter.core.error.SqlState;
-import org.junit.jupiter.api.io.TempDir;
-import java.nio.file.Files;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.assertThat;
-
-import static dev.shunter.connector.lake.LakeFixture.writeQuery;
 import static dev.shunter.connector.lake.LakeFixture.createScan;
 import static dev.shunter.connector.lake.LakeFixture.openSession;
+import static dev.shunter.connector.lake.LakeFixture.writeQuery;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.shunter.core.concurrent.WorkMeter;
+import dev.shunter.core.connector.BackendSession;
+import dev.shunter.core.connector.Connector;
+import dev.shunter.core.connector.FragmentArguments;
+import dev.shunter.core.connector.PreparedFragment;
+import dev.shunter.core.error.SqlException;
+import dev.shunter.core.error.SqlState;
+import dev.shunter.core.function.EvaluationContext;
+import dev.shunter.core.plan.PlanNode;
+import dev.shunter.core.plan.PlanNode.Project;
+import dev.shunter.core.plan.PlanNode.Scan;
+import dev.shunter.core.plan.Plans;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.ZoneOffset;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** A scan charges what it holds, and holds no more for more files. */
 final class ScanMemoryTest {
@@ -54,12 +54,23 @@ final class ScanMemoryTest {
   /** STR4. The file is small, and the decoded pages of a column take about 1 MB. */
   @Test
   void chargesThePagesOfAllColumnsUntilTheirRowGroupEnds() throws Exception {
-    String columns = IntStream.range(0, 20).mapToObj(index -> "repeat('x', 500) || range AS c" + index).collect(Collectors.joining(", "));
-    writeQuery(directory.resolve("t.parquet"), "SELECT " + columns + " FROM range(20480)", "COMPRESSION zstd", "ROW_GROUP_SIZE 2048");
+    String columns =
+        IntStream.range(0, 20)
+            .mapToObj(index -> "repeat('x', 500) || range AS c" + index)
+            .collect(Collectors.joining(", "));
+    writeQuery(
+        directory.resolve("t.parquet"),
+        "SELECT " + columns + " FROM range(20480)",
+        "COMPRESSION zstd",
+        "ROW_GROUP_SIZE 2048");
     try (Connector connector = LakeFixture.openDirectory(directory)) {
       Scan scan = createScan(connector, "t");
-      assertThat(new LimitedMeter(10 << 20).readRows(connector, Plans.createScan(scan.table(), List.of(0, 1)))).hasSize(20480);
-      assertThatThrownBy(() -> new LimitedMeter(10 << 20).readRows(connector, scan)).hasMessage("out of memory");
+      assertThat(
+              new LimitedMeter(10 << 20)
+                  .readRows(connector, Plans.createScan(scan.table(), List.of(0, 1))))
+          .hasSize(20480);
+      assertThatThrownBy(() -> new LimitedMeter(10 << 20).readRows(connector, scan))
+          .hasMessage("out of memory");
     }
   }
 
@@ -68,15 +79,31 @@ final class ScanMemoryTest {
   void startsReadingATableWhoseRowsOutnumberTheBitsOfTheHeap() throws Exception {
     int rowCount = 20_000_000;
     Path firstFile = directory.resolve("t/0.parquet");
-    writeQuery(firstFile, "SELECT true AS v FROM range(" + rowCount + ")", "COMPRESSION zstd", "ROW_GROUP_SIZE 5000000");
-    for (long index = 1; index < 2 * Runtime.getRuntime().maxMemory() / (rowCount / Byte.SIZE); index++) {
+    writeQuery(
+        firstFile,
+        "SELECT true AS v FROM range(" + rowCount + ")",
+        "COMPRESSION zstd",
+        "ROW_GROUP_SIZE 5000000");
+    for (long index = 1;
+        index < 2 * Runtime.getRuntime().maxMemory() / (rowCount / Byte.SIZE);
+        index++) {
       Files.createLink(firstFile.resolveSibling(index + ".parquet"), firstFile);
     }
     try (Connector connector = LakeFixture.openDirectory(directory);
         BackendSession session = openSession(connector, false)) {
-      PreparedFragment fragment = connector.prepareFragment(new Project(createScan(connector, "t"), List.of()));
-      FragmentArguments arguments = new FragmentArguments(new EvaluationContext(List.of(), ZoneOffset.UTC, 0, null), List.of(), 1);
-      assertThatThrownBy(() -> session.executeFragment(fragment, arguments, _ -> { throw new IllegalStateException("first batch"); }))
+      PreparedFragment fragment =
+          connector.prepareFragment(new Project(createScan(connector, "t"), List.of()));
+      FragmentArguments arguments =
+          new FragmentArguments(
+              new EvaluationContext(List.of(), ZoneOffset.UTC, 0, null), List.of(), 1);
+      assertThatThrownBy(
+              () ->
+                  session.executeFragment(
+                      fragment,
+                      arguments,
+                      _ -> {
+                        throw new IllegalStateException("first batch");
+                      }))
           .hasMessage("first batch");
     }
   }

@@ -1,15 +1,5 @@
 package dev.shunter.connector.lake;
 
-import java.util.concurrent.atomic.AtomicInteger;
-import dev.shunter.core.connector.BackendUnavailableException;
-
-import dev.shunter.testing.KnownBug;
-import java.nio.file.attribute.FileTime;
-
-import java.util.Map;
-import dev.shunter.connector.lake.LakeConfiguration.TableDeclaration;
-import dev.shunter.core.connector.Connector;
-
 import static dev.shunter.connector.lake.LakeFixture.createScan;
 import static dev.shunter.connector.lake.LakeFixture.matchKeys;
 import static dev.shunter.connector.lake.LakeFixture.openSession;
@@ -19,7 +9,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
+import dev.shunter.connector.lake.LakeConfiguration.TableDeclaration;
 import dev.shunter.core.connector.BackendSession;
+import dev.shunter.core.connector.BackendUnavailableException;
+import dev.shunter.core.connector.Connector;
 import dev.shunter.core.connector.SessionOptions;
 import dev.shunter.core.connector.SnapshotChangedException;
 import dev.shunter.core.connector.SpareConnections;
@@ -27,16 +20,20 @@ import dev.shunter.core.plan.PlanNode;
 import dev.shunter.core.plan.PlanNode.Filter;
 import dev.shunter.core.plan.PlanNode.Project;
 import dev.shunter.core.plan.PlanNode.Scan;
+import dev.shunter.testing.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -217,9 +214,12 @@ final class SnapshotTest extends MockS3Suite {
       copyFile("w/p=" + index + "/1.parquet");
     }
     copyFile("w/" + MockS3Server.EMPTY_SEGMENT + "/p=3/2.parquet");
-    try (Connector declared = server.openConnector(Map.of("tables", Map.of("w", new TableDeclaration("w", List.of(), List.of(), null))))) {
+    try (Connector declared =
+        server.openConnector(
+            Map.of("tables", Map.of("w", new TableDeclaration("w", List.of(), List.of(), null))))) {
       Scan scan = createScan(declared, "w");
-      assertThat(readRows(declared, new Filter(scan, matchKeys(scan, "p", List.of(3L))))).hasSize(2);
+      assertThat(readRows(declared, new Filter(scan, matchKeys(scan, "p", List.of(3L)))))
+          .hasSize(2);
     }
   }
 
@@ -228,7 +228,8 @@ final class SnapshotTest extends MockS3Suite {
   void takesAnEmptyListingOfExistingObjectsForAnOutage() throws Exception {
     Scan scan = createScan(connector, "t");
     server.setEmptyListings(true);
-    assertThatThrownBy(() -> readRows(connector, scan)).isInstanceOf(BackendUnavailableException.class);
+    assertThatThrownBy(() -> readRows(connector, scan))
+        .isInstanceOf(BackendUnavailableException.class);
     assertThatThrownBy(connector::discoverTables).isInstanceOf(BackendUnavailableException.class);
     assertThatThrownBy(connector::checkHealth).isInstanceOf(BackendUnavailableException.class);
     server.setEmptyListings(false);
@@ -263,7 +264,10 @@ final class SnapshotTest extends MockS3Suite {
     }
     Scan scan = createScan(connector, "u");
     server.setPageListener(
-        isFirstPage -> Files.move(directory.resolve(isFirstPage ? "u/0.parquet" : "u/9.parquet"), directory.resolve(isFirstPage ? "u/9.parquet" : "u/0.parquet")));
+        isFirstPage ->
+            Files.move(
+                directory.resolve(isFirstPage ? "u/0.parquet" : "u/9.parquet"),
+                directory.resolve(isFirstPage ? "u/9.parquet" : "u/0.parquet")));
     assertThat(readRows(connector, scan)).hasSize(4);
   }
 
@@ -280,7 +284,7 @@ final class SnapshotTest extends MockS3Suite {
           }
         });
     assertThat(readRows(connector, scan)).isNotEmpty();
-    }
+  }
 
   private void selectStore(boolean isS3) {
     if (!isS3) {

@@ -1,19 +1,13 @@
 package dev.shunter.connector.lake.delta;
 
-import dev.shunter.connector.lake.parquet.FieldSchema;
-import io.delta.kernel.types.StringType;
-import java.util.TreeMap;
-
-import org.roaringbitmap.RoaringBitmap;
-import dev.shunter.connector.lake.parquet.FieldSchema.Shape;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.common.base.Suppliers;
-import dev.shunter.connector.lake.parquet.FileColumn;
+import dev.shunter.connector.lake.parquet.FieldSchema;
+import dev.shunter.connector.lake.parquet.FieldSchema.Shape;
 import dev.shunter.connector.lake.parquet.ParquetFile;
 import dev.shunter.connector.lake.parquet.ValueRange;
 import dev.shunter.connector.lake.store.ReadScope;
@@ -36,16 +30,17 @@ import io.delta.kernel.internal.util.ColumnMapping.ColumnMappingMode;
 import io.delta.kernel.types.ArrayType;
 import io.delta.kernel.types.DataType;
 import io.delta.kernel.types.MapType;
+import io.delta.kernel.types.StringType;
 import io.delta.kernel.types.StructField;
 import io.delta.kernel.types.StructType;
 import java.time.ZoneOffset;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.RoaringBitmap;
 
 /** The {@code add} action of a data file. */
 final class DeltaEntry implements LogEntry {
@@ -54,10 +49,10 @@ final class DeltaEntry implements LogEntry {
   private final DeltaEngine engine;
   private final StructType schema;
   private final ColumnMappingMode mappingMode;
-  
-/** Delta's names are case-insensitive. */
- private final Map<String, @Nullable String> partitionValues = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
 
+  /** Delta's names are case-insensitive. */
+  private final Map<String, @Nullable String> partitionValues =
+      new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
 
   private final String statistics;
   private final @Nullable DeletionVectorDescriptor deletionVector;
@@ -93,7 +88,9 @@ final class DeltaEntry implements LogEntry {
 
   @Override
   public @Nullable FieldSchema findStoredField(TableColumn column) {
-    return partitionValues.containsKey(getPhysicalName(column)) ? null : convertField(schema.get(column.name()));
+    return partitionValues.containsKey(getPhysicalName(column))
+        ? null
+        : convertField(schema.get(column.name()));
   }
 
   @Override
@@ -112,7 +109,8 @@ final class DeltaEntry implements LogEntry {
     return deletedRows.get();
   }
 
-  private RoaringBitmap loadDeletedRows() { RoaringBitmap rows = new RoaringBitmap();
+  private RoaringBitmap loadDeletedRows() {
+    RoaringBitmap rows = new RoaringBitmap();
     if (deletionVector != null) {
       try {
         for (long position :
@@ -157,27 +155,54 @@ final class DeltaEntry implements LogEntry {
   }
 
   private String getPhysicalName(StructField field) {
-    return mappingMode == ColumnMappingMode.NONE ? field.getName() : ColumnMapping.getPhysicalName(field);
+    return mappingMode == ColumnMappingMode.NONE
+        ? field.getName()
+        : ColumnMapping.getPhysicalName(field);
   }
 
   private FieldSchema convertField(StructField field) {
     Integer fieldId = mappingMode == ColumnMappingMode.ID ? ColumnMapping.getColumnId(field) : null;
-    return convertField(field.getName(), field.getDataType(), new FieldSchema.Identity(fieldId, List.of(getPhysicalName(field)), true));
+    return convertField(
+        field.getName(),
+        field.getDataType(),
+        new FieldSchema.Identity(fieldId, List.of(getPhysicalName(field)), true));
   }
 
   /** The elements, keys and values of a field have its {@code name} and {@code identity}. */
   private FieldSchema convertField(String name, DataType type, FieldSchema.Identity identity) {
     return switch (type) {
       case StructType struct ->
-          new FieldSchema(name, Shape.STRUCT, Type.JSONB, identity, struct.fields().stream().map(this::convertField).toList(), null);
+          new FieldSchema(
+              name,
+              Shape.STRUCT,
+              Type.JSONB,
+              identity,
+              struct.fields().stream().map(this::convertField).toList(),
+              null);
       case ArrayType array ->
-          new FieldSchema(name, Shape.LIST, Type.JSONB, identity, List.of(convertField(name, array.getElementType(), identity)), null);
+          new FieldSchema(
+              name,
+              Shape.LIST,
+              Type.JSONB,
+              identity,
+              List.of(convertField(name, array.getElementType(), identity)),
+              null);
       case MapType map ->
-          new FieldSchema(name, Shape.MAP, Type.JSONB, identity,
-              List.of(convertField(name, map.getKeyType(), identity), convertField(name, map.getValueType(), identity)), null);
+          new FieldSchema(
+              name,
+              Shape.MAP,
+              Type.JSONB,
+              identity,
+              List.of(
+                  convertField(name, map.getKeyType(), identity),
+                  convertField(name, map.getValueType(), identity)),
+              null);
       // A collation has no effect within jsonb.
-      case StringType _ -> new FieldSchema(name, Shape.PRIMITIVE, Type.TEXT, identity, List.of(), null);
-      default -> new FieldSchema(name, Shape.PRIMITIVE, DeltaLog.convertType(type), identity, List.of(), null);
+      case StringType _ ->
+          new FieldSchema(name, Shape.PRIMITIVE, Type.TEXT, identity, List.of(), null);
+      default ->
+          new FieldSchema(
+              name, Shape.PRIMITIVE, DeltaLog.convertType(type), identity, List.of(), null);
     };
   }
 }

@@ -29,7 +29,8 @@ import java.util.List;
 public record DeltaLog(String prefix) implements TableLog {
   @Override
   public List<StoredObject> listObjects(ObjectStore store) {
-    return TableLog.listLogFiles(store, prefix + "_delta_log/", name -> name.matches("\\d.*\\.(json|parquet)"));
+    return TableLog.listLogFiles(
+        store, prefix + "_delta_log/", name -> name.matches("\\d.*\\.(json|parquet)"));
   }
 
   @Override

@@ -72,7 +72,10 @@ public final class IcebergCatalog implements AutoCloseable {
     @Override
     public TableVersion readVersion(List<StoredObject> objects, MetadataFiles files) {
       return new IcebergTable(
-              IcebergTable.readMetadata(files.describeFile(files.resolvePath(objects.getFirst().path())), files), null, files)
+              IcebergTable.readMetadata(
+                  files.describeFile(files.resolvePath(objects.getFirst().path())), files),
+              null,
+              files)
           .readVersion();
     }
   }

@@ -1,36 +1,29 @@
 package dev.shunter.connector.lake.iceberg;
 
-import java.util.function.UnaryOperator;
-import dev.shunter.connector.lake.parquet.FieldSchema;
-import java.util.concurrent.atomic.AtomicInteger;
-import dev.shunter.core.error.SqlState;
-import dev.shunter.core.error.SqlException;
-import dev.shunter.connector.lake.parquet.ValuePromotion;
-
-import org.roaringbitmap.RoaringBitmap;
-import org.apache.iceberg.types.Types;
-import org.apache.iceberg.types.Types.NestedField;
-
 import static java.util.Objects.requireNonNull;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import dev.shunter.connector.lake.parquet.FieldSchema;
 import dev.shunter.connector.lake.parquet.FileColumn;
 import dev.shunter.connector.lake.parquet.ParquetFile;
 import dev.shunter.connector.lake.parquet.RowReader;
+import dev.shunter.connector.lake.parquet.ValuePromotion;
 import dev.shunter.connector.lake.store.ReadScope;
 import dev.shunter.connector.lake.store.StoredObject;
 import dev.shunter.connector.lake.table.MetadataFiles;
+import dev.shunter.core.error.SqlException;
+import dev.shunter.core.error.SqlState;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.HashMap;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongConsumer;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.iceberg.DeleteFile;
@@ -38,7 +31,10 @@ import org.apache.iceberg.FileContent;
 import org.apache.iceberg.FileFormat;
 import org.apache.iceberg.FileScanTask;
 import org.apache.iceberg.deletes.PositionDeleteIndex;
+import org.apache.iceberg.types.Types;
+import org.apache.iceberg.types.Types.NestedField;
 import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.RoaringBitmap;
 
 /** Turns the delete files of one table version into row positions. Thread-safe. */
 final class IcebergDeletes {
@@ -61,7 +57,9 @@ final class IcebergDeletes {
     this.files = files;
   }
 
-  RoaringBitmap findDeletedRows(FileScanTask task, IcebergEntry entry, ParquetFile dataFile, ReadScope scope) { RoaringBitmap rows = new RoaringBitmap();
+  RoaringBitmap findDeletedRows(
+      FileScanTask task, IcebergEntry entry, ParquetFile dataFile, ReadScope scope) {
+    RoaringBitmap rows = new RoaringBitmap();
     Map<List<Integer>, List<Set<List<@Nullable Object>>>> keysByFieldIds = new HashMap<>();
     for (DeleteFile delete : task.deletes()) {
       if (delete.content() == FileContent.EQUALITY_DELETES) {
@@ -112,7 +110,9 @@ final class IcebergDeletes {
     if (keys == null) {
       keys =
           streamKeys(
-                  files.openParquet(table.describeFile(delete), scope), null, delete.equalityFieldIds(),
+                  files.openParquet(table.describeFile(delete), scope),
+                  null,
+                  delete.equalityFieldIds(),
                   scope)
               .collect(Collectors.toSet());
       keysByLocation.put(delete.location(), keys);
@@ -125,24 +125,36 @@ final class IcebergDeletes {
    *
    * @param entry the entry of a data file; null for a delete file, which stores all key columns
    */
-  private Stream<List<@Nullable Object>> streamKeys(ParquetFile file, @Nullable IcebergEntry entry, List<Integer> fieldIds, ReadScope scope) {
+  private Stream<List<@Nullable Object>> streamKeys(
+      ParquetFile file, @Nullable IcebergEntry entry, List<Integer> fieldIds, ReadScope scope) {
     List<@Nullable FileColumn> fields = new ArrayList<>();
     List<UnaryOperator<@Nullable Object>> converters = new ArrayList<>();
     for (int fieldId : fieldIds) {
       NestedField definition = table.getSchema().asStruct().field(fieldId);
       boolean hasNanoseconds = definition.type() instanceof Types.TimestampNanoType;
-      FieldSchema schema = entry == null ? table.convertField(definition) : entry.findStoredField(definition);
+      FieldSchema schema =
+          entry == null ? table.convertField(definition) : entry.findStoredField(definition);
       if (schema != null && file.findColumn(schema) instanceof FileColumn field) {
         fields.add(hasNanoseconds ? field.convertToNanoseconds() : field);
-        UnaryOperator<Object> promotion = ValuePromotion.createPromotion(field.getType(), hasNanoseconds ? field.getType() : schema.type()).function();
+        UnaryOperator<Object> promotion =
+            ValuePromotion.createPromotion(
+                    field.getType(), hasNanoseconds ? field.getType() : schema.type())
+                .function();
         converters.add(value -> value == null ? null : promotion.apply(value));
       } else if (entry != null) {
         Object internalValue = entry.getInternalConstant(definition);
-        Object constant = hasNanoseconds ? internalValue : IcebergTypes.convertValue(definition.type(), internalValue);
+        Object constant =
+            hasNanoseconds
+                ? internalValue
+                : IcebergTypes.convertValue(definition.type(), internalValue);
         fields.add(null);
         converters.add(_ -> constant);
       } else {
-        throw new SqlException(SqlState.DATA_CORRUPTED, "an Iceberg file of equality deletes lacks its key column \"" + definition.name() + "\"");
+        throw new SqlException(
+            SqlState.DATA_CORRUPTED,
+            "an Iceberg file of equality deletes lacks its key column \""
+                + definition.name()
+                + "\"");
       }
     }
     return RowReader.streamRows(file, fields, scope)

@@ -1,10 +1,6 @@
 package dev.shunter.connector.lake.iceberg;
 
 import dev.shunter.connector.lake.parquet.FieldSchema;
-
-import org.roaringbitmap.RoaringBitmap;
-
-import dev.shunter.connector.lake.parquet.FileColumn;
 import dev.shunter.connector.lake.parquet.ParquetFile;
 import dev.shunter.connector.lake.parquet.ValueRange;
 import dev.shunter.connector.lake.store.ReadScope;
@@ -13,18 +9,15 @@ import dev.shunter.core.catalog.TableColumn;
 import dev.shunter.core.type.Type;
 import dev.shunter.core.type.TypeKind;
 import java.nio.ByteBuffer;
-import java.util.BitSet;
 import java.util.EnumSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.apache.iceberg.FileScanTask;
 import org.apache.iceberg.types.Conversions;
 import org.apache.iceberg.types.Types.NestedField;
 import org.apache.iceberg.util.PartitionUtil;
 import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.RoaringBitmap;
 
 /** The manifest entry of a data file, with the delete files that apply to it. */
 final class IcebergEntry implements LogEntry {
@@ -73,7 +66,9 @@ final class IcebergEntry implements LogEntry {
   }
 
   @Nullable FieldSchema findStoredField(NestedField definition) {
-    return partitionValues.containsKey(definition.fieldId()) ? null : table.convertField(definition);
+    return partitionValues.containsKey(definition.fieldId())
+        ? null
+        : table.convertField(definition);
   }
 
   @Override
@@ -84,7 +79,9 @@ final class IcebergEntry implements LogEntry {
 
   /** As {@link #getConstant}, but in Iceberg's internal representation. */
   @Nullable Object getInternalConstant(NestedField definition) {
-    return partitionValues.containsKey(definition.fieldId()) ? partitionValues.get(definition.fieldId()) : definition.initialDefault();
+    return partitionValues.containsKey(definition.fieldId())
+        ? partitionValues.get(definition.fieldId())
+        : definition.initialDefault();
   }
 
   @Override
@@ -113,5 +110,4 @@ final class IcebergEntry implements LogEntry {
     return IcebergTypes.convertValue(
         definition.type(), Conversions.fromByteBuffer(definition.type(), bytes));
   }
-
 }

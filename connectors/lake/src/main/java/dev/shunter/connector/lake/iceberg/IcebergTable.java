@@ -1,14 +1,10 @@
 package dev.shunter.connector.lake.iceberg;
 
-import dev.shunter.connector.lake.parquet.FieldSchema;
-
-import dev.shunter.connector.lake.parquet.FieldSchema.Shape;
-import com.google.common.collect.Multiset;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Lists;
-
-import dev.shunter.connector.lake.parquet.FileColumn;
-import dev.shunter.connector.lake.parquet.ParquetFile;
+import com.google.common.collect.Multiset;
+import dev.shunter.connector.lake.parquet.FieldSchema;
+import dev.shunter.connector.lake.parquet.FieldSchema.Shape;
 import dev.shunter.connector.lake.store.StoredObject;
 import dev.shunter.connector.lake.table.DataFile;
 import dev.shunter.connector.lake.table.MetadataFiles;
@@ -67,7 +63,8 @@ final class IcebergTable implements FileIO {
   }
 
   static TableMetadata readMetadata(StoredObject metadataFile, MetadataFiles files) {
-    return TableMetadataParser.read(new InMemoryInputFile(metadataFile.path(), files.readBytes(metadataFile)));
+    return TableMetadataParser.read(
+        new InMemoryInputFile(metadataFile.path(), files.readBytes(metadataFile)));
   }
 
   TableVersion readVersion() {
@@ -87,7 +84,7 @@ final class IcebergTable implements FileIO {
             .map(field -> field.name())
             .toList();
     ManifestLists.requireAllManifests(metadata, this);
- List<FileScanTask> fileTasks = new ArrayList<>();
+    List<FileScanTask> fileTasks = new ArrayList<>();
     IcebergDeletes deletes = new IcebergDeletes(this, files);
     BaseTable table = new BaseTable(new StaticTableOperations(metadata, this), prefix, _ -> {});
     try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
@@ -111,15 +108,20 @@ final class IcebergTable implements FileIO {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    Multiset<String> locations = HashMultiset.create(Lists.transform(fileTasks, task -> task.file().location()));
+    Multiset<String> locations =
+        HashMultiset.create(Lists.transform(fileTasks, task -> task.file().location()));
     List<DataFile> dataFiles = new ArrayList<>();
     for (FileScanTask task : fileTasks) {
       ContentFile<?> file = task.file();
-      // The entries of a file that was appended twice need different objects, which identify them in splits.
+      // The entries of a file that was appended twice need different objects, which identify them
+      // in splits.
       StoredObject object =
           locations.count(file.location()) == 1
               ? describeFile(file)
-              : describeFile(file.location(), file.fileSizeInBytes(), file.manifestLocation() + "#" + file.pos());
+              : describeFile(
+                  file.location(),
+                  file.fileSizeInBytes(),
+                  file.manifestLocation() + "#" + file.pos());
       dataFiles.add(new DataFile(object, Map.of(), new IcebergEntry(this, task, deletes)));
     }
     return new TableVersion(columns, partitionNames, dataFiles);
@@ -129,22 +131,35 @@ final class IcebergTable implements FileIO {
     return metadata.schema();
   }
 
-  /** A later commit can add another file under the same location, so the version names the commit. */
+  /**
+   * A later commit can add another file under the same location, so the version names the commit.
+   */
   StoredObject describeFile(ContentFile<?> file) {
     // Format 1 has no sequence numbers.
-    String commitId = file.fileSequenceNumber() instanceof Long number && number > 0 ? number.toString() : file.manifestLocation();
+    String commitId =
+        file.fileSequenceNumber() instanceof Long number && number > 0
+            ? number.toString()
+            : file.manifestLocation();
     return describeFile(file.location(), file.fileSizeInBytes(), commitId);
   }
 
   private StoredObject describeFile(String location, long size, String commitId) {
-    return StoredObject.createImmutable(files.resolvePath(location, metadata.location(), prefix), size, metadata.uuid() + "@" + commitId);
+    return StoredObject.createImmutable(
+        files.resolvePath(location, metadata.location(), prefix),
+        size,
+        metadata.uuid() + "@" + commitId);
   }
 
-  /** Returns a field that files identify by its id, or by the name mapping if they were imported. */
+  /**
+   * Returns a field that files identify by its id, or by the name mapping if they were imported.
+   */
   FieldSchema convertField(NestedField field) {
     List<String> storedNames = null;
     if (nameMapping != null) {
-      storedNames = nameMapping.find(field.fieldId()) instanceof MappedField mapped ? List.copyOf(mapped.names()) : List.of();
+      storedNames =
+          nameMapping.find(field.fieldId()) instanceof MappedField mapped
+              ? List.copyOf(mapped.names())
+              : List.of();
     }
     Shape shape =
         switch (field.type().typeId()) {
@@ -158,14 +173,18 @@ final class IcebergTable implements FileIO {
         shape,
         IcebergTypes.convertType(field.type()),
         new FieldSchema.Identity(field.fieldId(), storedNames, false),
-        shape == Shape.PRIMITIVE ? List.of() : field.type().asNestedType().fields().stream().map(this::convertField).toList(),
+        shape == Shape.PRIMITIVE
+            ? List.of()
+            : field.type().asNestedType().fields().stream().map(this::convertField).toList(),
         IcebergTypes.convertValue(field.type(), field.initialDefault()));
   }
 
   /** Opens a manifest list, whose size the metadata does not record. */
   @Override
   public InputFile newInputFile(String location) {
-    byte[] content = files.readBytes(files.describeFile(files.resolvePath(location, metadata.location(), prefix)));
+    byte[] content =
+        files.readBytes(
+            files.describeFile(files.resolvePath(location, metadata.location(), prefix)));
     ManifestLists.requireCompleteBlocks(location, content);
     return new InMemoryInputFile(location, content);
   }

@@ -1,13 +1,11 @@
 package dev.shunter.connector.lake.iceberg;
 
-import java.util.Arrays;
+import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
 import java.io.IOException;
-import dev.shunter.core.error.SqlException;
-import java.util.Objects;
+import java.util.Arrays;
 import java.util.Map;
-import org.apache.iceberg.TableMetadata;
-
+import java.util.Objects;
 import org.apache.avro.file.DataFileConstants;
 import org.apache.avro.file.DataFileReader;
 import org.apache.avro.file.SeekableByteArrayInput;
@@ -15,6 +13,7 @@ import org.apache.avro.generic.GenericDatumReader;
 import org.apache.iceberg.ManifestFile;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.SnapshotSummary;
+import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.io.FileIO;
 
 /** Detects a truncated manifest list, which Avro's reader takes for a shorter one. */
@@ -24,23 +23,36 @@ final class ManifestLists {
   /** Throws XX001 unless {@code content} ends with the sync marker that ends its header. */
   static void requireCompleteBlocks(String location, byte[] content) {
     int headerLength;
-    try (DataFileReader<Object> reader = new DataFileReader<>(new SeekableByteArrayInput(content), new GenericDatumReader<>())) {
+    try (DataFileReader<Object> reader =
+        new DataFileReader<>(new SeekableByteArrayInput(content), new GenericDatumReader<>())) {
       headerLength = (int) reader.previousSync();
     } catch (IOException _) {
       throw createFailure(location, "it has no complete Avro header");
     }
     int markerLength = DataFileConstants.SYNC_SIZE;
-    if (!Arrays.equals(content, headerLength - markerLength, headerLength, content, content.length - markerLength, content.length)) {
+    if (!Arrays.equals(
+        content,
+        headerLength - markerLength,
+        headerLength,
+        content,
+        content.length - markerLength,
+        content.length)) {
       throw createFailure(location, "it ends inside an Avro block");
     }
   }
 
-  /** Throws XX001 if the current snapshot has fewer files than its summary, as after a cut between blocks. */
+  /**
+   * Throws XX001 if the current snapshot has fewer files than its summary, as after a cut between
+   * blocks.
+   */
   static void requireAllManifests(TableMetadata metadata, FileIO io) {
     Snapshot snapshot = metadata.currentSnapshot();
     long missingCount = snapshot == null ? 0 : countMissingFiles(snapshot, io);
-    if (missingCount > 0 && (snapshot.allManifests(io).isEmpty() || isNewDeficit(metadata, missingCount, io))) {
-      throw createFailure(snapshot.manifestListLocation(), "it lacks " + missingCount + " files that the snapshot's summary counts");
+    if (missingCount > 0
+        && (snapshot.allManifests(io).isEmpty() || isNewDeficit(metadata, missingCount, io))) {
+      throw createFailure(
+          snapshot.manifestListLocation(),
+          "it lacks " + missingCount + " files that the snapshot's summary counts");
     }
   }
 
@@ -49,7 +61,8 @@ final class ManifestLists {
     Snapshot snapshot = metadata.currentSnapshot();
     return !snapshot.summary().containsKey(SnapshotSummary.DELETED_DUPLICATE_FILES)
         && (snapshot.parentId() == null
-            || (metadata.snapshot(snapshot.parentId()) instanceof Snapshot parent && missingCount > countMissingFiles(parent, io)));
+            || (metadata.snapshot(snapshot.parentId()) instanceof Snapshot parent
+                && missingCount > countMissingFiles(parent, io)));
   }
 
   /** Returns 0 if the summary or the manifest list omits its optional counts. */
@@ -68,6 +81,8 @@ final class ManifestLists {
   }
 
   private static SqlException createFailure(String location, String reason) {
-    return new SqlException(SqlState.DATA_CORRUPTED, "the Iceberg manifest list \"%s\" is truncated: %s".formatted(location, reason));
+    return new SqlException(
+        SqlState.DATA_CORRUPTED,
+        "the Iceberg manifest list \"%s\" is truncated: %s".formatted(location, reason));
   }
 }

@@ -1,22 +1,23 @@
 package dev.shunter.connector.lake.parquet;
 
 import dev.hardwood.metadata.SchemaElement;
-import java.util.Iterator;
-import java.util.IdentityHashMap;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import dev.shunter.core.error.SqlState;
 import dev.hardwood.schema.SchemaNode;
 import dev.hardwood.schema.SchemaNode.GroupNode;
+import dev.shunter.core.error.SqlState;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.Iterator;
+import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Finds the nodes of one file's schema that store the fields of a table's schema. Immutable. */
 final class FieldResolver {
   private final ParquetFile file;
 
   /** Has an entry only for a group whose children have field ids. */
-  private final Map<SchemaNode, Map<Integer, SchemaNode>> childrenByFieldId = new IdentityHashMap<>(2);
+  private final Map<SchemaNode, Map<Integer, SchemaNode>> childrenByFieldId =
+      new IdentityHashMap<>(2);
 
   /** Takes the {@code elements} from which {@code root} was built, in depth-first order. */
   FieldResolver(ParquetFile file, GroupNode root, List<SchemaElement> elements) {
@@ -37,7 +38,8 @@ final class FieldResolver {
     }
     List<String> names = identity.storedNames();
     if (names == null) {
-      throw file.createFailure(SqlState.FDW_ERROR, "it has no field ids, and its table has no name mapping", null);
+      throw file.createFailure(
+          SqlState.FDW_ERROR, "it has no field ids, and its table has no name mapping", null);
     }
     for (SchemaNode child : parent.children()) {
       if (names.contains(child.name())) {
@@ -46,12 +48,16 @@ final class FieldResolver {
     }
     List<SchemaNode> matches =
         parent.children().stream()
-            .filter(child -> identity.ignoresCase() && names.stream().anyMatch(child.name()::equalsIgnoreCase))
+            .filter(
+                child ->
+                    identity.ignoresCase()
+                        && names.stream().anyMatch(child.name()::equalsIgnoreCase))
             .toList();
     if (matches.size() > 1) {
       throw file.createFailure(
           SqlState.FDW_INVALID_DATA_TYPE,
-          "the fields \"%s\" and \"%s\" both match \"%s\" of its table".formatted(matches.getFirst().name(), matches.getLast().name(), field.name()),
+          "the fields \"%s\" and \"%s\" both match \"%s\" of its table"
+              .formatted(matches.getFirst().name(), matches.getLast().name(), field.name()),
           null);
     }
     return matches.isEmpty() ? null : matches.getFirst();

@@ -11,9 +11,19 @@ import org.jspecify.annotations.Nullable;
  * @param defaultValue the boxed value in files that lack the field
  */
 public record FieldSchema(
-    String name, Shape shape, Type type, Identity identity, List<FieldSchema> children, @Nullable Object defaultValue) {
+    String name,
+    Shape shape,
+    Type type,
+    Identity identity,
+    List<FieldSchema> children,
+    @Nullable Object defaultValue) {
   /** The structure of a field's values. */
-  public enum Shape { PRIMITIVE, STRUCT, LIST, MAP }
+  public enum Shape {
+    PRIMITIVE,
+    STRUCT,
+    LIST,
+    MAP
+  }
 
   /**
    * How files identify a field.
@@ -21,5 +31,6 @@ public record FieldSchema(
    * @param fieldId takes precedence over {@code storedNames} in a file that has field ids
    * @param storedNames null if files must have field ids
    */
-  public record Identity(@Nullable Integer fieldId, @Nullable List<String> storedNames, boolean ignoresCase) {}
+  public record Identity(
+      @Nullable Integer fieldId, @Nullable List<String> storedNames, boolean ignoresCase) {}
 }

@@ -1,7 +1,5 @@
 package dev.shunter.connector.lake.parquet;
 
-import java.util.function.BiFunction;
-
 import dev.hardwood.internal.thrift.ColumnIndexReader;
 import dev.hardwood.internal.thrift.OffsetIndexReader;
 import dev.hardwood.internal.thrift.ThriftCompactReader;
@@ -26,8 +24,8 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
 import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /** A top-level field of a file, with its statistics and the positions of its pages. Thread-safe. */
@@ -54,7 +52,11 @@ public final class FileColumn {
     this(file, field, hasDuplicateName, (_, decoder) -> decoder);
   }
 
-  private FileColumn(ParquetFile file, SchemaNode field, boolean hasDuplicateName, BiFunction<ColumnSchema, ValueDecoder, ValueDecoder> decoderAdapter) {
+  private FileColumn(
+      ParquetFile file,
+      SchemaNode field,
+      boolean hasDuplicateName,
+      BiFunction<ColumnSchema, ValueDecoder, ValueDecoder> decoderAdapter) {
     this.file = file;
     this.field = field;
     if (hasDuplicateName) {
@@ -62,7 +64,9 @@ public final class FileColumn {
     }
     collectLeaves(field);
     for (int index = 0; index < decoders.size(); index++) {
-      decoders.set(index, decoderAdapter.apply(file.getLeafSchema(leafIndexes.get(index)), decoders.get(index)));
+      decoders.set(
+          index,
+          decoderAdapter.apply(file.getLeafSchema(leafIndexes.get(index)), decoders.get(index)));
     }
     isFlat = field instanceof PrimitiveNode && field.repetitionType() != RepetitionType.REPEATED;
     type = isFlat ? decoders.getFirst().type() : NestedReader.getType(field, decoders);
@@ -155,14 +159,27 @@ public final class FileColumn {
    *
    * @param schema the column's definition in a Delta or Iceberg table, which nested values follow
    */
-  public ColumnReader openReader(int rowGroupIndex, BitSet rows, @Nullable FieldSchema schema, RangeBuffers buffers, MemoryCharge memory) {
+  public ColumnReader openReader(
+      int rowGroupIndex,
+      BitSet rows,
+      @Nullable FieldSchema schema,
+      RangeBuffers buffers,
+      MemoryCharge memory) {
     List<PageCursor> cursors = new ArrayList<>();
     for (int leafIndex : leafIndexes) {
       ByteRange chunkRange = getChunkRange(rowGroupIndex, leafIndex);
       // The page indexes may have been loaded since getByteRanges chose the whole chunk.
       List<PageCursor.Segment> segments =
-          buffers.containsRange(chunkRange) ? List.of(new PageCursor.Segment(chunkRange, 0)) : planSegments(rowGroupIndex, leafIndex, rows);
-      cursors.add(new PageCursor(file.getChunk(rowGroupIndex, leafIndex).metaData(), file.getLeafSchema(leafIndex), segments, buffers, memory));
+          buffers.containsRange(chunkRange)
+              ? List.of(new PageCursor.Segment(chunkRange, 0))
+              : planSegments(rowGroupIndex, leafIndex, rows);
+      cursors.add(
+          new PageCursor(
+              file.getChunk(rowGroupIndex, leafIndex).metaData(),
+              file.getLeafSchema(leafIndex),
+              segments,
+              buffers,
+              memory));
     }
     ColumnReader reader =
         isFlat
@@ -177,7 +194,7 @@ public final class FileColumn {
           throw error;
         }
         throw createTypeFailure(e.getMessage(), e);
-} catch (RuntimeException e) {
+      } catch (RuntimeException e) {
         throw file.createReadFailure(e);
       }
     };
@@ -186,7 +203,8 @@ public final class FileColumn {
   SqlException createTypeFailure(@Nullable String reason, @Nullable Exception cause) {
     return new SqlException(
         SqlState.FDW_INVALID_DATA_TYPE,
-        "column \"%s\" in file %s holds a value that is not of type %s: %s".formatted(field.name(), file.describeLocation(), type, reason),
+        "column \"%s\" in file %s holds a value that is not of type %s: %s"
+            .formatted(field.name(), file.describeLocation(), type, reason),
         cause);
   }
 
@@ -221,8 +239,7 @@ public final class FileColumn {
     List<PageLocation> pages =
         rows.nextClearBit(0) >= rowCount ? List.of() : getPageIndex(rowGroupIndex).locations();
     if (pages.isEmpty()) {
-      return List.of(
-          new PageCursor.Segment(chunkRange, 0));
+      return List.of(new PageCursor.Segment(chunkRange, 0));
     }
     List<PageCursor.Segment> segments = new ArrayList<>();
     if (start < pages.getFirst().offset()) {

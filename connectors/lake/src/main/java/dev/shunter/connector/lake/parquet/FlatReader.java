@@ -57,7 +57,7 @@ final class FlatReader implements ColumnReader {
     Object value = dictionaryValues.get(entry);
     if (value == null) {
       cursor.chargeDerivedBytes(entry.length + ENTRY_BYTE_COUNT);
- value = decoder.decodeValue(page, index);
+      value = decoder.decodeValue(page, index);
       dictionaryValues.put(entry, value);
     }
     output.appendValue(value);

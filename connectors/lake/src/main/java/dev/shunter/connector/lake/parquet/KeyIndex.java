@@ -53,7 +53,8 @@ public final class KeyIndex {
     if (byteCount.get() >= MAXIMUM_BYTE_COUNT) {
       return;
     }
-    try (MemoryCharge memory = new MemoryCharge()) { KeyHashes hashes =
+    try (MemoryCharge memory = new MemoryCharge()) {
+      KeyHashes hashes =
           KeyHashes.hashValues(RowReader.streamValues(column, rowGroupIndex, buffers, memory));
       byteCount.addAndGet(hashes.getByteCount() + ENTRY_BYTE_COUNT);
       entries.put(new Key(column.getFile().getObject(), column.getName(), rowGroupIndex), hashes);

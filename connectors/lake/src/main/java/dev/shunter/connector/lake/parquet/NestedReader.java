@@ -1,11 +1,5 @@
 package dev.shunter.connector.lake.parquet;
 
-import java.util.Set;
-import java.util.EnumSet;
-import java.util.function.Consumer;
-
-import dev.shunter.connector.lake.parquet.FieldSchema.Shape;
-
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
@@ -16,6 +10,7 @@ import dev.hardwood.metadata.RepetitionType;
 import dev.hardwood.schema.SchemaNode;
 import dev.hardwood.schema.SchemaNode.GroupNode;
 import dev.hardwood.schema.SchemaNode.PrimitiveNode;
+import dev.shunter.connector.lake.parquet.FieldSchema.Shape;
 import dev.shunter.core.conversion.TextCodec;
 import dev.shunter.core.type.Type;
 import dev.shunter.core.type.TypeKind;
@@ -24,13 +19,15 @@ import dev.shunter.core.vector.VectorBuilder;
 import java.io.UncheckedIOException;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.IdentityHashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,7 +38,8 @@ final class NestedReader implements ColumnReader {
   private static final ObjectMapper JSON = new ObjectMapper();
 
   /** The kinds whose stored values can have nanoseconds, which their text omits. */
-  private static final Set<TypeKind> TRUNCATED_KINDS = EnumSet.of(TypeKind.TIME, TypeKind.TIMESTAMP, TypeKind.TIMESTAMPTZ);
+  private static final Set<TypeKind> TRUNCATED_KINDS =
+      EnumSet.of(TypeKind.TIME, TypeKind.TIMESTAMP, TypeKind.TIMESTAMPTZ);
 
   private final FileColumn column;
   private final Type type;
@@ -84,7 +82,12 @@ final class NestedReader implements ColumnReader {
   }
 
   /** With a {@code schema}, jsonb values have its members and types instead of the file's. */
-  NestedReader(FileColumn column, SchemaNode field, @Nullable FieldSchema schema, List<PageCursor> cursors, List<ValueDecoder> decoders) {
+  NestedReader(
+      FileColumn column,
+      SchemaNode field,
+      @Nullable FieldSchema schema,
+      List<PageCursor> cursors,
+      List<ValueDecoder> decoders) {
     this.column = column;
     type = column.getType();
     assignLeaves(
@@ -124,7 +127,9 @@ final class NestedReader implements ColumnReader {
     return output.build();
   }
 
-  private static String formatJsonb(Object value) { try { return (String) TextCodec.parse(Type.JSONB, JSON.writeValueAsString(value), ZoneOffset.UTC);
+  private static String formatJsonb(Object value) {
+    try {
+      return (String) TextCodec.parse(Type.JSONB, JSON.writeValueAsString(value), ZoneOffset.UTC);
     } catch (JsonProcessingException e) {
       throw new UncheckedIOException(e);
     }
@@ -143,7 +148,8 @@ final class NestedReader implements ColumnReader {
 
   private ValueReader createFieldReader(SchemaNode node, @Nullable FieldSchema schema) {
     if (node.repetitionType() == RepetitionType.REPEATED) {
-      return createListReader(node, createInstanceReader(node, getChildSchema(schema, Shape.LIST, 0)));
+      return createListReader(
+          node, createInstanceReader(node, getChildSchema(schema, Shape.LIST, 0)));
     }
     ValueReader instanceReader = createInstanceReader(node, schema);
     return () -> skipIfUndefined(node) ? null : instanceReader.readValue();
@@ -163,7 +169,9 @@ final class NestedReader implements ColumnReader {
               ? createFieldReader(((GroupNode) firstChild).children().getFirst(), element)
               : createInstanceReader(firstChild, element));
     }
-    return group.isMap() && firstChild instanceof GroupNode entry ? createMapReader(entry, schema) : createStructReader(group, schema);
+    return group.isMap() && firstChild instanceof GroupNode entry
+        ? createMapReader(entry, schema)
+        : createStructReader(group, schema);
   }
 
   private ValueReader createLeafReader(Leaf leaf, @Nullable FieldSchema schema) {
@@ -172,8 +180,11 @@ final class NestedReader implements ColumnReader {
       return leaf::takeValue;
     }
     requireShape(schema, Shape.PRIMITIVE);
-    ValuePromotion promotion = ValuePromotion.createPromotion(storedType, schema == null ? storedType : schema.type());
-    return () -> convertToJson(promotion.type(), promotion.function().apply(requireNonNull(leaf.takeValue())));
+    ValuePromotion promotion =
+        ValuePromotion.createPromotion(storedType, schema == null ? storedType : schema.type());
+    return () ->
+        convertToJson(
+            promotion.type(), promotion.function().apply(requireNonNull(leaf.takeValue())));
   }
 
   private ValueReader createListReader(SchemaNode repeated, ValueReader elementReader) {
@@ -189,8 +200,12 @@ final class NestedReader implements ColumnReader {
     SchemaNode keyNode = entry.children().getFirst();
     ValueReader keyReader = createFieldReader(keyNode, getChildSchema(schema, Shape.MAP, 0));
     ValueReader valueReader =
-        entry.children().size() > 1 ? createFieldReader(entry.children().get(1), getChildSchema(schema, Shape.MAP, 1)) : () -> null;
-    boolean canKeysCollide = keyNode instanceof GroupNode || TRUNCATED_KINDS.contains(getLeaves(keyNode).getFirst().decoder.type().kind());
+        entry.children().size() > 1
+            ? createFieldReader(entry.children().get(1), getChildSchema(schema, Shape.MAP, 1))
+            : () -> null;
+    boolean canKeysCollide =
+        keyNode instanceof GroupNode
+            || TRUNCATED_KINDS.contains(getLeaves(keyNode).getFirst().decoder.type().kind());
     return () -> {
       Map<String, @Nullable Object> members = new LinkedHashMap<>();
       readRepetitions(
@@ -214,7 +229,11 @@ final class NestedReader implements ColumnReader {
       if (column.getFile().getResolver().findChild(struct, member) instanceof SchemaNode child) {
         membersByNode.put(child, member);
       } else {
-        absentMembers.put(member.name(), member.defaultValue() instanceof Object value ? convertToJson(member.type(), value) : null);
+        absentMembers.put(
+            member.name(),
+            member.defaultValue() instanceof Object value
+                ? convertToJson(member.type(), value)
+                : null);
       }
     }
     List<Consumer<Map<String, @Nullable Object>>> memberReaders = new ArrayList<>();
@@ -223,7 +242,10 @@ final class NestedReader implements ColumnReader {
       ValueReader reader = createFieldReader(child, member);
       String name = member == null ? child.name() : member.name();
       // A dropped member is consumed too, because its levels position the enclosing nodes.
-      memberReaders.add(schema != null && member == null ? _ -> reader.readValue() : members -> members.put(name, reader.readValue()));
+      memberReaders.add(
+          schema != null && member == null
+              ? _ -> reader.readValue()
+              : members -> members.put(name, reader.readValue()));
     }
     return () -> {
       Map<String, @Nullable Object> members = new LinkedHashMap<>(absentMembers);
@@ -232,21 +254,26 @@ final class NestedReader implements ColumnReader {
     };
   }
 
-  private @Nullable FieldSchema getChildSchema(@Nullable FieldSchema schema, Shape storedShape, int childIndex) {
+  private @Nullable FieldSchema getChildSchema(
+      @Nullable FieldSchema schema, Shape storedShape, int childIndex) {
     requireShape(schema, storedShape);
     return schema == null ? null : schema.children().get(childIndex);
   }
 
   private void requireShape(@Nullable FieldSchema schema, Shape storedShape) {
     if (schema != null && schema.shape() != storedShape) {
-      throw column.createTypeFailure("\"%s\" is a %s in the table and a %s in the file".formatted(schema.name(), schema.shape(), storedShape), null);
+      throw column.createTypeFailure(
+          "\"%s\" is a %s in the table and a %s in the file"
+              .formatted(schema.name(), schema.shape(), storedShape),
+          null);
     }
   }
 
   private static String formatKey(@Nullable Object key) {
     return switch (key) {
       case RawValue raw -> raw.rawValue().toString();
-      case Map<?, ?> _, List<?> _ -> formatJsonb(key);
+      case Map<?, ?> members -> formatJsonb(members);
+      case List<?> elements -> formatJsonb(elements);
       case null, default -> String.valueOf(key);
     };
   }

@@ -1,8 +1,5 @@
 package dev.shunter.connector.lake.parquet;
 
-import java.util.Arrays;
-import java.util.Objects;
-
 import static java.util.Objects.requireNonNull;
 
 import dev.hardwood.internal.compression.DecompressorFactory;
@@ -23,8 +20,10 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Objects;
 import java.util.zip.CRC32;
 import org.jspecify.annotations.Nullable;
 
@@ -68,20 +67,28 @@ final class PageCursor {
   private boolean isDictionaryEncoded;
 
   PageCursor(
-      ColumnMetaData chunk, ColumnSchema schema, List<Segment> segments, RangeBuffers buffers, MemoryCharge memory) {
- this.memory = memory;
+      ColumnMetaData chunk,
+      ColumnSchema schema,
+      List<Segment> segments,
+      RangeBuffers buffers,
+      MemoryCharge memory) {
+    this.memory = memory;
     this.chunk = chunk;
     this.schema = schema;
     this.segments = segments.iterator();
     this.buffers = buffers;
   }
 
-  /** Estimates the memory of a cursor of {@code chunk}, which holds a dictionary and a data page. */
+  /**
+   * Estimates the memory of a cursor of {@code chunk}, which holds a dictionary and a data page.
+   */
   static long estimateByteCount(ColumnMetaData chunk) {
     return 3 * Math.min(chunk.totalUncompressedSize(), 2 * TYPICAL_PAGE_LENGTH);
   }
 
-  /** Charges an object that a reader derives from the dictionary, and holds as long as this cursor. */
+  /**
+   * Charges an object that a reader derives from the dictionary, and holds as long as this cursor.
+   */
   void chargeDerivedBytes(long byteCount) {
     memory.addBytes(byteCount);
   }
@@ -143,7 +150,7 @@ final class PageCursor {
       return;
     }
     int length = headerReader.getBytesRead() + header.compressedPageSize();
-    
+
     if (length > remainingBytes.limit()) {
       extendWindow(length);
     }
@@ -157,7 +164,8 @@ final class PageCursor {
         if (!buffers.isInMemory()) {
           // A slice would retain the whole window.
           dictionaryByteCount = updateCharge(dictionaryByteCount, dictionaryBytes.remaining());
-          dictionaryBytes = ByteBuffer.allocate(dictionaryBytes.remaining()).put(dictionaryBytes).flip();
+          dictionaryBytes =
+              ByteBuffer.allocate(dictionaryBytes.remaining()).put(dictionaryBytes).flip();
         }
       }
       case DATA_PAGE -> {
@@ -167,7 +175,10 @@ final class PageCursor {
         enterDataPage(header, pageBytes, data.numValues(), data.encoding(), targetIndex);
       }
       case DATA_PAGE_V2 ->
-          enterDataPage(header, pageBytes, header.dataPageHeaderV2().numValues(),
+          enterDataPage(
+              header,
+              pageBytes,
+              header.dataPageHeaderV2().numValues(),
               header.dataPageHeaderV2().encoding(),
               targetIndex);
       case INDEX_PAGE -> {}
@@ -186,14 +197,18 @@ final class PageCursor {
     return newByteCount;
   }
 
-  /** Returns the heap size of {@code valueCount} decoded values that own {@code contentLength} bytes if binary. */
+  /**
+   * Returns the heap size of {@code valueCount} decoded values that own {@code contentLength} bytes
+   * if binary.
+   */
   private long estimateDecodedByteCount(long valueCount, long contentLength) {
     return switch (schema.type()) {
       case BOOLEAN -> valueCount;
       case INT32, FLOAT -> valueCount * Integer.BYTES;
       case INT64, DOUBLE -> valueCount * Long.BYTES;
       case INT96, BYTE_ARRAY, FIXED_LEN_BYTE_ARRAY ->
-          valueCount * Integer.BYTES + (contentLength == 0 ? 0 : contentLength + valueCount * ARRAY_OVERHEAD_BYTE_COUNT);
+          valueCount * Integer.BYTES
+              + (contentLength == 0 ? 0 : contentLength + valueCount * ARRAY_OVERHEAD_BYTE_COUNT);
     };
   }
 
@@ -214,7 +229,11 @@ final class PageCursor {
       }
     }
     WorkMeter.requireTemporaryBytes(header.uncompressedPageSize());
-    dictionaryByteCount = updateCharge(dictionaryByteCount, estimateDecodedByteCount(header.dictionaryPageHeader().numValues(), header.uncompressedPageSize()));
+    dictionaryByteCount =
+        updateCharge(
+            dictionaryByteCount,
+            estimateDecodedByteCount(
+                header.dictionaryPageHeader().numValues(), header.uncompressedPageSize()));
     return Dictionary.parse(
         DECOMPRESSORS
             .getDecompressor(chunk.codec())
@@ -225,7 +244,8 @@ final class PageCursor {
   }
 
   private void enterDataPage(
-      PageHeader header, ByteBuffer pageBytes, int valueCount, Encoding encoding, int targetIndex) throws IOException {
+      PageHeader header, ByteBuffer pageBytes, int valueCount, Encoding encoding, int targetIndex)
+      throws IOException {
     pageStart = pageEnd;
     pageEnd += valueCount;
     if (targetIndex < pageEnd) {
@@ -233,18 +253,34 @@ final class PageCursor {
           encoding == Encoding.RLE_DICTIONARY || encoding == Encoding.PLAIN_DICTIONARY;
       if (isDictionaryEncoded && dictionary == null && dictionaryHeader != null) {
         dictionary = readDictionary(dictionaryHeader, requireNonNull(dictionaryBytes));
- dictionaryBytes = null;
+        dictionaryBytes = null;
       }
       // The previous page can be large, so it must be collectable meanwhile.
       page = null;
-      long levelByteCount = (long) valueCount * Integer.BYTES * (Math.min(1, schema.maxDefinitionLevel()) + Math.min(1, schema.maxRepetitionLevel()));
-      pageByteCount = updateCharge(pageByteCount, levelByteCount + estimateDecodedByteCount(valueCount, isDictionaryEncoded ? 0 : header.uncompressedPageSize()));
+      long levelByteCount =
+          (long) valueCount
+              * Integer.BYTES
+              * (Math.min(1, schema.maxDefinitionLevel())
+                  + Math.min(1, schema.maxRepetitionLevel()));
+      pageByteCount =
+          updateCharge(
+              pageByteCount,
+              levelByteCount
+                  + estimateDecodedByteCount(
+                      valueCount, isDictionaryEncoded ? 0 : header.uncompressedPageSize()));
       WorkMeter.requireTemporaryBytes(header.uncompressedPageSize());
       page = new PageDecoder(chunk, schema, DECOMPRESSORS).decodePage(pageBytes, dictionary);
       if (encoding == Encoding.DELTA_BYTE_ARRAY && page instanceof Page.ByteArrayPage binaryPage) {
         // The page stores a common prefix once, but each decoded value repeats it.
-        long contentLength = Arrays.stream(binaryPage.values()).filter(Objects::nonNull).mapToLong(value -> value.length).sum();
-        pageByteCount = updateCharge(pageByteCount, levelByteCount + estimateDecodedByteCount(valueCount, contentLength));
+        long contentLength =
+            Arrays.stream(binaryPage.values())
+                .filter(Objects::nonNull)
+                .mapToLong(value -> value.length)
+                .sum();
+        pageByteCount =
+            updateCharge(
+                pageByteCount,
+                levelByteCount + estimateDecodedByteCount(valueCount, contentLength));
       }
     }
   }

@@ -1,7 +1,5 @@
 package dev.shunter.connector.lake.parquet;
 
-import dev.shunter.core.concurrent.WorkMeter;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.hardwood.internal.thrift.FileMetaDataReader;
@@ -20,6 +18,7 @@ import dev.shunter.connector.lake.store.ObjectStore;
 import dev.shunter.connector.lake.store.RangeBuffers;
 import dev.shunter.connector.lake.store.ReadScope;
 import dev.shunter.connector.lake.store.StoredObject;
+import dev.shunter.core.concurrent.WorkMeter;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
 import dev.shunter.core.type.Type;
@@ -28,7 +27,6 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -78,7 +76,7 @@ public final class ParquetFile {
         columns.put(field.name(), new FileColumn(this, field, columns.containsKey(field.name())));
       }
       resolver = new FieldResolver(this, schema.getRootNode(), metadata.schema());
-for (RowGroup rowGroup : metadata.rowGroups()) {
+      for (RowGroup rowGroup : metadata.rowGroups()) {
         for (ColumnChunk chunk : rowGroup.columns()) {
           Stream.of(getOffsetIndexRange(chunk), getColumnIndexRange(chunk))
               .filter(Objects::nonNull)
@@ -103,7 +101,9 @@ for (RowGroup rowGroup : metadata.rowGroups()) {
 
   /** Finds the top-level field that stores a column of a Delta or Iceberg table. */
   public @Nullable FileColumn findColumn(FieldSchema column) {
-    return resolver.findChild(schema.getRootNode(), column) instanceof SchemaNode field ? columns.get(field.name()) : null;
+    return resolver.findChild(schema.getRootNode(), column) instanceof SchemaNode field
+        ? columns.get(field.name())
+        : null;
   }
 
   public boolean hasFieldIds() {

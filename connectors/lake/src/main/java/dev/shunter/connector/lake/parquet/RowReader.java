@@ -46,7 +46,7 @@ public final class RowReader {
       ParquetFile file, int rowGroupIndex, List<@Nullable FileColumn> fields, ReadScope scope) {
     BitSet rows = selectAllRows(file.getRowCount(rowGroupIndex));
     MemoryCharge memory = new MemoryCharge();
- List<@Nullable Iterator<@Nullable Object>> columns = new ArrayList<>();
+    List<@Nullable Iterator<@Nullable Object>> columns = new ArrayList<>();
     for (FileColumn field : fields) {
       if (field == null) {
         columns.add(null);
@@ -62,10 +62,14 @@ public final class RowReader {
             _ -> {
               List<@Nullable Object> values = new ArrayList<>();
               columns.forEach(column -> values.add(column == null ? null : column.next()));
-              return values; }).onClose(memory::close);
+              return values;
+            })
+        .onClose(memory::close);
   }
 
-  public static BitSet selectAllRows(int rowCount) { BitSet rows = new BitSet(rowCount); rows.set(0, rowCount);
+  public static BitSet selectAllRows(int rowCount) {
+    BitSet rows = new BitSet(rowCount);
+    rows.set(0, rowCount);
     return rows;
   }
 }

@@ -81,11 +81,7 @@ final class ValueDecoders {
               Type.JSON,
               false,
               bytes -> TextCodec.parse(Type.JSON, decodeText(bytes), ZoneOffset.UTC));
-      case LogicalType.UuidType _ ->
-          createBytesDecoder(
-              Type.UUID,
-              true,
-              ValueDecoders::decodeUuid);
+      case LogicalType.UuidType _ -> createBytesDecoder(Type.UUID, true, ValueDecoders::decodeUuid);
       case LogicalType.Float16Type _ ->
           createBytesDecoder(
               Type.REAL,
@@ -120,9 +116,13 @@ final class ValueDecoders {
     };
   }
 
-  /** Decodes a date or timestamp column, whose usual decoder is {@code decoder}, to nanoseconds since the epoch. */
+  /**
+   * Decodes a date or timestamp column, whose usual decoder is {@code decoder}, to nanoseconds
+   * since the epoch.
+   */
   static ValueDecoder createNanosecondDecoder(ColumnSchema schema, ValueDecoder decoder) {
-    if (schema.logicalType() instanceof LogicalType.TimestampType timestamp && timestamp.unit() == LogicalType.TimeUnit.NANOS) {
+    if (schema.logicalType() instanceof LogicalType.TimestampType timestamp
+        && timestamp.unit() == LogicalType.TimeUnit.NANOS) {
       return createLongDecoder(Type.BIGINT, true, Conversion.IDENTITY);
     }
     long factor = decoder.type().equals(Type.DATE) ? 1000 * MICROSECONDS_PER_DAY : 1000;
@@ -130,8 +130,13 @@ final class ValueDecoders {
         Type.BIGINT,
         false,
         (page, index, output) -> {
-          long remainder = page instanceof ByteArrayPage int96 ? Math.floorMod(wrapLittleEndian(int96.get(index)).getLong(), 1000) : 0;
-          output.appendLong(Math.multiplyExact((Long) requireNonNull(decoder.decodeValue(page, index)), factor) + remainder);
+          long remainder =
+              page instanceof ByteArrayPage int96
+                  ? Math.floorMod(wrapLittleEndian(int96.get(index)).getLong(), 1000)
+                  : 0;
+          output.appendLong(
+              Math.multiplyExact((Long) requireNonNull(decoder.decodeValue(page, index)), factor)
+                  + remainder);
         });
   }
 

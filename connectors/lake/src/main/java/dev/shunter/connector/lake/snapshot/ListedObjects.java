@@ -19,10 +19,12 @@ public final class ListedObjects {
     this.objects = objects;
   }
 
-  public TableEntries getEntries(Table table, boolean isWholeTable, TableFiles tableFiles, ReadScope scope) {
+  public TableEntries getEntries(
+      Table table, boolean isWholeTable, TableFiles tableFiles, ReadScope scope) {
     Interpretation known = interpretation;
     if (known == null || !known.table().equals(table) || known.entries().hasDeniedFile()) {
-      known = new Interpretation(table, tableFiles.selectEntries(table, objects, isWholeTable, scope));
+      known =
+          new Interpretation(table, tableFiles.selectEntries(table, objects, isWholeTable, scope));
       interpretation = known;
     }
     return known.entries();

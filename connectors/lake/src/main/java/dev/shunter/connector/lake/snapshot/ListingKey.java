@@ -1,9 +1,8 @@
 package dev.shunter.connector.lake.snapshot;
 
-import dev.shunter.connector.lake.table.DataPaths;
-
 import dev.shunter.connector.lake.store.ObjectStore;
 import dev.shunter.connector.lake.store.StoredObject;
+import dev.shunter.connector.lake.table.DataPaths;
 import dev.shunter.connector.lake.table.TableFiles;
 import dev.shunter.connector.lake.table.TableLog;
 import java.util.List;

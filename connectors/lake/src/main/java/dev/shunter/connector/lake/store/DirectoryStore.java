@@ -1,12 +1,5 @@
 package dev.shunter.connector.lake.store;
 
-import java.util.concurrent.locks.LockSupport;
-import java.time.Duration;
-import java.time.Instant;
-
-import java.nio.file.attribute.FileTime;
-import java.time.temporal.ChronoUnit;
-
 import dev.shunter.core.connector.BackendUnavailableException;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
@@ -22,20 +15,27 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.SimpleFileVisitor;
 import java.nio.file.attribute.BasicFileAttributes;
+import java.nio.file.attribute.FileTime;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 
-/** The files under a local directory. A version is a file's inode, modification time and change time. */
+/**
+ * The files under a local directory. A version is a file's inode, modification time and change
+ * time.
+ */
 public final class DirectoryStore implements ObjectStore {
   /** Linux advances file times with the timer tick, which is at most 10 ms. */
   private static final Duration TIME_RESOLUTION = Duration.ofMillis(20);
 
   /** For a file system whose times are whole seconds. */
   private static final Duration COARSE_TIME_RESOLUTION = Duration.ofSeconds(2);
-
 
   private final String backendName;
   private final Path root;
@@ -55,13 +55,14 @@ public final class DirectoryStore implements ObjectStore {
           isRecursive ? Integer.MAX_VALUE : 1,
           new SimpleFileVisitor<>() {
             @Override
-            public FileVisitResult preVisitDirectory(
-                Path directory, BasicFileAttributes attributes) throws IOException {
+            public FileVisitResult preVisitDirectory(Path directory, BasicFileAttributes attributes)
+                throws IOException {
               return visitFile(directory, attributes);
             }
 
             @Override
-            public FileVisitResult visitFile(Path file, BasicFileAttributes attributes) throws IOException {
+            public FileVisitResult visitFile(Path file, BasicFileAttributes attributes)
+                throws IOException {
               if (attributes.isSymbolicLink()) {
                 objects.add(describeUnreadable(file, prefix, "the target of the link is missing"));
               } else if (!attributes.isOther()) {
@@ -104,9 +105,9 @@ public final class DirectoryStore implements ObjectStore {
     ByteBuffer buffer = ByteBuffer.allocate(range.length());
     try (FileChannel channel = FileChannel.open(file)) {
       if (!object.isImmutable()) {
- awaitNextFileTime(file, scope);
- }
- int readCount = 0;
+        awaitNextFileTime(file, scope);
+      }
+      int readCount = 0;
       while (buffer.hasRemaining() && readCount >= 0) {
         readCount = channel.read(buffer, range.start() + buffer.position());
       }
@@ -152,7 +153,10 @@ public final class DirectoryStore implements ObjectStore {
   @Override
   public void close() {}
 
-  /** Waits until a further write would change the version, so that no copy of older content keeps it. */
+  /**
+   * Waits until a further write would change the version, so that no copy of older content keeps
+   * it.
+   */
   private static void awaitNextFileTime(Path file, ReadScope scope) throws IOException {
     Instant changeTime = readChangeTime(file);
     Duration resolution = changeTime.getNano() == 0 ? COARSE_TIME_RESOLUTION : TIME_RESOLUTION;
@@ -162,7 +166,10 @@ public final class DirectoryStore implements ObjectStore {
     }
   }
 
-  /** Unlike the modification time, the change time cannot be restored by {@code cp -p} or {@code tar}. */
+  /**
+   * Unlike the modification time, the change time cannot be restored by {@code cp -p} or {@code
+   * tar}.
+   */
   private static Instant readChangeTime(Path file) throws IOException {
     return ((FileTime) Files.getAttribute(file, "unix:ctime")).toInstant();
   }
@@ -171,13 +178,23 @@ public final class DirectoryStore implements ObjectStore {
     return new StoredObject(
         formatPath(file, attributes.isDirectory()),
         attributes.isDirectory() ? 0 : attributes.size(),
-        attributes.fileKey() + "@" + attributes.lastModifiedTime().to(TimeUnit.NANOSECONDS) + "@" + ChronoUnit.NANOS.between(Instant.EPOCH, readChangeTime(file)),
+        attributes.fileKey()
+            + "@"
+            + attributes.lastModifiedTime().to(TimeUnit.NANOSECONDS)
+            + "@"
+            + ChronoUnit.NANOS.between(Instant.EPOCH, readChangeTime(file)),
         attributes.lastModifiedTime().toMillis());
   }
 
-  /** The listed {@code prefix} itself is a directory if its name says so, whatever is accessible. */
+  /**
+   * The listed {@code prefix} itself is a directory if its name says so, whatever is accessible.
+   */
   private StoredObject describeUnreadable(Path file, String prefix, String reason) {
-    return new StoredObject(file.equals(root.resolve(prefix)) ? prefix : formatPath(file, Files.isDirectory(file)), -1, reason, 0);
+    return new StoredObject(
+        file.equals(root.resolve(prefix)) ? prefix : formatPath(file, Files.isDirectory(file)),
+        -1,
+        reason,
+        0);
   }
 
   private String formatPath(Path file, boolean isDirectory) {

@@ -74,7 +74,8 @@ public final class RangeBuffers {
       ChunkCopies copies,
       ReadScope scope) {
     // The gaps between coalesced ranges stay in memory too.
-    return ByteRange.sumLengths(ranges) <= MAXIMUM_REQUEST_LENGTH && ByteRange.sumLengths(coalesceRanges(ranges)) <= 2L * MAXIMUM_REQUEST_LENGTH
+    return ByteRange.sumLengths(ranges) <= MAXIMUM_REQUEST_LENGTH
+            && ByteRange.sumLengths(coalesceRanges(ranges)) <= 2L * MAXIMUM_REQUEST_LENGTH
         ? fetchRanges(store, object, ranges, copies, scope)
         : new RangeBuffers(
             store,
@@ -93,7 +94,9 @@ public final class RangeBuffers {
 
   /** Returns how many bytes {@link #readPrefix} allocates for the same arguments. */
   public long getWindowLength(ByteRange range, int minimumLength) {
-    return isInMemory() ? 0 : Math.min(range.end() - range.start(), (long) minimumLength + windowLength);
+    return isInMemory()
+        ? 0
+        : Math.min(range.end() - range.start(), (long) minimumLength + windowLength);
   }
 
   /** Returns the bytes of one of the fetched ranges. */

@@ -24,10 +24,10 @@ record S3Listing(List<StoredObject> objects, @Nullable String continuationToken)
   private static final XMLInputFactory XML_FACTORY = createXmlFactory();
 
   boolean isEmpty() {
- return objects.isEmpty() && continuationToken == null;
- }
+    return objects.isEmpty() && continuationToken == null;
+  }
 
- static S3Listing parseListing(byte[] body) throws XMLStreamException {
+  static S3Listing parseListing(byte[] body) throws XMLStreamException {
     XMLStreamReader reader = XML_FACTORY.createXMLStreamReader(new ByteArrayInputStream(body));
     reader.nextTag();
     if (!reader.getLocalName().startsWith("ListBucket")) {

@@ -1,12 +1,10 @@
 package dev.shunter.connector.lake.store;
 
-import com.google.common.collect.ImmutableSortedSet;
-import java.util.NavigableSet;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.collect.ImmutableSortedSet;
 import dev.shunter.core.connector.BackendOverloadedException;
 import dev.shunter.core.connector.BackendUnavailableException;
 import dev.shunter.core.connector.Connector;
@@ -19,6 +17,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -61,22 +60,33 @@ public final class S3Store implements ObjectStore {
     } else if (isWholeLocation) {
       omittedPath = knownPaths.higher(objects.getLast().path());
     }
-    if (omittedPath != null && omittedPath.startsWith(prefix) && hasObject(omittedPath, ReadScope.createWithoutDeadline())) {
+    if (omittedPath != null
+        && omittedPath.startsWith(prefix)
+        && hasObject(omittedPath, ReadScope.createWithoutDeadline())) {
       // The object may have been written again after the listing.
       objects = listAllPages(prefix, isRecursive);
-      if (objects.isEmpty() || (isWholeLocation && objects.getLast().path().compareTo(omittedPath) < 0)) {
+      if (objects.isEmpty()
+          || (isWholeLocation && objects.getLast().path().compareTo(omittedPath) < 0)) {
         throw createOmissionFailure(omittedPath);
       }
     }
     if (isWholeLocation) {
-      knownPaths = objects.stream().filter(object -> object.size() > 0).map(StoredObject::path).collect(ImmutableSortedSet.toImmutableSortedSet(Comparator.naturalOrder()));
+      knownPaths =
+          objects.stream()
+              .filter(object -> object.size() > 0)
+              .map(StoredObject::path)
+              .collect(ImmutableSortedSet.toImmutableSortedSet(Comparator.naturalOrder()));
     }
     return objects;
   }
 
-  /** Checks a listing that omits {@code path}, since SeaweedFS ends its listings early while it shuts down. */
+  /**
+   * Checks a listing that omits {@code path}, since SeaweedFS ends its listings early while it
+   * shuts down.
+   */
   private boolean hasObject(String path, ReadScope scope) {
-    S3Client.Response response = client.sendGet(keyPrefix + path, Map.of(), Map.of("Range", "bytes=0-0"), scope);
+    S3Client.Response response =
+        client.sendGet(keyPrefix + path, Map.of(), Map.of("Range", "bytes=0-0"), scope);
     return switch (response.status()) {
       case 200, 206, 416 -> true;
       // S3 reports a missing object as forbidden to a user who may list only a prefix.
@@ -86,7 +96,8 @@ public final class S3Store implements ObjectStore {
   }
 
   private SqlException createOmissionFailure(String path) {
-    return new BackendUnavailableException(backendName, "the store's listing omits the existing object \"" + path + "\"", null);
+    return new BackendUnavailableException(
+        backendName, "the store's listing omits the existing object \"" + path + "\"", null);
   }
 
   private List<StoredObject> listAllPages(String prefix, boolean isRecursive) {
@@ -155,9 +166,14 @@ public final class S3Store implements ObjectStore {
   public void checkHealth() {
     Map<String, String> parameters = createListParameters("");
     parameters.put("max-keys", "1");
-    ReadScope scope = ReadScope.createWithDeadline(System.nanoTime() + Connector.HEALTH_TIMEOUT.toNanos());
+    ReadScope scope =
+        ReadScope.createWithDeadline(System.nanoTime() + Connector.HEALTH_TIMEOUT.toNanos());
     try {
-      if (requestListing(parameters, scope).isEmpty() && knownPaths.ceiling("") instanceof String path && hasObject(path, scope) && requestListing(parameters, scope).isEmpty()) { throw createOmissionFailure(path);
+      if (requestListing(parameters, scope).isEmpty()
+          && knownPaths.ceiling("") instanceof String path
+          && hasObject(path, scope)
+          && requestListing(parameters, scope).isEmpty()) {
+        throw createOmissionFailure(path);
       }
     } catch (BackendOverloadedException _) {
       // A store that throttles requests is reachable.

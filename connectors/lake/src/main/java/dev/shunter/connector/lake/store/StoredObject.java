@@ -7,7 +7,8 @@ import dev.shunter.core.error.SqlState;
 /**
  * One version of a file, or a directory.
  *
- * @param path relative to the lake's location, with slashes; that of an inner directory ends with one
+ * @param path relative to the lake's location, with slashes; that of an inner directory ends with
+ *     one
  * @param size negative if the entry exists and cannot be read; {@code version} is then the reason
  * @param version changes whenever the content does; empty for a directory if the store has none
  * @param modifiedMillis distinguishes two objects of equal content
@@ -15,8 +16,12 @@ import dev.shunter.core.error.SqlState;
 public record StoredObject(String path, long size, String version, long modifiedMillis) {
   private static final String IMMUTABLE_PREFIX = "immutable:";
 
-  /** Describes a file that a table's log lists, and so never changes. {@code entryId} identifies the table and the commit. */
-  public static StoredObject createImmutable(String path, long size, String entryId) { return new StoredObject(path, size, IMMUTABLE_PREFIX + entryId, 0);
+  /**
+   * Describes a file that a table's log lists, and so never changes. {@code entryId} identifies the
+   * table and the commit.
+   */
+  public static StoredObject createImmutable(String path, long size, String entryId) {
+    return new StoredObject(path, size, IMMUTABLE_PREFIX + entryId, 0);
   }
 
   public static StoredObject createDirectory(String path) {

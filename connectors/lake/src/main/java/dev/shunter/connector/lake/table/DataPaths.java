@@ -1,13 +1,12 @@
 package dev.shunter.connector.lake.table;
 
-import java.util.stream.Collectors;
-import java.util.regex.Matcher;
-import java.util.Set;
-
 import dev.shunter.connector.lake.store.StoredObject;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 
 /** What writers' conventions say about the names of files and directories. */
 public final class DataPaths {
@@ -17,9 +16,11 @@ public final class DataPaths {
   private static final Pattern HIDDEN_PATH =
       Pattern.compile(
           "(^|/)(\\.|_[^/=]*(/|$)|lost\\+found(/|$))|\\.(tmp|temp|crc|partial|inprogress|_COPYING_)$");
+
   /** What DuckDB and download tools add to the name of a file while they write its successor. */
   private static final Pattern REPLACEMENT_AFFIX =
-      Pattern.compile("(?<![^/])tmp_(?=[^/]+$)|(?<=\\.parquet)\\.(\\p{XDigit}{8}|part|filepart|crdownload)$");
+      Pattern.compile(
+          "(?<![^/])tmp_(?=[^/]+$)|(?<=\\.parquet)\\.(\\p{XDigit}{8}|part|filepart|crdownload)$");
 
   private static final Pattern DATA_NAME =
       Pattern.compile("part-\\d.*|.*\\.(orc|avro)|(?![A-Z]+$)[^.]*");

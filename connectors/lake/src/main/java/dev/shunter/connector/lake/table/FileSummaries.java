@@ -1,7 +1,5 @@
 package dev.shunter.connector.lake.table;
 
-import java.util.regex.Pattern;
-
 import static java.util.Objects.requireNonNull;
 
 import com.github.benmanes.caffeine.cache.Cache;
@@ -25,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -34,7 +33,8 @@ public final class FileSummaries {
   private static final int THREAD_COUNT = 8;
 
   /** Spark's and Flink's plain files start with {@code part-}. */
-  private static final Pattern ICEBERG_NAME = Pattern.compile("(?!part-).*\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}.*");
+  private static final Pattern ICEBERG_NAME =
+      Pattern.compile("(?!part-).*\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}.*");
 
   /**
    * The schema of a file.
@@ -45,7 +45,9 @@ public final class FileSummaries {
    */
   record Summary(
       List<TableColumn> columns,
-      Set<String> independentNames, boolean hasFieldIds, @Nullable TableFormat format,
+      Set<String> independentNames,
+      boolean hasFieldIds,
+      @Nullable TableFormat format,
       @Nullable SqlException failure) {
     boolean lacksColumn(String name) {
       return failure == null && columns.stream().noneMatch(column -> column.name().equals(name));
@@ -129,7 +131,9 @@ public final class FileSummaries {
    * Protobuf and Thrift writers of parquet-java also add field ids, and name their model.
    */
   private static boolean hasIcebergName(DataFile file, ParquetFile footer) {
-    return footer.hasFieldIds() && !footer.hasProperty("writer.model.name") && ICEBERG_NAME.matcher(file.object().getFileName()).matches();
+    return footer.hasFieldIds()
+        && !footer.hasProperty("writer.model.name")
+        && ICEBERG_NAME.matcher(file.object().getFileName()).matches();
   }
 
   /** Tests whether the statistics prove that every stored value is the directory's. */

@@ -15,7 +15,8 @@ import java.util.Objects;
 
 /** Reads the logs, manifests and delete files of table formats. Thread-safe. */
 public final class MetadataFiles {
-  private static final long MAXIMUM_BYTE_COUNT = Math.min(64 << 20, Runtime.getRuntime().maxMemory() / 32);
+  private static final long MAXIMUM_BYTE_COUNT =
+      Math.min(64 << 20, Runtime.getRuntime().maxMemory() / 32);
 
   private final ObjectStore store;
   private final FooterCache footers;

@@ -1,29 +1,38 @@
 package dev.shunter.connector.lake.table;
 
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.HashMap;
-import dev.shunter.core.type.Type;
-import java.util.Map;
-import dev.shunter.core.catalog.TableColumn;
-import java.util.stream.Collectors;
-import dev.shunter.core.catalog.Table;
-import dev.shunter.connector.lake.store.StoredObject;
-import java.util.List;
-import java.util.Set;
-import org.jspecify.annotations.Nullable;
 import com.google.common.collect.Sets;
-
+import dev.shunter.connector.lake.store.StoredObject;
 import dev.shunter.connector.lake.table.FileSummaries.Summary;
-/** Detects that the files of a plain table give it other columns than at its discovery. Thread-safe. */
+import dev.shunter.core.catalog.Table;
+import dev.shunter.core.catalog.TableColumn;
+import dev.shunter.core.type.Type;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Detects that the files of a plain table give it other columns than at its discovery. Thread-safe.
+ */
 public final class SchemaChanges {
-  /** By table prefix, one file for each column that stored it with exactly its type at the last discovery. */
-  private final Map<String, Map<TableColumn, StoredObject>> definingFiles = new ConcurrentHashMap<>();
+  /**
+   * By table prefix, one file for each column that stored it with exactly its type at the last
+   * discovery.
+   */
+  private final Map<String, Map<TableColumn, StoredObject>> definingFiles =
+      new ConcurrentHashMap<>();
 
   void recordDiscovery(String prefix, Map<DataFile, Summary> files) {
     definingFiles.put(prefix, findDefiningFiles(files));
   }
 
-  /** Returns a file whose existence proves that {@code column} has not vanished or narrowed, or null. */
+  /**
+   * Returns a file whose existence proves that {@code column} has not vanished or narrowed, or
+   * null.
+   */
   public @Nullable StoredObject findDefiningFile(String prefix, TableColumn column) {
     return definingFiles.getOrDefault(prefix, Map.of()).get(column);
   }
@@ -45,15 +54,19 @@ public final class SchemaChanges {
     Map<String, Type> storedTypes = TableSchemas.mergeColumns(files.values());
     for (TableColumn column : table.columns()) {
       Type storedType = storedTypes.getOrDefault(column.name(), Type.UNKNOWN);
-      if (TypeWidening.findCommonType(column.type(), storedType) instanceof Type commonType && !commonType.equals(column.type())) {
+      if (TypeWidening.findCommonType(column.type(), storedType) instanceof Type commonType
+          && !commonType.equals(column.type())) {
         throw createFailure(column, storedType);
       }
     }
   }
 
-  /** Throws HV000 unless {@code currentColumns} include every column of {@code table} with its type. */
+  /**
+   * Throws HV000 unless {@code currentColumns} include every column of {@code table} with its type.
+   */
   static void rejectChangedColumns(Table table, List<TableColumn> currentColumns) {
-    Map<String, Type> currentTypes = currentColumns.stream().collect(Collectors.toMap(TableColumn::name, TableColumn::type));
+    Map<String, Type> currentTypes =
+        currentColumns.stream().collect(Collectors.toMap(TableColumn::name, TableColumn::type));
     for (TableColumn column : table.columns()) {
       if (!column.type().equals(currentTypes.get(column.name()))) {
         throw createFailure(column, currentTypes.get(column.name()));
@@ -61,9 +74,13 @@ public final class SchemaChanges {
     }
   }
 
-  private static UnservedTableException createFailure(TableColumn column, @Nullable Type storedType) {
+  private static UnservedTableException createFailure(
+      TableColumn column, @Nullable Type storedType) {
     return new UnservedTableException(
         "its schema has changed: column \"%s\" has type %s, but %s; repeat the query"
-            .formatted(column.name(), column.type(), storedType == null ? "no file stores it" : "the lake stores it as " + storedType));
+            .formatted(
+                column.name(),
+                column.type(),
+                storedType == null ? "no file stores it" : "the lake stores it as " + storedType));
   }
 }

@@ -1,7 +1,5 @@
 package dev.shunter.connector.lake.table;
 
-import java.util.HashSet;
-
 import static java.util.Objects.requireNonNull;
 
 import dev.shunter.connector.lake.store.ObjectStore;
@@ -19,6 +17,7 @@ import dev.shunter.core.error.SqlException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -39,12 +38,12 @@ public final class TableDiscovery {
   private final ObjectStore store;
   private final TableLogs logs;
   private final RelationFilter filter;
- private final IcebergDataPaths icebergDataPaths;
+  private final IcebergDataPaths icebergDataPaths;
   private final NavigableMap<String, StoredObject> objects = new TreeMap<>();
   private final Map<String, TableFormat> formatsByPrefix = new HashMap<>();
   private final Set<String> icebergPrefixes = new HashSet<>();
- private final Map<String, TableLog> catalogLogs = new TreeMap<>();
- private final Map<String, String> prefixesByName = new HashMap<>();
+  private final Map<String, TableLog> catalogLogs = new TreeMap<>();
+  private final Map<String, String> prefixesByName = new HashMap<>();
   private final List<Table> tables = new ArrayList<>();
   private final Set<UnservedRelation> unservedRelations = new LinkedHashSet<>();
 
@@ -63,14 +62,14 @@ public final class TableDiscovery {
     this.tableFiles = tableFiles;
     this.schemas = schemas;
     this.filter = filter;
- icebergDataPaths = new IcebergDataPaths(objects.values(), tableFiles.getVersions().getFiles());
+    icebergDataPaths = new IcebergDataPaths(objects.values(), tableFiles.getVersions().getFiles());
   }
 
   public Discovery discoverRelations() {
     catalogLogs.putAll(logs.listCatalogTables());
- catalogLogs.forEach(
-            (path, log) ->
-                addRelation(path.replace('/', '_'), path, name -> addLoggedTable(name, path, log)));
+    catalogLogs.forEach(
+        (path, log) ->
+            addRelation(path.replace('/', '_'), path, name -> addLoggedTable(name, path, log)));
     for (StoredObject object : store.listObjects("", true)) {
       objects.put(object.path(), object);
       if (TableFormat.findRoot(object.path()) instanceof TableFormat.Root root) {
@@ -140,7 +139,9 @@ public final class TableDiscovery {
           TableFormat format = requireNonNull(formatsByPrefix.get(root));
           if (!root.equals(prefix)) {
             throw new UnservedTableException(format.describeRefusal());
-          } else if (logs.openLog(new TableFormat.Root(root, format), icebergPrefixes.contains(root)) instanceof TableLog log) {
+          } else if (logs.openLog(
+                  new TableFormat.Root(root, format), icebergPrefixes.contains(root))
+              instanceof TableLog log) {
             addLoggedTable(name, prefix, log);
           } else if (!layout.isDeclared(prefix)) {
             prefixesByName.remove(name, prefix);
@@ -148,7 +149,10 @@ public final class TableDiscovery {
         });
   }
 
-  /** Runs {@code adder} if the name is included. Of two tables with one name, only a declared one is served. */
+  /**
+   * Runs {@code adder} if the name is included. Of two tables with one name, only a declared one is
+   * served.
+   */
   private void addRelation(String name, String prefix, Consumer<String> adder) {
     if (!filter.isIncluded(backendName, name)) {
       return;
@@ -166,17 +170,25 @@ public final class TableDiscovery {
       return;
     }
     if (layout.isDeclared(owner) && !isOwnedByCatalog) {
-      addUnserved(prefix, "\"%s\" has the name %s; declare this path under tables with another name".formatted(owner, name));
+      addUnserved(
+          prefix,
+          "\"%s\" has the name %s; declare this path under tables with another name"
+              .formatted(owner, name));
       return;
     }
     int tableCount = tables.size();
     String reason = runAdder(name, adder);
     if (reason != null && isOwnedByCatalog) {
       addUnserved(prefix, reason);
-    } else if (reason != null || tables.subList(tableCount, tables.size()).stream().anyMatch(table -> table.name().equals(name))) {
+    } else if (reason != null
+        || tables.subList(tableCount, tables.size()).stream()
+            .anyMatch(table -> table.name().equals(name))) {
       tables.removeIf(table -> table.name().equals(name));
       unservedRelations.removeIf(relation -> relation.name().equals(name));
-      addUnserved(name, "\"%s\" and \"%s\" both have this name; declare one of the paths under tables with another name, or rename it".formatted(owner, prefix));
+      addUnserved(
+          name,
+          "\"%s\" and \"%s\" both have this name; declare one of the paths under tables with another name, or rename it"
+              .formatted(owner, prefix));
     }
   }
 
@@ -185,7 +197,9 @@ public final class TableDiscovery {
     try {
       adder.accept(name);
       return null;
-    } catch (BackendUnavailableException | BackendOverloadedException | SnapshotChangedException e) {
+    } catch (BackendUnavailableException
+        | BackendOverloadedException
+        | SnapshotChangedException e) {
       throw e;
     } catch (SqlException e) {
       return requireNonNull(e.getMessage());
@@ -210,7 +224,10 @@ public final class TableDiscovery {
 
   private void addParquetTable(String name, String prefix) {
     List<StoredObject> covered =
-        DataPaths.removePendingReplacements(objects.tailMap(prefix).values().stream().takeWhile(object -> DataPaths.isCovered(object.path(), prefix)).toList());
+        DataPaths.removePendingReplacements(
+            objects.tailMap(prefix).values().stream()
+                .takeWhile(object -> DataPaths.isCovered(object.path(), prefix))
+                .toList());
     Set<StoredObject> unusedObjects =
         covered.stream()
             .filter(
@@ -226,7 +243,10 @@ public final class TableDiscovery {
             : tableFiles.selectFiles(prefix, covered, ReadScope.createWithoutDeadline());
     if (files.isEmpty()) {
       prefixesByName.remove(name, prefix);
-      if (!layout.isDeclared(prefix)) { addUnserved(prefixesByName.containsKey(name) ? prefix : name, "\"" + prefix + "\" holds no Parquet data");
+      if (!layout.isDeclared(prefix)) {
+        addUnserved(
+            prefixesByName.containsKey(name) ? prefix : name,
+            "\"" + prefix + "\" holds no Parquet data");
       }
       return;
     }
@@ -247,7 +267,7 @@ public final class TableDiscovery {
     }
     tableFiles.rejectSeparateTables(prefix, files);
     tableFiles.getSchemaChanges().recordDiscovery(prefix, files);
- tables.add(schemas.createTable(name, prefix, files));
+    tables.add(schemas.createTable(name, prefix, files));
   }
 
   private void addUnserved(String name, String reason) {

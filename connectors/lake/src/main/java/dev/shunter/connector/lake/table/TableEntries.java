@@ -1,15 +1,22 @@
 package dev.shunter.connector.lake.table;
 
-import java.util.List;
 import dev.shunter.core.catalog.TableColumn;
+import java.util.List;
 import java.util.Set;
 
 /**
  * The content of a listing, as a part of one table.
  *
- * @param hasNewColumn whether a file has a column that the table lacks, or the columns have another order
- * @param storedColumns the columns of the table that a listed plain file stores with exactly their type
- * @param hasDeniedFile whether a footer was not readable for lack of rights, which can change without the listing
+ * @param hasNewColumn whether a file has a column that the table lacks, or the columns have another
+ *     order
+ * @param storedColumns the columns of the table that a listed plain file stores with exactly their
+ *     type
+ * @param hasDeniedFile whether a footer was not readable for lack of rights, which can change
+ *     without the listing
  */
 public record TableEntries(
-    List<DataFile> files, List<DataFile> directories, boolean hasNewColumn, Set<TableColumn> storedColumns, boolean hasDeniedFile) {}
+    List<DataFile> files,
+    List<DataFile> directories,
+    boolean hasNewColumn,
+    Set<TableColumn> storedColumns,
+    boolean hasDeniedFile) {}

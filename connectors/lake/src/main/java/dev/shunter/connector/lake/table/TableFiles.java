@@ -34,7 +34,7 @@ public final class TableFiles {
   private final FileSummaries summaries;
   private final TableVersions versions;
   private final UnfinishedFiles unfinishedFiles;
- private final SchemaChanges schemaChanges = new SchemaChanges();
+  private final SchemaChanges schemaChanges = new SchemaChanges();
 
   public TableFiles(
       LakeLayout layout,
@@ -57,7 +57,8 @@ public final class TableFiles {
 
   static void requireReadable(StoredObject object) {
     if (object.size() < 0) {
-      throw new UnservedTableException("\"" + object.path() + "\" cannot be read: " + object.version());
+      throw new UnservedTableException(
+          "\"" + object.path() + "\" cannot be read: " + object.version());
     }
   }
 
@@ -67,7 +68,8 @@ public final class TableFiles {
    * @throws SqlException HV000, on which the server reads the tables again, if the listing
    *     contradicts {@code table}
    */
-  public TableEntries selectEntries(Table table, List<StoredObject> objects, boolean isWholeTable, ReadScope scope) {
+  public TableEntries selectEntries(
+      Table table, List<StoredObject> objects, boolean isWholeTable, ReadScope scope) {
     TableHandle handle = (TableHandle) requireNonNull(table.handle());
     try {
       if (handle.log() == null) {
@@ -85,15 +87,19 @@ public final class TableFiles {
   }
 
   public SchemaChanges getSchemaChanges() {
- return schemaChanges;
- }
+    return schemaChanges;
+  }
 
- TableVersions getVersions() {
+  TableVersions getVersions() {
     return versions;
   }
 
   private TableEntries selectPlainEntries(
-      Table table, TableHandle handle, List<StoredObject> objects, boolean isWholeTable, ReadScope scope) {
+      Table table,
+      TableHandle handle,
+      List<StoredObject> objects,
+      boolean isWholeTable,
+      ReadScope scope) {
     Map<DataFile, Summary> files = selectFiles(handle.prefix(), objects, scope);
     rejectSeparateTables(handle.prefix(), files);
     for (StoredObject object : objects) {
@@ -128,7 +134,9 @@ public final class TableFiles {
         });
     table.columns().forEach(column -> newNames.remove(column.name()));
     boolean hasNewColumn = !newNames.isEmpty();
-    if (isWholeTable && !files.isEmpty() && files.values().stream().allMatch(summary -> summary.failure() == null)) {
+    if (isWholeTable
+        && !files.isEmpty()
+        && files.values().stream().allMatch(summary -> summary.failure() == null)) {
       List<TableColumn> currentColumns = TableSchemas.deriveColumns(files);
       SchemaChanges.rejectChangedColumns(table, currentColumns);
       hasNewColumn = !currentColumns.equals(table.columns());
@@ -146,7 +154,13 @@ public final class TableFiles {
                         ? directory
                         : new DataFile(directory.object(), Map.of(), null))
             .toList();
-    return new TableEntries(List.copyOf(files.keySet()), directories, hasNewColumn, Set.copyOf(SchemaChanges.findDefiningFiles(files).keySet()), files.values().stream().anyMatch(summary -> summary.hasFailed(SqlState.INSUFFICIENT_PRIVILEGE)));
+    return new TableEntries(
+        List.copyOf(files.keySet()),
+        directories,
+        hasNewColumn,
+        Set.copyOf(SchemaChanges.findDefiningFiles(files).keySet()),
+        files.values().stream()
+            .anyMatch(summary -> summary.hasFailed(SqlState.INSUFFICIENT_PRIVILEGE)));
   }
 
   private static boolean fitsPartitionTypes(DataFile file, Table table) {
@@ -188,7 +202,7 @@ public final class TableFiles {
       }
       if (object.size() != 0 && layout.findTablePrefix(object.path()) != null) {
         requireReadable(object);
-candidates.add(DataFile.parsePath(object, prefix));
+        candidates.add(DataFile.parsePath(object, prefix));
       }
     }
     Map<DataFile, Summary> files = summaries.summarizeFiles(candidates, scope);

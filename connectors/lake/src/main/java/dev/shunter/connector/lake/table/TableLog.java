@@ -1,10 +1,9 @@
 package dev.shunter.connector.lake.table;
 
-import java.util.function.Predicate;
-
 import dev.shunter.connector.lake.store.ObjectStore;
 import dev.shunter.connector.lake.store.StoredObject;
 import java.util.List;
+import java.util.function.Predicate;
 
 /** The metadata in which a table format lists its files. Has value equality. */
 public interface TableLog {
@@ -23,10 +22,15 @@ public interface TableLog {
    *
    * @throws UnservedTableException if the directory or one of those files cannot be read
    */
-  static List<StoredObject> listLogFiles(ObjectStore store, String directory, Predicate<String> nameFilter) {
+  static List<StoredObject> listLogFiles(
+      ObjectStore store, String directory, Predicate<String> nameFilter) {
     List<StoredObject> objects =
         store.listObjects(directory, false).stream()
-            .filter(object -> object.path().equals(directory) ? object.size() < 0 : nameFilter.test(object.getFileName()))
+            .filter(
+                object ->
+                    object.path().equals(directory)
+                        ? object.size() < 0
+                        : nameFilter.test(object.getFileName()))
             .toList();
     objects.forEach(TableFiles::requireReadable);
     return objects;

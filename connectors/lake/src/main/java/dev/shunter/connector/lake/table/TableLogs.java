@@ -7,10 +7,11 @@ import org.jspecify.annotations.Nullable;
 public interface TableLogs {
   /**
    * Returns null if only the catalog may serve the table, or throws {@link UnservedTableException}.
- *
- * @param hasIcebergMetadata whether the directory has it, possibly beside the log of another format
- */
- @Nullable TableLog openLog(TableFormat.Root root, boolean hasIcebergMetadata);
+   *
+   * @param hasIcebergMetadata whether the directory has it, possibly beside the log of another
+   *     format
+   */
+  @Nullable TableLog openLog(TableFormat.Root root, boolean hasIcebergMetadata);
 
   /** Returns the tables of the configured catalog, by their qualified names with slashes. */
   Map<String, TableLog> listCatalogTables();

@@ -69,7 +69,10 @@ public final class TableSchemas {
     Set<String> listingNames = findListingNames(tableName, files);
     partitionNames.addAll(listingNames);
 
-    return createTable(tableName, deriveColumns(files),new TableHandle(
+    return createTable(
+        tableName,
+        deriveColumns(files),
+        new TableHandle(
             prefix,
             Collections.unmodifiableSet(partitionNames),
             Map.copyOf(inferredTypes),
@@ -83,15 +86,20 @@ public final class TableSchemas {
     Map<String, Type> types = mergeColumns(files.values());
     types.putAll(inferPartitionTypes(files, types));
     List<TableColumn> columns = new ArrayList<>();
-    types.forEach((name, type) -> columns.add(new TableColumn(name, replaceUnknownType(type), true)));
+    types.forEach(
+        (name, type) -> columns.add(new TableColumn(name, replaceUnknownType(type), true)));
     return columns;
   }
 
   /** Returns the types of the partition columns that have none in {@code storedTypes}. */
-  private static Map<String, Type> inferPartitionTypes(Map<DataFile, Summary> files, Map<String, Type> storedTypes) {
+  private static Map<String, Type> inferPartitionTypes(
+      Map<DataFile, Summary> files, Map<String, Type> storedTypes) {
     Map<String, Set<String>> directoryValues = new LinkedHashMap<>();
     for (DataFile file : files.keySet()) {
-      file.partitionValues().forEach((name, value) -> directoryValues.computeIfAbsent(name, _ -> new HashSet<>()).add(value));
+      file.partitionValues()
+          .forEach(
+              (name, value) ->
+                  directoryValues.computeIfAbsent(name, _ -> new HashSet<>()).add(value));
     }
     Map<String, Type> inferredTypes = new LinkedHashMap<>();
     directoryValues.forEach(

@@ -57,6 +57,6 @@ public final class TableVersions {
   }
 
   MetadataFiles getFiles() {
- return files;
- }
+    return files;
+  }
 }

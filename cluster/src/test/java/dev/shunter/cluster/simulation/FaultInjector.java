@@ -1,5 +1,8 @@
 package dev.shunter.cluster.simulation;
 
+import java.util.Comparator;
+import java.util.TreeMap;
+import java.util.Map;
 import static dev.shunter.cluster.simulation.Scheduler.SECOND;
 
 import dev.shunter.cluster.Member;
@@ -36,6 +39,10 @@ final class FaultInjector {
   private boolean isEntryLossPending;
   private boolean isMajorityWiped;
 
+/** The disks of the members that remained while the cluster was shrunk, by name. */
+private final Map<String, SimulatedDisk> shrunkBackups = new TreeMap<>();
+
+
   /** The members with which a recovery was forced, if one was. */
   private List<String> survivorNames = List.of();
 
@@ -57,7 +64,9 @@ final class FaultInjector {
     LOSE_COMMON_MEMBERS,
     LOSE_VOTE,
     LOSE_ENTRY,
-    STALL_RAFT,
+REPLACE_PROCESS,
+RESTORE_SMALLER_CLUSTER,
+STALL_RAFT,
     HANG,
     PAUSE,
     PARTITION,
@@ -93,7 +102,69 @@ final class FaultInjector {
         .forEach(this::crashNode);
   }
 
-  void injectFault() {
+  /** Removes some members, backs up the others, and adds the removed ones again. */
+void shrinkAndRegrowCluster() {
+List<Member> members = getView().members();
+if (!enabledFaults.contains(Fault.RESTORE_SMALLER_CLUSTER) || members.size() < MINIMUM_MEMBER_COUNT) {
+return;
+}
+List<Member> ordered = new ArrayList<>(members);
+String leaderName = simulation.findLeader().name;
+ordered.sort(Comparator.comparing(member -> !member.name().equals(leaderName)));
+int remainingCount = scheduler.random.nextInt(1, members.size());
+for (int count = members.size() - 1; count >= remainingCount; count--) {
+commitMembers(ordered.subList(0, count));
+}
+simulation.listMemberNodes().forEach(node -> shrunkBackups.put(node.name, node.disk.createBackup()));
+for (int count = remainingCount + 1; count <= members.size(); count++) {
+commitMembers(ordered.subList(0, count));
+}
+}
+
+private void commitMembers(List<Member> members) {
+simulation.runUntilTrue("a change of members without faults", () -> {
+if (!getView().members().equals(members) && isMembershipStable()) {
+startChange(simulation.findLeader(), List.copyOf(members));
+}
+return getView().members().equals(members) && isMembershipStable() && simulation.isEveryMemberServing();
+});
+}
+
+/** ADM2: restores backups from the smaller cluster, on nodes that cannot reach the others. */
+private void restoreSmallerCluster() {
+List<SimulatedNode> side = shrunkBackups.keySet().stream().map(simulation.nodes::get).toList();
+scheduler.scheduleTask(scheduler.random.nextLong(12 * SECOND), cutOffNodes(side, true));
+for (SimulatedNode node : side) {
+if (canLoseDisk()) {
+node.replaceDisk(shrunkBackups.get(node.name).createBackup());
+}
+crashNode(node);
+}
+}
+
+/** CORE9, ADM1: starts a member on another machine, and later splits the cluster between both processes. */
+private void replaceProcess(SimulatedNode original) {
+if (!canLoseDisk() || !original.isServing()) {
+return;
+}
+SimulatedNode successor = original.createSuccessor();
+simulation.addMachine(successor);
+List<SimulatedNode> side = new ArrayList<>(drawNodes());
+side.remove(successor);
+side.add(original);
+Runnable reconnect = cutOffNodes(scheduler.drawEvent(0.5) ? side : List.of(original), true);
+if (scheduler.drawEvent(0.3)) {
+original.pause();
+}
+simulation.startNode(successor);
+scheduler.scheduleTask(scheduler.random.nextLong(scheduler.drawEvent(0.5) ? SECOND : 6 * SECOND), () -> {
+reconnect.run();
+original.resume();
+scheduleFault(0, () -> scheduler.scheduleTask(scheduler.random.nextLong(12 * SECOND), cutOffNodes(side, true)));
+});
+}
+
+void injectFault() {
     List<SimulatedNode> members = simulation.listMemberNodes();
     SimulatedNode node = simulation.drawElement(members);
     SimulatedNode leader = simulation.findLeader();
@@ -111,6 +182,8 @@ final class FaultInjector {
         scheduler.scheduleTask(4 * SECOND, cutOffNodes(List.of(leader), true));
       }
       case LOSE_ENTRY -> isEntryLossPending = true;
+case REPLACE_PROCESS -> replaceProcess(node);
+case RESTORE_SMALLER_CLUSTER -> restoreSmallerCluster();
       case STALL_RAFT -> stallRaft(node, members);
       case HANG -> {
         hangNode(leader);
@@ -126,7 +199,7 @@ final class FaultInjector {
               .forEach(
                   other ->
                       simulation.network.delayLink(
-                          node.name, other.name, scheduler.random.nextLong(4 * SECOND)));
+                          node.address, other.address, scheduler.random.nextLong(4 * SECOND)));
       case LOSE_MESSAGES -> {
         simulation.network.setLossProbability(scheduler.random.nextDouble(0.3));
         scheduleRepair(() -> simulation.network.setLossProbability(0));
@@ -138,7 +211,7 @@ final class FaultInjector {
   void repairAll() {
     simulation.network.healLinks();
     simulation.network.setLossProbability(0);
-    for (SimulatedNode node : simulation.nodes.values()) {
+for (SimulatedNode node : simulation.machines) {
       endHang(node);
       node.resume();
       simulation.startNode(node);
@@ -187,10 +260,7 @@ final class FaultInjector {
     isEntryLossPending &= isVote;
     simulation.network.healLinks();
     long delayNanos = scheduler.random.nextLong(SECOND / 2, isVote ? 2 * SECOND : 5 * SECOND);
-    simulation
-        .nodes
-        .keySet()
-        .forEach(other -> simulation.network.delayLink(requester.name, other, delayNanos));
+    simulation.machines.forEach(other -> simulation.network.delayLink(requester.address, other.address, delayNanos));
     scheduleFault(
         0,
         () -> {
@@ -312,14 +382,18 @@ final class FaultInjector {
   }
 
   private void loseDisk(SimulatedNode node) {
-    int memberCount = getView().members().size() - (getView().epoch() == removalEpoch ? 1 : 0);
-    if (scenario == Scenario.LOST_DISKS && countLostDisks() < (memberCount - 1) / 2) {
-      node.replaceDisk(node.drawOlderDisk());
-      crashNode(node);
-    }
-  }
+if (canLoseDisk()) {
+node.replaceDisk(node.drawOlderDisk());
+crashNode(node);
+}
+}
 
-  private long countLostDisks() {
+private boolean canLoseDisk() {
+int memberCount = getView().members().size() - (getView().epoch() == removalEpoch ? 1 : 0);
+return scenario == Scenario.LOST_DISKS && countLostDisks() < (memberCount - 1) / 2;
+}
+
+private long countLostDisks() {
     return simulation.nodes.values().stream().filter(SimulatedNode::hasLostDisk).count();
   }
 
@@ -328,14 +402,14 @@ final class FaultInjector {
     SimulatedNode acknowledger = simulation.drawElement(members);
     for (SimulatedNode other : members) {
       if (!other.equals(acknowledger)) {
-        simulation.network.cutLink(origin.name, other.name);
+        simulation.network.cutLink(origin.address, other.address);
       }
     }
     simulation.history.runStatement(origin);
     scheduleFault(
         SECOND / 10,
         () -> {
-          simulation.network.cutLink(origin.name, acknowledger.name);
+          simulation.network.cutLink(origin.address, acknowledger.address);
           loseDisk(acknowledger);
         });
     scheduler.scheduleTask(
@@ -377,11 +451,11 @@ final class FaultInjector {
   private void forEachOutwardLink(
       List<SimulatedNode> side, boolean isSymmetric, BiConsumer<String, String> action) {
     for (SimulatedNode inside : side) {
-      for (SimulatedNode outside : simulation.nodes.values()) {
+      for (SimulatedNode outside : simulation.machines) {
         if (!side.contains(outside)) {
-          action.accept(inside.name, outside.name);
+          action.accept(inside.address, outside.address);
           if (isSymmetric) {
-            action.accept(outside.name, inside.name);
+            action.accept(outside.address, inside.address);
           }
         }
       }
@@ -408,7 +482,11 @@ final class FaultInjector {
               .orElseGet(simulation::createNode));
       simulation.nodes.get(members.getLast().name()).start(members);
     }
-    lastChange = new SetMembers(getView().epoch(), members);
+    startChange(leader, members);
+}
+
+private void startChange(SimulatedNode leader, List<Member> members) {
+lastChange = new SetMembers(getView().epoch(), members);
     lastChangeNanos = scheduler.getNowNanos();
     leader.replica.changeMembers(lastChange);
   }

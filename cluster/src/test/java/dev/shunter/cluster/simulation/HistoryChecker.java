@@ -86,7 +86,7 @@ final class HistoryChecker {
                     checkDurability();
                   }
                   if (simulation.isLoadRunning() && simulation.scheduler.drawEvent(0.5)) {
-                    runStatement(simulation.drawElement(simulation.listMemberNodes()));
+                    runStatement(simulation.drawMemberMachine());
                   }
                 }));
     return result;

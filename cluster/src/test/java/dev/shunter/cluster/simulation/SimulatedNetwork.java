@@ -1,5 +1,7 @@
 package dev.shunter.cluster.simulation;
 
+import java.util.function.Consumer;
+import java.util.List;
 import static dev.shunter.cluster.simulation.Scheduler.MILLISECOND;
 
 import dev.shunter.cluster.protocol.LogPosition;
@@ -19,18 +21,19 @@ import java.util.Set;
 /** Delays, reorders, duplicates and loses messages, and cuts links in one or both directions. */
 final class SimulatedNetwork {
   private final Scheduler scheduler;
-  private final Map<String, SimulatedNode> nodes;
+  private final List<SimulatedNode> machines;
   private final PlantedBug bug;
   private final long meanDelayNanos;
   private final Set<Link> cutLinks = new HashSet<>();
   private final Map<Link, Long> releaseNanos = new HashMap<>();
   private double lossProbability;
 
-  private record Link(String sender, String recipient) {}
+  /** Connects two addresses. */
+private record Link(String sender, String recipient) {}
 
-  SimulatedNetwork(Scheduler scheduler, Map<String, SimulatedNode> nodes, PlantedBug bug) {
+  SimulatedNetwork(Scheduler scheduler, List<SimulatedNode> machines, PlantedBug bug) {
     this.scheduler = scheduler;
-    this.nodes = nodes;
+    this.machines = machines;
     this.bug = bug;
     meanDelayNanos = scheduler.random.nextLong(MILLISECOND / 10, 3 * MILLISECOND);
   }
@@ -60,46 +63,54 @@ final class SimulatedNetwork {
     return !cutLinks.isEmpty() && cutLinks.contains(new Link(sender, recipient));
   }
 
-  void sendMessage(String sender, String recipient, Message original) {
-    SimulatedNode node = nodes.get(recipient);
-    Message message = applyBug(sender, original);
-    sendTask(
-        sender,
-        recipient,
-        () -> {
-          node.replica.handleMessage(sender, message);
-          if (bug == PlantedBug.QUORUM_TOO_SMALL && message instanceof Acknowledgement) {
-            node.replica.handleMessage("node0", message);
-          }
-        });
-  }
+  void sendMessage(SimulatedNode sender, String recipient, Message original) {
+Message message = applyBug(sender, original);
+sendTask(sender, recipient, message instanceof Status, node -> {
+node.replica.handleMessage(sender.name, message);
+if (bug == PlantedBug.QUORUM_TOO_SMALL && message instanceof Acknowledgement) {
+node.replica.handleMessage("node0", message);
+}
+});
+}
 
-  /** Runs {@code task} on whichever incarnation of the recipient is up when it arrives. */
-  void sendTask(String sender, String recipient, Runnable task) {
-    var link = new Link(sender, recipient);
-    if (sender.equals(recipient)) {
-      nodes.get(recipient).scheduleTask(0, task);
-    } else if (!isCut(sender, recipient) && !scheduler.drawEvent(lossProbability)) {
-      do {
-        scheduleDelivery(link, 0, task);
-      } while (scheduler.drawEvent(lossProbability / 2));
-    }
-  }
+/**
+ * Runs {@code task} on whichever incarnation of the recipient is up when it arrives. As in the transport, only heartbeats pass between processes that do not regard each other as current.
+ */
+void sendTask(SimulatedNode sender, String recipient, boolean isHeartbeat, Consumer<SimulatedNode> task) {
+if (sender.name.equals(recipient)) {
+sender.scheduleTask(0, () -> task.accept(sender));
+return;
+}
+long senderProcessId = sender.getProcessId();
+for (SimulatedNode target : machines) {
+if (target.name.equals(recipient)
+&& (isHeartbeat || sender.isCurrentProcess(recipient, target.getProcessId()))
+&& !isCut(sender.address, target.address)
+&& !scheduler.drawEvent(lossProbability)) {
+Runnable delivery = () -> {
+if (isHeartbeat || target.isCurrentProcess(sender.name, senderProcessId)) {
+task.accept(target);
+}
+};
+do {
+scheduleDelivery(new Link(sender.address, target.address), 0, () -> target.runTask(delivery));
+} while (scheduler.drawEvent(lossProbability / 2));
+}
+}
+}
 
-  private void scheduleDelivery(Link link, long delayNanos, Runnable task) {
-    scheduler.scheduleTask(
-        delayNanos + scheduler.drawDelay(meanDelayNanos),
-        () -> {
-          long heldNanos = releaseNanos.getOrDefault(link, 0L) - scheduler.getNowNanos();
-          if (heldNanos > 0) {
-            scheduleDelivery(link, heldNanos, task);
-          } else {
-            nodes.get(link.recipient()).runTask(task);
-          }
-        });
-  }
+private void scheduleDelivery(Link link, long delayNanos, Runnable task) {
+scheduler.scheduleTask(delayNanos + scheduler.drawDelay(meanDelayNanos), () -> {
+long heldNanos = releaseNanos.getOrDefault(link, 0L) - scheduler.getNowNanos();
+if (heldNanos > 0) {
+scheduleDelivery(link, heldNanos, task);
+} else {
+task.run();
+}
+});
+}
 
-  private Status markJoined(String sender, Status status) {
+private static Status markJoined(SimulatedNode sender, Status status) {
     RaftStatus raft = status.raft();
     RaftAdmission actual = raft.admission();
     var claimed =
@@ -110,7 +121,7 @@ final class SimulatedNetwork {
             0,
             LogPosition.NONE,
             actual.token(),
-            nodes.get(sender).raft.admission.peerTokens());
+            sender.raft.admission.peerTokens());
     return new Status(
         status.incarnation(),
         status.clusterId(),
@@ -124,7 +135,7 @@ final class SimulatedNetwork {
         status.latencyNanos());
   }
 
-  private Message applyBug(String sender, Message message) {
+  private Message applyBug(SimulatedNode sender, Message message) {
     return switch (message) {
       case Append append when bug == PlantedBug.NO_VERSION_WRITE_BACK ->
           new Append(append.epoch(), append.round(), 0, append.batch());

@@ -33,6 +33,10 @@ import java.util.stream.Collectors;
 final class SimulatedNode implements Environment {
 
   final String name;
+
+/** Identifies this machine in the network. It differs from the name after a replacement. */
+final String address;
+
   SimulatedDisk disk = new SimulatedDisk();
   Replica<SortedMap<Long, Integer>> replica;
   SimulatedRaft raft;
@@ -61,8 +65,14 @@ final class SimulatedNode implements Environment {
   private boolean isRecovered;
   private boolean hasLostDisk;
 
-  SimulatedNode(String name, Simulation simulation) {
-    this.name = name;
+/** The machine that ran this member before, until this one has recovered. */
+private SimulatedNode predecessor;
+
+private long processId;
+
+  SimulatedNode(String name, String address, Simulation simulation) {
+this.name = name;
+this.address = address;
     this.simulation = simulation;
     scheduler = simulation.scheduler;
     clockRate = scheduler.random.nextDouble(0.98, 1.02);
@@ -90,8 +100,21 @@ final class SimulatedNode implements Environment {
 
   /** Returns whether the batch is here, or was lost in a failure that is not yet repaired. */
   boolean isAccountableFor(BatchId id) {
-    return disk.batches.containsKey(id) || forgottenBatches.contains(id);
-  }
+    return disk.batches.containsKey(id) || forgottenBatches.contains(id) || (predecessor != null && predecessor.isAccountableFor(id));
+}
+
+long getProcessId() { return processId; }
+
+/** Returns whether this process exchanges more than heartbeats with that process of a peer. */
+boolean isCurrentProcess(String peer, long peerProcessId) { return true; }
+
+/** Returns another machine for this member, which knows nothing of this one's process. */
+SimulatedNode createSuccessor() {
+var successor = new SimulatedNode(name, address + "'", simulation);
+successor.replaceDisk(drawOlderDisk());
+successor.predecessor = this;
+return successor;
+}
 
   void start(List<Member> members) {
     if (isUp()) {
@@ -179,6 +202,7 @@ final class SimulatedNode implements Environment {
       isRecovered = true;
       hasLostDisk = false;
       forgottenBatches.clear();
+predecessor = null;
     }
     scheduleTask(Ticks.INTERVAL.toNanos(), this::runTick);
   }
@@ -214,7 +238,7 @@ final class SimulatedNode implements Environment {
 
   @Override
   public void sendMessage(Collection<String> recipients, Message message) {
-    recipients.forEach(recipient -> simulation.network.sendMessage(name, recipient, message));
+    recipients.forEach(recipient -> simulation.network.sendMessage(this, recipient, message));
   }
 
   @Override

@@ -252,22 +252,16 @@ final class SimulatedRaft {
 
   /** Runs {@code handler} on the peer, and then {@code onSuccess} here if it returned true. */
   private void callPeer(String peer, Predicate<SimulatedRaft> handler, Runnable onSuccess) {
-    SimulatedNode target = simulation.nodes.get(peer);
-    simulation.network.sendTask(
-        node.name,
-        peer,
-        () -> {
+    simulation.network.sendTask(node, peer, false, target -> {
           if (target.isDiskHung
               || !target.raft.admission.acceptsLeader(node.name, Long.MAX_VALUE)) {
             return;
           }
           boolean isSuccess = handler.test(target.raft);
           long replyTerm = target.disk.term;
-          simulation.network.sendTask(
-              peer,
-              node.name,
-              () -> {
-                if (equals(node.raft) && !node.isDiskHung) {
+          simulation.network.sendTask(target, node.name, false, caller -> {
+if (!caller.equals(node)) { return; }
+if (equals(node.raft) && !node.isDiskHung) {
                   adoptTerm(replyTerm);
                   if (isSuccess) {
                     onSuccess.run();

@@ -25,6 +25,10 @@ final class Simulation {
   final Scheduler scheduler;
   final PlantedBug bug;
   final Map<String, SimulatedNode> nodes = new LinkedHashMap<>();
+
+/** Also has the machines of members that were started elsewhere since. */
+final List<SimulatedNode> machines = new ArrayList<>();
+
   final SimulatedNetwork network;
   final ConsensusChecker consensus;
   final FaultInjector faults;
@@ -46,7 +50,7 @@ final class Simulation {
   Simulation(long seed, PlantedBug bug) {
     this.bug = bug;
     scheduler = new Scheduler(seed);
-    network = new SimulatedNetwork(scheduler, nodes, bug);
+    network = new SimulatedNetwork(scheduler, machines, bug);
     consensus = new ConsensusChecker(this);
     faults = new FaultInjector(this, seed);
     history = new HistoryChecker(this);
@@ -60,6 +64,7 @@ final class Simulation {
     nodes.values().forEach(this::startNode);
     faults.interruptFounding();
     runUntilTrue("the first start", this::isEveryMemberServing);
+faults.shrinkAndRegrowCluster();
 
     loadEndNanos = scheduler.getNowNanos() + FAULT_PHASE_NANOS;
     scheduler.repeatTask(
@@ -67,7 +72,7 @@ final class Simulation {
     scheduler.repeatTask(
         scheduler.random.nextLong(SECOND / 2, 4 * SECOND), loadEndNanos, faults::injectFault);
     scheduler.repeatTask(
-        60 * MILLISECOND, loadEndNanos, () -> history.runStatement(drawElement(listMemberNodes())));
+        60 * MILLISECOND, loadEndNanos, () -> history.runStatement(drawMemberMachine()));
     scheduler.repeatTask(
         100 * MILLISECOND,
         loadEndNanos,
@@ -108,7 +113,7 @@ final class Simulation {
     return result.state() == CompletableFuture.State.SUCCESS || !listMemberNodes().contains(node);
   }
 
-  private void runUntilTrue(String description, BooleanSupplier condition) {
+  void runUntilTrue(String description, BooleanSupplier condition) {
     long deadlineNanos = scheduler.getNowNanos() + RECOVERY_LIMIT_NANOS;
     while (!condition.getAsBoolean()) {
       if (scheduler.getNowNanos() > deadlineNanos) {
@@ -126,7 +131,7 @@ final class Simulation {
     }
   }
 
-  private boolean isEveryMemberServing() {
+  boolean isEveryMemberServing() {
     return listMemberNodes().stream().allMatch(SimulatedNode::isServing);
   }
 
@@ -136,9 +141,20 @@ final class Simulation {
 
   Member createNode() {
     var member = createMember("node" + nodes.size());
-    nodes.put(member.name(), new SimulatedNode(member.name(), this));
-    return member;
-  }
+    addMachine(new SimulatedNode(member.name(), member.name(), this));
+return member;
+}
+
+void addMachine(SimulatedNode node) {
+nodes.put(node.name, node);
+machines.add(node);
+}
+
+/** Clients may still be connected to the old process of a replaced member. */
+SimulatedNode drawMemberMachine() {
+List<String> names = getMembers().stream().map(Member::name).toList();
+return drawElement(machines.stream().filter(node -> names.contains(node.name)).toList());
+}
 
   /**
    * Starts a node whose configuration lists the current members, or all that there ever were, or
@@ -146,6 +162,9 @@ final class Simulation {
    * others.
    */
   void startNode(SimulatedNode node) {
+if (!node.equals(nodes.get(node.name))) {
+return;
+}
     Set<String> names = new TreeSet<>(Set.of(node.name));
     if (scheduler.drawEvent(0.3)) {
       names.addAll(nodes.keySet());

@@ -1,5 +1,7 @@
 package dev.shunter.cluster;
 
+import java.util.concurrent.locks.LockSupport;
+import java.util.concurrent.TimeUnit;
 import java.io.Closeable;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -14,6 +16,7 @@ final class LinkProxy implements Closeable {
   private final Set<Socket> sockets = ConcurrentHashMap.newKeySet();
   private final int targetPort;
   private boolean isCut;
+private volatile long bytesPerSecond = Long.MAX_VALUE;
 
   LinkProxy(int targetPort) throws IOException {
     this.targetPort = targetPort;
@@ -33,7 +36,9 @@ final class LinkProxy implements Closeable {
     }
   }
 
-  private void acceptConnections() {
+  void limitBandwidth(long newBytesPerSecond) { bytesPerSecond = newBytesPerSecond; }
+
+private void acceptConnections() {
     try {
       while (true) {
         Socket source = listener.accept();
@@ -61,10 +66,14 @@ final class LinkProxy implements Closeable {
     sockets.remove(source);
   }
 
-  private static void copyBytes(Socket from, Socket to) {
+  private void copyBytes(Socket from, Socket to) {
     try (to) {
       to.setTcpNoDelay(true);
-      from.getInputStream().transferTo(to.getOutputStream());
+      byte[] buffer = new byte[16 << 10];
+for (int byteCount; (byteCount = from.getInputStream().read(buffer)) >= 0; ) {
+to.getOutputStream().write(buffer, 0, byteCount);
+LockSupport.parkNanos(TimeUnit.SECONDS.toNanos(byteCount) / bytesPerSecond);
+}
     } catch (IOException _) {
       // One end has closed the connection.
     }

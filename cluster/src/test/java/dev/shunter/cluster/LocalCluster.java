@@ -1,5 +1,7 @@
 package dev.shunter.cluster;
 
+import java.util.Arrays;
+import dev.shunter.testing.ReservedPorts;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shunter.cluster.admin.ClusterAdmin;
@@ -48,19 +50,8 @@ final class LocalCluster implements AutoCloseable {
 
   /** Adds a member to the configuration of the nodes that start from now on. */
   Member configureMember() throws IOException {
-    members.add(new Member("node" + members.size(), "127.0.0.1", findFreePort()));
+    members.add(new Member("node" + members.size(), "127.0.0.1", ReservedPorts.reservePort()));
     return members.getLast();
-  }
-
-  static int findFreePort() throws IOException {
-    while (true) {
-      int port = ThreadLocalRandom.current().nextInt(10_000, 32_768);
-      try (var socket = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
-        return socket.getLocalPort();
-      } catch (BindException _) {
-        // The port is in use.
-      }
-    }
   }
 
   static void waitUntil(String description, BooleanSupplier condition) throws InterruptedException {
@@ -103,7 +94,18 @@ final class LocalCluster implements AutoCloseable {
     }
   }
 
-  void startNode(int index) throws IOException {
+  /** Returns the proxies of the connections that either node dials to the other. */
+List<LinkProxy> getProxies(int first, int second) {
+return List.of(proxies.get(new Link(first, second)), proxies.get(new Link(second, first)));
+}
+
+void cutLink(int first, int second) throws IOException {
+for (LinkProxy proxy : getProxies(first, second)) {
+proxy.setCut(true);
+}
+}
+
+void startNode(int index) throws IOException {
     startNode(index, new CountingMachine());
   }
 
@@ -139,7 +141,7 @@ final class LocalCluster implements AutoCloseable {
     replaceDirectory(directory.resolve("backup" + index), getDataDirectory(index));
   }
 
-  private static void replaceDirectory(Path source, Path target) throws IOException {
+  static void replaceDirectory(Path source, Path target) throws IOException {
     FileUtils.deleteFully(target);
     try (var paths = Files.walk(source)) {
       for (Path path : paths.toList()) {
@@ -171,7 +173,28 @@ final class LocalCluster implements AutoCloseable {
     }
   }
 
-  void stopNode(int index) {
+  /** Stores one definition, which is confirmed on return. */
+static void storeDefinition(ClusterNode<?> node, String key, int byteCount) {
+node.beginStatement().finish();
+DefinitionStore store = node.getDefinitionStore();
+byte[] value = new byte[byteCount];
+Arrays.fill(value, (byte) 1);
+assertThat(store.changeDefinitions(store.getDefinitions().getRevision(), Map.of(key, value))).isTrue();
+}
+
+static Set<String> readDefinitionKeys(ClusterNode<?> node) {
+node.beginStatement().finish();
+return node.getDefinitionStore().getDefinitions().values().keySet();
+}
+
+/** Returns the files below {@code root} whose names match {@code regex}, in order. */
+static List<Path> findFiles(Path root, String regex) throws IOException {
+try (var paths = Files.walk(root)) {
+return paths.filter(path -> path.getFileName().toString().matches(regex)).sorted().toList();
+}
+}
+
+void stopNode(int index) {
     nodes.remove(index).close();
   }
 

@@ -1,5 +1,6 @@
 package dev.shunter.cluster;
 
+import dev.shunter.testing.ReservedPorts;
 import static dev.shunter.cluster.LocalCluster.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -45,8 +46,8 @@ class MutualTlsTest {
     X509Bundle authority = createAuthority("cluster");
     List<Member> members =
         List.of(
-            new Member("a", "127.0.0.1", LocalCluster.findFreePort()),
-            new Member("b", "127.0.0.1", LocalCluster.findFreePort()));
+            new Member("a", "127.0.0.1", ReservedPorts.reservePort()),
+            new Member("b", "127.0.0.1", ReservedPorts.reservePort()));
     try (var first = startNode("a", members, issueFiles("a", authority, authority));
         var _ = startNode("b", members, issueFiles("b", authority, authority));
         var admin =

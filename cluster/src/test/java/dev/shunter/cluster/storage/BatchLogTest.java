@@ -77,7 +77,22 @@ class BatchLogTest {
     assertThat(readSequences).containsExactly(0L, 2L);
   }
 
-  @Test
+  /** CORE2 */
+@Test
+void readsTheBatchesAfterADamagedOne() throws IOException {
+try (BatchLog log = openLog()) {
+log.appendBatches(List.of(createBatch(0, 1000), createBatch(1, 1000)));
+}
+byte[] content = Files.readAllBytes(getFirstSegment());
+content[2] ^= 0x40;
+Files.write(getFirstSegment(), content);
+
+openLog().close();
+
+assertThat(readSequences).containsExactly(1L);
+}
+
+@Test
   void deletesOnlyOldSegmentsThatEveryMemberHasTrained() throws IOException {
     int segmentCount = BatchLog.RETAINED_SEGMENT_COUNT + 4;
     try (BatchLog log = openLog()) {

@@ -1,0 +1,103 @@
+package dev.shunter.cluster;
+
+import static dev.shunter.cluster.LocalCluster.TIMEOUT;
+import static dev.shunter.cluster.LocalCluster.findFiles;
+import static dev.shunter.cluster.LocalCluster.readDefinitionKeys;
+import static dev.shunter.cluster.LocalCluster.storeDefinition;
+import static dev.shunter.cluster.LocalCluster.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.shunter.cluster.admin.ClusterAdmin;
+import dev.shunter.testing.ReservedPorts;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.IntStream;
+import org.apache.ratis.util.FileUtils;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** All members share one volume that runs out of space. */
+class FullDiskTest {
+  @TempDir Path directory;
+
+  /** CORE10: the followers cannot store the term of the election. */
+  @Test
+  void keepsTheStoredTermDuringAnElection() throws Exception {
+    try (var volume = new SmallVolume(directory); var cluster = new LocalCluster(volume.getRoot(), 3)) {
+      cluster.createProxies();
+      cluster.startAndWait(0, 1, 2);
+      int leader = cluster.findLeader();
+      storeDefinition(cluster.getNode(leader), "view", 10);
+      List<Path> metadataFiles = findFiles(volume.getRoot(), "raft-meta");
+      assertThat(metadataFiles).hasSize(3);
+      waitUntil("the spare segments are allocated", () -> hasSpareSegments(cluster));
+
+      volume.fillSpace();
+      cluster.partitionNodes(Set.of(leader));
+      for (int count = 0; count < 500; count++) {
+        volume.fillSpace();
+        assertThat(metadataFiles).allSatisfy(file -> assertThat(file).content().contains("term="));
+        Thread.sleep(20);
+      }
+      volume.freeSpace();
+      cluster.partitionNodes(Set.of());
+      cluster.close();
+
+      assertRecovery(cluster);
+    }
+  }
+
+  private static boolean hasSpareSegments(LocalCluster cluster) {
+    return IntStream.range(0, 3).allMatch(index -> cluster.getDataDirectory(index).resolve("batches/0000000000000001.segment").toFile().length() == 8 << 20);
+  }
+
+  /** CORE1: deleting the spare segment frees enough for the batch log, and nothing for Raft. */
+  @Test
+  void keepsIntactStateWhenTheStartFails() throws Exception {
+    try (var volume = new SmallVolume(directory); var cluster = new LocalCluster(volume.getRoot(), 3)) {
+      cluster.startAndWait(0, 1, 2);
+      storeDefinition(cluster.getNode(0), "view", 10);
+      cluster.commitRecords(0, 5);
+      cluster.close();
+
+      for (int index = 0; index < 3; index++) {
+        int nodeIndex = index;
+        // Ratis deletes its lock file when the process exits.
+for (Path lockFile : findFiles(cluster.getDataDirectory(index), "in_use.lock")) {
+          Files.delete(lockFile);
+        }
+        volume.fillSpace();
+        assertThatThrownBy(() -> cluster.startNode(nodeIndex)).isInstanceOf(IOException.class);
+      }
+      volume.freeSpace();
+
+      assertRecovery(cluster);
+    }
+  }
+
+  private static void assertRecovery(LocalCluster cluster) throws Exception {
+    assertThat(findFiles(cluster.getDataDirectory(0).getParent(), "raft.quarantined.*")).isEmpty();
+    cluster.startAndWait(0, 1, 2);
+    assertThat(readDefinitionKeys(cluster.getNode(0))).containsExactly("view");
+    cluster.commitRecords(0, 1);
+    cluster.assertRecordsTrainedOnce();
+  }
+}

@@ -14,7 +14,10 @@ import java.util.function.Supplier;
  * callbacks run on one thread, and no callback runs inside the call that registered it.
  */
 public interface Environment {
-  long getNanoTime();
+  /** Returns the same instance to every incarnation of this process. */
+ProcessRegistry getProcessRegistry();
+
+long getNanoTime();
 
   long nextRandomLong();
 
@@ -38,7 +41,10 @@ public interface Environment {
 
   void setRaftAdmission(RaftAdmission admission);
 
-  /** Ends this incarnation. The next one has the same batches, and no Raft state. */
+  /** Ends this incarnation. The next one has the same disk. */
+void restartReplication(String reason);
+
+/** Ends this incarnation. The next one has the same batches, and no Raft state. */
   void discardRaftState();
 
   /** Returns whether any incarnation on this disk has discarded its Raft state. */

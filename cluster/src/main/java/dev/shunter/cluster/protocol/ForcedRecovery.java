@@ -57,8 +57,7 @@ public record ForcedRecovery(String coordinator, View view) {
   private static void checkRequest(String localName, ReplicaStatus status, Set<String> lostNames) {
     if (status.view().clusterId() == 0) {
       throw new IllegalArgumentException(
-          "no reachable node has data; to found a new cluster, delete their data directories"
-              + " and list only them in cluster.members");
+          "no reachable node has Raft state in use; raft.quarantined in their data directories may hold the only copy. To found an empty cluster, move those data directories aside, and list only these nodes in cluster.members");
     }
     if (!status.view().hasMember(localName)) {
       throw new IllegalArgumentException("node %s is not a member".formatted(localName));

@@ -27,6 +27,7 @@ public final class Peers {
   private final Map<String, Contact> lastContacts = new HashMap<>();
   private long token;
   private View view;
+private Map<String, Long> viewIncarnations = Map.of();
   private RaftStatus raftStatus = RaftStatus.EMPTY;
   private long tickCount;
 
@@ -59,7 +60,21 @@ public final class Peers {
     return view;
   }
 
-  public long getTickCount() {
+  Map<String, Long> getViewIncarnations() {
+return viewIncarnations;
+}
+
+/** Returns whether, in the current view, another incarnation of {@code name} has joined last. */
+boolean isOutdatedIncarnation(String name, long candidate) {
+return viewIncarnations.getOrDefault(name, candidate) != candidate;
+}
+
+/** Applies {@link #isOutdatedIncarnation} to this node, or to the sender of a peer's heartbeats. */
+boolean isOutdatedMember(String name) {
+return isOutdatedIncarnation(name, heartbeats.get(name) instanceof Status status ? status.incarnation() : incarnation);
+}
+
+public long getTickCount() {
     return tickCount;
   }
 
@@ -127,7 +142,14 @@ public final class Peers {
     return names;
   }
 
-  Set<String> listHeartbeatRecipients() {
+  /** Returns the configured nodes that only a disk which may be a backup reports as removed. */
+Set<String> listUnverifiedRemovals() {
+Set<String> names = new TreeSet<>(configuredNames);
+names.removeAll(listPossibleMembers());
+return environment.getProcessRegistry().isDiskCurrent() ? Set.of() : names;
+}
+
+Set<String> listHeartbeatRecipients() {
     Set<String> names = listPossibleMembers();
     names.addAll(lastContacts.keySet());
     names.remove(localName);
@@ -188,8 +210,9 @@ public final class Peers {
     return clusterId != 0 && view.clusterId() != 0 && clusterId != view.clusterId();
   }
 
-  void setView(View newView) {
-    view = newView;
+  void setView(View newView, Map<String, Long> incarnations) {
+view = newView;
+viewIncarnations = incarnations;
     heartbeats.values().removeIf(this::isForeignNode);
   }
 
@@ -197,8 +220,13 @@ public final class Peers {
     raftStatus = status;
   }
 
-  /** A node of another cluster or generation counts as unreachable. */
-  void recordStatus(String sender, Status status) {
+  /** A superseded process, and a node of another cluster or generation, count as unreachable. */
+void recordStatus(String sender, Status status) {
+if (!isForeignCluster(status.clusterId()) && !recordClaims(sender, status)) {
+// The sender learns of the higher claim from this node's heartbeats.
+lastContacts.putIfAbsent(sender, new Contact(0, tickCount));
+return;
+}
     Contact previous = lastContacts.put(sender, new Contact(status.incarnation(), tickCount));
     if (previous == null || previous.incarnation() != status.incarnation()) {
       token = environment.nextRandomLong();
@@ -210,7 +238,24 @@ public final class Peers {
     }
   }
 
-  private boolean isForeignNode(Status status) {
+  /** Returns whether both the sender and this process hold the highest claims to their names. */
+private boolean recordClaims(String sender, Status status) {
+ProcessRegistry registry = environment.getProcessRegistry();
+ProcessClaim claim = status.claim();
+if (claim == null) {
+return registry.findRefusal() == null;
+}
+List<String> changedNames = registry.mergeClaims(status.knownClaims());
+changedNames.addAll(registry.mergeClaims(Map.of(sender, claim)));
+changedNames.remove(localName);
+for (String name : changedNames) {
+markUnreachable(name);
+token = environment.nextRandomLong();
+}
+return registry.findRefusal() == null && !registry.isSuperseded(sender, claim);
+}
+
+private boolean isForeignNode(Status status) {
     return isForeignCluster(status.clusterId()) || !status.generation().equals(view.generation());
   }
 
@@ -218,8 +263,18 @@ public final class Peers {
     heartbeats.remove(name);
   }
 
-  void advanceTick() {
+  /** Keeps a peer reachable while its heartbeats wait behind a large message. */
+void recordActivity(String name) {
+lastContacts.computeIfPresent(name, (_, contact) -> new Contact(contact.incarnation(), tickCount));
+}
+
+void advanceTick() {
     tickCount++;
+long highestEpoch = heartbeats.values().stream().mapToLong(Status::epoch).reduce(view.epoch(), Math::max);
+// The witnesses must answer again, and so confirm the new claim.
+if (environment.getProcessRegistry().raiseClaim(highestEpoch)) {
+token = environment.nextRandomLong();
+}
     lastContacts.forEach(
         (name, contact) -> {
           if (tickCount - contact.tick() > FAILURE_TIMEOUT_TICKS) {

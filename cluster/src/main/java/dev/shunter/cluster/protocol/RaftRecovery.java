@@ -1,5 +1,6 @@
 package dev.shunter.cluster.protocol;
 
+import org.jspecify.annotations.Nullable;
 import dev.shunter.cluster.Member;
 import dev.shunter.cluster.protocol.Message.Status;
 import dev.shunter.cluster.protocol.RaftAdmission.Mode;
@@ -64,19 +65,27 @@ final class RaftRecovery {
   }
 
   void handleAppliedState(ControlState state) {
-    hasJoined |=
-        Objects.equals(state.incarnations().get(peers.getLocalName()), peers.getIncarnation());
-  }
+    if (!hasJoined && Objects.equals(state.incarnations().get(peers.getLocalName()), peers.getIncarnation())) {
+hasJoined = true;
+environment.getProcessRegistry().recordJoin(state.view().epoch());
+}
+}
+
+/** Returns why this incarnation must end, because another process has taken its place, or null. */
+@Nullable String findRestartReason() {
+if (hasJoined && peers.isOutdatedMember(peers.getLocalName())) {
+return "another incarnation of %s has joined".formatted(peers.getLocalName());
+}
+return mode == Mode.CLOSED ? null : environment.getProcessRegistry().findRefusal();
+}
 
   /** A node that {@code isStalled} leaves leadership to the others, if they can elect a leader. */
   void handleTick(boolean isStalled) {
     if (hasJoined) {
       minimumLastEntry = LogPosition.NONE;
       leaderlessTicks = isStalled && peers.findLeader() == null ? leaderlessTicks + 1 : 0;
-      mode =
-          isStalled && leaderlessTicks < SUCCESSION_TIMEOUT_TICKS && canPeersElect()
-              ? Mode.VOTING
-              : Mode.CAMPAIGNING;
+      boolean shouldYield = isStalled && leaderlessTicks < SUCCESSION_TIMEOUT_TICKS && canPeersElect();
+mode = shouldYield || !isMajorityReachable() ? Mode.VOTING : Mode.CAMPAIGNING;
     } else {
       if (mode == Mode.CLOSED) {
         recoverTerm();
@@ -106,7 +115,13 @@ final class RaftRecovery {
             peerTokens));
   }
 
-  private boolean canPeersElect() {
+  /** Ratis's own check runs only while nothing is appended, and its followers refuse to vote until then. */
+private boolean isMajorityReachable() {
+Predicate<String> isReachable = name -> name.equals(peers.getLocalName()) || peers.getHeartbeats().containsKey(name);
+return peers.getRaftStatus().voterGroups().stream().allMatch(voters -> voters.stream().filter(isReachable).count() > voters.size() / 2);
+}
+
+private boolean canPeersElect() {
     return peers.countRecoveredPeers() >= peers.getView().getMajority()
         && peers.getReachableMembers().values().stream()
             .anyMatch(status -> status.raft().matchesAdmission(RaftAdmission::canCampaign));
@@ -118,8 +133,9 @@ final class RaftRecovery {
       return;
     }
     var witnesses = new Witnesses(peers, _ -> true);
-    if (witnesses.isSufficient()) {
-      mode = Mode.FOLLOWING;
+    if (witnesses.isSufficient() && environment.getProcessRegistry().findRefusal() == null) {
+environment.getProcessRegistry().fixClaim();
+mode = Mode.FOLLOWING;
       minimumTerm = Math.max(minimumTerm, witnesses.getHighestTerm());
       minimumVoteTerm = witnesses.getHighestTerm() + 1;
     }
@@ -147,8 +163,10 @@ final class RaftRecovery {
 
   /** A peer that has not joined runs no election, and so keeps naming a leader that has failed. */
   private boolean isLeaderKnown() {
-    return peers.findLeader() != null
-        || peers.getReachableMembers().values().stream()
+    Status leaderStatus = peers.findLeader() instanceof String leader ? peers.getHeartbeats().get(leader) : null;
+return peers.isLeader()
+|| (leaderStatus != null && leaderStatus.raft().matchesAdmission(RaftAdmission::canCampaign))
+|| peers.getReachableMembers().values().stream()
             .anyMatch(
                 status ->
                     status.hasJoined()

@@ -1,5 +1,6 @@
 package dev.shunter.cluster.protocol;
 
+import java.util.TreeSet;
 import java.util.Set;
 
 /** Tells clients and operators what a recovering node waits for. */
@@ -17,7 +18,12 @@ final class RecoveryMessages {
           : "node %s is recovering, and waits for %s; see \"shunter cluster force-recover\" if they are lost"
               .formatted(name, missing);
     }
-    if (peers.isUnfounded() && !witnesses.findDisagreeingNames().isEmpty()) {
+    Set<String> formerMembers = new TreeSet<>(witnesses.findAwaitedFormerMembers());
+formerMembers.removeAll(peers.getHeartbeats().keySet());
+if (!formerMembers.isEmpty() && !witnesses.isSufficient()) {
+return "node %s is recovering, and waits for %s; if they were removed and not added again, delete them from cluster.members and restart it".formatted(name, String.join(", ", formerMembers));
+}
+if (peers.isUnfounded() && !witnesses.findDisagreeingNames().isEmpty()) {
       return "node %s cannot found the cluster, because cluster.members differs on %s"
           .formatted(name, String.join(", ", witnesses.findDisagreeingNames()));
     }

@@ -175,7 +175,7 @@ public final class Replica<M> {
     applied = state;
     versions.stageState(state);
     relay.handleAppliedState(state);
-    adoptView(state.control().view());
+    adoptView(state.control().view(), state.control().incarnations());
     raftRecovery.handleAppliedState(state.control());
     permitGrantor.handleAppliedState(state.control());
     startRound();
@@ -185,7 +185,12 @@ public final class Replica<M> {
     peers.markUnreachable(peer);
   }
 
-  public void handleMessage(String sender, Message message) {
+  /** Reports that a part of a message from {@code peer} has arrived. */
+public void handlePartialMessage(String peer) {
+peers.recordActivity(peer);
+}
+
+public void handleMessage(String sender, Message message) {
     // Only a heartbeat shows that the sender belongs to this cluster and generation.
     if (!(message instanceof Status || message instanceof ViewUpdate)
         && !sender.equals(peers.getLocalName())
@@ -194,10 +199,9 @@ public final class Replica<M> {
     }
     switch (message) {
       case Append append -> handleAppend(sender, append);
-      case Acknowledgement acknowledgement ->
-          committer.handleAcknowledgement(sender, acknowledgement);
+      case Acknowledgement acknowledgement -> handleAcknowledgement(sender, acknowledgement);
       case Status peerStatus -> handleStatus(sender, peerStatus);
-      case ViewUpdate update -> handleView(update.view());
+      case ViewUpdate update -> handleView(update.view(), update.incarnations());
       case Proposal proposal -> environment.appendCommand(proposal.command());
       case FenceRequest request -> handleFenceRequest(sender, request);
       case FenceResponse response -> handleFenceResponse(sender, response);
@@ -217,7 +221,7 @@ public final class Replica<M> {
 
   private void handleAppend(String origin, Append append) {
     if (append.epoch() < peers.getView().epoch()) {
-      peers.sendTo(origin, new ViewUpdate(peers.getView()));
+      peers.sendTo(origin, new ViewUpdate(peers.getView(), peers.getViewIncarnations()));
       return;
     }
     if (!isRecovered) {
@@ -235,16 +239,23 @@ public final class Replica<M> {
     }
   }
 
-  private void handleStatus(String sender, Status peerStatus) {
+  /** The view may arrive before the heartbeat that reports the sender's successor. */
+private void handleAcknowledgement(String sender, Acknowledgement acknowledgement) {
+if (!peers.isOutdatedMember(sender)) {
+committer.handleAcknowledgement(sender, acknowledgement);
+}
+}
+
+private void handleStatus(String sender, Status peerStatus) {
     peers.recordStatus(sender, peerStatus);
     if (peerStatus.epoch() < peers.getView().epoch()
         || peerStatus.generation().compareTo(peers.getView().generation()) < 0) {
-      peers.sendTo(sender, new ViewUpdate(peers.getView()));
+      peers.sendTo(sender, new ViewUpdate(peers.getView(), peers.getViewIncarnations()));
     }
   }
 
   private void handleFenceRequest(String sender, FenceRequest request) {
-    handleView(request.view());
+    handleView(request.view(), request.incarnations());
     peers.sendTo(
         sender,
         new FenceResponse(
@@ -252,13 +263,16 @@ public final class Replica<M> {
   }
 
   private void handleFenceResponse(String sender, FenceResponse response) {
-    membershipChanger.handleFenceResponse(sender, response);
+    if (response.isRecovered() && peers.isOutdatedIncarnation(sender, response.incarnation())) {
+return;
+}
+membershipChanger.handleFenceResponse(sender, response);
     if (barrier != null) {
       barrier.handleResponse(sender, response);
     }
   }
 
-  private void handleView(View view) {
+  private void handleView(View view, Map<String, Long> incarnations) {
     if (peers.isForeignCluster(view.clusterId())) {
       return;
     }
@@ -266,13 +280,13 @@ public final class Replica<M> {
         && !raftRecovery.isLogUnused()) {
       environment.discardRaftState();
     } else {
-      adoptView(view);
+      adoptView(view, incarnations);
     }
   }
 
-  private void adoptView(View view) {
+  private void adoptView(View view, Map<String, Long> incarnations) {
     if (view.isNewerThan(peers.getView())) {
-      peers.setView(view);
+      peers.setView(view, incarnations);
       // Covers every version that was reported in earlier views, including by a forgetful member.
       versions.raiseFloor(view.version());
       committer.handleViewChange();
@@ -281,6 +295,10 @@ public final class Replica<M> {
 
   /** Must be called once per {@link Ticks#INTERVAL}. */
   public void handleTick() {
+if (raftRecovery.findRestartReason() instanceof String reason) {
+environment.restartReplication(reason);
+return;
+}
     peers.advanceTick();
     raftRecovery.handleTick(trainer.isStalled() || status.state() == State.SLOW);
     advanceBarrier();
@@ -345,7 +363,7 @@ public final class Replica<M> {
             peers.getReadableFormats(),
             view.generation(),
             pacer.getLocalRate(),
-            slowNodeDetector.getLatencyNanos()));
+            slowNodeDetector.getLatencyNanos(), environment.getProcessRegistry().getLocalClaim(), environment.getProcessRegistry().getClaims()));
   }
 
   private ReplicaStatus computeStatus() {
@@ -355,8 +373,10 @@ public final class Replica<M> {
     long recoveredCount = peers.countRecoveredPeers() + 1;
     State state = isDraining ? State.DRAINING : State.READY;
     Set<String> missingNames = findMissingNames();
-    String refusal = null;
-    if (!view.hasMember(name)) {
+    String refusal = environment.getProcessRegistry().findRefusal();
+if (refusal != null) {
+state = State.RECOVERING;
+} else if (!view.hasMember(name)) {
       state = State.RECOVERING;
       refusal = RecoveryMessages.describeNonMember(peers, collector.isMerged());
     } else if (!isRecovered) {

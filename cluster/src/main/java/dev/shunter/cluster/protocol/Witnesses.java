@@ -1,5 +1,6 @@
 package dev.shunter.cluster.protocol;
 
+import java.util.TreeSet;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
@@ -102,15 +103,31 @@ final class Witnesses {
             .allMatch(voters -> countAmong(voters, joinedNames) > getMinoritySize(voters))
         // Logs that may be old need not list every member.
         || (groups.stream().allMatch(voters -> hasIntactQuorum(voters, logs.keySet()))
-            && findMissingNames().stream().allMatch(this::isVoter));
-  }
+            && findMissingNames().stream().allMatch(this::isVoter)
+&& findAwaitedFormerMembers().isEmpty());
+}
+
+/**
+ * Returns the silent nodes that may have been added again since the removals that the witnesses' disks record. The larger cluster would allow more old disks than the witnesses can outvote.
+ */
+Set<String> findAwaitedFormerMembers() {
+Set<String> silentNames = new TreeSet<>(peers.listUnverifiedRemovals());
+Set<String> possibleNames = peers.listPossibleMembers();
+possibleNames.addAll(silentNames);
+silentNames.removeAll(logs.keySet());
+return getVoterGroups().stream().allMatch(voters -> hasIntactQuorum(voters, logs.keySet(), getOldDiskLimit(possibleNames))) ? Set.of() : silentNames;
+}
 
   /** Returns whether every majority of {@code voters} has a present member that forgot nothing. */
   private boolean hasIntactQuorum(Set<String> voters, Collection<String> presentNames) {
+return hasIntactQuorum(voters, presentNames, getOldDiskLimit(voters));
+}
+
+private boolean hasIntactQuorum(Set<String> voters, Collection<String> presentNames, int oldDiskLimit) {
     Set<String> present =
         presentNames.stream().filter(voters::contains).collect(Collectors.toSet());
     long restartedCount = present.size() - countAmong(present, joinedNames);
-    int oldDiskLimit = voters.size() == 1 ? 0 : Math.max(1, getMinoritySize(voters));
+    
     long suspectCount =
         Math.max(Math.min(restartedCount, oldDiskLimit), countAmong(present, findEmptyNames()));
     return present.size() - suspectCount > getMinoritySize(voters);
@@ -156,7 +173,11 @@ final class Witnesses {
         : longest.voterGroups();
   }
 
-  private static int getMinoritySize(Set<String> voters) {
+  private static int getOldDiskLimit(Set<String> members) {
+return members.size() == 1 ? 0 : Math.max(1, getMinoritySize(members));
+}
+
+private static int getMinoritySize(Set<String> voters) {
     return (voters.size() - 1) / 2;
   }
 

@@ -1,5 +1,10 @@
 package dev.shunter.cluster.raft;
 
+import static org.apache.ratis.server.raftlog.RaftLog.INVALID_LOG_INDEX;
+import java.nio.ByteBuffer;
+import java.util.Objects;
+import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
+import org.apache.ratis.server.storage.TermFile;
 import dev.shunter.cluster.ModelMachine;
 import dev.shunter.cluster.UnreadableDataException;
 import dev.shunter.cluster.state.AppliedState;
@@ -40,6 +45,7 @@ final class ModelStateMachine<M> extends BaseStateMachine {
   private final ModelHistory history;
   private final Consumer<AppliedState<M>> listener;
   private volatile AppliedState<M> state;
+private volatile @Nullable Path voterFile;
   private volatile @Nullable Throwable logFailure;
   private volatile @Nullable UnreadableDataException readFailure;
 
@@ -55,7 +61,9 @@ final class ModelStateMachine<M> extends BaseStateMachine {
   public void initialize(RaftServer server, RaftGroupId groupId, RaftStorage raftStorage)
       throws IOException {
     super.initialize(server, groupId, raftStorage);
-    rewriteDigests(raftStorage.getStorageDir().getStateMachineDir().toPath());
+    TermFile.replaceWriter(raftStorage, error -> logFailure = error);
+voterFile = raftStorage.getStorageDir().getCurrentDir().toPath().resolve(RaftDirectoryCheck.VOTER_FILE_NAME);
+rewriteDigests(raftStorage.getStorageDir().getStateMachineDir().toPath());
     storage.init(raftStorage);
     reinitialize();
   }
@@ -107,7 +115,11 @@ final class ModelStateMachine<M> extends BaseStateMachine {
     listener.accept(state);
   }
 
-  private void setState(AppliedState<M> next) {
+  AppliedState<M> getState() {
+return state;
+}
+
+private void setState(AppliedState<M> next) {
     Formats readable = Formats.createNewest(machine.getNewestFormat());
     if (!readable.includes(next.control().formats())) {
       throw new UnreadableDataException(
@@ -128,7 +140,18 @@ final class ModelStateMachine<M> extends BaseStateMachine {
     logFailure = cause;
   }
 
-  /**
+  /** Ratis has just written this file, but empties it if that fails, and only logs the failure. */
+@Override
+public void notifyConfigurationChanged(long term, long index, RaftConfigurationProto voters) {
+LogEntryProto entry = LogEntryProto.newBuilder().setTerm(term).setIndex(index).setConfigurationEntry(voters).build();
+try {
+DurableFiles.writeFile(Objects.requireNonNull(voterFile), ByteBuffer.wrap(entry.toByteArray()));
+} catch (IOException e) {
+logFailure = e;
+}
+}
+
+/**
    * After one failed write, such as on a full disk, Ratis fails all later ones until it restarts.
    */
   void checkFailure() throws IOException {
@@ -182,7 +205,11 @@ final class ModelStateMachine<M> extends BaseStateMachine {
 
   @Override
   public long takeSnapshot() throws IOException {
-    TermIndex position = getLastAppliedTermIndex();
+    // The log must keep the entry with the voters if their file was not written.
+if (logFailure != null) {
+return INVALID_LOG_INDEX;
+}
+TermIndex position = getLastAppliedTermIndex();
     Path file = storage.getSnapshotFile(position.getTerm(), position.getIndex()).toPath();
     var checkpoint = new Checkpoint(state.control(), state.encodeModel(machine));
     checkpoint.writeFile(file);

@@ -1,5 +1,6 @@
 package dev.shunter.cluster.raft;
 
+import dev.shunter.cluster.storage.DamagedFileException;
 import dev.shunter.cluster.ModelMachine;
 import dev.shunter.cluster.protocol.LogPosition;
 import dev.shunter.cluster.protocol.RaftAdmission;
@@ -64,15 +65,6 @@ public final class RaftLog<M> implements Closeable {
   private volatile RaftAdmission admission = RaftAdmission.CLOSED;
   private volatile boolean hasDiverged;
 
-  /** The stored Raft state is damaged. */
-  public static final class UnreadableStateException extends IOException {
-    private static final long serialVersionUID = 1L;
-
-    UnreadableStateException(Path directory, Exception cause) {
-      super("cannot load the Raft state in " + directory + ": " + cause, cause);
-    }
-  }
-
   /** The node's fixed inputs to each of its Ratis servers. */
   public record Setup<M>(
       String localName,
@@ -82,10 +74,15 @@ public final class RaftLog<M> implements Closeable {
       Executor executor,
       ModelHistory history) {}
 
-  /** The listener receives each applied state, in order. */
+  /**
+ * The listener receives each applied state, in order.
+ *
+ * @throws IOException caused by a {@link DamagedFileException} if no retry can succeed
+ */
   public RaftLog(Setup<M> setup, Path directory, Consumer<AppliedState<M>> listener)
       throws IOException {
-    stateMachine = new ModelStateMachine<>(setup.machine(), setup.history(), listener);
+    RaftDirectoryCheck.checkDirectory(directory, setup.initialMembers().size() == 1);
+stateMachine = new ModelStateMachine<>(setup.machine(), setup.history(), listener);
     server =
         RaftServer.newBuilder()
             .setServerId(RaftPeerId.valueOf(setup.localName()))
@@ -102,15 +99,15 @@ public final class RaftLog<M> implements Closeable {
       elections = new ElectionControl(server.getDivision(GROUP_ID));
       server.start();
       discardLogBehindSnapshot();
-      replayCommittedEntries();
+replayCommittedEntries(directory);
     } catch (IOException | RuntimeException e) {
       server.close();
-      throw new UnreadableStateException(directory, e);
+      throw new IOException("cannot load the Raft state in " + directory + ": " + e, e);
     }
   }
 
   /** Recovery must know the cluster and the view on the disk before it hears of others. */
-  private void replayCommittedEntries() throws IOException {
+  private void replayCommittedEntries(Path directory) throws IOException {
     RaftServer.Division division = server.getDivision(GROUP_ID);
     while (division.getInfo().getLastAppliedIndex()
         < division.getRaftLog().getLastCommittedIndex()) {
@@ -118,7 +115,7 @@ public final class RaftLog<M> implements Closeable {
       LockSupport.parkNanos(Duration.ofMillis(1).toNanos());
     }
     if (!getLastEntry().equals(LogPosition.NONE) && division.getRaftConf().getLogEntryIndex() < 0) {
-      throw new IOException("the list of voters is missing");
+      throw new DamagedFileException(directory, "the list of voters is missing");
     }
   }
 
@@ -197,7 +194,11 @@ public final class RaftLog<M> implements Closeable {
         .toList();
   }
 
-  /**
+  public AppliedState<M> getAppliedState() {
+return stateMachine.getState();
+}
+
+/**
    * Returns the state after the whole log, including entries that are not known to be committed.
    */
   public AppliedState<M> computeFinalState() throws IOException {

@@ -40,7 +40,7 @@ final class RaftSettings {
     RaftServerConfigKeys.setStagingCatchupGap(properties, 20);
     RetryCache.setExpiryTime(properties, convertMillis(5000));
 
-    // A torn tail makes the disk an old one, which recovery handles.
+    // RaftDirectoryCheck has verified that the truncation loses no confirmed entry.
     Log.setCorruptionPolicy(properties, Log.CorruptionPolicy.WARN_AND_RETURN);
     Log.setSegmentSizeMax(properties, SizeInBytes.valueOf("8MB"));
     Log.setSegmentCacheNumMax(properties, 2);

@@ -1,5 +1,6 @@
 package dev.shunter.cluster.runtime;
 
+import dev.shunter.cluster.protocol.ProcessRegistry;
 import dev.shunter.cluster.Member;
 import dev.shunter.cluster.protocol.CommitQueue;
 import dev.shunter.cluster.protocol.Environment;
@@ -40,6 +41,7 @@ public final class Incarnation<M> implements Environment {
   private final SecureRandom random = new SecureRandom();
   private final CommitQueue<M> queue = new CommitQueue<>();
   private final Transport transport;
+private final ProcessRegistry processRegistry;
   private final Executor executor;
   private final Replica<M> replica;
   private final RaftLog<M> raftLog;
@@ -53,12 +55,12 @@ public final class Incarnation<M> implements Environment {
   private boolean isStopped;
 
   Incarnation(
-      RaftLog.Setup<M> setup, List<Member> members, Transport transport, DataDirectory directory)
-      throws IOException {
+      RaftLog.Setup<M> setup, List<Member> members, Transport transport, DataDirectory directory, ProcessRegistry processRegistry) throws IOException {
+this.processRegistry = processRegistry;
     this.transport = transport;
     hasDiscardedRaftState = directory.hasQuarantinedState();
     this.executor = setup.executor();
-    // The batch log opens first: a full or read-only disk must not look like damaged Raft state.
+    
     batchLog = new BatchLog(directory.getBatchDirectory(), executor);
     writer = new BatchWriter(batchLog, this::executeTask, error -> failure = error);
     replica =
@@ -83,7 +85,14 @@ public final class Incarnation<M> implements Environment {
     CompletableFuture.runAsync(() -> {}, transport::executeTask).join();
   }
 
-  /** Returns whether the next incarnation must start without this one's Raft state. */
+  /**
+ * Returns damage in the batch log that may have destroyed untrained batches. Batches are trained in the order of the log, so a trained successor rules that out.
+ */
+List<BatchLog.Gap> listUntrainedGaps() {
+return batchLog.listGaps().stream().filter(gap -> gap.successor() == null || !raftLog.getAppliedState().control().trained().contains(gap.successor())).toList();
+}
+
+/** Returns whether the next incarnation must start without this one's Raft state. */
   boolean isRaftStateObsolete() {
     return isSuperseded || raftLog.hasDiverged();
   }
@@ -145,6 +154,11 @@ public final class Incarnation<M> implements Environment {
   }
 
   @Override
+public ProcessRegistry getProcessRegistry() {
+return processRegistry;
+}
+
+@Override
   public long getNanoTime() {
     return System.nanoTime();
   }
@@ -199,6 +213,11 @@ public final class Incarnation<M> implements Environment {
   }
 
   @Override
+public void restartReplication(String reason) {
+failure = new IOException(reason);
+}
+
+@Override
   public void discardRaftState() {
     isSuperseded = true;
     failure = new IOException("a forced recovery has superseded its Raft log");

@@ -1,5 +1,9 @@
 package dev.shunter.cluster.runtime;
 
+import dev.shunter.cluster.storage.BatchLog;
+import dev.shunter.cluster.storage.DamagedFileException;
+import java.security.SecureRandom;
+import dev.shunter.cluster.protocol.ProcessRegistry;
 import dev.shunter.cluster.ClusterOptions;
 import dev.shunter.cluster.Member;
 import dev.shunter.cluster.ModelMachine;
@@ -9,7 +13,7 @@ import dev.shunter.cluster.protocol.Replica;
 import dev.shunter.cluster.protocol.Ticks;
 import dev.shunter.cluster.raft.RaftBootstrap;
 import dev.shunter.cluster.raft.RaftLog;
-import dev.shunter.cluster.raft.RaftLog.UnreadableStateException;
+
 import dev.shunter.cluster.storage.Checkpoint;
 import dev.shunter.cluster.storage.DataDirectory;
 import dev.shunter.cluster.storage.ModelHistory;
@@ -42,7 +46,8 @@ public final class Supervisor<M> implements Closeable, Transport.Listener {
 
   private final ClusterOptions options;
   private final List<Member> configuredMembers;
-  private final Transport transport;
+  private final ProcessRegistry processRegistry;
+private final Transport transport;
   private final Calls calls;
   private final RaftLog.Setup<M> setup;
   private final DataDirectory directory;
@@ -74,7 +79,9 @@ public final class Supervisor<M> implements Closeable, Transport.Listener {
         options.members().isEmpty()
             ? List.of(new Member(options.nodeName(), "localhost", 0))
             : options.members();
-    transport = new Transport(options.nodeName(), options.tls(), this);
+    long processId = new SecureRandom().nextLong();
+processRegistry = new ProcessRegistry(options.nodeName(), processId);
+transport = new Transport(options.nodeName(), processId, options.tls(), this);
     calls = new Calls(transport);
     List<String> names = configuredMembers.stream().map(Member::name).toList();
 
@@ -143,28 +150,36 @@ public final class Supervisor<M> implements Closeable, Transport.Listener {
     return executor;
   }
 
-  private Incarnation<M> startIncarnation() throws IOException {
-    try {
-      return new Incarnation<>(setup, configuredMembers, transport, directory);
-    } catch (UnreadableStateException e) {
-      if (configuredMembers.size() == 1 || findUnreadableData(e) != null) {
-        throw e;
-      }
-      LOGGER.error(
-          "Moved unreadable state to {}; recovering from the other members",
-          directory.quarantineRaftDirectory(),
-          e);
-      return new Incarnation<>(setup, configuredMembers, transport, directory);
-    }
-  }
+  /** Only damage that was read leads to a quarantine; any other error may be temporary. */
+private Incarnation<M> startIncarnation() throws IOException {
+try {
+return createIncarnation();
+} catch (IOException e) {
+if (configuredMembers.size() == 1 || findCause(e, DamagedFileException.class) == null) {
+throw e;
+}
+LOGGER.error("Moved damaged state to {}; recovering from the other members", directory.quarantineRaftDirectory(), e);
+return createIncarnation();
+}
+}
 
-  private static @Nullable Throwable findUnreadableData(@Nullable Throwable error) {
-    return error == null || error instanceof UnreadableDataException
-        ? error
-        : findUnreadableData(error.getCause());
-  }
+private Incarnation<M> createIncarnation() throws IOException {
+var created = new Incarnation<>(setup, configuredMembers, transport, directory, processRegistry);
+for (BatchLog.Gap gap : created.listUntrainedGaps()) {
+if (configuredMembers.size() == 1) {
+created.stop("node %s cannot start".formatted(options.nodeName()));
+throw new DamagedFileException(gap.file(), "the observations at offset %d are unreadable, and may not be in the model; move the file aside to start without its observations".formatted(gap.offset()));
+}
+LOGGER.error("{} is damaged at offset {}; the other members hold its observations", gap.file(), gap.offset());
+}
+return created;
+}
 
-  private void superviseNode() {
+private static @Nullable Throwable findCause(@Nullable Throwable error, Class<?> type) {
+return error == null || type.isInstance(error) ? error : findCause(error.getCause(), type);
+}
+
+private void superviseNode() {
     while (!waitForClose(Ticks.INTERVAL)) {
       try {
         getIncarnation().pollRaftStatus();
@@ -182,7 +197,7 @@ public final class Supervisor<M> implements Closeable, Transport.Listener {
     Exception error = firstError;
     while (true) {
       try {
-        Throwable unreadable = findUnreadableData(error);
+        Throwable unreadable = findCause(error, UnreadableDataException.class);
         if (unreadable != null) {
           LOGGER.error("Node {} stops serving", options.nodeName(), error);
           failed.stop(
@@ -212,6 +227,7 @@ public final class Supervisor<M> implements Closeable, Transport.Listener {
     if (checkpoint != null) {
       RaftBootstrap.writeDirectory(
           directory.createRaftReplacement(), options.nodeName(), checkpoint);
+processRegistry.markDiskCurrent();
     }
     LOGGER.warn("Moved the obsolete Raft state to {}", directory.quarantineRaftDirectory());
     replacement = null;
@@ -253,13 +269,26 @@ public final class Supervisor<M> implements Closeable, Transport.Listener {
   }
 
   @Override
-  public void handleDisconnect(String peer) {
-    calls.handleDisconnect(peer);
-    Incarnation<M> current = incarnation;
-    if (current != null) {
-      current.runTask(() -> current.getReplica().handleDisconnect(peer));
-    }
-  }
+public boolean isCurrentProcess(String peer, long processId) {
+return processRegistry.isCurrentProcess(peer, processId);
+}
+
+@Override
+public void handlePartialMessage(String peer) {
+Incarnation<M> current = incarnation;
+if (current != null) {
+current.runTask(() -> current.getReplica().handlePartialMessage(peer));
+}
+}
+
+@Override
+public void handleDisconnect(String peer) {
+calls.handleDisconnect(peer);
+Incarnation<M> current = incarnation;
+if (current != null && !transport.isConnected(peer)) {
+current.runTask(() -> current.getReplica().handleDisconnect(peer));
+}
+}
 
   @Override
   public void close() throws IOException {

@@ -1,5 +1,7 @@
 package dev.shunter.cluster.storage;
 
+import org.jspecify.annotations.Nullable;
+import dev.shunter.cluster.state.BatchId;
 import dev.shunter.cluster.state.BatchSet;
 import dev.shunter.cluster.state.Codec;
 import dev.shunter.cluster.state.RecordBatch;
@@ -54,12 +56,22 @@ public final class BatchLog implements Closeable {
   private final Executor executor;
   private final List<Segment> closedSegments = new CopyOnWriteArrayList<>();
   private final List<RecordBatch> openSegmentBatches = new ArrayList<>();
+private final List<Gap> gaps = new ArrayList<>();
   private long segmentNumber;
   private FileChannel channel;
   private long position;
   private CompletableFuture<Void> nextSegment;
 
   private record Segment(Path file, BatchSet batches) {}
+
+private record SegmentContent(List<RecordBatch> batches, List<Gap> gaps) {}
+
+/**
+ * Bytes of a segment that were written completely, and fail their checksum.
+ *
+ * @param successor the first intact batch after them in {@code file}, if there is one
+ */
+public record Gap(Path file, int offset, @Nullable BatchId successor) {}
 
   public BatchLog(Path directory, Executor executor) throws IOException {
     this.directory = directory;
@@ -78,27 +90,50 @@ public final class BatchLog implements Closeable {
   private void indexSegment(Path file) throws IOException {
     // After a crash of the process alone, the page cache can hold batches that the disk does not.
     DurableFiles.syncPath(file);
-    List<RecordBatch> batches = readSegment(file);
-    if (batches.isEmpty()) {
-      Files.delete(file);
-    } else {
-      closedSegments.add(new Segment(file, BatchSet.collectRecords(batches)));
-    }
-  }
+    SegmentContent content = readSegment(file);
+gaps.addAll(content.gaps());
+if (content.batches().isEmpty() && content.gaps().isEmpty()) {
+Files.delete(file);
+} else {
+closedSegments.add(new Segment(file, BatchSet.collectRecords(content.batches())));
+}
+}
 
-  private static List<RecordBatch> readSegment(Path file) throws IOException {
-    ByteBuffer content = ByteBuffer.wrap(Files.readAllBytes(file));
-    List<RecordBatch> batches = new ArrayList<>();
-    for (byte[] frame; (frame = Frames.readFrame(content)) != null; ) {
-      batches.add(CODEC.decode(frame));
-    }
-    if (content.mismatch(ByteBuffer.allocate(content.remaining())) >= 0) {
-      LOGGER.warn("Ignoring a torn or corrupt tail of {} from offset {}", file, content.position());
-    }
-    return batches;
-  }
+private static SegmentContent readSegment(Path file) throws IOException {
+byte[] bytes = Files.readAllBytes(file);
+int dataEnd = bytes.length;
+while (dataEnd > 0 && bytes[dataEnd - 1] == 0) {
+dataEnd--;
+}
+var content = new SegmentContent(new ArrayList<>(), new ArrayList<>());
+int gapOffset = -1;
+for (ByteBuffer input = ByteBuffer.wrap(bytes); input.position() < dataEnd; ) {
+byte[] frame = Frames.readFrame(input);
+if (frame == null) {
+gapOffset = gapOffset < 0 ? input.position() : gapOffset;
+input.position(input.position() + 1);
+continue;
+}
+content.batches().add(CODEC.decode(frame));
+if (gapOffset >= 0) {
+content.gaps().add(new Gap(file, gapOffset, content.batches().getLast().id()));
+gapOffset = -1;
+}
+}
+if (gapOffset >= 0 && Frames.isTorn(bytes, gapOffset)) {
+LOGGER.warn("Ignoring an unfinished write at offset {} of {}", gapOffset, file);
+} else if (gapOffset >= 0) {
+content.gaps().add(new Gap(file, gapOffset, null));
+}
+return content;
+}
 
-  /** Returns the batches in the closed segments, which after opening are all. */
+/** Returns the damage that was found when the log was opened. */
+public List<Gap> listGaps() {
+return List.copyOf(gaps);
+}
+
+/** Returns the batches in the closed segments, which after opening are all. */
   public BatchSet listBatches() {
     return closedSegments.stream().map(Segment::batches).reduce(BatchSet.EMPTY, BatchSet::add);
   }
@@ -108,7 +143,7 @@ public final class BatchLog implements Closeable {
     for (Segment segment : closedSegments) {
       if (!segment.batches().subtract(requested).equals(segment.batches())) {
         try {
-          List<RecordBatch> batches = readSegment(segment.file());
+          List<RecordBatch> batches = readSegment(segment.file()).batches();
           if (!BatchSet.collectRecords(batches).equals(segment.batches())) {
             throw new IOException(segment.file() + " was damaged after it was opened");
           }

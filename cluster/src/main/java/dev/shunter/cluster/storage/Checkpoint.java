@@ -14,7 +14,7 @@ public record Checkpoint(ControlState control, byte[] model) {
   public static Checkpoint readFile(Path file) throws IOException {
     byte[] payload = Frames.readFrame(ByteBuffer.wrap(Files.readAllBytes(file)));
     if (payload == null) {
-      throw new IOException("checkpoint " + file + " fails its checksum");
+      throw new DamagedFileException(file, "the checkpoint fails its checksum");
     }
     return CODEC.decode(payload);
   }

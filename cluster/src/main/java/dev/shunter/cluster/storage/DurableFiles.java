@@ -16,7 +16,8 @@ public final class DurableFiles {
 
   /** Replaces {@code file} atomically. */
   public static void writeFile(Path file, ByteBuffer content) throws IOException {
-    Path temporaryFile = file.resolveSibling("incomplete");
+    // Without the digits of snapshot names, a later write reuses the file that a crash has left.
+Path temporaryFile = file.resolveSibling("incomplete-" + file.getFileName().toString().replaceAll("\\d", ""));
     try (FileChannel channel =
         FileChannel.open(
             temporaryFile,
@@ -30,8 +31,11 @@ public final class DurableFiles {
         content.position(start + channel.write(content.slice(start, length)));
       }
       channel.force(true);
-    }
-    Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+} catch (IOException e) {
+Files.deleteIfExists(temporaryFile);
+throw e;
+}
+Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
     syncPath(file.resolveSibling("."));
   }
 

@@ -25,14 +25,21 @@ public final class Frames {
     if (length <= 0 || length > input.remaining() - HEADER_SIZE) {
       return null;
     }
-    byte[] payload = new byte[length];
-    input.get(start + HEADER_SIZE, payload);
-    if (computeChecksum(payload) != input.getInt(start + Integer.BYTES)) {
-      return null;
-    }
-    input.position(start + HEADER_SIZE + length);
-    return payload;
-  }
+    var checksum = new CRC32C();
+checksum.update(input.slice(start + HEADER_SIZE, length));
+if ((int) checksum.getValue() != input.getInt(start + Integer.BYTES)) {
+return null;
+}
+byte[] payload = new byte[length];
+input.position(start + HEADER_SIZE).get(payload);
+return payload;
+}
+
+/** Returns whether the unreadable frame at {@code start} can result from an interrupted write. */
+static boolean isTorn(byte[] content, int start) {
+long length = content.length - start < HEADER_SIZE ? 0 : Integer.toUnsignedLong(ByteBuffer.wrap(content).getInt(start));
+return TornWrites.isIncomplete(content, start, start + HEADER_SIZE + length);
+}
 
   public static int computeChecksum(byte[] payload) {
     var checksum = new CRC32C();

@@ -1,5 +1,6 @@
 package dev.shunter.cluster.transport;
 
+import dev.shunter.cluster.protocol.Message.Status;
 import dev.shunter.cluster.Member;
 import dev.shunter.cluster.TlsFiles;
 import dev.shunter.cluster.protocol.Message;
@@ -65,6 +66,7 @@ public final class Transport implements AutoCloseable {
       new WriteBufferWaterMark(1 << 20, 4 << 20);
 
   private final String localName;
+private final long processId;
   private final @Nullable TlsContexts tls;
   private final Listener listener;
   private final EventLoopGroup group;
@@ -76,16 +78,25 @@ public final class Transport implements AutoCloseable {
   public interface Listener {
     void handleMessage(String sender, Message message);
 
-    /** Reports that the last connection to {@code peer} has closed. */
-    void handleDisconnect(String peer);
+    /** Reports that the last connection to one process of {@code peer} has closed. */
+void handleDisconnect(String peer);
+
+/** Reports that the beginning of a message has arrived, and the rest has not. */
+default void handlePartialMessage(String peer) {}
+
+/** Only heartbeats pass to and from a process for which this returns false. */
+default boolean isCurrentProcess(String peer, long processId) {
+return true;
+}
   }
 
   /** An outgoing connection attempt, which completes with the peer's {@link Hello}. */
   private record Dial(Member member, CompletableFuture<Void> result) {}
 
-  public Transport(String localName, @Nullable TlsFiles tlsFiles, Listener listener)
+  public Transport(String localName, long processId, @Nullable TlsFiles tlsFiles, Listener listener)
       throws IOException {
     this.localName = localName;
+this.processId = processId;
     this.tls = tlsFiles == null ? null : TlsContexts.load(tlsFiles);
     this.listener = listener;
     group =
@@ -144,8 +155,32 @@ public final class Transport implements AutoCloseable {
   }
 
   public boolean isConnected(String peer) {
-    return peer.equals(localName) || connections.containsKey(peer);
-  }
+    return peer.equals(localName) || findCurrentConnection(peer) != null;
+}
+
+/** Returns whether a message to {@code peer} would be sent rather than dropped. */
+boolean isWritable(String peer) {
+return peer.equals(localName) || (findCurrentConnection(peer) instanceof Connection connection && connection.channel.isWritable());
+}
+
+private @Nullable Connection findCurrentConnection(String peer) {
+for (Connection connection : connections.getOrDefault(peer, List.of())) {
+if (listener.isCurrentProcess(peer, connection.peerProcessId)) {
+return connection;
+}
+}
+return null;
+}
+
+/** A heartbeat goes to every process of {@code peer}, so that each learns which one is current. */
+private Collection<Connection> selectConnections(String peer, Message message) {
+if (message instanceof Status) {
+Map<Long, Connection> connectionsByProcess = new HashMap<>();
+connections.getOrDefault(peer, List.of()).forEach(connection -> connectionsByProcess.putIfAbsent(connection.peerProcessId, connection));
+return connectionsByProcess.values();
+}
+return findCurrentConnection(peer) instanceof Connection connection ? List.of(connection) : List.of();
+}
 
   /** Connects unless a connection exists. Returns the outcome of a recent attempt, if any. */
   public CompletableFuture<Void> connect(Member member) {
@@ -195,18 +230,19 @@ public final class Transport implements AutoCloseable {
     byte[] encoded = null;
     boolean allowsFixedLayout = true;
     for (String recipient : recipients) {
-      List<Connection> candidates = connections.get(recipient);
       if (recipient.equals(localName)) {
-        executeTask(() -> listener.handleMessage(localName, message));
-      } else if (candidates != null && candidates.getFirst().channel.isWritable()) {
-        Connection connection = candidates.getFirst();
-        if (encoded == null || allowsFixedLayout != connection.readsFixedLayouts) {
-          allowsFixedLayout = connection.readsFixedLayouts;
-          encoded = MessageCodec.encodeMessage(message, allowsFixedLayout);
-        }
-        connection.writeFrame(encoded);
-      }
-    }
+executeTask(() -> listener.handleMessage(localName, message));
+}
+for (Connection connection : selectConnections(recipient, message)) {
+if (connection.channel.isWritable()) {
+if (encoded == null || allowsFixedLayout != connection.readsFixedLayouts) {
+allowsFixedLayout = connection.readsFixedLayouts;
+encoded = MessageCodec.encodeMessage(message, allowsFixedLayout);
+}
+connection.writeFrame(encoded);
+}
+}
+}
   }
 
   private ChannelInitializer<Channel> createInitializer(@Nullable Dial dial) {
@@ -221,12 +257,8 @@ public final class Transport implements AutoCloseable {
           var context = dial == null ? tls.server() : tls.client();
           channel.pipeline().addLast(context.newHandler(channel.alloc()));
         }
-        channel
-            .pipeline()
-            .addLast(
-                new LengthFieldBasedFrameDecoder(
-                    MAXIMUM_FRAME_SIZE, 0, Integer.BYTES, 0, Integer.BYTES),
-                new Connection(channel, dial));
+        var connection = new Connection(channel, dial);
+channel.pipeline().addLast(new FrameDecoder(connection), connection);
       }
     };
   }
@@ -237,12 +269,31 @@ public final class Transport implements AutoCloseable {
     group.shutdownGracefully(0, 2, TimeUnit.SECONDS).awaitUninterruptibly();
   }
 
-  /** One socket. An empty frame is a keep-alive. */
+  /** Reports the progress of a frame that takes several reads. */
+private final class FrameDecoder extends LengthFieldBasedFrameDecoder {
+private final Connection connection;
+
+FrameDecoder(Connection connection) {
+super(MAXIMUM_FRAME_SIZE, 0, Integer.BYTES, 0, Integer.BYTES);
+this.connection = connection;
+}
+
+@Override
+public void channelReadComplete(ChannelHandlerContext context) throws Exception {
+if (actualReadableBytes() > 0 && connection.peer instanceof String peer && listener.isCurrentProcess(peer, connection.peerProcessId)) {
+listener.handlePartialMessage(peer);
+}
+super.channelReadComplete(context);
+}
+}
+
+/** One socket. An empty frame is a keep-alive. */
   private final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     private final Channel channel;
     private final @Nullable Dial dial;
     private @Nullable String peer;
     private boolean readsFixedLayouts;
+private long peerProcessId;
     private String closeReason = "the connection closed before the handshake; check cluster.tls";
 
     Connection(Channel channel, @Nullable Dial dial) {
@@ -258,7 +309,7 @@ public final class Transport implements AutoCloseable {
 
     @Override
     public void channelActive(ChannelHandlerContext context) {
-      writeFrame(MessageCodec.encodeMessage(new Hello(localName, true), false));
+      writeFrame(MessageCodec.encodeMessage(new Hello(localName, true, processId), false));
     }
 
     @Override
@@ -268,11 +319,14 @@ public final class Transport implements AutoCloseable {
       }
       Message message = MessageCodec.decodeMessage(ByteBufUtil.getBytes(frame));
       if (peer != null) {
-        listener.handleMessage(peer, message);
-      } else if (message instanceof Hello(String name, boolean peerReadsFixedLayouts)
+        if (message instanceof Status || listener.isCurrentProcess(peer, peerProcessId)) {
+listener.handleMessage(peer, message);
+}
+      } else if (message instanceof Hello(String name, boolean peerReadsFixedLayouts, long helloProcessId)
           && !name.equals(localName)
           && (dial == null || dial.member().name().equals(name))) {
         readsFixedLayouts = peerReadsFixedLayouts;
+peerProcessId = helloProcessId;
         registerConnection(name);
       } else {
         throw new IOException("another node has this address, or this node's name: " + message);
@@ -312,8 +366,8 @@ public final class Transport implements AutoCloseable {
         endDial(dial, closeReason, peer == null ? REDIAL_DELAY_AFTER_REJECTION : REDIAL_DELAY);
       }
       List<Connection> candidates = connections.get(peer);
-      if (peer != null && candidates != null && candidates.remove(this) && candidates.isEmpty()) {
-        connections.remove(peer);
+      if (peer != null && candidates != null && candidates.remove(this) && candidates.stream().noneMatch(other -> other.peerProcessId == peerProcessId)) {
+connections.remove(peer, List.of());
         listener.handleDisconnect(peer);
       }
     }

@@ -1,5 +1,6 @@
 package dev.shunter.cluster.protocol;
 
+import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shunter.cluster.MemberStatus.State;
@@ -23,10 +24,10 @@ class SlowNodeDetectorTest {
         Formats.OLDEST,
         Generation.FIRST,
         0,
-        latencyMillis * 1_000_000);
-  }
+        latencyMillis * 1_000_000, null, Map.of());
+}
 
-  private boolean isSlowAfter(long durationMillis, long latencyMillis, Status... peers) {
+private boolean isSlowAfter(long durationMillis, long latencyMillis, Status... peers) {
     for (int tick = 0; tick < Ticks.convertMillis(durationMillis); tick++) {
       detector.handleTick(latencyMillis * 1_000_000, List.of(peers));
     }

@@ -132,7 +132,7 @@ private static Status markJoined(SimulatedNode sender, Status status) {
         status.readableFormats(),
         status.generation(),
         status.statementRate(),
-        status.latencyNanos());
+        status.latencyNanos(), status.claim(), status.knownClaims());
   }
 
   private Message applyBug(SimulatedNode sender, Message message) {

@@ -1,5 +1,6 @@
 package dev.shunter.cluster.simulation;
 
+import dev.shunter.cluster.protocol.ProcessRegistry;
 import static dev.shunter.cluster.simulation.Scheduler.MILLISECOND;
 import static dev.shunter.cluster.simulation.Scheduler.SECOND;
 
@@ -59,7 +60,8 @@ final String address;
   private final Set<BatchId> forgottenBatches = new HashSet<>();
 
   private CommitQueue<SortedMap<Long, Integer>> queue;
-  private int incarnationCount;
+  private List<Member> configuredMembers;
+private int incarnationCount;
 
   private boolean isPaused;
   private boolean isRecovered;
@@ -69,6 +71,10 @@ final String address;
 private SimulatedNode predecessor;
 
 private long processId;
+
+/** Null while no process runs; outlives a restart of the replication. */
+private ProcessRegistry processRegistry;
+
 
   SimulatedNode(String name, String address, Simulation simulation) {
 this.name = name;
@@ -106,7 +112,7 @@ this.address = address;
 long getProcessId() { return processId; }
 
 /** Returns whether this process exchanges more than heartbeats with that process of a peer. */
-boolean isCurrentProcess(String peer, long peerProcessId) { return true; }
+boolean isCurrentProcess(String peer, long peerProcessId) { return processRegistry == null || processRegistry.isCurrentProcess(peer, peerProcessId); }
 
 /** Returns another machine for this member, which knows nothing of this one's process. */
 SimulatedNode createSuccessor() {
@@ -120,7 +126,12 @@ return successor;
     if (isUp()) {
       return;
     }
-    queue = new CommitQueue<>();
+    if (processRegistry == null) {
+processId = nextRandomLong();
+processRegistry = new ProcessRegistry(name, processId);
+}
+configuredMembers = members;
+queue = new CommitQueue<>();
     raft =
         new SimulatedRaft(
             simulation, this, members.stream().map(Member::name).collect(Collectors.toSet()));
@@ -139,7 +150,12 @@ return successor;
 
   /** Ends the process. Writes that were not fsynced are lost. */
   void crash() {
-    replica = null;
+processRegistry = null;
+stopReplication();
+}
+
+private void stopReplication() {
+replica = null;
     incarnationCount++;
     isPaused = false;
     isRecovered = false;
@@ -197,6 +213,9 @@ return successor;
     }
     raft.handleTick();
     replica.handleTick();
+if (!isUp()) {
+return;
+}
     replica.recordLatency(isRaftStalled ? SECOND : 0);
     if (!isRecovered && replica.getStatus().state() != State.RECOVERING) {
       isRecovered = true;
@@ -277,8 +296,9 @@ predecessor = null;
 
   @Override
   public void discardRaftState() {
-    restartWithLog(LogEntry.NONE);
-  }
+    disk.replaceRaftState(LogEntry.NONE);
+restartReplication("a forced recovery");
+}
 
   @Override
   public boolean hasDiscardedRaftState() {
@@ -286,10 +306,26 @@ predecessor = null;
   }
 
   void restartWithLog(LogEntry snapshot) {
-    crash();
-    disk.replaceRaftState(snapshot);
-    scheduler.scheduleTask(SECOND, () -> simulation.startNode(this));
-  }
+disk.replaceRaftState(snapshot);
+processRegistry.markDiskCurrent();
+restartReplication("a forced recovery");
+}
+
+@Override
+public void restartReplication(String reason) {
+stopReplication();
+ProcessRegistry restarting = processRegistry;
+scheduler.scheduleTask(SECOND, () -> {
+if (restarting.equals(processRegistry)) {
+start(configuredMembers);
+}
+});
+}
+
+@Override
+public ProcessRegistry getProcessRegistry() {
+return processRegistry;
+}
 
   @Override
   public void setRaftAdmission(RaftAdmission newAdmission) {

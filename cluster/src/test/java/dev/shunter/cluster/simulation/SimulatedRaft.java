@@ -34,6 +34,7 @@ final class SimulatedRaft {
   private Set<String> stagedVoters = Set.of();
   private String leader;
   private long leaderContactNanos;
+private long lastAppendNanos;
   private long electionDeadlineNanos;
   private int electionNumber;
 
@@ -64,8 +65,8 @@ final class SimulatedRaft {
 
   void handleTick() {
     long nowNanos = scheduler.getNowNanos();
-    if (isLeader()
-        && !hasMajority(
+    // Ratis checks its majority only after an election timeout without a new entry.
+if (isLeader() && nowNanos - lastAppendNanos > MAXIMUM_TIMEOUT_NANOS && !hasMajority(
             name ->
                 nowNanos - replyNanos.getOrDefault(name, leaderContactNanos)
                     < MAXIMUM_TIMEOUT_NANOS)) {
@@ -166,7 +167,8 @@ final class SimulatedRaft {
 
   private void appendEntry(LogEntry entry) {
     if (!node.isDiskHung) {
-      disk.lastEntry = entry;
+      lastAppendNanos = scheduler.getNowNanos();
+disk.lastEntry = entry;
       sendEntries();
       advanceCommit();
     }

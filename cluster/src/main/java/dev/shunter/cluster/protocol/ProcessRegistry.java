@@ -1,0 +1,127 @@
+package dev.shunter.cluster.protocol;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Decides which process is a member, when it was started again while its old process still runs. Outlives this process's incarnations, and is confined to the protocol's thread.
+ *
+ * <p>Every heartbeat carries the highest {@link ProcessClaim} that its sender knows for each name. A starting process raises its claim above all that its witnesses know, and they ignore its predecessors from then on. journal/bug-CORE9-unfenced-process.md has the argument.
+ */
+public final class ProcessRegistry {
+  /** The id of a process whose release makes no claims. It is never fenced. */
+  private static final long NO_PROCESS_ID = 0;
+
+  /** How long a higher claim suspends this process, since its holder may have exited before it joined. */
+  private static final int SUSPENSION_TICKS = Ticks.convertMillis(5000);
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(ProcessRegistry.class);
+
+  private final String localName;
+  private final Map<String, ProcessClaim> claims = new HashMap<>();
+  private ProcessClaim localClaim;
+  private boolean isClaimFixed;
+  private boolean isReplaced;
+  private int suspendedTicks;
+  private volatile boolean isDiskCurrent;
+
+  public ProcessRegistry(String localName, long processId) {
+    this.localName = localName;
+    localClaim = new ProcessClaim(0, 0, processId, 0);
+  }
+
+  /** Returns whether messages other than heartbeats may pass to and from this process of {@code peer}. */
+  public boolean isCurrentProcess(String peer, long processId) {
+    ProcessClaim claim = claims.get(peer);
+    return claim == null || processId == NO_PROCESS_ID || claim.processId() == processId;
+  }
+
+  /** Records that this process has written the cluster's latest state to its disk. Thread-safe. */
+  public void markDiskCurrent() {
+    isDiskCurrent = true;
+  }
+
+  /** Returns false if the disk may have been restored from a backup. */
+  boolean isDiskCurrent() {
+    return isDiskCurrent;
+  }
+
+  ProcessClaim getLocalClaim() {
+    return localClaim;
+  }
+
+  Map<String, ProcessClaim> getClaims() {
+    return Map.copyOf(claims);
+  }
+
+  boolean isSuperseded(String name, ProcessClaim claim) {
+    return claims.get(name) instanceof ProcessClaim highest && highest.supersedes(claim);
+  }
+
+  /** Returns why this process must take no part in the cluster, or null if it may. */
+  @Nullable String findRefusal() {
+    if (isReplaced) {
+      return "this process has stopped serving, because another process has joined as %s".formatted(localName);
+    }
+    return isClaimFixed && isSuperseded(localName, localClaim)
+        ? "this process is suspended, because another process has started as %s".formatted(localName)
+        : null;
+  }
+
+  /** Records {@code reported}, and returns the names that have passed to another process. */
+  List<String> mergeClaims(Map<String, ProcessClaim> reported) {
+    List<String> changedNames = new ArrayList<>();
+    reported.forEach((name, claim) -> {
+      ProcessClaim previous = claims.getOrDefault(name, claim);
+      ProcessClaim newer = claim.selectNewer(previous);
+      claims.put(name, newer);
+      if (newer.processId() != previous.processId()) {
+        changedNames.add(name);
+      }
+    });
+    if (isClaimFixed
+        && !isReplaced
+        && claims.get(localName) instanceof ProcessClaim highest
+        && highest.supersedes(localClaim)
+        && highest.joinEpoch() > Math.max(localClaim.epoch(), localClaim.joinEpoch())) {
+      isReplaced = true;
+      LOGGER.error("Node {}: {}", localName, findRefusal());
+    }
+    return changedNames;
+  }
+
+  /**
+   * Raises this process's claim to {@code highestEpoch} and above all others, unless it is fixed. Must be called once per tick.
+   *
+   * @return whether the claim has changed
+   */
+  boolean raiseClaim(long highestEpoch) {
+    ProcessClaim highest = localClaim.selectNewer(claims.getOrDefault(localName, localClaim));
+    boolean isSuperseded = highest.supersedes(localClaim);
+    if (isClaimFixed && isSuperseded && !isReplaced && ++suspendedTicks > SUSPENSION_TICKS) {
+      isClaimFixed = false;
+      isDiskCurrent = false;
+      suspendedTicks = 0;
+    }
+    if (isClaimFixed || (!isSuperseded && localClaim.epoch() >= highestEpoch)) {
+      return false;
+    }
+    localClaim = new ProcessClaim(Math.max(highestEpoch, highest.epoch()), highestEpoch > highest.epoch() ? 0 : highest.counter() + 1, localClaim.processId(), 0);
+    return true;
+  }
+
+  /** Called before this process takes part in Raft. A higher claim then suspends it. */
+  void fixClaim() {
+    isClaimFixed = true;
+  }
+
+  void recordJoin(long epoch) {
+    localClaim = new ProcessClaim(localClaim.epoch(), localClaim.counter(), localClaim.processId(), epoch);
+    markDiskCurrent();
+  }
+}

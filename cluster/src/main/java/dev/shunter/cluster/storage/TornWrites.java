@@ -1,0 +1,31 @@
+package dev.shunter.cluster.storage;
+
+import java.util.Arrays;
+
+/** Tells an interrupted write from corruption, in files that are filled with zeros ahead of use. */
+public final class TornWrites {
+  private static final int SECTOR_SIZE = 512;
+
+  private TornWrites() {}
+
+  /**
+   * Returns whether the record from {@code start} to {@code end} lacks a part that a crash can leave unwritten: its end, or its share of a disk sector.
+   */
+  public static boolean isIncomplete(byte[] content, int start, long end) {
+    if (end > content.length || isZero(content, (int) end - 1, content.length)) {
+      return true;
+    }
+    for (int offset = start; offset < end; ) {
+      int sectorEnd = Math.min(content.length, (offset / SECTOR_SIZE + 1) * SECTOR_SIZE);
+      if (isZero(content, offset, sectorEnd)) {
+        return true;
+      }
+      offset = sectorEnd;
+    }
+    return false;
+  }
+
+  public static boolean isZero(byte[] content, int start, int end) {
+    return Arrays.equals(content, start, end, new byte[end - start], 0, end - start);
+  }
+}

@@ -98,7 +98,7 @@ try (var successor = ClusterNode.start(options, new CountingMachine())) {
 assertThat(successor.waitUntilReady(TIMEOUT)).isTrue();
 
 cluster.partitionNodes(Set.of());
-cluster.waitForRefusal(2, "has stopped serving, because another process has joined as node2");
+cluster.waitForRefusal(2, "has stopped serving, because another process has started as node2");
 cluster.stopNode(0);
 LocalCluster.storeDefinition(successor, "view", 10);
 assertThat(LocalCluster.readDefinitionKeys(cluster.getNode(1))).containsExactly("view");

@@ -17,7 +17,7 @@ public final class ProcessRegistry {
   /** The id of a process whose release makes no claims. It is never fenced. */
   private static final long NO_PROCESS_ID = 0;
 
-  /** How long a higher claim suspends this process, since its holder may have exited before it joined. */
+  /** How long a higher claim suspends this process, if its holder may have exited before this one started. */
   private static final int SUSPENSION_TICKS = Ticks.convertMillis(5000);
 
   private static final Logger LOGGER = LoggerFactory.getLogger(ProcessRegistry.class);
@@ -28,6 +28,7 @@ public final class ProcessRegistry {
   private boolean isClaimFixed;
   private boolean isReplaced;
   private int suspendedTicks;
+private long outbidProcessId;
   private volatile boolean isDiskCurrent;
 
   public ProcessRegistry(String localName, long processId) {
@@ -66,14 +67,28 @@ public final class ProcessRegistry {
   /** Returns why this process must take no part in the cluster, or null if it may. */
   @Nullable String findRefusal() {
     if (isReplaced) {
-      return "this process has stopped serving, because another process has joined as %s".formatted(localName);
+      return "this process has stopped serving, because another process has started as %s".formatted(localName);
     }
-    return isClaimFixed && isSuperseded(localName, localClaim)
+    return isSuspended()
         ? "this process is suspended, because another process has started as %s".formatted(localName)
         : null;
   }
 
-  /** Records {@code reported}, and returns the names that have passed to another process. */
+  /** Of two starting processes that keep raising their claims, the one with the lower id waits. */
+private boolean isSuspended() {
+return claims.get(localName) instanceof ProcessClaim highest
+&& highest.supersedes(localClaim)
+&& (isClaimFixed || (highest.processId() == outbidProcessId && outbidProcessId > localClaim.processId()));
+}
+
+/** Returns whether {@code rival} proves that its holder ran after this process had started. */
+private boolean isSuccessor(ProcessClaim rival) {
+return localClaim.joinEpoch() == 0
+? rival.joinEpoch() > localClaim.epoch()
+: Math.max(rival.epoch(), rival.joinEpoch()) >= localClaim.joinEpoch();
+}
+
+/** Records {@code reported}, and returns the names that have passed to another process. */
   List<String> mergeClaims(Map<String, ProcessClaim> reported) {
     List<String> changedNames = new ArrayList<>();
     reported.forEach((name, claim) -> {
@@ -88,7 +103,7 @@ public final class ProcessRegistry {
         && !isReplaced
         && claims.get(localName) instanceof ProcessClaim highest
         && highest.supersedes(localClaim)
-        && highest.joinEpoch() > Math.max(localClaim.epoch(), localClaim.joinEpoch())) {
+        && isSuccessor(highest)) {
       isReplaced = true;
       LOGGER.error("Node {}: {}", localName, findRefusal());
     }
@@ -101,16 +116,18 @@ public final class ProcessRegistry {
    * @return whether the claim has changed
    */
   boolean raiseClaim(long highestEpoch) {
-    ProcessClaim highest = localClaim.selectNewer(claims.getOrDefault(localName, localClaim));
-    boolean isSuperseded = highest.supersedes(localClaim);
-    if (isClaimFixed && isSuperseded && !isReplaced && ++suspendedTicks > SUSPENSION_TICKS) {
-      isClaimFixed = false;
-      isDiskCurrent = false;
-      suspendedTicks = 0;
-    }
-    if (isClaimFixed || (!isSuperseded && localClaim.epoch() >= highestEpoch)) {
-      return false;
-    }
+    if (isReplaced || (isSuspended() && ++suspendedTicks <= SUSPENSION_TICKS)) {
+return false;
+}
+ProcessClaim highest = localClaim.selectNewer(claims.getOrDefault(localName, localClaim));
+if (highest.supersedes(localClaim)) {
+outbidProcessId = highest.processId();
+isClaimFixed = false;
+isDiskCurrent = false;
+suspendedTicks = 0;
+} else if (isClaimFixed || localClaim.epoch() >= highestEpoch) {
+return false;
+}
     localClaim = new ProcessClaim(Math.max(highestEpoch, highest.epoch()), highestEpoch > highest.epoch() ? 0 : highest.counter() + 1, localClaim.processId(), 0);
     return true;
   }

@@ -124,8 +124,7 @@ final class HistoryChecker {
   }
 
   boolean isEveryRecordTrained(List<SimulatedNode> nodes) {
-    return nodes.stream()
-        .map(node -> node.replica.getActiveState().model().model().keySet())
+    return nodes.stream().allMatch(SimulatedNode::isUp) && nodes.stream().map(node -> node.replica.getActiveState().model().model().keySet())
         .allMatch(records -> records.containsAll(committedRecords));
   }
 

@@ -59,7 +59,7 @@ class FullDiskTest {
       }
       volume.freeSpace();
       cluster.partitionNodes(Set.of());
-      cluster.close();
+IntStream.range(0, 3).forEach(cluster::stopNode);
 
       assertRecovery(cluster);
     }

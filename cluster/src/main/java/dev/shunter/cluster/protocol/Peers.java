@@ -268,13 +268,18 @@ void recordActivity(String name) {
 lastContacts.computeIfPresent(name, (_, contact) -> new Contact(contact.incarnation(), tickCount));
 }
 
-void advanceTick() {
-    tickCount++;
+/** Must be called once per tick; see {@link ProcessRegistry#raiseClaim}. */
+void raiseClaim(boolean isAdmitted) {
 long highestEpoch = heartbeats.values().stream().mapToLong(Status::epoch).reduce(view.epoch(), Math::max);
 // The witnesses must answer again, and so confirm the new claim.
-if (environment.getProcessRegistry().raiseClaim(highestEpoch)) {
+if (environment.getProcessRegistry().raiseClaim(highestEpoch, isAdmitted)) {
 token = environment.nextRandomLong();
 }
+}
+
+void advanceTick() {
+    tickCount++;
+
     lastContacts.forEach(
         (name, contact) -> {
           if (tickCount - contact.tick() > FAILURE_TIMEOUT_TICKS) {

@@ -25,15 +25,19 @@ public final class ProcessRegistry {
   private final String localName;
   private final Map<String, ProcessClaim> claims = new HashMap<>();
   private ProcessClaim localClaim;
-  private boolean isClaimFixed;
+  private boolean isClaimUsed;
   private boolean isReplaced;
+private boolean hasNewReport;
   private int suspendedTicks;
 private long outbidProcessId;
   private volatile boolean isDiskCurrent;
 
-  public ProcessRegistry(String localName, long processId) {
+  /**
+ * {@code startMillis} is the wall-clock time. It usually orders this process after earlier ones that its witnesses never met, and so saves a suspension; safety does not depend on it.
+ */
+public ProcessRegistry(String localName, long processId, long startMillis) {
     this.localName = localName;
-    localClaim = new ProcessClaim(0, 0, processId, 0);
+    localClaim = new ProcessClaim(0, startMillis, processId, 0);
   }
 
   /** Returns whether messages other than heartbeats may pass to and from this process of {@code peer}. */
@@ -78,7 +82,7 @@ private long outbidProcessId;
 private boolean isSuspended() {
 return claims.get(localName) instanceof ProcessClaim highest
 && highest.supersedes(localClaim)
-&& (isClaimFixed || (highest.processId() == outbidProcessId && outbidProcessId > localClaim.processId()));
+&& (isClaimUsed || (highest.processId() == outbidProcessId && outbidProcessId > localClaim.processId()));
 }
 
 /** Returns whether {@code rival} proves that its holder ran after this process had started. */
@@ -90,7 +94,8 @@ return localClaim.joinEpoch() == 0
 
 /** Records {@code reported}, and returns the names that have passed to another process. */
   List<String> mergeClaims(Map<String, ProcessClaim> reported) {
-    List<String> changedNames = new ArrayList<>();
+    hasNewReport = true;
+List<String> changedNames = new ArrayList<>();
     reported.forEach((name, claim) -> {
       ProcessClaim previous = claims.getOrDefault(name, claim);
       ProcessClaim newer = claim.selectNewer(previous);
@@ -99,7 +104,7 @@ return localClaim.joinEpoch() == 0
         changedNames.add(name);
       }
     });
-    if (isClaimFixed
+    if (isClaimUsed
         && !isReplaced
         && claims.get(localName) instanceof ProcessClaim highest
         && highest.supersedes(localClaim)
@@ -111,30 +116,33 @@ return localClaim.joinEpoch() == 0
   }
 
   /**
-   * Raises this process's claim to {@code highestEpoch} and above all others, unless it is fixed. Must be called once per tick.
+   * Raises this process's claim to {@code highestEpoch} and above all others, unless this incarnation {@code isAdmitted} to Raft. Must be called once per tick.
    *
    * @return whether the claim has changed
    */
-  boolean raiseClaim(long highestEpoch) {
-    if (isReplaced || (isSuspended() && ++suspendedTicks <= SUSPENSION_TICKS)) {
+  boolean raiseClaim(long highestEpoch, boolean isAdmitted) {
+    // A process that is cut off must not overtake a successor of which it has yet to hear.
+boolean isUninformed = isClaimUsed && !hasNewReport;
+hasNewReport = false;
+if (isReplaced || (isSuspended() && ++suspendedTicks <= SUSPENSION_TICKS) || isUninformed) {
 return false;
 }
 ProcessClaim highest = localClaim.selectNewer(claims.getOrDefault(localName, localClaim));
 if (highest.supersedes(localClaim)) {
 outbidProcessId = highest.processId();
-isClaimFixed = false;
+isClaimUsed = false;
 isDiskCurrent = false;
 suspendedTicks = 0;
-} else if (isClaimFixed || localClaim.epoch() >= highestEpoch) {
+} else if (isAdmitted || localClaim.epoch() >= highestEpoch) {
 return false;
 }
-    localClaim = new ProcessClaim(Math.max(highestEpoch, highest.epoch()), highestEpoch > highest.epoch() ? 0 : highest.counter() + 1, localClaim.processId(), 0);
-    return true;
+    localClaim = new ProcessClaim(Math.max(highestEpoch, highest.epoch()), Math.max(localClaim.counter(), highest.counter()) + 1, localClaim.processId(), localClaim.joinEpoch());
+return true;
   }
 
-  /** Called before this process takes part in Raft. A higher claim then suspends it. */
-  void fixClaim() {
-    isClaimFixed = true;
+  /** Called before this process takes part in Raft. A higher claim then suspends or stops it. */
+void markClaimUsed() {
+    isClaimUsed = true;
   }
 
   void recordJoin(long epoch) {

@@ -81,6 +81,7 @@ return mode == Mode.CLOSED ? null : environment.getProcessRegistry().findRefusal
 
   /** A node that {@code isStalled} leaves leadership to the others, if they can elect a leader. */
   void handleTick(boolean isStalled) {
+peers.raiseClaim(mode != Mode.CLOSED);
     if (hasJoined) {
       minimumLastEntry = LogPosition.NONE;
       leaderlessTicks = isStalled && peers.findLeader() == null ? leaderlessTicks + 1 : 0;
@@ -134,7 +135,7 @@ private boolean canPeersElect() {
     }
     var witnesses = new Witnesses(peers, _ -> true);
     if (witnesses.isSufficient() && environment.getProcessRegistry().findRefusal() == null) {
-environment.getProcessRegistry().fixClaim();
+environment.getProcessRegistry().markClaimUsed();
 mode = Mode.FOLLOWING;
       minimumTerm = Math.max(minimumTerm, witnesses.getHighestTerm());
       minimumVoteTerm = witnesses.getHighestTerm() + 1;

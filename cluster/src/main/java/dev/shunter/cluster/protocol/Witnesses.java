@@ -34,7 +34,7 @@ final class Witnesses {
         .getHeartbeats()
         .forEach(
             (name, status) -> {
-              if (status.raft().matchesAdmission(hasAnswered.and(condition))) {
+              if (status.raft().matchesAdmission(hasAnswered.and(condition)) && !(status.hasJoined() && peers.isOutdatedMember(name))) {
                 logs.put(name, status.raft());
                 if (status.hasJoined()) {
                   joinedNames.add(name);

@@ -80,7 +80,7 @@ private final Transport transport;
             ? List.of(new Member(options.nodeName(), "localhost", 0))
             : options.members();
     long processId = new SecureRandom().nextLong();
-processRegistry = new ProcessRegistry(options.nodeName(), processId);
+processRegistry = new ProcessRegistry(options.nodeName(), processId, System.currentTimeMillis());
 transport = new Transport(options.nodeName(), processId, options.tls(), this);
     calls = new Calls(transport);
     List<String> names = configuredMembers.stream().map(Member::name).toList();

@@ -128,7 +128,7 @@ return successor;
     }
     if (processRegistry == null) {
 processId = nextRandomLong();
-processRegistry = new ProcessRegistry(name, processId);
+processRegistry = new ProcessRegistry(name, processId, getNanoTime() / MILLISECOND);
 }
 configuredMembers = members;
 queue = new CommitQueue<>();

@@ -268,17 +268,21 @@ void recordActivity(String name) {
 lastContacts.computeIfPresent(name, (_, contact) -> new Contact(contact.incarnation(), tickCount));
 }
 
-/** Must be called once per tick; see {@link ProcessRegistry#raiseClaim}. */
-void raiseClaim(boolean isAdmitted) {
+/** Returns whether this node's claim has changed, so that its witnesses must answer again. */
+boolean raiseClaimEpoch() {
 long highestEpoch = heartbeats.values().stream().mapToLong(Status::epoch).reduce(view.epoch(), Math::max);
-// The witnesses must answer again, and so confirm the new claim.
-if (environment.getProcessRegistry().raiseClaim(highestEpoch, isAdmitted)) {
+boolean hasChanged = environment.getProcessRegistry().raiseEpoch(highestEpoch);
+if (hasChanged) {
 token = environment.nextRandomLong();
 }
+return hasChanged;
 }
 
 void advanceTick() {
-    tickCount++;
+tickCount++;
+if (environment.getProcessRegistry().handleTick()) {
+token = environment.nextRandomLong();
+}
 
     lastContacts.forEach(
         (name, contact) -> {

@@ -18,7 +18,7 @@ public record ProcessClaim(long epoch, long counter, long processId, long joinEp
   private static final Comparator<ProcessClaim> ORDER =
       Comparator.comparingLong(ProcessClaim::epoch).thenComparingLong(ProcessClaim::counter).thenComparingLong(ProcessClaim::processId);
 
-  boolean supersedes(ProcessClaim other) {
+  public boolean supersedes(ProcessClaim other) {
     return ORDER.compare(this, other) > 0;
   }
 

@@ -116,31 +116,44 @@ List<String> changedNames = new ArrayList<>();
   }
 
   /**
-   * Raises this process's claim to {@code highestEpoch} and above all others, unless this incarnation {@code isAdmitted} to Raft. Must be called once per tick.
-   *
-   * @return whether the claim has changed
-   */
-  boolean raiseClaim(long highestEpoch, boolean isAdmitted) {
-    // A process that is cut off must not overtake a successor of which it has yet to hear.
+ * Raises this process's claim above a higher one, unless that suspends it. Must be called once per tick.
+ *
+ * @return whether the claim has changed
+ */
+boolean handleTick() {
+// A process that is cut off must not overtake a successor of which it has yet to hear.
 boolean isUninformed = isClaimUsed && !hasNewReport;
 hasNewReport = false;
-if (isReplaced || (isSuspended() && ++suspendedTicks <= SUSPENSION_TICKS) || isUninformed) {
+ProcessClaim highest = localClaim.selectNewer(claims.getOrDefault(localName, localClaim));
+if (!highest.supersedes(localClaim) || isReplaced || (isSuspended() && ++suspendedTicks <= SUSPENSION_TICKS) || isUninformed) {
 return false;
 }
-ProcessClaim highest = localClaim.selectNewer(claims.getOrDefault(localName, localClaim));
-if (highest.supersedes(localClaim)) {
 outbidProcessId = highest.processId();
 isClaimUsed = false;
 isDiskCurrent = false;
 suspendedTicks = 0;
-} else if (isAdmitted || localClaim.epoch() >= highestEpoch) {
+localClaim = new ProcessClaim(highest.epoch(), Math.max(localClaim.counter(), highest.counter()) + 1, localClaim.processId(), localClaim.joinEpoch());
+return true;
+}
+
+/**
+ * Raises this process's claim to {@code epoch}, which orders it after predecessors that every witness has forgotten.
+ *
+ * @return whether the claim has changed
+ */
+boolean raiseEpoch(long epoch) {
+if (epoch <= localClaim.epoch()) {
 return false;
 }
-    localClaim = new ProcessClaim(Math.max(highestEpoch, highest.epoch()), Math.max(localClaim.counter(), highest.counter()) + 1, localClaim.processId(), localClaim.joinEpoch());
+localClaim = new ProcessClaim(epoch, localClaim.counter(), localClaim.processId(), localClaim.joinEpoch());
 return true;
-  }
+}
 
-  /** Called before this process takes part in Raft. A higher claim then suspends or stops it. */
+boolean isClaimUsed() {
+return isClaimUsed;
+}
+
+/** Called before this process takes part in Raft. A higher claim then suspends or stops it. */
 void markClaimUsed() {
     isClaimUsed = true;
   }

@@ -81,7 +81,7 @@ return mode == Mode.CLOSED ? null : environment.getProcessRegistry().findRefusal
 
   /** A node that {@code isStalled} leaves leadership to the others, if they can elect a leader. */
   void handleTick(boolean isStalled) {
-peers.raiseClaim(mode != Mode.CLOSED);
+
     if (hasJoined) {
       minimumLastEntry = LogPosition.NONE;
       leaderlessTicks = isStalled && peers.findLeader() == null ? leaderlessTicks + 1 : 0;
@@ -134,8 +134,14 @@ private boolean canPeersElect() {
       return;
     }
     var witnesses = new Witnesses(peers, _ -> true);
-    if (witnesses.isSufficient() && environment.getProcessRegistry().findRefusal() == null) {
-environment.getProcessRegistry().markClaimUsed();
+    ProcessRegistry registry = environment.getProcessRegistry();
+// A process that has taken part before may have a successor, of which sufficient witnesses know.
+boolean canRaiseClaim = !registry.isClaimUsed() || witnesses.isSufficient();
+if (registry.findRefusal() != null || (canRaiseClaim && peers.raiseClaimEpoch())) {
+return;
+}
+if (witnesses.isSufficient()) {
+registry.markClaimUsed();
 mode = Mode.FOLLOWING;
       minimumTerm = Math.max(minimumTerm, witnesses.getHighestTerm());
       minimumVoteTerm = witnesses.getHighestTerm() + 1;

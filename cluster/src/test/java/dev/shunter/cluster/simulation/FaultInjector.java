@@ -368,6 +368,9 @@ for (SimulatedNode node : simulation.machines) {
       return;
     }
     SimulatedNode coordinator = simulation.nodes.get(plan.coordinator());
+if (!coordinator.isUp()) {
+return;
+}
     var snapshot =
         new LogEntry(
             LogEntry.NONE,

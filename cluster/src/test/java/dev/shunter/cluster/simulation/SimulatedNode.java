@@ -1,5 +1,6 @@
 package dev.shunter.cluster.simulation;
 
+import dev.shunter.cluster.protocol.ProcessClaim;
 import dev.shunter.cluster.protocol.ProcessRegistry;
 import static dev.shunter.cluster.simulation.Scheduler.MILLISECOND;
 import static dev.shunter.cluster.simulation.Scheduler.SECOND;
@@ -71,6 +72,7 @@ private int incarnationCount;
 private SimulatedNode predecessor;
 
 private long processId;
+private ProcessClaim announcedClaim;
 
 /** Null while no process runs; outlives a restart of the replication. */
 private ProcessRegistry processRegistry;
@@ -216,7 +218,8 @@ replica = null;
 if (!isUp()) {
 return;
 }
-    replica.recordLatency(isRaftStalled ? SECOND : 0);
+    resumeAsMember();
+replica.recordLatency(isRaftStalled ? SECOND : 0);
     if (!isRecovered && replica.getStatus().state() != State.RECOVERING) {
       isRecovered = true;
       hasLostDisk = false;
@@ -226,7 +229,25 @@ predecessor = null;
     scheduleTask(Ticks.INTERVAL.toNanos(), this::runTick);
   }
 
-  /** Converts an interval of this node's clock to true time. */
+  /**
+ * An old process becomes the member again if it recovers with the higher claim. That is like a restore of its disk, and happens when every witness has restarted while its successor was cut off.
+ */
+private void resumeAsMember() {
+SimulatedNode successor = simulation.nodes.get(name);
+if (equals(successor)
+|| raft.admission.mode() == RaftAdmission.Mode.CLOSED
+|| raft.admission.hasJoined()
+|| successor.announcedClaim == null
+|| !announcedClaim.supersedes(successor.announcedClaim)) {
+return;
+}
+simulation.nodes.put(name, this);
+hasLostDisk = true;
+successor.predecessor = null;
+predecessor = successor;
+}
+
+/** Converts an interval of this node's clock to true time. */
   long convertToTrueNanos(long localNanos) {
     return (long) Math.ceil(localNanos / clockRate);
   }
@@ -257,6 +278,9 @@ predecessor = null;
 
   @Override
   public void sendMessage(Collection<String> recipients, Message message) {
+if (message instanceof Message.Status status) {
+announcedClaim = status.claim();
+}
     recipients.forEach(recipient -> simulation.network.sendMessage(this, recipient, message));
   }
 

@@ -13,7 +13,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** The properties simulation.firstSeed and simulation.seedCount select the seeds. */
 class SimulationTest {
   private static final long FIRST_SEED = Long.getLong("simulation.firstSeed", 0);
-  private static final long SEED_COUNT = Long.getLong("simulation.seedCount", 300);
+  private static final long SEED_COUNT = Long.getLong("simulation.seedCount", 5000);
   private static final long SEED_LIMIT_PER_BUG = 5000;
 
   @Test

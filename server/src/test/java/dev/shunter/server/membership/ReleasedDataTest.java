@@ -1,5 +1,6 @@
 package dev.shunter.server.membership;
 
+import dev.shunter.testing.ReservedPorts;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shunter.cluster.ClusterNode;
@@ -43,9 +44,7 @@ class ReleasedDataTest {
     }
     List<Member> members = new ArrayList<>();
     for (String name : List.of("planner1", "planner2", "planner3")) {
-      try (var socket = new ServerSocket(0)) {
-        members.add(new Member(name, "127.0.0.1", socket.getLocalPort()));
-      }
+      members.add(new Member(name, "127.0.0.1", ReservedPorts.reservePort()));
     }
     var machine = new ModelAdapter();
     for (Member member : members) {

@@ -8,26 +8,14 @@ import static dev.shunter.cluster.LocalCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.shunter.cluster.admin.ClusterAdmin;
-import dev.shunter.testing.ReservedPorts;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Set;
 import java.util.SortedMap;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.locks.LockSupport;
-import java.util.stream.IntStream;
-import org.apache.ratis.util.FileUtils;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -41,8 +29,11 @@ class DamagedDirectoryTest {
 
   @TempDir Path directory;
 
-  private ClusterNode<SortedMap<Long, Integer>> startNode(String name, CountingMachine machine) throws Exception {
-    var node = ClusterNode.start(ClusterOptions.createSingleNode("only", directory.resolve(name)), machine);
+  private ClusterNode<SortedMap<Long, Integer>> startNode(String name, CountingMachine machine)
+      throws Exception {
+    var node =
+        ClusterNode.start(
+            ClusterOptions.createSingleNode("only", directory.resolve(name)), machine);
     assertThat(node.waitUntilReady(TIMEOUT)).isTrue();
     return node;
   }
@@ -160,7 +151,9 @@ class DamagedDirectoryTest {
       }
       cluster.startAndWait(2);
       cluster.stopNode(2);
-      invertBit(findFiles(cluster.getDataDirectory(2).resolve("raft"), "snapshot\\.[0-9_]*").getLast(), 20);
+      invertBit(
+          findFiles(cluster.getDataDirectory(2).resolve("raft"), "snapshot\\.[0-9_]*").getLast(),
+          20);
       cluster.startAndWait(2);
 
       assertThat(readDefinitionKeys(cluster.getNode(2))).containsExactly("view");
@@ -172,13 +165,15 @@ class DamagedDirectoryTest {
   @Test
   void refusesADamagedUntrainedRecordAndKeepsTheOthers() throws Exception {
     var release = new Semaphore(0);
-    var blockedMachine = new CountingMachine() {
-      @Override
-      public byte[] train(SortedMap<Long, Integer> current, List<byte[]> records, int writeFormat) {
-        release.acquireUninterruptibly();
-        return null;
-      }
-    };
+    var blockedMachine =
+        new CountingMachine() {
+          @Override
+          public byte[] train(
+              SortedMap<Long, Integer> current, List<byte[]> records, int writeFormat) {
+            release.acquireUninterruptibly();
+            return null;
+          }
+        };
     try (var node = startNode("node", blockedMachine)) {
       for (long record = 0; record < 3; record++) {
         node.beginStatement().commit(CountingMachine.encodeRecord(record));
@@ -189,7 +184,8 @@ class DamagedDirectoryTest {
     Path segment = findFile("node", ".*\\.segment");
     invertBit(segment, 20);
 
-    assertThatThrownBy(() -> startNode("node").close()).hasMessageContaining(segment + " is damaged");
+    assertThatThrownBy(() -> startNode("node").close())
+        .hasMessageContaining(segment + " is damaged");
 
     invertBit(segment, 20);
     try (var node = startNode("node")) {

@@ -1,6 +1,5 @@
 package dev.shunter.cluster;
 
-import static dev.shunter.cluster.LocalCluster.TIMEOUT;
 import static dev.shunter.cluster.LocalCluster.findFiles;
 import static dev.shunter.cluster.LocalCluster.readDefinitionKeys;
 import static dev.shunter.cluster.LocalCluster.storeDefinition;
@@ -8,31 +7,14 @@ import static dev.shunter.cluster.LocalCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.shunter.cluster.admin.ClusterAdmin;
-import dev.shunter.testing.ReservedPorts;
 import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
-import java.util.SortedMap;
-import java.util.concurrent.Semaphore;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
-import org.apache.ratis.util.FileUtils;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** All members share one volume that runs out of space. */
 class FullDiskTest {
@@ -41,7 +23,8 @@ class FullDiskTest {
   /** CORE10: the followers cannot store the term of the election. */
   @Test
   void keepsTheStoredTermDuringAnElection() throws Exception {
-    try (var volume = new SmallVolume(directory); var cluster = new LocalCluster(volume.getRoot(), 3)) {
+    try (var volume = new SmallVolume(directory);
+        var cluster = new LocalCluster(volume.getRoot(), 3)) {
       cluster.createProxies();
       cluster.startAndWait(0, 1, 2);
       int leader = cluster.findLeader();
@@ -59,20 +42,29 @@ class FullDiskTest {
       }
       volume.freeSpace();
       cluster.partitionNodes(Set.of());
-IntStream.range(0, 3).forEach(cluster::stopNode);
+      IntStream.range(0, 3).forEach(cluster::stopNode);
 
       assertRecovery(cluster);
     }
   }
 
   private static boolean hasSpareSegments(LocalCluster cluster) {
-    return IntStream.range(0, 3).allMatch(index -> cluster.getDataDirectory(index).resolve("batches/0000000000000001.segment").toFile().length() == 8 << 20);
+    return IntStream.range(0, 3)
+        .allMatch(
+            index ->
+                cluster
+                        .getDataDirectory(index)
+                        .resolve("batches/0000000000000001.segment")
+                        .toFile()
+                        .length()
+                    == 8 << 20);
   }
 
   /** CORE1: deleting the spare segment frees enough for the batch log, and nothing for Raft. */
   @Test
   void keepsIntactStateWhenTheStartFails() throws Exception {
-    try (var volume = new SmallVolume(directory); var cluster = new LocalCluster(volume.getRoot(), 3)) {
+    try (var volume = new SmallVolume(directory);
+        var cluster = new LocalCluster(volume.getRoot(), 3)) {
       cluster.startAndWait(0, 1, 2);
       storeDefinition(cluster.getNode(0), "view", 10);
       cluster.commitRecords(0, 5);
@@ -81,7 +73,7 @@ IntStream.range(0, 3).forEach(cluster::stopNode);
       for (int index = 0; index < 3; index++) {
         int nodeIndex = index;
         // Ratis deletes its lock file when the process exits.
-for (Path lockFile : findFiles(cluster.getDataDirectory(index), "in_use.lock")) {
+        for (Path lockFile : findFiles(cluster.getDataDirectory(index), "in_use.lock")) {
           Files.delete(lockFile);
         }
         volume.fillSpace();

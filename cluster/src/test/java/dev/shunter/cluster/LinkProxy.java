@@ -1,7 +1,5 @@
 package dev.shunter.cluster;
 
-import java.util.concurrent.locks.LockSupport;
-import java.util.concurrent.TimeUnit;
 import java.io.Closeable;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -9,6 +7,8 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 
 /** Forwards one node's connections to another, so that a test can cut them. */
 final class LinkProxy implements Closeable {
@@ -16,7 +16,7 @@ final class LinkProxy implements Closeable {
   private final Set<Socket> sockets = ConcurrentHashMap.newKeySet();
   private final int targetPort;
   private boolean isCut;
-private volatile long bytesPerSecond = Long.MAX_VALUE;
+  private volatile long bytesPerSecond = Long.MAX_VALUE;
 
   LinkProxy(int targetPort) throws IOException {
     this.targetPort = targetPort;
@@ -36,9 +36,11 @@ private volatile long bytesPerSecond = Long.MAX_VALUE;
     }
   }
 
-  void limitBandwidth(long newBytesPerSecond) { bytesPerSecond = newBytesPerSecond; }
+  void limitBandwidth(long newBytesPerSecond) {
+    bytesPerSecond = newBytesPerSecond;
+  }
 
-private void acceptConnections() {
+  private void acceptConnections() {
     try {
       while (true) {
         Socket source = listener.accept();
@@ -70,10 +72,10 @@ private void acceptConnections() {
     try (to) {
       to.setTcpNoDelay(true);
       byte[] buffer = new byte[16 << 10];
-for (int byteCount; (byteCount = from.getInputStream().read(buffer)) >= 0; ) {
-to.getOutputStream().write(buffer, 0, byteCount);
-LockSupport.parkNanos(TimeUnit.SECONDS.toNanos(byteCount) / bytesPerSecond);
-}
+      for (int byteCount; (byteCount = from.getInputStream().read(buffer)) >= 0; ) {
+        to.getOutputStream().write(buffer, 0, byteCount);
+        LockSupport.parkNanos(TimeUnit.SECONDS.toNanos(byteCount) / bytesPerSecond);
+      }
     } catch (IOException _) {
       // One end has closed the connection.
     }

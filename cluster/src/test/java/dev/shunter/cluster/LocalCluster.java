@@ -1,18 +1,15 @@
 package dev.shunter.cluster;
 
-import java.util.Arrays;
-import dev.shunter.testing.ReservedPorts;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shunter.cluster.admin.ClusterAdmin;
+import dev.shunter.testing.ReservedPorts;
 import java.io.IOException;
-import java.net.BindException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -20,7 +17,6 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import org.apache.ratis.util.FileUtils;
@@ -95,17 +91,17 @@ final class LocalCluster implements AutoCloseable {
   }
 
   /** Returns the proxies of the connections that either node dials to the other. */
-List<LinkProxy> getProxies(int first, int second) {
-return List.of(proxies.get(new Link(first, second)), proxies.get(new Link(second, first)));
-}
+  List<LinkProxy> getProxies(int first, int second) {
+    return List.of(proxies.get(new Link(first, second)), proxies.get(new Link(second, first)));
+  }
 
-void cutLink(int first, int second) throws IOException {
-for (LinkProxy proxy : getProxies(first, second)) {
-proxy.setCut(true);
-}
-}
+  void cutLink(int first, int second) throws IOException {
+    for (LinkProxy proxy : getProxies(first, second)) {
+      proxy.setCut(true);
+    }
+  }
 
-void startNode(int index) throws IOException {
+  void startNode(int index) throws IOException {
     startNode(index, new CountingMachine());
   }
 
@@ -174,27 +170,28 @@ void startNode(int index) throws IOException {
   }
 
   /** Stores one definition, which is confirmed on return. */
-static void storeDefinition(ClusterNode<?> node, String key, int byteCount) {
-node.beginStatement().finish();
-DefinitionStore store = node.getDefinitionStore();
-byte[] value = new byte[byteCount];
-Arrays.fill(value, (byte) 1);
-assertThat(store.changeDefinitions(store.getDefinitions().getRevision(), Map.of(key, value))).isTrue();
-}
+  static void storeDefinition(ClusterNode<?> node, String key, int byteCount) {
+    node.beginStatement().finish();
+    DefinitionStore store = node.getDefinitionStore();
+    byte[] value = new byte[byteCount];
+    Arrays.fill(value, (byte) 1);
+    assertThat(store.changeDefinitions(store.getDefinitions().getRevision(), Map.of(key, value)))
+        .isTrue();
+  }
 
-static Set<String> readDefinitionKeys(ClusterNode<?> node) {
-node.beginStatement().finish();
-return node.getDefinitionStore().getDefinitions().values().keySet();
-}
+  static Set<String> readDefinitionKeys(ClusterNode<?> node) {
+    node.beginStatement().finish();
+    return node.getDefinitionStore().getDefinitions().values().keySet();
+  }
 
-/** Returns the files below {@code root} whose names match {@code regex}, in order. */
-static List<Path> findFiles(Path root, String regex) throws IOException {
-try (var paths = Files.walk(root)) {
-return paths.filter(path -> path.getFileName().toString().matches(regex)).sorted().toList();
-}
-}
+  /** Returns the files below {@code root} whose names match {@code regex}, in order. */
+  static List<Path> findFiles(Path root, String regex) throws IOException {
+    try (var paths = Files.walk(root)) {
+      return paths.filter(path -> path.getFileName().toString().matches(regex)).sorted().toList();
+    }
+  }
 
-void stopNode(int index) {
+  void stopNode(int index) {
     nodes.remove(index).close();
   }
 

@@ -15,7 +15,11 @@ final class SmallVolume implements AutoCloseable {
 
   SmallVolume(Path mountPoint) throws IOException {
     String script = "mount -t tmpfs -o size=128m tmpfs \"$0\" && echo mounted && exec cat";
-    process = new ProcessBuilder("unshare", "--map-root-user", "--mount", "sh", "-c", script, mountPoint.toString()).redirectErrorStream(true).start();
+    process =
+        new ProcessBuilder(
+                "unshare", "--map-root-user", "--mount", "sh", "-c", script, mountPoint.toString())
+            .redirectErrorStream(true)
+            .start();
     assertThat(process.inputReader().readLine()).isEqualTo("mounted");
     root = Path.of("/proc/" + process.pid() + "/root" + mountPoint);
   }
@@ -25,13 +29,19 @@ final class SmallVolume implements AutoCloseable {
   }
 
   void fillSpace() {
-    assertThatThrownBy(() -> {
-      try (var output = Files.newOutputStream(root.resolve("filler"), StandardOpenOption.CREATE, StandardOpenOption.APPEND)) {
-        while (true) {
-          output.write(new byte[1 << 16]);
-        }
-      }
-    }).isInstanceOf(IOException.class);
+    assertThatThrownBy(
+            () -> {
+              try (var output =
+                  Files.newOutputStream(
+                      root.resolve("filler"),
+                      StandardOpenOption.CREATE,
+                      StandardOpenOption.APPEND)) {
+                while (true) {
+                  output.write(new byte[1 << 16]);
+                }
+              }
+            })
+        .isInstanceOf(IOException.class);
     assertThat(root.toFile().getUsableSpace()).isLessThan(1 << 20);
   }
 

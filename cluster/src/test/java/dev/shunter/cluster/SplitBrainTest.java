@@ -1,15 +1,15 @@
 package dev.shunter.cluster;
 
-import java.util.ArrayList;
-import dev.shunter.testing.ReservedPorts;
 import static dev.shunter.cluster.LocalCluster.TIMEOUT;
 import static dev.shunter.cluster.LocalCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.shunter.cluster.admin.ClusterAdmin;
+import dev.shunter.testing.ReservedPorts;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -84,82 +84,85 @@ class SplitBrainTest {
   }
 
   /** CORE9, ADM1 */
-@Test
-void stopsTheOldProcessOfAMemberThatWasStartedElsewhere() throws Exception {
-try (var cluster = new LocalCluster(directory, 3)) {
-cluster.createProxies();
-cluster.startAndWait(0, 1, 2);
-cluster.commitRecords(2, 20);
-cluster.partitionNodes(Set.of(2));
-List<Member> members = new ArrayList<>(cluster.getMembers());
-members.set(2, new Member("node2", "127.0.0.1", ReservedPorts.reservePort()));
-var options = new ClusterOptions("node2", directory.resolve("successor"), members, null);
-try (var successor = ClusterNode.start(options, new CountingMachine())) {
-assertThat(successor.waitUntilReady(TIMEOUT)).isTrue();
+  @Test
+  void stopsTheOldProcessOfAMemberThatWasStartedElsewhere() throws Exception {
+    try (var cluster = new LocalCluster(directory, 3)) {
+      cluster.createProxies();
+      cluster.startAndWait(0, 1, 2);
+      cluster.commitRecords(2, 20);
+      cluster.partitionNodes(Set.of(2));
+      List<Member> members = new ArrayList<>(cluster.getMembers());
+      members.set(2, new Member("node2", "127.0.0.1", ReservedPorts.reservePort()));
+      var options = new ClusterOptions("node2", directory.resolve("successor"), members, null);
+      try (var successor = ClusterNode.start(options, new CountingMachine())) {
+        assertThat(successor.waitUntilReady(TIMEOUT)).isTrue();
 
-cluster.partitionNodes(Set.of());
-cluster.waitForRefusal(2, "has stopped serving, because another process has started as node2");
-cluster.stopNode(0);
-LocalCluster.storeDefinition(successor, "view", 10);
-assertThat(LocalCluster.readDefinitionKeys(cluster.getNode(1))).containsExactly("view");
-}
-cluster.waitForRefusal(1, "reaches 1 of 3 members");
-assertThat(cluster.getNode(2).waitUntilReady(REFUSAL_DURATION)).isFalse();
+        cluster.partitionNodes(Set.of());
+        cluster.waitForRefusal(
+            2, "has stopped serving, because another process has started as node2");
+        cluster.stopNode(0);
+        LocalCluster.storeDefinition(successor, "view", 10);
+        assertThat(LocalCluster.readDefinitionKeys(cluster.getNode(1))).containsExactly("view");
+      }
+      cluster.waitForRefusal(1, "reaches 1 of 3 members");
+      assertThat(cluster.getNode(2).waitUntilReady(REFUSAL_DURATION)).isFalse();
 
-cluster.stopNode(2);
-cluster.startAndWait(0, 2);
-assertThat(LocalCluster.readDefinitionKeys(cluster.getNode(2))).containsExactly("view");
-cluster.assertRecordsTrainedOnce();
-}
-}
+      cluster.stopNode(2);
+      cluster.startAndWait(0, 2);
+      assertThat(LocalCluster.readDefinitionKeys(cluster.getNode(2))).containsExactly("view");
+      cluster.assertRecordsTrainedOnce();
+    }
+  }
 
-/** ADM2 */
-@Test
-void distrustsTheRemovalsOnARestoredDisk() throws Exception {
-try (var cluster = new LocalCluster(directory, 3); var admin = cluster.connectAdmin()) {
-cluster.startAndWait(0, 1, 2);
-for (int index = 1; index < 3; index++) {
-admin.removeMember("node" + index);
-}
-cluster.stopNode(0);
-cluster.backUpDisk(0);
-cluster.startNode(0);
-for (int index = 1; index < 3; index++) {
-cluster.stopNode(index);
-cluster.startNode(index);
-admin.addMember(cluster.getMembers().get(index));
-}
-cluster.commitRecords(1, 20);
-cluster.assertRecordsTrainedOnce();
-cluster.commitRecords(1, 1);
-cluster.close();
+  /** ADM2 */
+  @Test
+  void distrustsTheRemovalsOnARestoredDisk() throws Exception {
+    try (var cluster = new LocalCluster(directory, 3);
+        var admin = cluster.connectAdmin()) {
+      cluster.startAndWait(0, 1, 2);
+      for (int index = 1; index < 3; index++) {
+        admin.removeMember("node" + index);
+      }
+      cluster.stopNode(0);
+      cluster.backUpDisk(0);
+      cluster.startNode(0);
+      for (int index = 1; index < 3; index++) {
+        cluster.stopNode(index);
+        cluster.startNode(index);
+        admin.addMember(cluster.getMembers().get(index));
+      }
+      cluster.commitRecords(1, 20);
+      cluster.assertRecordsTrainedOnce();
+      cluster.commitRecords(1, 1);
+      cluster.close();
 
-cluster.restoreDisk(0);
-cluster.startNode(0);
-assertThat(cluster.getNode(0).waitUntilReady(REFUSAL_DURATION)).isFalse();
-cluster.waitForRefusal(0, "waits for node1, node2");
+      cluster.restoreDisk(0);
+      cluster.startNode(0);
+      assertThat(cluster.getNode(0).waitUntilReady(REFUSAL_DURATION)).isFalse();
+      cluster.waitForRefusal(0, "waits for node1, node2");
 
-cluster.startAndWait(1, 2);
-cluster.commitRecords(0, 1);
-cluster.assertRecordsTrainedOnce();
-}
-}
+      cluster.startAndWait(1, 2);
+      cluster.commitRecords(0, 1);
+      cluster.assertRecordsTrainedOnce();
+    }
+  }
 
-@Test
-void restartsWithoutAReplacedMemberThatTheConfigurationStillLists() throws Exception {
-try (var cluster = new LocalCluster(directory, 4); var admin = cluster.connectAdmin()) {
-cluster.startAndWait(0, 1, 2, 3);
-cluster.stopNode(3);
-admin.removeMember("node3");
-cluster.commitRecords(0, 5);
-cluster.close();
+  @Test
+  void restartsWithoutAReplacedMemberThatTheConfigurationStillLists() throws Exception {
+    try (var cluster = new LocalCluster(directory, 4);
+        var admin = cluster.connectAdmin()) {
+      cluster.startAndWait(0, 1, 2, 3);
+      cluster.stopNode(3);
+      admin.removeMember("node3");
+      cluster.commitRecords(0, 5);
+      cluster.close();
 
-cluster.startAndWait(0, 1, 2);
-cluster.assertRecordsTrainedOnce();
-}
-}
+      cluster.startAndWait(0, 1, 2);
+      cluster.assertRecordsTrainedOnce();
+    }
+  }
 
-@Test
+  @Test
   void electsNoLeaderFromADiskThatListsOneMember() throws Exception {
     try (var cluster = new LocalCluster(directory, 1)) {
       cluster.startAndWait(0);

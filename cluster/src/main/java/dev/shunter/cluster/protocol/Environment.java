@@ -15,9 +15,9 @@ import java.util.function.Supplier;
  */
 public interface Environment {
   /** Returns the same instance to every incarnation of this process. */
-ProcessRegistry getProcessRegistry();
+  ProcessRegistry getProcessRegistry();
 
-long getNanoTime();
+  long getNanoTime();
 
   long nextRandomLong();
 
@@ -42,9 +42,9 @@ long getNanoTime();
   void setRaftAdmission(RaftAdmission admission);
 
   /** Ends this incarnation. The next one has the same disk. */
-void restartReplication(String reason);
+  void restartReplication(String reason);
 
-/** Ends this incarnation. The next one has the same batches, and no Raft state. */
+  /** Ends this incarnation. The next one has the same batches, and no Raft state. */
   void discardRaftState();
 
   /** Returns whether any incarnation on this disk has discarded its Raft state. */

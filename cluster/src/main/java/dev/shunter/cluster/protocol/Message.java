@@ -23,18 +23,18 @@ public sealed interface Message {
    * The first message in each direction of a connection.
    *
    * @param readsFixedLayouts false from release 0.1.0, which reads only CBOR
- * @param processId see {@link ProcessClaim}; 0 from a release without claims
- */
-record Hello(String name, boolean readsFixedLayouts, long processId) implements Message {}
+   * @param processId see {@link ProcessClaim}; 0 from a release without claims
+   */
+  record Hello(String name, boolean readsFixedLayouts, long processId) implements Message {}
 
   /**
    * The heartbeat.
    *
    * @param statementRate the sender's statements per second
    * @param latencyNanos the recent latency of an empty statement on the sender
- * @param claim the sender's own; null from a release without claims
- * @param knownClaims per name, the highest claim that the sender has received
- */
+   * @param claim the sender's own; null from a release without claims
+   * @param knownClaims per name, the highest claim that the sender has received
+   */
   record Status(
       long incarnation,
       long clusterId,
@@ -45,8 +45,12 @@ record Hello(String name, boolean readsFixedLayouts, long processId) implements 
       Formats readableFormats,
       Generation generation,
       double statementRate,
-      long latencyNanos, @Nullable ProcessClaim claim, Map<String, ProcessClaim> knownClaims) implements Message { public Status {
-knownClaims = Objects.requireNonNullElse(knownClaims, Map.of());
+      long latencyNanos,
+      @Nullable ProcessClaim claim,
+      Map<String, ProcessClaim> knownClaims)
+      implements Message {
+    public Status {
+      knownClaims = Objects.requireNonNullElse(knownClaims, Map.of());
       generation = Objects.requireNonNullElse(generation, Generation.FIRST);
       readableFormats = Objects.requireNonNullElse(readableFormats, Formats.OLDEST);
     }
@@ -62,15 +66,15 @@ knownClaims = Objects.requireNonNullElse(knownClaims, Map.of());
   }
 
   /**
- * The reply to a message from an earlier view.
- *
- * @param incarnations per member, the incarnation that had joined last when {@code view} began
- */
-record ViewUpdate(View view, Map<String, Long> incarnations) implements Message {
-public ViewUpdate {
-incarnations = Objects.requireNonNullElse(incarnations, Map.of());
-}
-}
+   * The reply to a message from an earlier view.
+   *
+   * @param incarnations per member, the incarnation that had joined last when {@code view} began
+   */
+  record ViewUpdate(View view, Map<String, Long> incarnations) implements Message {
+    public ViewUpdate {
+      incarnations = Objects.requireNonNullElse(incarnations, Map.of());
+    }
+  }
 
   /** A command for the leader to append. */
   record Proposal(Command command) implements Message {}
@@ -90,11 +94,12 @@ incarnations = Objects.requireNonNullElse(incarnations, Map.of());
   record Acknowledgement(long stream, long epoch, long round, long floor) implements Message {}
 
   /** Asks a member to acknowledge no view before {@code view}. */
-  record FenceRequest(long barrierId, View view, Map<String, Long> incarnations) implements Message {
-public FenceRequest {
-incarnations = Objects.requireNonNullElse(incarnations, Map.of());
-}
-}
+  record FenceRequest(long barrierId, View view, Map<String, Long> incarnations)
+      implements Message {
+    public FenceRequest {
+      incarnations = Objects.requireNonNullElse(incarnations, Map.of());
+    }
+  }
 
   record FenceResponse(long barrierId, long incarnation, boolean isRecovered, BatchSet batches)
       implements Message {}

@@ -27,7 +27,7 @@ public final class Peers {
   private final Map<String, Contact> lastContacts = new HashMap<>();
   private long token;
   private View view;
-private Map<String, Long> viewIncarnations = Map.of();
+  private Map<String, Long> viewIncarnations = Map.of();
   private RaftStatus raftStatus = RaftStatus.EMPTY;
   private long tickCount;
 
@@ -61,20 +61,23 @@ private Map<String, Long> viewIncarnations = Map.of();
   }
 
   Map<String, Long> getViewIncarnations() {
-return viewIncarnations;
-}
+    return viewIncarnations;
+  }
 
-/** Returns whether, in the current view, another incarnation of {@code name} has joined last. */
-boolean isOutdatedIncarnation(String name, long candidate) {
-return viewIncarnations.getOrDefault(name, candidate) != candidate;
-}
+  /** Returns whether, in the current view, another incarnation of {@code name} has joined last. */
+  boolean isOutdatedIncarnation(String name, long candidate) {
+    return viewIncarnations.getOrDefault(name, candidate) != candidate;
+  }
 
-/** Applies {@link #isOutdatedIncarnation} to this node, or to the sender of a peer's heartbeats. */
-boolean isOutdatedMember(String name) {
-return isOutdatedIncarnation(name, heartbeats.get(name) instanceof Status status ? status.incarnation() : incarnation);
-}
+  /**
+   * Applies {@link #isOutdatedIncarnation} to this node, or to the sender of a peer's heartbeats.
+   */
+  boolean isOutdatedMember(String name) {
+    return isOutdatedIncarnation(
+        name, heartbeats.get(name) instanceof Status status ? status.incarnation() : incarnation);
+  }
 
-public long getTickCount() {
+  public long getTickCount() {
     return tickCount;
   }
 
@@ -143,13 +146,13 @@ public long getTickCount() {
   }
 
   /** Returns the configured nodes that only a disk which may be a backup reports as removed. */
-Set<String> listUnverifiedRemovals() {
-Set<String> names = new TreeSet<>(configuredNames);
-names.removeAll(listPossibleMembers());
-return environment.getProcessRegistry().isDiskCurrent() ? Set.of() : names;
-}
+  Set<String> listUnverifiedRemovals() {
+    Set<String> names = new TreeSet<>(configuredNames);
+    names.removeAll(listPossibleMembers());
+    return environment.getProcessRegistry().isDiskCurrent() ? Set.of() : names;
+  }
 
-Set<String> listHeartbeatRecipients() {
+  Set<String> listHeartbeatRecipients() {
     Set<String> names = listPossibleMembers();
     names.addAll(lastContacts.keySet());
     names.remove(localName);
@@ -211,8 +214,8 @@ Set<String> listHeartbeatRecipients() {
   }
 
   void setView(View newView, Map<String, Long> incarnations) {
-view = newView;
-viewIncarnations = incarnations;
+    view = newView;
+    viewIncarnations = incarnations;
     heartbeats.values().removeIf(this::isForeignNode);
   }
 
@@ -221,12 +224,12 @@ viewIncarnations = incarnations;
   }
 
   /** A superseded process, and a node of another cluster or generation, count as unreachable. */
-void recordStatus(String sender, Status status) {
-if (!isForeignCluster(status.clusterId()) && !recordClaims(sender, status)) {
-// The sender learns of the higher claim from this node's heartbeats.
-lastContacts.putIfAbsent(sender, new Contact(0, tickCount));
-return;
-}
+  void recordStatus(String sender, Status status) {
+    if (!isForeignCluster(status.clusterId()) && !recordClaims(sender, status)) {
+      // The sender learns of the higher claim from this node's heartbeats.
+      lastContacts.putIfAbsent(sender, new Contact(0, tickCount));
+      return;
+    }
     Contact previous = lastContacts.put(sender, new Contact(status.incarnation(), tickCount));
     if (previous == null || previous.incarnation() != status.incarnation()) {
       token = environment.nextRandomLong();
@@ -239,23 +242,23 @@ return;
   }
 
   /** Returns whether both the sender and this process hold the highest claims to their names. */
-private boolean recordClaims(String sender, Status status) {
-ProcessRegistry registry = environment.getProcessRegistry();
-ProcessClaim claim = status.claim();
-if (claim == null) {
-return registry.findRefusal() == null;
-}
-List<String> changedNames = registry.mergeClaims(status.knownClaims());
-changedNames.addAll(registry.mergeClaims(Map.of(sender, claim)));
-changedNames.remove(localName);
-for (String name : changedNames) {
-markUnreachable(name);
-token = environment.nextRandomLong();
-}
-return registry.findRefusal() == null && !registry.isSuperseded(sender, claim);
-}
+  private boolean recordClaims(String sender, Status status) {
+    ProcessRegistry registry = environment.getProcessRegistry();
+    ProcessClaim claim = status.claim();
+    if (claim == null) {
+      return registry.findRefusal() == null;
+    }
+    List<String> changedNames = registry.mergeClaims(status.knownClaims());
+    changedNames.addAll(registry.mergeClaims(Map.of(sender, claim)));
+    changedNames.remove(localName);
+    for (String name : changedNames) {
+      markUnreachable(name);
+      token = environment.nextRandomLong();
+    }
+    return registry.findRefusal() == null && !registry.isSuperseded(sender, claim);
+  }
 
-private boolean isForeignNode(Status status) {
+  private boolean isForeignNode(Status status) {
     return isForeignCluster(status.clusterId()) || !status.generation().equals(view.generation());
   }
 
@@ -264,25 +267,27 @@ private boolean isForeignNode(Status status) {
   }
 
   /** Keeps a peer reachable while its heartbeats wait behind a large message. */
-void recordActivity(String name) {
-lastContacts.computeIfPresent(name, (_, contact) -> new Contact(contact.incarnation(), tickCount));
-}
+  void recordActivity(String name) {
+    lastContacts.computeIfPresent(
+        name, (_, contact) -> new Contact(contact.incarnation(), tickCount));
+  }
 
-/** Returns whether this node's claim has changed, so that its witnesses must answer again. */
-boolean raiseClaimEpoch() {
-long highestEpoch = heartbeats.values().stream().mapToLong(Status::epoch).reduce(view.epoch(), Math::max);
-boolean hasChanged = environment.getProcessRegistry().raiseEpoch(highestEpoch);
-if (hasChanged) {
-token = environment.nextRandomLong();
-}
-return hasChanged;
-}
+  /** Returns whether this node's claim has changed, so that its witnesses must answer again. */
+  boolean raiseClaimEpoch() {
+    long highestEpoch =
+        heartbeats.values().stream().mapToLong(Status::epoch).reduce(view.epoch(), Math::max);
+    boolean hasChanged = environment.getProcessRegistry().raiseEpoch(highestEpoch);
+    if (hasChanged) {
+      token = environment.nextRandomLong();
+    }
+    return hasChanged;
+  }
 
-void advanceTick() {
-tickCount++;
-if (environment.getProcessRegistry().handleTick()) {
-token = environment.nextRandomLong();
-}
+  void advanceTick() {
+    tickCount++;
+    if (environment.getProcessRegistry().handleTick()) {
+      token = environment.nextRandomLong();
+    }
 
     lastContacts.forEach(
         (name, contact) -> {

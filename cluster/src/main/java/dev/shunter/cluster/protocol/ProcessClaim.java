@@ -16,7 +16,9 @@ import java.util.Comparator;
 @JsonPropertyOrder({"epoch", "counter", "processId", "joinEpoch"})
 public record ProcessClaim(long epoch, long counter, long processId, long joinEpoch) {
   private static final Comparator<ProcessClaim> ORDER =
-      Comparator.comparingLong(ProcessClaim::epoch).thenComparingLong(ProcessClaim::counter).thenComparingLong(ProcessClaim::processId);
+      Comparator.comparingLong(ProcessClaim::epoch)
+          .thenComparingLong(ProcessClaim::counter)
+          .thenComparingLong(ProcessClaim::processId);
 
   public boolean supersedes(ProcessClaim other) {
     return ORDER.compare(this, other) > 0;
@@ -24,6 +26,8 @@ public record ProcessClaim(long epoch, long counter, long processId, long joinEp
 
   /** Returns the higher claim, or the more recent report of the same one. */
   ProcessClaim selectNewer(ProcessClaim other) {
-    return supersedes(other) || (!other.supersedes(this) && joinEpoch > other.joinEpoch) ? this : other;
+    return supersedes(other) || (!other.supersedes(this) && joinEpoch > other.joinEpoch)
+        ? this
+        : other;
   }
 }

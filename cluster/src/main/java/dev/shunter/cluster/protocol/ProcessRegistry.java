@@ -9,15 +9,21 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Decides which process is a member, when it was started again while its old process still runs. Outlives this process's incarnations, and is confined to the protocol's thread.
+ * Decides which process is a member, when it was started again while its old process still runs.
+ * Outlives this process's incarnations, and is confined to the protocol's thread.
  *
- * <p>Every heartbeat carries the highest {@link ProcessClaim} that its sender knows for each name. A starting process raises its claim above all that its witnesses know, and they ignore its predecessors from then on. journal/bug-CORE9-unfenced-process.md has the argument.
+ * <p>Every heartbeat carries the highest {@link ProcessClaim} that its sender knows for each name.
+ * A starting process raises its claim above all that its witnesses know, and they ignore its
+ * predecessors from then on. journal/bug-CORE9-unfenced-process.md has the argument.
  */
 public final class ProcessRegistry {
   /** The id of a process whose release makes no claims. It is never fenced. */
   private static final long NO_PROCESS_ID = 0;
 
-  /** How long a higher claim suspends this process, if its holder may have exited before this one started. */
+  /**
+   * How long a higher claim suspends this process, if its holder may have exited before this one
+   * started.
+   */
   private static final int SUSPENSION_TICKS = Ticks.convertMillis(5000);
 
   private static final Logger LOGGER = LoggerFactory.getLogger(ProcessRegistry.class);
@@ -27,20 +33,24 @@ public final class ProcessRegistry {
   private ProcessClaim localClaim;
   private boolean isClaimUsed;
   private boolean isReplaced;
-private boolean hasNewReport;
+  private boolean hasNewReport;
   private int suspendedTicks;
-private long outbidProcessId;
+  private long outbidProcessId;
   private volatile boolean isDiskCurrent;
 
   /**
- * {@code startMillis} is the wall-clock time. It usually orders this process after earlier ones that its witnesses never met, and so saves a suspension; safety does not depend on it.
- */
-public ProcessRegistry(String localName, long processId, long startMillis) {
+   * {@code startMillis} is the wall-clock time. It usually orders this process after earlier ones
+   * that its witnesses never met, and so saves a suspension; safety does not depend on it.
+   */
+  public ProcessRegistry(String localName, long processId, long startMillis) {
     this.localName = localName;
     localClaim = new ProcessClaim(0, startMillis, processId, 0);
   }
 
-  /** Returns whether messages other than heartbeats may pass to and from this process of {@code peer}. */
+  /**
+   * Returns whether messages other than heartbeats may pass to and from this process of {@code
+   * peer}.
+   */
   public boolean isCurrentProcess(String peer, long processId) {
     ProcessClaim claim = claims.get(peer);
     return claim == null || processId == NO_PROCESS_ID || claim.processId() == processId;
@@ -71,39 +81,44 @@ public ProcessRegistry(String localName, long processId, long startMillis) {
   /** Returns why this process must take no part in the cluster, or null if it may. */
   @Nullable String findRefusal() {
     if (isReplaced) {
-      return "this process has stopped serving, because another process has started as %s".formatted(localName);
+      return "this process has stopped serving, because another process has started as %s"
+          .formatted(localName);
     }
     return isSuspended()
-        ? "this process is suspended, because another process has started as %s".formatted(localName)
+        ? "this process is suspended, because another process has started as %s"
+            .formatted(localName)
         : null;
   }
 
   /** Of two starting processes that keep raising their claims, the one with the lower id waits. */
-private boolean isSuspended() {
-return claims.get(localName) instanceof ProcessClaim highest
-&& highest.supersedes(localClaim)
-&& (isClaimUsed || (highest.processId() == outbidProcessId && outbidProcessId > localClaim.processId()));
-}
+  private boolean isSuspended() {
+    return claims.get(localName) instanceof ProcessClaim highest
+        && highest.supersedes(localClaim)
+        && (isClaimUsed
+            || (highest.processId() == outbidProcessId
+                && outbidProcessId > localClaim.processId()));
+  }
 
-/** Returns whether {@code rival} proves that its holder ran after this process had started. */
-private boolean isSuccessor(ProcessClaim rival) {
-return localClaim.joinEpoch() == 0
-? rival.joinEpoch() > localClaim.epoch()
-: Math.max(rival.epoch(), rival.joinEpoch()) >= localClaim.joinEpoch();
-}
+  /** Returns whether {@code rival} proves that its holder ran after this process had started. */
+  private boolean isSuccessor(ProcessClaim rival) {
+    return localClaim.joinEpoch() == 0
+        ? rival.joinEpoch() > localClaim.epoch()
+        : Math.max(rival.epoch(), rival.joinEpoch()) >= localClaim.joinEpoch();
+  }
 
-/** Records {@code reported}, and returns the names that have passed to another process. */
+  /** Records {@code reported}, and returns the names that have passed to another process. */
   List<String> mergeClaims(Map<String, ProcessClaim> reported) {
     hasNewReport = true;
-List<String> changedNames = new ArrayList<>();
-    reported.forEach((name, claim) -> {
-      ProcessClaim previous = claims.getOrDefault(name, claim);
-      ProcessClaim newer = claim.selectNewer(previous);
-      claims.put(name, newer);
-      if (newer.processId() != previous.processId()) {
-        changedNames.add(name);
-      }
-    });
+    List<String> changedNames = new ArrayList<>();
+    reported.forEach(
+        (name, claim) -> {
+          ProcessClaim previous = claims.getOrDefault(name, claim);
+          ProcessClaim newer = claim.selectNewer(previous);
+          claims.put(name, newer);
+          if (newer.processId() != previous.processId()) {
+            changedNames.add(name);
+          }
+        });
     if (isClaimUsed
         && !isReplaced
         && claims.get(localName) instanceof ProcessClaim highest
@@ -116,50 +131,63 @@ List<String> changedNames = new ArrayList<>();
   }
 
   /**
- * Raises this process's claim above a higher one, unless that suspends it. Must be called once per tick.
- *
- * @return whether the claim has changed
- */
-boolean handleTick() {
-// A process that is cut off must not overtake a successor of which it has yet to hear.
-boolean isUninformed = isClaimUsed && !hasNewReport;
-hasNewReport = false;
-ProcessClaim highest = localClaim.selectNewer(claims.getOrDefault(localName, localClaim));
-if (!highest.supersedes(localClaim) || isReplaced || (isSuspended() && ++suspendedTicks <= SUSPENSION_TICKS) || isUninformed) {
-return false;
-}
-outbidProcessId = highest.processId();
-isClaimUsed = false;
-isDiskCurrent = false;
-suspendedTicks = 0;
-localClaim = new ProcessClaim(highest.epoch(), Math.max(localClaim.counter(), highest.counter()) + 1, localClaim.processId(), localClaim.joinEpoch());
-return true;
-}
+   * Raises this process's claim above a higher one, unless that suspends it. Must be called once
+   * per tick.
+   *
+   * @return whether the claim has changed
+   */
+  boolean handleTick() {
+    // A process that is cut off must not overtake a successor of which it has yet to hear.
+    boolean isUninformed = isClaimUsed && !hasNewReport;
+    hasNewReport = false;
+    ProcessClaim highest = localClaim.selectNewer(claims.getOrDefault(localName, localClaim));
+    if (!highest.supersedes(localClaim)
+        || isReplaced
+        || (isSuspended() && ++suspendedTicks <= SUSPENSION_TICKS)
+        || isUninformed) {
+      return false;
+    }
+    outbidProcessId = highest.processId();
+    isClaimUsed = false;
+    isDiskCurrent = false;
+    suspendedTicks = 0;
+    localClaim =
+        new ProcessClaim(
+            highest.epoch(),
+            Math.max(localClaim.counter(), highest.counter()) + 1,
+            localClaim.processId(),
+            localClaim.joinEpoch());
+    return true;
+  }
 
-/**
- * Raises this process's claim to {@code epoch}, which orders it after predecessors that every witness has forgotten.
- *
- * @return whether the claim has changed
- */
-boolean raiseEpoch(long epoch) {
-if (epoch <= localClaim.epoch()) {
-return false;
-}
-localClaim = new ProcessClaim(epoch, localClaim.counter(), localClaim.processId(), localClaim.joinEpoch());
-return true;
-}
+  /**
+   * Raises this process's claim to {@code epoch}, which orders it after predecessors that every
+   * witness has forgotten.
+   *
+   * @return whether the claim has changed
+   */
+  boolean raiseEpoch(long epoch) {
+    if (epoch <= localClaim.epoch()) {
+      return false;
+    }
+    localClaim =
+        new ProcessClaim(
+            epoch, localClaim.counter(), localClaim.processId(), localClaim.joinEpoch());
+    return true;
+  }
 
-boolean isClaimUsed() {
-return isClaimUsed;
-}
+  boolean isClaimUsed() {
+    return isClaimUsed;
+  }
 
-/** Called before this process takes part in Raft. A higher claim then suspends or stops it. */
-void markClaimUsed() {
+  /** Called before this process takes part in Raft. A higher claim then suspends or stops it. */
+  void markClaimUsed() {
     isClaimUsed = true;
   }
 
   void recordJoin(long epoch) {
-    localClaim = new ProcessClaim(localClaim.epoch(), localClaim.counter(), localClaim.processId(), epoch);
+    localClaim =
+        new ProcessClaim(localClaim.epoch(), localClaim.counter(), localClaim.processId(), epoch);
     markDiskCurrent();
   }
 }

@@ -1,6 +1,5 @@
 package dev.shunter.cluster.protocol;
 
-import org.jspecify.annotations.Nullable;
 import dev.shunter.cluster.Member;
 import dev.shunter.cluster.protocol.Message.Status;
 import dev.shunter.cluster.protocol.RaftAdmission.Mode;
@@ -13,6 +12,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Readmits a restarted node to Raft without trusting its disk, which may be old or empty.
@@ -65,19 +65,22 @@ final class RaftRecovery {
   }
 
   void handleAppliedState(ControlState state) {
-    if (!hasJoined && Objects.equals(state.incarnations().get(peers.getLocalName()), peers.getIncarnation())) {
-hasJoined = true;
-environment.getProcessRegistry().recordJoin(state.view().epoch());
-}
-}
+    if (!hasJoined
+        && Objects.equals(state.incarnations().get(peers.getLocalName()), peers.getIncarnation())) {
+      hasJoined = true;
+      environment.getProcessRegistry().recordJoin(state.view().epoch());
+    }
+  }
 
-/** Returns why this incarnation must end, because another process has taken its place, or null. */
-@Nullable String findRestartReason() {
-if (hasJoined && peers.isOutdatedMember(peers.getLocalName())) {
-return "another incarnation of %s has joined".formatted(peers.getLocalName());
-}
-return mode == Mode.CLOSED ? null : environment.getProcessRegistry().findRefusal();
-}
+  /**
+   * Returns why this incarnation must end, because another process has taken its place, or null.
+   */
+  @Nullable String findRestartReason() {
+    if (hasJoined && peers.isOutdatedMember(peers.getLocalName())) {
+      return "another incarnation of %s has joined".formatted(peers.getLocalName());
+    }
+    return mode == Mode.CLOSED ? null : environment.getProcessRegistry().findRefusal();
+  }
 
   /** A node that {@code isStalled} leaves leadership to the others, if they can elect a leader. */
   void handleTick(boolean isStalled) {
@@ -85,8 +88,9 @@ return mode == Mode.CLOSED ? null : environment.getProcessRegistry().findRefusal
     if (hasJoined) {
       minimumLastEntry = LogPosition.NONE;
       leaderlessTicks = isStalled && peers.findLeader() == null ? leaderlessTicks + 1 : 0;
-      boolean shouldYield = isStalled && leaderlessTicks < SUCCESSION_TIMEOUT_TICKS && canPeersElect();
-mode = shouldYield || !isMajorityReachable() ? Mode.VOTING : Mode.CAMPAIGNING;
+      boolean shouldYield =
+          isStalled && leaderlessTicks < SUCCESSION_TIMEOUT_TICKS && canPeersElect();
+      mode = shouldYield || !isMajorityReachable() ? Mode.VOTING : Mode.CAMPAIGNING;
     } else {
       if (mode == Mode.CLOSED) {
         recoverTerm();
@@ -116,13 +120,18 @@ mode = shouldYield || !isMajorityReachable() ? Mode.VOTING : Mode.CAMPAIGNING;
             peerTokens));
   }
 
-  /** Ratis's own check runs only while nothing is appended, and its followers refuse to vote until then. */
-private boolean isMajorityReachable() {
-Predicate<String> isReachable = name -> name.equals(peers.getLocalName()) || peers.getHeartbeats().containsKey(name);
-return peers.getRaftStatus().voterGroups().stream().allMatch(voters -> voters.stream().filter(isReachable).count() > voters.size() / 2);
-}
+  /**
+   * Ratis's own check runs only while nothing is appended, and its followers refuse to vote until
+   * then.
+   */
+  private boolean isMajorityReachable() {
+    Predicate<String> isReachable =
+        name -> name.equals(peers.getLocalName()) || peers.getHeartbeats().containsKey(name);
+    return peers.getRaftStatus().voterGroups().stream()
+        .allMatch(voters -> voters.stream().filter(isReachable).count() > voters.size() / 2);
+  }
 
-private boolean canPeersElect() {
+  private boolean canPeersElect() {
     return peers.countRecoveredPeers() >= peers.getView().getMajority()
         && peers.getReachableMembers().values().stream()
             .anyMatch(status -> status.raft().matchesAdmission(RaftAdmission::canCampaign));
@@ -135,14 +144,15 @@ private boolean canPeersElect() {
     }
     var witnesses = new Witnesses(peers, _ -> true);
     ProcessRegistry registry = environment.getProcessRegistry();
-// A process that has taken part before may have a successor, of which sufficient witnesses know.
-boolean canRaiseClaim = !registry.isClaimUsed() || witnesses.isSufficient();
-if (registry.findRefusal() != null || (canRaiseClaim && peers.raiseClaimEpoch())) {
-return;
-}
-if (witnesses.isSufficient()) {
-registry.markClaimUsed();
-mode = Mode.FOLLOWING;
+    // A process that has taken part before may have a successor, of which sufficient witnesses
+    // know.
+    boolean canRaiseClaim = !registry.isClaimUsed() || witnesses.isSufficient();
+    if (registry.findRefusal() != null || (canRaiseClaim && peers.raiseClaimEpoch())) {
+      return;
+    }
+    if (witnesses.isSufficient()) {
+      registry.markClaimUsed();
+      mode = Mode.FOLLOWING;
       minimumTerm = Math.max(minimumTerm, witnesses.getHighestTerm());
       minimumVoteTerm = witnesses.getHighestTerm() + 1;
     }
@@ -170,10 +180,12 @@ mode = Mode.FOLLOWING;
 
   /** A peer that has not joined runs no election, and so keeps naming a leader that has failed. */
   private boolean isLeaderKnown() {
-    Status leaderStatus = peers.findLeader() instanceof String leader ? peers.getHeartbeats().get(leader) : null;
-return peers.isLeader()
-|| (leaderStatus != null && leaderStatus.raft().matchesAdmission(RaftAdmission::canCampaign))
-|| peers.getReachableMembers().values().stream()
+    Status leaderStatus =
+        peers.findLeader() instanceof String leader ? peers.getHeartbeats().get(leader) : null;
+    return peers.isLeader()
+        || (leaderStatus != null
+            && leaderStatus.raft().matchesAdmission(RaftAdmission::canCampaign))
+        || peers.getReachableMembers().values().stream()
             .anyMatch(
                 status ->
                     status.hasJoined()

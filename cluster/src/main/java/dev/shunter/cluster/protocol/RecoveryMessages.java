@@ -1,7 +1,7 @@
 package dev.shunter.cluster.protocol;
 
-import java.util.TreeSet;
 import java.util.Set;
+import java.util.TreeSet;
 
 /** Tells clients and operators what a recovering node waits for. */
 final class RecoveryMessages {
@@ -19,11 +19,12 @@ final class RecoveryMessages {
               .formatted(name, missing);
     }
     Set<String> formerMembers = new TreeSet<>(witnesses.findAwaitedFormerMembers());
-formerMembers.removeAll(peers.getHeartbeats().keySet());
-if (!formerMembers.isEmpty() && !witnesses.isSufficient()) {
-return "node %s is recovering, and waits for %s; if they were removed and not added again, delete them from cluster.members and restart it".formatted(name, String.join(", ", formerMembers));
-}
-if (peers.isUnfounded() && !witnesses.findDisagreeingNames().isEmpty()) {
+    formerMembers.removeAll(peers.getHeartbeats().keySet());
+    if (!formerMembers.isEmpty() && !witnesses.isSufficient()) {
+      return "node %s is recovering, and waits for %s; if they were removed and not added again, delete them from cluster.members and restart it"
+          .formatted(name, String.join(", ", formerMembers));
+    }
+    if (peers.isUnfounded() && !witnesses.findDisagreeingNames().isEmpty()) {
       return "node %s cannot found the cluster, because cluster.members differs on %s"
           .formatted(name, String.join(", ", witnesses.findDisagreeingNames()));
     }

@@ -186,11 +186,11 @@ public final class Replica<M> {
   }
 
   /** Reports that a part of a message from {@code peer} has arrived. */
-public void handlePartialMessage(String peer) {
-peers.recordActivity(peer);
-}
+  public void handlePartialMessage(String peer) {
+    peers.recordActivity(peer);
+  }
 
-public void handleMessage(String sender, Message message) {
+  public void handleMessage(String sender, Message message) {
     // Only a heartbeat shows that the sender belongs to this cluster and generation.
     if (!(message instanceof Status || message instanceof ViewUpdate)
         && !sender.equals(peers.getLocalName())
@@ -240,13 +240,13 @@ public void handleMessage(String sender, Message message) {
   }
 
   /** The view may arrive before the heartbeat that reports the sender's successor. */
-private void handleAcknowledgement(String sender, Acknowledgement acknowledgement) {
-if (!peers.isOutdatedMember(sender)) {
-committer.handleAcknowledgement(sender, acknowledgement);
-}
-}
+  private void handleAcknowledgement(String sender, Acknowledgement acknowledgement) {
+    if (!peers.isOutdatedMember(sender)) {
+      committer.handleAcknowledgement(sender, acknowledgement);
+    }
+  }
 
-private void handleStatus(String sender, Status peerStatus) {
+  private void handleStatus(String sender, Status peerStatus) {
     peers.recordStatus(sender, peerStatus);
     if (peerStatus.epoch() < peers.getView().epoch()
         || peerStatus.generation().compareTo(peers.getView().generation()) < 0) {
@@ -264,9 +264,9 @@ private void handleStatus(String sender, Status peerStatus) {
 
   private void handleFenceResponse(String sender, FenceResponse response) {
     if (response.isRecovered() && peers.isOutdatedIncarnation(sender, response.incarnation())) {
-return;
-}
-membershipChanger.handleFenceResponse(sender, response);
+      return;
+    }
+    membershipChanger.handleFenceResponse(sender, response);
     if (barrier != null) {
       barrier.handleResponse(sender, response);
     }
@@ -295,10 +295,10 @@ membershipChanger.handleFenceResponse(sender, response);
 
   /** Must be called once per {@link Ticks#INTERVAL}. */
   public void handleTick() {
-if (raftRecovery.findRestartReason() instanceof String reason) {
-environment.restartReplication(reason);
-return;
-}
+    if (raftRecovery.findRestartReason() instanceof String reason) {
+      environment.restartReplication(reason);
+      return;
+    }
     peers.advanceTick();
     raftRecovery.handleTick(trainer.isStalled() || status.state() == State.SLOW);
     advanceBarrier();
@@ -363,7 +363,9 @@ return;
             peers.getReadableFormats(),
             view.generation(),
             pacer.getLocalRate(),
-            slowNodeDetector.getLatencyNanos(), environment.getProcessRegistry().getLocalClaim(), environment.getProcessRegistry().getClaims()));
+            slowNodeDetector.getLatencyNanos(),
+            environment.getProcessRegistry().getLocalClaim(),
+            environment.getProcessRegistry().getClaims()));
   }
 
   private ReplicaStatus computeStatus() {
@@ -374,9 +376,9 @@ return;
     State state = isDraining ? State.DRAINING : State.READY;
     Set<String> missingNames = findMissingNames();
     String refusal = environment.getProcessRegistry().findRefusal();
-if (refusal != null) {
-state = State.RECOVERING;
-} else if (!view.hasMember(name)) {
+    if (refusal != null) {
+      state = State.RECOVERING;
+    } else if (!view.hasMember(name)) {
       state = State.RECOVERING;
       refusal = RecoveryMessages.describeNonMember(peers, collector.isMerged());
     } else if (!isRecovered) {

@@ -1,6 +1,5 @@
 package dev.shunter.cluster.protocol;
 
-import java.util.TreeSet;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
@@ -11,6 +10,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
@@ -34,7 +34,8 @@ final class Witnesses {
         .getHeartbeats()
         .forEach(
             (name, status) -> {
-              if (status.raft().matchesAdmission(hasAnswered.and(condition)) && !(status.hasJoined() && peers.isOutdatedMember(name))) {
+              if (status.raft().matchesAdmission(hasAnswered.and(condition))
+                  && !(status.hasJoined() && peers.isOutdatedMember(name))) {
                 logs.put(name, status.raft());
                 if (status.hasJoined()) {
                   joinedNames.add(name);
@@ -104,30 +105,36 @@ final class Witnesses {
         // Logs that may be old need not list every member.
         || (groups.stream().allMatch(voters -> hasIntactQuorum(voters, logs.keySet()))
             && findMissingNames().stream().allMatch(this::isVoter)
-&& findAwaitedFormerMembers().isEmpty());
-}
+            && findAwaitedFormerMembers().isEmpty());
+  }
 
-/**
- * Returns the silent nodes that may have been added again since the removals that the witnesses' disks record. The larger cluster would allow more old disks than the witnesses can outvote.
- */
-Set<String> findAwaitedFormerMembers() {
-Set<String> silentNames = new TreeSet<>(peers.listUnverifiedRemovals());
-Set<String> possibleNames = peers.listPossibleMembers();
-possibleNames.addAll(silentNames);
-silentNames.removeAll(logs.keySet());
-return getVoterGroups().stream().allMatch(voters -> hasIntactQuorum(voters, logs.keySet(), getOldDiskLimit(possibleNames))) ? Set.of() : silentNames;
-}
+  /**
+   * Returns the silent nodes that may have been added again since the removals that the witnesses'
+   * disks record. The larger cluster would allow more old disks than the witnesses can outvote.
+   */
+  Set<String> findAwaitedFormerMembers() {
+    Set<String> silentNames = new TreeSet<>(peers.listUnverifiedRemovals());
+    Set<String> possibleNames = peers.listPossibleMembers();
+    possibleNames.addAll(silentNames);
+    silentNames.removeAll(logs.keySet());
+    return getVoterGroups().stream()
+            .allMatch(
+                voters -> hasIntactQuorum(voters, logs.keySet(), getOldDiskLimit(possibleNames)))
+        ? Set.of()
+        : silentNames;
+  }
 
   /** Returns whether every majority of {@code voters} has a present member that forgot nothing. */
   private boolean hasIntactQuorum(Set<String> voters, Collection<String> presentNames) {
-return hasIntactQuorum(voters, presentNames, getOldDiskLimit(voters));
-}
+    return hasIntactQuorum(voters, presentNames, getOldDiskLimit(voters));
+  }
 
-private boolean hasIntactQuorum(Set<String> voters, Collection<String> presentNames, int oldDiskLimit) {
+  private boolean hasIntactQuorum(
+      Set<String> voters, Collection<String> presentNames, int oldDiskLimit) {
     Set<String> present =
         presentNames.stream().filter(voters::contains).collect(Collectors.toSet());
     long restartedCount = present.size() - countAmong(present, joinedNames);
-    
+
     long suspectCount =
         Math.max(Math.min(restartedCount, oldDiskLimit), countAmong(present, findEmptyNames()));
     return present.size() - suspectCount > getMinoritySize(voters);
@@ -174,10 +181,10 @@ private boolean hasIntactQuorum(Set<String> voters, Collection<String> presentNa
   }
 
   private static int getOldDiskLimit(Set<String> members) {
-return members.size() == 1 ? 0 : Math.max(1, getMinoritySize(members));
-}
+    return members.size() == 1 ? 0 : Math.max(1, getMinoritySize(members));
+  }
 
-private static int getMinoritySize(Set<String> voters) {
+  private static int getMinoritySize(Set<String> voters) {
     return (voters.size() - 1) / 2;
   }
 

@@ -1,10 +1,7 @@
 package dev.shunter.cluster.raft;
 
 import static org.apache.ratis.server.raftlog.RaftLog.INVALID_LOG_INDEX;
-import java.nio.ByteBuffer;
-import java.util.Objects;
-import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
-import org.apache.ratis.server.storage.TermFile;
+
 import dev.shunter.cluster.ModelMachine;
 import dev.shunter.cluster.UnreadableDataException;
 import dev.shunter.cluster.state.AppliedState;
@@ -16,17 +13,21 @@ import dev.shunter.cluster.storage.Checkpoint;
 import dev.shunter.cluster.storage.DurableFiles;
 import dev.shunter.cluster.storage.ModelHistory;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.storage.FileInfo;
 import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.server.storage.TermFile;
 import org.apache.ratis.statemachine.StateMachineStorage;
 import org.apache.ratis.statemachine.TransactionContext;
 import org.apache.ratis.statemachine.impl.BaseStateMachine;
@@ -45,7 +46,7 @@ final class ModelStateMachine<M> extends BaseStateMachine {
   private final ModelHistory history;
   private final Consumer<AppliedState<M>> listener;
   private volatile AppliedState<M> state;
-private volatile @Nullable Path voterFile;
+  private volatile @Nullable Path voterFile;
   private volatile @Nullable Throwable logFailure;
   private volatile @Nullable UnreadableDataException readFailure;
 
@@ -62,8 +63,13 @@ private volatile @Nullable Path voterFile;
       throws IOException {
     super.initialize(server, groupId, raftStorage);
     TermFile.replaceWriter(raftStorage, error -> logFailure = error);
-voterFile = raftStorage.getStorageDir().getCurrentDir().toPath().resolve(RaftDirectoryCheck.VOTER_FILE_NAME);
-rewriteDigests(raftStorage.getStorageDir().getStateMachineDir().toPath());
+    voterFile =
+        raftStorage
+            .getStorageDir()
+            .getCurrentDir()
+            .toPath()
+            .resolve(RaftDirectoryCheck.VOTER_FILE_NAME);
+    rewriteDigests(raftStorage.getStorageDir().getStateMachineDir().toPath());
     storage.init(raftStorage);
     reinitialize();
   }
@@ -116,10 +122,10 @@ rewriteDigests(raftStorage.getStorageDir().getStateMachineDir().toPath());
   }
 
   AppliedState<M> getState() {
-return state;
-}
+    return state;
+  }
 
-private void setState(AppliedState<M> next) {
+  private void setState(AppliedState<M> next) {
     Formats readable = Formats.createNewest(machine.getNewestFormat());
     if (!readable.includes(next.control().formats())) {
       throw new UnreadableDataException(
@@ -141,17 +147,23 @@ private void setState(AppliedState<M> next) {
   }
 
   /** Ratis has just written this file, but empties it if that fails, and only logs the failure. */
-@Override
-public void notifyConfigurationChanged(long term, long index, RaftConfigurationProto voters) {
-LogEntryProto entry = LogEntryProto.newBuilder().setTerm(term).setIndex(index).setConfigurationEntry(voters).build();
-try {
-DurableFiles.writeFile(Objects.requireNonNull(voterFile), ByteBuffer.wrap(entry.toByteArray()));
-} catch (IOException e) {
-logFailure = e;
-}
-}
+  @Override
+  public void notifyConfigurationChanged(long term, long index, RaftConfigurationProto voters) {
+    LogEntryProto entry =
+        LogEntryProto.newBuilder()
+            .setTerm(term)
+            .setIndex(index)
+            .setConfigurationEntry(voters)
+            .build();
+    try {
+      DurableFiles.writeFile(
+          Objects.requireNonNull(voterFile), ByteBuffer.wrap(entry.toByteArray()));
+    } catch (IOException e) {
+      logFailure = e;
+    }
+  }
 
-/**
+  /**
    * After one failed write, such as on a full disk, Ratis fails all later ones until it restarts.
    */
   void checkFailure() throws IOException {
@@ -206,10 +218,10 @@ logFailure = e;
   @Override
   public long takeSnapshot() throws IOException {
     // The log must keep the entry with the voters if their file was not written.
-if (logFailure != null) {
-return INVALID_LOG_INDEX;
-}
-TermIndex position = getLastAppliedTermIndex();
+    if (logFailure != null) {
+      return INVALID_LOG_INDEX;
+    }
+    TermIndex position = getLastAppliedTermIndex();
     Path file = storage.getSnapshotFile(position.getTerm(), position.getIndex()).toPath();
     var checkpoint = new Checkpoint(state.control(), state.encodeModel(machine));
     checkpoint.writeFile(file);

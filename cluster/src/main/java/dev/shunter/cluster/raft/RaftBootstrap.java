@@ -39,7 +39,11 @@ public final class RaftBootstrap {
                       .addPeers(RaftPeer.newBuilder().setId(voter).build().getRaftPeerProto()))
               .build();
       Files.write(
-          storage.getStorageDir().getCurrentDir().toPath().resolve(RaftDirectoryCheck.VOTER_FILE_NAME),
+          storage
+              .getStorageDir()
+              .getCurrentDir()
+              .toPath()
+              .resolve(RaftDirectoryCheck.VOTER_FILE_NAME),
           voters.toByteArray());
       var snapshots = new SimpleStateMachineStorage();
       snapshots.init(storage);

@@ -18,13 +18,15 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Verifies a Raft directory before Ratis opens it. Ratis truncates its log at any unreadable entry, and waits forever for entries that precede the log.
+ * Verifies a Raft directory before Ratis opens it. Ratis truncates its log at any unreadable entry,
+ * and waits forever for entries that precede the log.
  */
 final class RaftDirectoryCheck {
   static final String VOTER_FILE_NAME = "raft-meta.conf";
 
   private static final Logger LOGGER = LoggerFactory.getLogger(RaftDirectoryCheck.class);
-  private static final Pattern SEGMENT_NAME = Pattern.compile("log_(?:inprogress_(\\d+)|(\\d+)-(\\d+))");
+  private static final Pattern SEGMENT_NAME =
+      Pattern.compile("log_(?:inprogress_(\\d+)|(\\d+)-(\\d+))");
 
   private final Path logDirectory;
   private final Path snapshotDirectory;
@@ -41,7 +43,8 @@ final class RaftDirectoryCheck {
   }
 
   /**
-   * Checks that the latest snapshot and the log hold every entry that was written completely, and restores a lost term.
+   * Checks that the latest snapshot and the log hold every entry that was written completely, and
+   * restores a lost term.
    *
    * @throws DamagedFileException if they do not
    */
@@ -61,12 +64,16 @@ final class RaftDirectoryCheck {
 
   private static List<Matcher> matchFileNames(Path directory, Pattern pattern) throws IOException {
     try (var files = Files.list(directory)) {
-      return files.map(file -> pattern.matcher(file.getFileName().toString())).filter(Matcher::matches).toList();
+      return files
+          .map(file -> pattern.matcher(file.getFileName().toString()))
+          .filter(Matcher::matches)
+          .toList();
     }
   }
 
   private void findLatestSnapshot() throws IOException {
-    for (Matcher name : matchFileNames(snapshotDirectory, SimpleStateMachineStorage.SNAPSHOT_REGEX)) {
+    for (Matcher name :
+        matchFileNames(snapshotDirectory, SimpleStateMachineStorage.SNAPSHOT_REGEX)) {
       lastTerm = Math.max(lastTerm, Long.parseLong(name.group(1)));
       snapshotIndex = Math.max(snapshotIndex, Long.parseLong(name.group(2)));
     }
@@ -96,7 +103,8 @@ final class RaftDirectoryCheck {
       // Ratis deletes a segment without entries.
       if (lastLogIndex != previousIndex) {
         if (openFile != null || segment.firstIndex() <= previousIndex) {
-          throw new DamagedFileException(segment.file(), "it does not continue the preceding segment");
+          throw new DamagedFileException(
+              segment.file(), "it does not continue the preceding segment");
         }
         openFile = segment.lastIndex() == null ? segment.file() : null;
       }
@@ -104,7 +112,10 @@ final class RaftDirectoryCheck {
   }
 
   private DamagedFileException createMissingEntriesError(long firstIndex, long lastIndex) {
-    return new DamagedFileException(logDirectory.getParent(), "entries %d to %d are missing from both the snapshots and the log".formatted(firstIndex, lastIndex));
+    return new DamagedFileException(
+        logDirectory.getParent(),
+        "entries %d to %d are missing from both the snapshots and the log"
+            .formatted(firstIndex, lastIndex));
   }
 
   private void checkEntries(Segment segment, boolean isLast) throws IOException {
@@ -112,7 +123,9 @@ final class RaftDirectoryCheck {
     long nextIndex = segment.firstIndex();
     for (LogEntryProto entry; (entry = reader.readEntry()) != null; nextIndex++) {
       if (entry.getIndex() != nextIndex) {
-        throw new DamagedFileException(segment.file(), "entry %d is in place of entry %d".formatted(entry.getIndex(), nextIndex));
+        throw new DamagedFileException(
+            segment.file(),
+            "entry %d is in place of entry %d".formatted(entry.getIndex(), nextIndex));
       }
       lastLogIndex = nextIndex;
       lastTerm = Math.max(lastTerm, entry.getTerm());
@@ -122,13 +135,21 @@ final class RaftDirectoryCheck {
       return;
     }
     int offset = reader.getOffset();
-    if (!isLast || !(lastIndex == null ? canTruncate(reader, nextIndex) : lastIndex <= snapshotIndex)) {
-      throw new DamagedFileException(segment.file(), "entry %d at offset %d is unreadable".formatted(nextIndex, offset));
+    if (!isLast
+        || !(lastIndex == null ? canTruncate(reader, nextIndex) : lastIndex <= snapshotIndex)) {
+      throw new DamagedFileException(
+          segment.file(), "entry %d at offset %d is unreadable".formatted(nextIndex, offset));
     }
-    LOGGER.warn("Truncating {} at offset {}: entry {} is unfinished, or the snapshot includes the rest of the log", segment.file(), offset, nextIndex);
+    LOGGER.warn(
+        "Truncating {} at offset {}: entry {} is unfinished, or the snapshot includes the rest of the log",
+        segment.file(),
+        offset,
+        nextIndex);
   }
 
-  /** Returns whether the entries from {@code unreadableIndex} on are unconfirmed or in the snapshot. */
+  /**
+   * Returns whether the entries from {@code unreadableIndex} on are unconfirmed or in the snapshot.
+   */
   private boolean canTruncate(SegmentReader reader, long unreadableIndex) {
     boolean isTorn = reader.isAtTornWrite();
     LogEntryProto commitRecord = reader.skipToLastCommitRecord();
@@ -148,7 +169,10 @@ final class RaftDirectoryCheck {
     Path file = logDirectory.resolve(VOTER_FILE_NAME);
     long lastIndex = Math.max(snapshotIndex, lastLogIndex);
     try {
-      LogEntryProto entry = Files.exists(file) ? LogEntryProto.parseFrom(Files.readAllBytes(file)) : LogEntryProto.getDefaultInstance();
+      LogEntryProto entry =
+          Files.exists(file)
+              ? LogEntryProto.parseFrom(Files.readAllBytes(file))
+              : LogEntryProto.getDefaultInstance();
       if (entry.hasConfigurationEntry() && entry.getIndex() > lastIndex) {
         throw createMissingEntriesError(lastIndex + 1, entry.getIndex());
       }
@@ -161,7 +185,8 @@ final class RaftDirectoryCheck {
   private void restoreTerm() throws IOException {
     Path file = logDirectory.resolve("raft-meta");
     if (TermFile.readTerm(file).orElse(-1) < lastTerm) {
-      LOGGER.warn("{} is missing or damaged; restoring it with term {} of the last entry", file, lastTerm);
+      LOGGER.warn(
+          "{} is missing or damaged; restoring it with term {} of the last entry", file, lastTerm);
       TermFile.writeFile(file, RaftStorageMetadata.valueOf(lastTerm, null));
     }
   }

@@ -1,12 +1,12 @@
 package dev.shunter.cluster.raft;
 
-import dev.shunter.cluster.storage.DamagedFileException;
 import dev.shunter.cluster.ModelMachine;
 import dev.shunter.cluster.protocol.LogPosition;
 import dev.shunter.cluster.protocol.RaftAdmission;
 import dev.shunter.cluster.protocol.RaftStatus;
 import dev.shunter.cluster.state.AppliedState;
 import dev.shunter.cluster.state.Command;
+import dev.shunter.cluster.storage.DamagedFileException;
 import dev.shunter.cluster.storage.ModelHistory;
 import dev.shunter.cluster.transport.Calls;
 import java.io.Closeable;
@@ -75,14 +75,14 @@ public final class RaftLog<M> implements Closeable {
       ModelHistory history) {}
 
   /**
- * The listener receives each applied state, in order.
- *
- * @throws IOException caused by a {@link DamagedFileException} if no retry can succeed
- */
+   * The listener receives each applied state, in order.
+   *
+   * @throws IOException caused by a {@link DamagedFileException} if no retry can succeed
+   */
   public RaftLog(Setup<M> setup, Path directory, Consumer<AppliedState<M>> listener)
       throws IOException {
     RaftDirectoryCheck.checkDirectory(directory, setup.initialMembers().size() == 1);
-stateMachine = new ModelStateMachine<>(setup.machine(), setup.history(), listener);
+    stateMachine = new ModelStateMachine<>(setup.machine(), setup.history(), listener);
     server =
         RaftServer.newBuilder()
             .setServerId(RaftPeerId.valueOf(setup.localName()))
@@ -99,7 +99,7 @@ stateMachine = new ModelStateMachine<>(setup.machine(), setup.history(), listene
       elections = new ElectionControl(server.getDivision(GROUP_ID));
       server.start();
       discardLogBehindSnapshot();
-replayCommittedEntries(directory);
+      replayCommittedEntries(directory);
     } catch (IOException | RuntimeException e) {
       server.close();
       throw new IOException("cannot load the Raft state in " + directory + ": " + e, e);
@@ -195,10 +195,10 @@ replayCommittedEntries(directory);
   }
 
   public AppliedState<M> getAppliedState() {
-return stateMachine.getState();
-}
+    return stateMachine.getState();
+  }
 
-/**
+  /**
    * Returns the state after the whole log, including entries that are not known to be committed.
    */
   public AppliedState<M> computeFinalState() throws IOException {

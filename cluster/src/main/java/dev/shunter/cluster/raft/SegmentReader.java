@@ -10,7 +10,8 @@ import org.apache.ratis.thirdparty.com.google.protobuf.CodedInputStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads a segment of Ratis's log from memory: a header, and per entry a varint length, the entry and a CRC-32C of both. Ratis's reader cannot continue after damage, or tell it from an I/O error.
+ * Reads a segment of Ratis's log from memory: a header, and per entry a varint length, the entry
+ * and a CRC-32C of both. Ratis's reader cannot continue after damage, or tell it from an I/O error.
  */
 final class SegmentReader {
   /** Exceeds the size of an entry that records the commit index. */
@@ -22,7 +23,8 @@ final class SegmentReader {
   SegmentReader(byte[] content) {
     this.content = content;
     int headerLength = SegmentedRaftLogFormat.getHeaderLength();
-    if (content.length >= headerLength && SegmentedRaftLogFormat.matchHeader(content, 0, headerLength) == headerLength) {
+    if (content.length >= headerLength
+        && SegmentedRaftLogFormat.matchHeader(content, 0, headerLength) == headerLength) {
       offset = headerLength;
     }
   }
@@ -38,7 +40,10 @@ final class SegmentReader {
 
   /** Returns whether the unreadable bytes at the offset can result from an interrupted write. */
   boolean isAtTornWrite() {
-    return TornWrites.isIncomplete(content, offset, offset == 0 ? SegmentedRaftLogFormat.getHeaderLength() : findEntryEnd(offset));
+    return TornWrites.isIncomplete(
+        content,
+        offset,
+        offset == 0 ? SegmentedRaftLogFormat.getHeaderLength() : findEntryEnd(offset));
   }
 
   /** Consumes the next entry. Returns null, and consumes nothing, if it is absent or damaged. */
@@ -50,7 +55,9 @@ final class SegmentReader {
     return entry;
   }
 
-  /** Consumes everything up to the last intact record of the commit index, and returns that record. */
+  /**
+   * Consumes everything up to the last intact record of the commit index, and returns that record.
+   */
   @Nullable LogEntryProto skipToLastCommitRecord() {
     for (int start = content.length - 1; start > offset; start--) {
       if (content[start] > 0

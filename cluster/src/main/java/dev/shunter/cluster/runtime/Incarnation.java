@@ -1,10 +1,10 @@
 package dev.shunter.cluster.runtime;
 
-import dev.shunter.cluster.protocol.ProcessRegistry;
 import dev.shunter.cluster.Member;
 import dev.shunter.cluster.protocol.CommitQueue;
 import dev.shunter.cluster.protocol.Environment;
 import dev.shunter.cluster.protocol.Message;
+import dev.shunter.cluster.protocol.ProcessRegistry;
 import dev.shunter.cluster.protocol.RaftAdmission;
 import dev.shunter.cluster.protocol.RaftStatus;
 import dev.shunter.cluster.protocol.Replica;
@@ -41,7 +41,7 @@ public final class Incarnation<M> implements Environment {
   private final SecureRandom random = new SecureRandom();
   private final CommitQueue<M> queue = new CommitQueue<>();
   private final Transport transport;
-private final ProcessRegistry processRegistry;
+  private final ProcessRegistry processRegistry;
   private final Executor executor;
   private final Replica<M> replica;
   private final RaftLog<M> raftLog;
@@ -55,12 +55,17 @@ private final ProcessRegistry processRegistry;
   private boolean isStopped;
 
   Incarnation(
-      RaftLog.Setup<M> setup, List<Member> members, Transport transport, DataDirectory directory, ProcessRegistry processRegistry) throws IOException {
-this.processRegistry = processRegistry;
+      RaftLog.Setup<M> setup,
+      List<Member> members,
+      Transport transport,
+      DataDirectory directory,
+      ProcessRegistry processRegistry)
+      throws IOException {
+    this.processRegistry = processRegistry;
     this.transport = transport;
     hasDiscardedRaftState = directory.hasQuarantinedState();
     this.executor = setup.executor();
-    
+
     batchLog = new BatchLog(directory.getBatchDirectory(), executor);
     writer = new BatchWriter(batchLog, this::executeTask, error -> failure = error);
     replica =
@@ -86,13 +91,19 @@ this.processRegistry = processRegistry;
   }
 
   /**
- * Returns damage in the batch log that may have destroyed untrained batches. Batches are trained in the order of the log, so a trained successor rules that out.
- */
-List<BatchLog.Gap> listUntrainedGaps() {
-return batchLog.listGaps().stream().filter(gap -> gap.successor() == null || !raftLog.getAppliedState().control().trained().contains(gap.successor())).toList();
-}
+   * Returns damage in the batch log that may have destroyed untrained batches. Batches are trained
+   * in the order of the log, so a trained successor rules that out.
+   */
+  List<BatchLog.Gap> listUntrainedGaps() {
+    return batchLog.listGaps().stream()
+        .filter(
+            gap ->
+                gap.successor() == null
+                    || !raftLog.getAppliedState().control().trained().contains(gap.successor()))
+        .toList();
+  }
 
-/** Returns whether the next incarnation must start without this one's Raft state. */
+  /** Returns whether the next incarnation must start without this one's Raft state. */
   boolean isRaftStateObsolete() {
     return isSuperseded || raftLog.hasDiverged();
   }
@@ -154,11 +165,11 @@ return batchLog.listGaps().stream().filter(gap -> gap.successor() == null || !ra
   }
 
   @Override
-public ProcessRegistry getProcessRegistry() {
-return processRegistry;
-}
+  public ProcessRegistry getProcessRegistry() {
+    return processRegistry;
+  }
 
-@Override
+  @Override
   public long getNanoTime() {
     return System.nanoTime();
   }
@@ -213,11 +224,11 @@ return processRegistry;
   }
 
   @Override
-public void restartReplication(String reason) {
-failure = new IOException(reason);
-}
+  public void restartReplication(String reason) {
+    failure = new IOException(reason);
+  }
 
-@Override
+  @Override
   public void discardRaftState() {
     isSuperseded = true;
     failure = new IOException("a forced recovery has superseded its Raft log");

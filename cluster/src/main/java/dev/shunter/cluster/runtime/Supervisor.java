@@ -1,20 +1,18 @@
 package dev.shunter.cluster.runtime;
 
-import dev.shunter.cluster.storage.BatchLog;
-import dev.shunter.cluster.storage.DamagedFileException;
-import java.security.SecureRandom;
-import dev.shunter.cluster.protocol.ProcessRegistry;
 import dev.shunter.cluster.ClusterOptions;
 import dev.shunter.cluster.Member;
 import dev.shunter.cluster.ModelMachine;
 import dev.shunter.cluster.UnreadableDataException;
 import dev.shunter.cluster.protocol.Message;
+import dev.shunter.cluster.protocol.ProcessRegistry;
 import dev.shunter.cluster.protocol.Replica;
 import dev.shunter.cluster.protocol.Ticks;
 import dev.shunter.cluster.raft.RaftBootstrap;
 import dev.shunter.cluster.raft.RaftLog;
-
+import dev.shunter.cluster.storage.BatchLog;
 import dev.shunter.cluster.storage.Checkpoint;
+import dev.shunter.cluster.storage.DamagedFileException;
 import dev.shunter.cluster.storage.DataDirectory;
 import dev.shunter.cluster.storage.ModelHistory;
 import dev.shunter.cluster.transport.Calls;
@@ -22,6 +20,7 @@ import dev.shunter.cluster.transport.Transport;
 import java.io.Closeable;
 import java.io.IOException;
 import java.net.UnknownHostException;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -47,7 +46,7 @@ public final class Supervisor<M> implements Closeable, Transport.Listener {
   private final ClusterOptions options;
   private final List<Member> configuredMembers;
   private final ProcessRegistry processRegistry;
-private final Transport transport;
+  private final Transport transport;
   private final Calls calls;
   private final RaftLog.Setup<M> setup;
   private final DataDirectory directory;
@@ -80,8 +79,9 @@ private final Transport transport;
             ? List.of(new Member(options.nodeName(), "localhost", 0))
             : options.members();
     long processId = new SecureRandom().nextLong();
-processRegistry = new ProcessRegistry(options.nodeName(), processId, System.currentTimeMillis());
-transport = new Transport(options.nodeName(), processId, options.tls(), this);
+    processRegistry =
+        new ProcessRegistry(options.nodeName(), processId, System.currentTimeMillis());
+    transport = new Transport(options.nodeName(), processId, options.tls(), this);
     calls = new Calls(transport);
     List<String> names = configuredMembers.stream().map(Member::name).toList();
 
@@ -151,35 +151,45 @@ transport = new Transport(options.nodeName(), processId, options.tls(), this);
   }
 
   /** Only damage that was read leads to a quarantine; any other error may be temporary. */
-private Incarnation<M> startIncarnation() throws IOException {
-try {
-return createIncarnation();
-} catch (IOException e) {
-if (configuredMembers.size() == 1 || findCause(e, DamagedFileException.class) == null) {
-throw e;
-}
-LOGGER.error("Moved damaged state to {}; recovering from the other members", directory.quarantineRaftDirectory(), e);
-return createIncarnation();
-}
-}
+  private Incarnation<M> startIncarnation() throws IOException {
+    try {
+      return createIncarnation();
+    } catch (IOException e) {
+      if (configuredMembers.size() == 1 || findCause(e, DamagedFileException.class) == null) {
+        throw e;
+      }
+      LOGGER.error(
+          "Moved damaged state to {}; recovering from the other members",
+          directory.quarantineRaftDirectory(),
+          e);
+      return createIncarnation();
+    }
+  }
 
-private Incarnation<M> createIncarnation() throws IOException {
-var created = new Incarnation<>(setup, configuredMembers, transport, directory, processRegistry);
-for (BatchLog.Gap gap : created.listUntrainedGaps()) {
-if (configuredMembers.size() == 1) {
-created.stop("node %s cannot start".formatted(options.nodeName()));
-throw new DamagedFileException(gap.file(), "the observations at offset %d are unreadable, and may not be in the model; move the file aside to start without its observations".formatted(gap.offset()));
-}
-LOGGER.error("{} is damaged at offset {}; the other members hold its observations", gap.file(), gap.offset());
-}
-return created;
-}
+  private Incarnation<M> createIncarnation() throws IOException {
+    var created =
+        new Incarnation<>(setup, configuredMembers, transport, directory, processRegistry);
+    for (BatchLog.Gap gap : created.listUntrainedGaps()) {
+      if (configuredMembers.size() == 1) {
+        created.stop("node %s cannot start".formatted(options.nodeName()));
+        throw new DamagedFileException(
+            gap.file(),
+            "the observations at offset %d are unreadable, and may not be in the model; move the file aside to start without its observations"
+                .formatted(gap.offset()));
+      }
+      LOGGER.error(
+          "{} is damaged at offset {}; the other members hold its observations",
+          gap.file(),
+          gap.offset());
+    }
+    return created;
+  }
 
-private static @Nullable Throwable findCause(@Nullable Throwable error, Class<?> type) {
-return error == null || type.isInstance(error) ? error : findCause(error.getCause(), type);
-}
+  private static @Nullable Throwable findCause(@Nullable Throwable error, Class<?> type) {
+    return error == null || type.isInstance(error) ? error : findCause(error.getCause(), type);
+  }
 
-private void superviseNode() {
+  private void superviseNode() {
     while (!waitForClose(Ticks.INTERVAL)) {
       try {
         getIncarnation().pollRaftStatus();
@@ -227,7 +237,7 @@ private void superviseNode() {
     if (checkpoint != null) {
       RaftBootstrap.writeDirectory(
           directory.createRaftReplacement(), options.nodeName(), checkpoint);
-processRegistry.markDiskCurrent();
+      processRegistry.markDiskCurrent();
     }
     LOGGER.warn("Moved the obsolete Raft state to {}", directory.quarantineRaftDirectory());
     replacement = null;
@@ -269,26 +279,26 @@ processRegistry.markDiskCurrent();
   }
 
   @Override
-public boolean isCurrentProcess(String peer, long processId) {
-return processRegistry.isCurrentProcess(peer, processId);
-}
+  public boolean isCurrentProcess(String peer, long processId) {
+    return processRegistry.isCurrentProcess(peer, processId);
+  }
 
-@Override
-public void handlePartialMessage(String peer) {
-Incarnation<M> current = incarnation;
-if (current != null) {
-current.runTask(() -> current.getReplica().handlePartialMessage(peer));
-}
-}
+  @Override
+  public void handlePartialMessage(String peer) {
+    Incarnation<M> current = incarnation;
+    if (current != null) {
+      current.runTask(() -> current.getReplica().handlePartialMessage(peer));
+    }
+  }
 
-@Override
-public void handleDisconnect(String peer) {
-calls.handleDisconnect(peer);
-Incarnation<M> current = incarnation;
-if (current != null && !transport.isConnected(peer)) {
-current.runTask(() -> current.getReplica().handleDisconnect(peer));
-}
-}
+  @Override
+  public void handleDisconnect(String peer) {
+    calls.handleDisconnect(peer);
+    Incarnation<M> current = incarnation;
+    if (current != null && !transport.isConnected(peer)) {
+      current.runTask(() -> current.getReplica().handleDisconnect(peer));
+    }
+  }
 
   @Override
   public void close() throws IOException {

@@ -1,6 +1,5 @@
 package dev.shunter.cluster.storage;
 
-import org.jspecify.annotations.Nullable;
 import dev.shunter.cluster.state.BatchId;
 import dev.shunter.cluster.state.BatchSet;
 import dev.shunter.cluster.state.Codec;
@@ -21,6 +20,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -56,7 +56,7 @@ public final class BatchLog implements Closeable {
   private final Executor executor;
   private final List<Segment> closedSegments = new CopyOnWriteArrayList<>();
   private final List<RecordBatch> openSegmentBatches = new ArrayList<>();
-private final List<Gap> gaps = new ArrayList<>();
+  private final List<Gap> gaps = new ArrayList<>();
   private long segmentNumber;
   private FileChannel channel;
   private long position;
@@ -64,14 +64,14 @@ private final List<Gap> gaps = new ArrayList<>();
 
   private record Segment(Path file, BatchSet batches) {}
 
-private record SegmentContent(List<RecordBatch> batches, List<Gap> gaps) {}
+  private record SegmentContent(List<RecordBatch> batches, List<Gap> gaps) {}
 
-/**
- * Bytes of a segment that were written completely, and fail their checksum.
- *
- * @param successor the first intact batch after them in {@code file}, if there is one
- */
-public record Gap(Path file, int offset, @Nullable BatchId successor) {}
+  /**
+   * Bytes of a segment that were written completely, and fail their checksum.
+   *
+   * @param successor the first intact batch after them in {@code file}, if there is one
+   */
+  public record Gap(Path file, int offset, @Nullable BatchId successor) {}
 
   public BatchLog(Path directory, Executor executor) throws IOException {
     this.directory = directory;
@@ -91,49 +91,49 @@ public record Gap(Path file, int offset, @Nullable BatchId successor) {}
     // After a crash of the process alone, the page cache can hold batches that the disk does not.
     DurableFiles.syncPath(file);
     SegmentContent content = readSegment(file);
-gaps.addAll(content.gaps());
-if (content.batches().isEmpty() && content.gaps().isEmpty()) {
-Files.delete(file);
-} else {
-closedSegments.add(new Segment(file, BatchSet.collectRecords(content.batches())));
-}
-}
+    gaps.addAll(content.gaps());
+    if (content.batches().isEmpty() && content.gaps().isEmpty()) {
+      Files.delete(file);
+    } else {
+      closedSegments.add(new Segment(file, BatchSet.collectRecords(content.batches())));
+    }
+  }
 
-private static SegmentContent readSegment(Path file) throws IOException {
-byte[] bytes = Files.readAllBytes(file);
-int dataEnd = bytes.length;
-while (dataEnd > 0 && bytes[dataEnd - 1] == 0) {
-dataEnd--;
-}
-var content = new SegmentContent(new ArrayList<>(), new ArrayList<>());
-int gapOffset = -1;
-for (ByteBuffer input = ByteBuffer.wrap(bytes); input.position() < dataEnd; ) {
-byte[] frame = Frames.readFrame(input);
-if (frame == null) {
-gapOffset = gapOffset < 0 ? input.position() : gapOffset;
-input.position(input.position() + 1);
-continue;
-}
-content.batches().add(CODEC.decode(frame));
-if (gapOffset >= 0) {
-content.gaps().add(new Gap(file, gapOffset, content.batches().getLast().id()));
-gapOffset = -1;
-}
-}
-if (gapOffset >= 0 && Frames.isTorn(bytes, gapOffset)) {
-LOGGER.warn("Ignoring an unfinished write at offset {} of {}", gapOffset, file);
-} else if (gapOffset >= 0) {
-content.gaps().add(new Gap(file, gapOffset, null));
-}
-return content;
-}
+  private static SegmentContent readSegment(Path file) throws IOException {
+    byte[] bytes = Files.readAllBytes(file);
+    int dataEnd = bytes.length;
+    while (dataEnd > 0 && bytes[dataEnd - 1] == 0) {
+      dataEnd--;
+    }
+    var content = new SegmentContent(new ArrayList<>(), new ArrayList<>());
+    int gapOffset = -1;
+    for (ByteBuffer input = ByteBuffer.wrap(bytes); input.position() < dataEnd; ) {
+      byte[] frame = Frames.readFrame(input);
+      if (frame == null) {
+        gapOffset = gapOffset < 0 ? input.position() : gapOffset;
+        input.position(input.position() + 1);
+        continue;
+      }
+      content.batches().add(CODEC.decode(frame));
+      if (gapOffset >= 0) {
+        content.gaps().add(new Gap(file, gapOffset, content.batches().getLast().id()));
+        gapOffset = -1;
+      }
+    }
+    if (gapOffset >= 0 && Frames.isTorn(bytes, gapOffset)) {
+      LOGGER.warn("Ignoring an unfinished write at offset {} of {}", gapOffset, file);
+    } else if (gapOffset >= 0) {
+      content.gaps().add(new Gap(file, gapOffset, null));
+    }
+    return content;
+  }
 
-/** Returns the damage that was found when the log was opened. */
-public List<Gap> listGaps() {
-return List.copyOf(gaps);
-}
+  /** Returns the damage that was found when the log was opened. */
+  public List<Gap> listGaps() {
+    return List.copyOf(gaps);
+  }
 
-/** Returns the batches in the closed segments, which after opening are all. */
+  /** Returns the batches in the closed segments, which after opening are all. */
   public BatchSet listBatches() {
     return closedSegments.stream().map(Segment::batches).reduce(BatchSet.EMPTY, BatchSet::add);
   }

@@ -64,21 +64,21 @@ public final class DataDirectory implements Closeable {
   }
 
   /** Moves the Raft state aside, beside any that was moved earlier, and returns its new path. */
-public Path quarantineRaftDirectory() throws IOException {
-Path target = root.resolve(QUARANTINE_NAME);
-for (int number = 2; Files.exists(target); number++) {
-target = root.resolve(QUARANTINE_NAME + "." + number);
-}
-return Files.move(getRaftDirectory(), target);
-}
+  public Path quarantineRaftDirectory() throws IOException {
+    Path target = root.resolve(QUARANTINE_NAME);
+    for (int number = 2; Files.exists(target); number++) {
+      target = root.resolve(QUARANTINE_NAME + "." + number);
+    }
+    return Files.move(getRaftDirectory(), target);
+  }
 
-public boolean hasQuarantinedState() throws IOException {
-try (var directories = Files.newDirectoryStream(root, QUARANTINE_NAME + "*")) {
-return directories.iterator().hasNext();
-}
-}
+  public boolean hasQuarantinedState() throws IOException {
+    try (var directories = Files.newDirectoryStream(root, QUARANTINE_NAME + "*")) {
+      return directories.iterator().hasNext();
+    }
+  }
 
-private Path createSubdirectory(String name) throws IOException {
+  private Path createSubdirectory(String name) throws IOException {
     Path directory = Files.createDirectories(root.resolve(name));
     DurableFiles.syncPath(root);
     return directory;

@@ -17,7 +17,8 @@ public final class DurableFiles {
   /** Replaces {@code file} atomically. */
   public static void writeFile(Path file, ByteBuffer content) throws IOException {
     // Without the digits of snapshot names, a later write reuses the file that a crash has left.
-Path temporaryFile = file.resolveSibling("incomplete-" + file.getFileName().toString().replaceAll("\\d", ""));
+    Path temporaryFile =
+        file.resolveSibling("incomplete-" + file.getFileName().toString().replaceAll("\\d", ""));
     try (FileChannel channel =
         FileChannel.open(
             temporaryFile,
@@ -31,11 +32,11 @@ Path temporaryFile = file.resolveSibling("incomplete-" + file.getFileName().toSt
         content.position(start + channel.write(content.slice(start, length)));
       }
       channel.force(true);
-} catch (IOException e) {
-Files.deleteIfExists(temporaryFile);
-throw e;
-}
-Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+    } catch (IOException e) {
+      Files.deleteIfExists(temporaryFile);
+      throw e;
+    }
+    Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
     syncPath(file.resolveSibling("."));
   }
 

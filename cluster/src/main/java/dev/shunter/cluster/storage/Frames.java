@@ -26,20 +26,23 @@ public final class Frames {
       return null;
     }
     var checksum = new CRC32C();
-checksum.update(input.slice(start + HEADER_SIZE, length));
-if ((int) checksum.getValue() != input.getInt(start + Integer.BYTES)) {
-return null;
-}
-byte[] payload = new byte[length];
-input.position(start + HEADER_SIZE).get(payload);
-return payload;
-}
+    checksum.update(input.slice(start + HEADER_SIZE, length));
+    if ((int) checksum.getValue() != input.getInt(start + Integer.BYTES)) {
+      return null;
+    }
+    byte[] payload = new byte[length];
+    input.position(start + HEADER_SIZE).get(payload);
+    return payload;
+  }
 
-/** Returns whether the unreadable frame at {@code start} can result from an interrupted write. */
-static boolean isTorn(byte[] content, int start) {
-long length = content.length - start < HEADER_SIZE ? 0 : Integer.toUnsignedLong(ByteBuffer.wrap(content).getInt(start));
-return TornWrites.isIncomplete(content, start, start + HEADER_SIZE + length);
-}
+  /** Returns whether the unreadable frame at {@code start} can result from an interrupted write. */
+  static boolean isTorn(byte[] content, int start) {
+    long length =
+        content.length - start < HEADER_SIZE
+            ? 0
+            : Integer.toUnsignedLong(ByteBuffer.wrap(content).getInt(start));
+    return TornWrites.isIncomplete(content, start, start + HEADER_SIZE + length);
+  }
 
   public static int computeChecksum(byte[] payload) {
     var checksum = new CRC32C();

@@ -9,7 +9,8 @@ public final class TornWrites {
   private TornWrites() {}
 
   /**
-   * Returns whether the record from {@code start} to {@code end} lacks a part that a crash can leave unwritten: its end, or its share of a disk sector.
+   * Returns whether the record from {@code start} to {@code end} lacks a part that a crash can
+   * leave unwritten: its end, or its share of a disk sector.
    */
   public static boolean isIncomplete(byte[] content, int start, long end) {
     if (end > content.length || isZero(content, (int) end - 1, content.length)) {

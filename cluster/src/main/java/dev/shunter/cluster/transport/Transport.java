@@ -1,10 +1,10 @@
 package dev.shunter.cluster.transport;
 
-import dev.shunter.cluster.protocol.Message.Status;
 import dev.shunter.cluster.Member;
 import dev.shunter.cluster.TlsFiles;
 import dev.shunter.cluster.protocol.Message;
 import dev.shunter.cluster.protocol.Message.Hello;
+import dev.shunter.cluster.protocol.Message.Status;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.ByteBuf;
@@ -66,7 +66,7 @@ public final class Transport implements AutoCloseable {
       new WriteBufferWaterMark(1 << 20, 4 << 20);
 
   private final String localName;
-private final long processId;
+  private final long processId;
   private final @Nullable TlsContexts tls;
   private final Listener listener;
   private final EventLoopGroup group;
@@ -79,15 +79,15 @@ private final long processId;
     void handleMessage(String sender, Message message);
 
     /** Reports that the last connection to one process of {@code peer} has closed. */
-void handleDisconnect(String peer);
+    void handleDisconnect(String peer);
 
-/** Reports that the beginning of a message has arrived, and the rest has not. */
-default void handlePartialMessage(String peer) {}
+    /** Reports that the beginning of a message has arrived, and the rest has not. */
+    default void handlePartialMessage(String peer) {}
 
-/** Only heartbeats pass to and from a process for which this returns false. */
-default boolean isCurrentProcess(String peer, long processId) {
-return true;
-}
+    /** Only heartbeats pass to and from a process for which this returns false. */
+    default boolean isCurrentProcess(String peer, long processId) {
+      return true;
+    }
   }
 
   /** An outgoing connection attempt, which completes with the peer's {@link Hello}. */
@@ -96,7 +96,7 @@ return true;
   public Transport(String localName, long processId, @Nullable TlsFiles tlsFiles, Listener listener)
       throws IOException {
     this.localName = localName;
-this.processId = processId;
+    this.processId = processId;
     this.tls = tlsFiles == null ? null : TlsContexts.load(tlsFiles);
     this.listener = listener;
     group =
@@ -156,31 +156,40 @@ this.processId = processId;
 
   public boolean isConnected(String peer) {
     return peer.equals(localName) || findCurrentConnection(peer) != null;
-}
+  }
 
-/** Returns whether a message to {@code peer} would be sent rather than dropped. */
-boolean isWritable(String peer) {
-return peer.equals(localName) || (findCurrentConnection(peer) instanceof Connection connection && connection.channel.isWritable());
-}
+  /** Returns whether a message to {@code peer} would be sent rather than dropped. */
+  boolean isWritable(String peer) {
+    return peer.equals(localName)
+        || (findCurrentConnection(peer) instanceof Connection connection
+            && connection.channel.isWritable());
+  }
 
-private @Nullable Connection findCurrentConnection(String peer) {
-for (Connection connection : connections.getOrDefault(peer, List.of())) {
-if (listener.isCurrentProcess(peer, connection.peerProcessId)) {
-return connection;
-}
-}
-return null;
-}
+  private @Nullable Connection findCurrentConnection(String peer) {
+    for (Connection connection : connections.getOrDefault(peer, List.of())) {
+      if (listener.isCurrentProcess(peer, connection.peerProcessId)) {
+        return connection;
+      }
+    }
+    return null;
+  }
 
-/** A heartbeat goes to every process of {@code peer}, so that each learns which one is current. */
-private Collection<Connection> selectConnections(String peer, Message message) {
-if (message instanceof Status) {
-Map<Long, Connection> connectionsByProcess = new HashMap<>();
-connections.getOrDefault(peer, List.of()).forEach(connection -> connectionsByProcess.putIfAbsent(connection.peerProcessId, connection));
-return connectionsByProcess.values();
-}
-return findCurrentConnection(peer) instanceof Connection connection ? List.of(connection) : List.of();
-}
+  /**
+   * A heartbeat goes to every process of {@code peer}, so that each learns which one is current.
+   */
+  private Collection<Connection> selectConnections(String peer, Message message) {
+    if (message instanceof Status) {
+      Map<Long, Connection> connectionsByProcess = new HashMap<>();
+      connections
+          .getOrDefault(peer, List.of())
+          .forEach(
+              connection -> connectionsByProcess.putIfAbsent(connection.peerProcessId, connection));
+      return connectionsByProcess.values();
+    }
+    return findCurrentConnection(peer) instanceof Connection connection
+        ? List.of(connection)
+        : List.of();
+  }
 
   /** Connects unless a connection exists. Returns the outcome of a recent attempt, if any. */
   public CompletableFuture<Void> connect(Member member) {
@@ -231,18 +240,18 @@ return findCurrentConnection(peer) instanceof Connection connection ? List.of(co
     boolean allowsFixedLayout = true;
     for (String recipient : recipients) {
       if (recipient.equals(localName)) {
-executeTask(() -> listener.handleMessage(localName, message));
-}
-for (Connection connection : selectConnections(recipient, message)) {
-if (connection.channel.isWritable()) {
-if (encoded == null || allowsFixedLayout != connection.readsFixedLayouts) {
-allowsFixedLayout = connection.readsFixedLayouts;
-encoded = MessageCodec.encodeMessage(message, allowsFixedLayout);
-}
-connection.writeFrame(encoded);
-}
-}
-}
+        executeTask(() -> listener.handleMessage(localName, message));
+      }
+      for (Connection connection : selectConnections(recipient, message)) {
+        if (connection.channel.isWritable()) {
+          if (encoded == null || allowsFixedLayout != connection.readsFixedLayouts) {
+            allowsFixedLayout = connection.readsFixedLayouts;
+            encoded = MessageCodec.encodeMessage(message, allowsFixedLayout);
+          }
+          connection.writeFrame(encoded);
+        }
+      }
+    }
   }
 
   private ChannelInitializer<Channel> createInitializer(@Nullable Dial dial) {
@@ -258,7 +267,7 @@ connection.writeFrame(encoded);
           channel.pipeline().addLast(context.newHandler(channel.alloc()));
         }
         var connection = new Connection(channel, dial);
-channel.pipeline().addLast(new FrameDecoder(connection), connection);
+        channel.pipeline().addLast(new FrameDecoder(connection), connection);
       }
     };
   }
@@ -270,30 +279,32 @@ channel.pipeline().addLast(new FrameDecoder(connection), connection);
   }
 
   /** Reports the progress of a frame that takes several reads. */
-private final class FrameDecoder extends LengthFieldBasedFrameDecoder {
-private final Connection connection;
+  private final class FrameDecoder extends LengthFieldBasedFrameDecoder {
+    private final Connection connection;
 
-FrameDecoder(Connection connection) {
-super(MAXIMUM_FRAME_SIZE, 0, Integer.BYTES, 0, Integer.BYTES);
-this.connection = connection;
-}
+    FrameDecoder(Connection connection) {
+      super(MAXIMUM_FRAME_SIZE, 0, Integer.BYTES, 0, Integer.BYTES);
+      this.connection = connection;
+    }
 
-@Override
-public void channelReadComplete(ChannelHandlerContext context) throws Exception {
-if (actualReadableBytes() > 0 && connection.peer instanceof String peer && listener.isCurrentProcess(peer, connection.peerProcessId)) {
-listener.handlePartialMessage(peer);
-}
-super.channelReadComplete(context);
-}
-}
+    @Override
+    public void channelReadComplete(ChannelHandlerContext context) throws Exception {
+      if (actualReadableBytes() > 0
+          && connection.peer instanceof String peer
+          && listener.isCurrentProcess(peer, connection.peerProcessId)) {
+        listener.handlePartialMessage(peer);
+      }
+      super.channelReadComplete(context);
+    }
+  }
 
-/** One socket. An empty frame is a keep-alive. */
+  /** One socket. An empty frame is a keep-alive. */
   private final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     private final Channel channel;
     private final @Nullable Dial dial;
     private @Nullable String peer;
     private boolean readsFixedLayouts;
-private long peerProcessId;
+    private long peerProcessId;
     private String closeReason = "the connection closed before the handshake; check cluster.tls";
 
     Connection(Channel channel, @Nullable Dial dial) {
@@ -320,13 +331,14 @@ private long peerProcessId;
       Message message = MessageCodec.decodeMessage(ByteBufUtil.getBytes(frame));
       if (peer != null) {
         if (message instanceof Status || listener.isCurrentProcess(peer, peerProcessId)) {
-listener.handleMessage(peer, message);
-}
-      } else if (message instanceof Hello(String name, boolean peerReadsFixedLayouts, long helloProcessId)
+          listener.handleMessage(peer, message);
+        }
+      } else if (message
+              instanceof Hello(String name, boolean peerReadsFixedLayouts, long helloProcessId)
           && !name.equals(localName)
           && (dial == null || dial.member().name().equals(name))) {
         readsFixedLayouts = peerReadsFixedLayouts;
-peerProcessId = helloProcessId;
+        peerProcessId = helloProcessId;
         registerConnection(name);
       } else {
         throw new IOException("another node has this address, or this node's name: " + message);
@@ -366,8 +378,11 @@ peerProcessId = helloProcessId;
         endDial(dial, closeReason, peer == null ? REDIAL_DELAY_AFTER_REJECTION : REDIAL_DELAY);
       }
       List<Connection> candidates = connections.get(peer);
-      if (peer != null && candidates != null && candidates.remove(this) && candidates.stream().noneMatch(other -> other.peerProcessId == peerProcessId)) {
-connections.remove(peer, List.of());
+      if (peer != null
+          && candidates != null
+          && candidates.remove(this)
+          && candidates.stream().noneMatch(other -> other.peerProcessId == peerProcessId)) {
+        connections.remove(peer, List.of());
         listener.handleDisconnect(peer);
       }
     }

@@ -1,6 +1,5 @@
 package dev.shunter.cluster.protocol;
 
-import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shunter.cluster.MemberStatus.State;
@@ -8,6 +7,7 @@ import dev.shunter.cluster.protocol.Message.Status;
 import dev.shunter.cluster.state.Formats;
 import dev.shunter.cluster.state.Generation;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class SlowNodeDetectorTest {
@@ -24,10 +24,12 @@ class SlowNodeDetectorTest {
         Formats.OLDEST,
         Generation.FIRST,
         0,
-        latencyMillis * 1_000_000, null, Map.of());
-}
+        latencyMillis * 1_000_000,
+        null,
+        Map.of());
+  }
 
-private boolean isSlowAfter(long durationMillis, long latencyMillis, Status... peers) {
+  private boolean isSlowAfter(long durationMillis, long latencyMillis, Status... peers) {
     for (int tick = 0; tick < Ticks.convertMillis(durationMillis); tick++) {
       detector.handleTick(latencyMillis * 1_000_000, List.of(peers));
     }

@@ -1,8 +1,5 @@
 package dev.shunter.cluster.simulation;
 
-import java.util.Comparator;
-import java.util.TreeMap;
-import java.util.Map;
 import static dev.shunter.cluster.simulation.Scheduler.SECOND;
 
 import dev.shunter.cluster.Member;
@@ -13,8 +10,11 @@ import dev.shunter.cluster.state.Generation;
 import dev.shunter.cluster.state.View;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 
@@ -39,9 +39,8 @@ final class FaultInjector {
   private boolean isEntryLossPending;
   private boolean isMajorityWiped;
 
-/** The disks of the members that remained while the cluster was shrunk, by name. */
-private final Map<String, SimulatedDisk> shrunkBackups = new TreeMap<>();
-
+  /** The disks of the members that remained while the cluster was shrunk, by name. */
+  private final Map<String, SimulatedDisk> shrunkBackups = new TreeMap<>();
 
   /** The members with which a recovery was forced, if one was. */
   private List<String> survivorNames = List.of();
@@ -64,9 +63,9 @@ private final Map<String, SimulatedDisk> shrunkBackups = new TreeMap<>();
     LOSE_COMMON_MEMBERS,
     LOSE_VOTE,
     LOSE_ENTRY,
-REPLACE_PROCESS,
-RESTORE_SMALLER_CLUSTER,
-STALL_RAFT,
+    REPLACE_PROCESS,
+    RESTORE_SMALLER_CLUSTER,
+    STALL_RAFT,
     HANG,
     PAUSE,
     PARTITION,
@@ -103,68 +102,84 @@ STALL_RAFT,
   }
 
   /** Removes some members, backs up the others, and adds the removed ones again. */
-void shrinkAndRegrowCluster() {
-List<Member> members = getView().members();
-if (!enabledFaults.contains(Fault.RESTORE_SMALLER_CLUSTER) || members.size() < MINIMUM_MEMBER_COUNT) {
-return;
-}
-List<Member> ordered = new ArrayList<>(members);
-String leaderName = simulation.findLeader().name;
-ordered.sort(Comparator.comparing(member -> !member.name().equals(leaderName)));
-int remainingCount = scheduler.random.nextInt(1, members.size());
-for (int count = members.size() - 1; count >= remainingCount; count--) {
-commitMembers(ordered.subList(0, count));
-}
-simulation.listMemberNodes().forEach(node -> shrunkBackups.put(node.name, node.disk.createBackup()));
-for (int count = remainingCount + 1; count <= members.size(); count++) {
-commitMembers(ordered.subList(0, count));
-}
-}
+  void shrinkAndRegrowCluster() {
+    List<Member> members = getView().members();
+    if (!enabledFaults.contains(Fault.RESTORE_SMALLER_CLUSTER)
+        || members.size() < MINIMUM_MEMBER_COUNT) {
+      return;
+    }
+    List<Member> ordered = new ArrayList<>(members);
+    String leaderName = simulation.findLeader().name;
+    ordered.sort(Comparator.comparing(member -> !member.name().equals(leaderName)));
+    int remainingCount = scheduler.random.nextInt(1, members.size());
+    for (int count = members.size() - 1; count >= remainingCount; count--) {
+      commitMembers(ordered.subList(0, count));
+    }
+    simulation
+        .listMemberNodes()
+        .forEach(node -> shrunkBackups.put(node.name, node.disk.createBackup()));
+    for (int count = remainingCount + 1; count <= members.size(); count++) {
+      commitMembers(ordered.subList(0, count));
+    }
+  }
 
-private void commitMembers(List<Member> members) {
-simulation.runUntilTrue("a change of members without faults", () -> {
-if (!getView().members().equals(members) && isMembershipStable()) {
-startChange(simulation.findLeader(), List.copyOf(members));
-}
-return getView().members().equals(members) && isMembershipStable() && simulation.isEveryMemberServing();
-});
-}
+  private void commitMembers(List<Member> members) {
+    simulation.runUntilTrue(
+        "a change of members without faults",
+        () -> {
+          if (!getView().members().equals(members) && isMembershipStable()) {
+            startChange(simulation.findLeader(), List.copyOf(members));
+          }
+          return getView().members().equals(members)
+              && isMembershipStable()
+              && simulation.isEveryMemberServing();
+        });
+  }
 
-/** ADM2: restores backups from the smaller cluster, on nodes that cannot reach the others. */
-private void restoreSmallerCluster() {
-List<SimulatedNode> side = shrunkBackups.keySet().stream().map(simulation.nodes::get).toList();
-scheduler.scheduleTask(scheduler.random.nextLong(12 * SECOND), cutOffNodes(side, true));
-for (SimulatedNode node : side) {
-if (canLoseDisk()) {
-node.replaceDisk(shrunkBackups.get(node.name).createBackup());
-}
-crashNode(node);
-}
-}
+  /** ADM2: restores backups from the smaller cluster, on nodes that cannot reach the others. */
+  private void restoreSmallerCluster() {
+    List<SimulatedNode> side = shrunkBackups.keySet().stream().map(simulation.nodes::get).toList();
+    scheduler.scheduleTask(scheduler.random.nextLong(12 * SECOND), cutOffNodes(side, true));
+    for (SimulatedNode node : side) {
+      if (canLoseDisk()) {
+        node.replaceDisk(shrunkBackups.get(node.name).createBackup());
+      }
+      crashNode(node);
+    }
+  }
 
-/** CORE9, ADM1: starts a member on another machine, and later splits the cluster between both processes. */
-private void replaceProcess(SimulatedNode original) {
-if (!canLoseDisk() || !original.isServing()) {
-return;
-}
-SimulatedNode successor = original.createSuccessor();
-simulation.addMachine(successor);
-List<SimulatedNode> side = new ArrayList<>(drawNodes());
-side.remove(successor);
-side.add(original);
-Runnable reconnect = cutOffNodes(scheduler.drawEvent(0.5) ? side : List.of(original), true);
-if (scheduler.drawEvent(0.3)) {
-original.pause();
-}
-simulation.startNode(successor);
-scheduler.scheduleTask(scheduler.random.nextLong(scheduler.drawEvent(0.5) ? SECOND : 6 * SECOND), () -> {
-reconnect.run();
-original.resume();
-scheduleFault(0, () -> scheduler.scheduleTask(scheduler.random.nextLong(12 * SECOND), cutOffNodes(side, true)));
-});
-}
+  /**
+   * CORE9, ADM1: starts a member on another machine, and later splits the cluster between both
+   * processes.
+   */
+  private void replaceProcess(SimulatedNode original) {
+    if (!canLoseDisk() || !original.isServing()) {
+      return;
+    }
+    SimulatedNode successor = original.createSuccessor();
+    simulation.addMachine(successor);
+    List<SimulatedNode> side = new ArrayList<>(drawNodes());
+    side.remove(successor);
+    side.add(original);
+    Runnable reconnect = cutOffNodes(scheduler.drawEvent(0.5) ? side : List.of(original), true);
+    if (scheduler.drawEvent(0.3)) {
+      original.pause();
+    }
+    simulation.startNode(successor);
+    scheduler.scheduleTask(
+        scheduler.random.nextLong(scheduler.drawEvent(0.5) ? SECOND : 6 * SECOND),
+        () -> {
+          reconnect.run();
+          original.resume();
+          scheduleFault(
+              0,
+              () ->
+                  scheduler.scheduleTask(
+                      scheduler.random.nextLong(12 * SECOND), cutOffNodes(side, true)));
+        });
+  }
 
-void injectFault() {
+  void injectFault() {
     List<SimulatedNode> members = simulation.listMemberNodes();
     SimulatedNode node = simulation.drawElement(members);
     SimulatedNode leader = simulation.findLeader();
@@ -182,8 +197,8 @@ void injectFault() {
         scheduler.scheduleTask(4 * SECOND, cutOffNodes(List.of(leader), true));
       }
       case LOSE_ENTRY -> isEntryLossPending = true;
-case REPLACE_PROCESS -> replaceProcess(node);
-case RESTORE_SMALLER_CLUSTER -> restoreSmallerCluster();
+      case REPLACE_PROCESS -> replaceProcess(node);
+      case RESTORE_SMALLER_CLUSTER -> restoreSmallerCluster();
       case STALL_RAFT -> stallRaft(node, members);
       case HANG -> {
         hangNode(leader);
@@ -211,7 +226,7 @@ case RESTORE_SMALLER_CLUSTER -> restoreSmallerCluster();
   void repairAll() {
     simulation.network.healLinks();
     simulation.network.setLossProbability(0);
-for (SimulatedNode node : simulation.machines) {
+    for (SimulatedNode node : simulation.machines) {
       endHang(node);
       node.resume();
       simulation.startNode(node);
@@ -260,7 +275,8 @@ for (SimulatedNode node : simulation.machines) {
     isEntryLossPending &= isVote;
     simulation.network.healLinks();
     long delayNanos = scheduler.random.nextLong(SECOND / 2, isVote ? 2 * SECOND : 5 * SECOND);
-    simulation.machines.forEach(other -> simulation.network.delayLink(requester.address, other.address, delayNanos));
+    simulation.machines.forEach(
+        other -> simulation.network.delayLink(requester.address, other.address, delayNanos));
     scheduleFault(
         0,
         () -> {
@@ -368,9 +384,9 @@ for (SimulatedNode node : simulation.machines) {
       return;
     }
     SimulatedNode coordinator = simulation.nodes.get(plan.coordinator());
-if (!coordinator.isUp()) {
-return;
-}
+    if (!coordinator.isUp()) {
+      return;
+    }
     var snapshot =
         new LogEntry(
             LogEntry.NONE,
@@ -385,18 +401,18 @@ return;
   }
 
   private void loseDisk(SimulatedNode node) {
-if (canLoseDisk()) {
-node.replaceDisk(node.drawOlderDisk());
-crashNode(node);
-}
-}
+    if (canLoseDisk()) {
+      node.replaceDisk(node.drawOlderDisk());
+      crashNode(node);
+    }
+  }
 
-private boolean canLoseDisk() {
-int memberCount = getView().members().size() - (getView().epoch() == removalEpoch ? 1 : 0);
-return scenario == Scenario.LOST_DISKS && countLostDisks() < (memberCount - 1) / 2;
-}
+  private boolean canLoseDisk() {
+    int memberCount = getView().members().size() - (getView().epoch() == removalEpoch ? 1 : 0);
+    return scenario == Scenario.LOST_DISKS && countLostDisks() < (memberCount - 1) / 2;
+  }
 
-private long countLostDisks() {
+  private long countLostDisks() {
     return simulation.nodes.values().stream().filter(SimulatedNode::hasLostDisk).count();
   }
 
@@ -486,10 +502,10 @@ private long countLostDisks() {
       simulation.nodes.get(members.getLast().name()).start(members);
     }
     startChange(leader, members);
-}
+  }
 
-private void startChange(SimulatedNode leader, List<Member> members) {
-lastChange = new SetMembers(getView().epoch(), members);
+  private void startChange(SimulatedNode leader, List<Member> members) {
+    lastChange = new SetMembers(getView().epoch(), members);
     lastChangeNanos = scheduler.getNowNanos();
     leader.replica.changeMembers(lastChange);
   }

@@ -124,8 +124,10 @@ final class HistoryChecker {
   }
 
   boolean isEveryRecordTrained(List<SimulatedNode> nodes) {
-    return nodes.stream().allMatch(SimulatedNode::isUp) && nodes.stream().map(node -> node.replica.getActiveState().model().model().keySet())
-        .allMatch(records -> records.containsAll(committedRecords));
+    return nodes.stream().allMatch(SimulatedNode::isUp)
+        && nodes.stream()
+            .map(node -> node.replica.getActiveState().model().model().keySet())
+            .allMatch(records -> records.containsAll(committedRecords));
   }
 
   void checkExactlyOnce() {

@@ -1,7 +1,5 @@
 package dev.shunter.cluster.simulation;
 
-import java.util.function.Consumer;
-import java.util.List;
 import static dev.shunter.cluster.simulation.Scheduler.MILLISECOND;
 
 import dev.shunter.cluster.protocol.LogPosition;
@@ -15,8 +13,10 @@ import dev.shunter.cluster.protocol.RaftStatus;
 import dev.shunter.cluster.state.BatchSet;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 
 /** Delays, reorders, duplicates and loses messages, and cuts links in one or both directions. */
 final class SimulatedNetwork {
@@ -29,7 +29,7 @@ final class SimulatedNetwork {
   private double lossProbability;
 
   /** Connects two addresses. */
-private record Link(String sender, String recipient) {}
+  private record Link(String sender, String recipient) {}
 
   SimulatedNetwork(Scheduler scheduler, List<SimulatedNode> machines, PlantedBug bug) {
     this.scheduler = scheduler;
@@ -64,53 +64,63 @@ private record Link(String sender, String recipient) {}
   }
 
   void sendMessage(SimulatedNode sender, String recipient, Message original) {
-Message message = applyBug(sender, original);
-sendTask(sender, recipient, message instanceof Status, node -> {
-node.replica.handleMessage(sender.name, message);
-if (bug == PlantedBug.QUORUM_TOO_SMALL && message instanceof Acknowledgement) {
-node.replica.handleMessage("node0", message);
-}
-});
-}
+    Message message = applyBug(sender, original);
+    sendTask(
+        sender,
+        recipient,
+        message instanceof Status,
+        node -> {
+          node.replica.handleMessage(sender.name, message);
+          if (bug == PlantedBug.QUORUM_TOO_SMALL && message instanceof Acknowledgement) {
+            node.replica.handleMessage("node0", message);
+          }
+        });
+  }
 
-/**
- * Runs {@code task} on whichever incarnation of the recipient is up when it arrives. As in the transport, only heartbeats pass between processes that do not regard each other as current.
- */
-void sendTask(SimulatedNode sender, String recipient, boolean isHeartbeat, Consumer<SimulatedNode> task) {
-if (sender.name.equals(recipient)) {
-sender.scheduleTask(0, () -> task.accept(sender));
-return;
-}
-long senderProcessId = sender.getProcessId();
-for (SimulatedNode target : machines) {
-if (target.name.equals(recipient)
-&& (isHeartbeat || sender.isCurrentProcess(recipient, target.getProcessId()))
-&& !isCut(sender.address, target.address)
-&& !scheduler.drawEvent(lossProbability)) {
-Runnable delivery = () -> {
-if (isHeartbeat || target.isCurrentProcess(sender.name, senderProcessId)) {
-task.accept(target);
-}
-};
-do {
-scheduleDelivery(new Link(sender.address, target.address), 0, () -> target.runTask(delivery));
-} while (scheduler.drawEvent(lossProbability / 2));
-}
-}
-}
+  /**
+   * Runs {@code task} on whichever incarnation of the recipient is up when it arrives. As in the
+   * transport, only heartbeats pass between processes that do not regard each other as current.
+   */
+  void sendTask(
+      SimulatedNode sender, String recipient, boolean isHeartbeat, Consumer<SimulatedNode> task) {
+    if (sender.name.equals(recipient)) {
+      sender.scheduleTask(0, () -> task.accept(sender));
+      return;
+    }
+    long senderProcessId = sender.getProcessId();
+    for (SimulatedNode target : machines) {
+      if (target.name.equals(recipient)
+          && (isHeartbeat || sender.isCurrentProcess(recipient, target.getProcessId()))
+          && !isCut(sender.address, target.address)
+          && !scheduler.drawEvent(lossProbability)) {
+        Runnable delivery =
+            () -> {
+              if (isHeartbeat || target.isCurrentProcess(sender.name, senderProcessId)) {
+                task.accept(target);
+              }
+            };
+        do {
+          scheduleDelivery(
+              new Link(sender.address, target.address), 0, () -> target.runTask(delivery));
+        } while (scheduler.drawEvent(lossProbability / 2));
+      }
+    }
+  }
 
-private void scheduleDelivery(Link link, long delayNanos, Runnable task) {
-scheduler.scheduleTask(delayNanos + scheduler.drawDelay(meanDelayNanos), () -> {
-long heldNanos = releaseNanos.getOrDefault(link, 0L) - scheduler.getNowNanos();
-if (heldNanos > 0) {
-scheduleDelivery(link, heldNanos, task);
-} else {
-task.run();
-}
-});
-}
+  private void scheduleDelivery(Link link, long delayNanos, Runnable task) {
+    scheduler.scheduleTask(
+        delayNanos + scheduler.drawDelay(meanDelayNanos),
+        () -> {
+          long heldNanos = releaseNanos.getOrDefault(link, 0L) - scheduler.getNowNanos();
+          if (heldNanos > 0) {
+            scheduleDelivery(link, heldNanos, task);
+          } else {
+            task.run();
+          }
+        });
+  }
 
-private static Status markJoined(SimulatedNode sender, Status status) {
+  private static Status markJoined(SimulatedNode sender, Status status) {
     RaftStatus raft = status.raft();
     RaftAdmission actual = raft.admission();
     var claimed =
@@ -132,7 +142,9 @@ private static Status markJoined(SimulatedNode sender, Status status) {
         status.readableFormats(),
         status.generation(),
         status.statementRate(),
-        status.latencyNanos(), status.claim(), status.knownClaims());
+        status.latencyNanos(),
+        status.claim(),
+        status.knownClaims());
   }
 
   private Message applyBug(SimulatedNode sender, Message message) {

@@ -1,7 +1,5 @@
 package dev.shunter.cluster.simulation;
 
-import dev.shunter.cluster.protocol.ProcessClaim;
-import dev.shunter.cluster.protocol.ProcessRegistry;
 import static dev.shunter.cluster.simulation.Scheduler.MILLISECOND;
 import static dev.shunter.cluster.simulation.Scheduler.SECOND;
 
@@ -12,6 +10,8 @@ import dev.shunter.cluster.protocol.CommitQueue;
 import dev.shunter.cluster.protocol.CommitRequest;
 import dev.shunter.cluster.protocol.Environment;
 import dev.shunter.cluster.protocol.Message;
+import dev.shunter.cluster.protocol.ProcessClaim;
+import dev.shunter.cluster.protocol.ProcessRegistry;
 import dev.shunter.cluster.protocol.RaftAdmission;
 import dev.shunter.cluster.protocol.Replica;
 import dev.shunter.cluster.protocol.Ticks;
@@ -36,8 +36,8 @@ final class SimulatedNode implements Environment {
 
   final String name;
 
-/** Identifies this machine in the network. It differs from the name after a replacement. */
-final String address;
+  /** Identifies this machine in the network. It differs from the name after a replacement. */
+  final String address;
 
   SimulatedDisk disk = new SimulatedDisk();
   Replica<SortedMap<Long, Integer>> replica;
@@ -62,25 +62,24 @@ final String address;
 
   private CommitQueue<SortedMap<Long, Integer>> queue;
   private List<Member> configuredMembers;
-private int incarnationCount;
+  private int incarnationCount;
 
   private boolean isPaused;
   private boolean isRecovered;
   private boolean hasLostDisk;
 
-/** The machine that ran this member before, until this one has recovered. */
-private SimulatedNode predecessor;
+  /** The machine that ran this member before, until this one has recovered. */
+  private SimulatedNode predecessor;
 
-private long processId;
-private ProcessClaim announcedClaim;
+  private long processId;
+  private ProcessClaim announcedClaim;
 
-/** Null while no process runs; outlives a restart of the replication. */
-private ProcessRegistry processRegistry;
-
+  /** Null while no process runs; outlives a restart of the replication. */
+  private ProcessRegistry processRegistry;
 
   SimulatedNode(String name, String address, Simulation simulation) {
-this.name = name;
-this.address = address;
+    this.name = name;
+    this.address = address;
     this.simulation = simulation;
     scheduler = simulation.scheduler;
     clockRate = scheduler.random.nextDouble(0.98, 1.02);
@@ -108,32 +107,38 @@ this.address = address;
 
   /** Returns whether the batch is here, or was lost in a failure that is not yet repaired. */
   boolean isAccountableFor(BatchId id) {
-    return disk.batches.containsKey(id) || forgottenBatches.contains(id) || (predecessor != null && predecessor.isAccountableFor(id));
-}
+    return disk.batches.containsKey(id)
+        || forgottenBatches.contains(id)
+        || (predecessor != null && predecessor.isAccountableFor(id));
+  }
 
-long getProcessId() { return processId; }
+  long getProcessId() {
+    return processId;
+  }
 
-/** Returns whether this process exchanges more than heartbeats with that process of a peer. */
-boolean isCurrentProcess(String peer, long peerProcessId) { return processRegistry == null || processRegistry.isCurrentProcess(peer, peerProcessId); }
+  /** Returns whether this process exchanges more than heartbeats with that process of a peer. */
+  boolean isCurrentProcess(String peer, long peerProcessId) {
+    return processRegistry == null || processRegistry.isCurrentProcess(peer, peerProcessId);
+  }
 
-/** Returns another machine for this member, which knows nothing of this one's process. */
-SimulatedNode createSuccessor() {
-var successor = new SimulatedNode(name, address + "'", simulation);
-successor.replaceDisk(drawOlderDisk());
-successor.predecessor = this;
-return successor;
-}
+  /** Returns another machine for this member, which knows nothing of this one's process. */
+  SimulatedNode createSuccessor() {
+    var successor = new SimulatedNode(name, address + "'", simulation);
+    successor.replaceDisk(drawOlderDisk());
+    successor.predecessor = this;
+    return successor;
+  }
 
   void start(List<Member> members) {
     if (isUp()) {
       return;
     }
     if (processRegistry == null) {
-processId = nextRandomLong();
-processRegistry = new ProcessRegistry(name, processId, getNanoTime() / MILLISECOND);
-}
-configuredMembers = members;
-queue = new CommitQueue<>();
+      processId = nextRandomLong();
+      processRegistry = new ProcessRegistry(name, processId, getNanoTime() / MILLISECOND);
+    }
+    configuredMembers = members;
+    queue = new CommitQueue<>();
     raft =
         new SimulatedRaft(
             simulation, this, members.stream().map(Member::name).collect(Collectors.toSet()));
@@ -152,12 +157,12 @@ queue = new CommitQueue<>();
 
   /** Ends the process. Writes that were not fsynced are lost. */
   void crash() {
-processRegistry = null;
-stopReplication();
-}
+    processRegistry = null;
+    stopReplication();
+  }
 
-private void stopReplication() {
-replica = null;
+  private void stopReplication() {
+    replica = null;
     incarnationCount++;
     isPaused = false;
     isRecovered = false;
@@ -215,39 +220,41 @@ replica = null;
     }
     raft.handleTick();
     replica.handleTick();
-if (!isUp()) {
-return;
-}
+    if (!isUp()) {
+      return;
+    }
     resumeAsMember();
-replica.recordLatency(isRaftStalled ? SECOND : 0);
+    replica.recordLatency(isRaftStalled ? SECOND : 0);
     if (!isRecovered && replica.getStatus().state() != State.RECOVERING) {
       isRecovered = true;
       hasLostDisk = false;
       forgottenBatches.clear();
-predecessor = null;
+      predecessor = null;
     }
     scheduleTask(Ticks.INTERVAL.toNanos(), this::runTick);
   }
 
   /**
- * An old process becomes the member again if it recovers with the higher claim. That is like a restore of its disk, and happens when every witness has restarted while its successor was cut off.
- */
-private void resumeAsMember() {
-SimulatedNode successor = simulation.nodes.get(name);
-if (equals(successor)
-|| raft.admission.mode() == RaftAdmission.Mode.CLOSED
-|| raft.admission.hasJoined()
-|| successor.announcedClaim == null
-|| !announcedClaim.supersedes(successor.announcedClaim)) {
-return;
-}
-simulation.nodes.put(name, this);
-hasLostDisk = true;
-successor.predecessor = null;
-predecessor = successor;
-}
+   * An old process becomes the member again if it recovers with the higher claim. That is like a
+   * restore of its disk, and happens when every witness has restarted while its successor was cut
+   * off.
+   */
+  private void resumeAsMember() {
+    SimulatedNode successor = simulation.nodes.get(name);
+    if (equals(successor)
+        || raft.admission.mode() == RaftAdmission.Mode.CLOSED
+        || raft.admission.hasJoined()
+        || successor.announcedClaim == null
+        || !announcedClaim.supersedes(successor.announcedClaim)) {
+      return;
+    }
+    simulation.nodes.put(name, this);
+    hasLostDisk = true;
+    successor.predecessor = null;
+    predecessor = successor;
+  }
 
-/** Converts an interval of this node's clock to true time. */
+  /** Converts an interval of this node's clock to true time. */
   long convertToTrueNanos(long localNanos) {
     return (long) Math.ceil(localNanos / clockRate);
   }
@@ -278,9 +285,9 @@ predecessor = successor;
 
   @Override
   public void sendMessage(Collection<String> recipients, Message message) {
-if (message instanceof Message.Status status) {
-announcedClaim = status.claim();
-}
+    if (message instanceof Message.Status status) {
+      announcedClaim = status.claim();
+    }
     recipients.forEach(recipient -> simulation.network.sendMessage(this, recipient, message));
   }
 
@@ -321,8 +328,8 @@ announcedClaim = status.claim();
   @Override
   public void discardRaftState() {
     disk.replaceRaftState(LogEntry.NONE);
-restartReplication("a forced recovery");
-}
+    restartReplication("a forced recovery");
+  }
 
   @Override
   public boolean hasDiscardedRaftState() {
@@ -330,26 +337,28 @@ restartReplication("a forced recovery");
   }
 
   void restartWithLog(LogEntry snapshot) {
-disk.replaceRaftState(snapshot);
-processRegistry.markDiskCurrent();
-restartReplication("a forced recovery");
-}
+    disk.replaceRaftState(snapshot);
+    processRegistry.markDiskCurrent();
+    restartReplication("a forced recovery");
+  }
 
-@Override
-public void restartReplication(String reason) {
-stopReplication();
-ProcessRegistry restarting = processRegistry;
-scheduler.scheduleTask(SECOND, () -> {
-if (restarting.equals(processRegistry)) {
-start(configuredMembers);
-}
-});
-}
+  @Override
+  public void restartReplication(String reason) {
+    stopReplication();
+    ProcessRegistry restarting = processRegistry;
+    scheduler.scheduleTask(
+        SECOND,
+        () -> {
+          if (restarting.equals(processRegistry)) {
+            start(configuredMembers);
+          }
+        });
+  }
 
-@Override
-public ProcessRegistry getProcessRegistry() {
-return processRegistry;
-}
+  @Override
+  public ProcessRegistry getProcessRegistry() {
+    return processRegistry;
+  }
 
   @Override
   public void setRaftAdmission(RaftAdmission newAdmission) {

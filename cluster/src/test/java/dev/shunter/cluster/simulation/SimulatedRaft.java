@@ -34,7 +34,7 @@ final class SimulatedRaft {
   private Set<String> stagedVoters = Set.of();
   private String leader;
   private long leaderContactNanos;
-private long lastAppendNanos;
+  private long lastAppendNanos;
   private long electionDeadlineNanos;
   private int electionNumber;
 
@@ -66,7 +66,9 @@ private long lastAppendNanos;
   void handleTick() {
     long nowNanos = scheduler.getNowNanos();
     // Ratis checks its majority only after an election timeout without a new entry.
-if (isLeader() && nowNanos - lastAppendNanos > MAXIMUM_TIMEOUT_NANOS && !hasMajority(
+    if (isLeader()
+        && nowNanos - lastAppendNanos > MAXIMUM_TIMEOUT_NANOS
+        && !hasMajority(
             name ->
                 nowNanos - replyNanos.getOrDefault(name, leaderContactNanos)
                     < MAXIMUM_TIMEOUT_NANOS)) {
@@ -168,7 +170,7 @@ if (isLeader() && nowNanos - lastAppendNanos > MAXIMUM_TIMEOUT_NANOS && !hasMajo
   private void appendEntry(LogEntry entry) {
     if (!node.isDiskHung) {
       lastAppendNanos = scheduler.getNowNanos();
-disk.lastEntry = entry;
+      disk.lastEntry = entry;
       sendEntries();
       advanceCommit();
     }
@@ -254,16 +256,26 @@ disk.lastEntry = entry;
 
   /** Runs {@code handler} on the peer, and then {@code onSuccess} here if it returned true. */
   private void callPeer(String peer, Predicate<SimulatedRaft> handler, Runnable onSuccess) {
-    simulation.network.sendTask(node, peer, false, target -> {
+    simulation.network.sendTask(
+        node,
+        peer,
+        false,
+        target -> {
           if (target.isDiskHung
               || !target.raft.admission.acceptsLeader(node.name, Long.MAX_VALUE)) {
             return;
           }
           boolean isSuccess = handler.test(target.raft);
           long replyTerm = target.disk.term;
-          simulation.network.sendTask(target, node.name, false, caller -> {
-if (!caller.equals(node)) { return; }
-if (equals(node.raft) && !node.isDiskHung) {
+          simulation.network.sendTask(
+              target,
+              node.name,
+              false,
+              caller -> {
+                if (!caller.equals(node)) {
+                  return;
+                }
+                if (equals(node.raft) && !node.isDiskHung) {
                   adoptTerm(replyTerm);
                   if (isSuccess) {
                     onSuccess.run();

@@ -26,8 +26,8 @@ final class Simulation {
   final PlantedBug bug;
   final Map<String, SimulatedNode> nodes = new LinkedHashMap<>();
 
-/** Also has the machines of members that were started elsewhere since. */
-final List<SimulatedNode> machines = new ArrayList<>();
+  /** Also has the machines of members that were started elsewhere since. */
+  final List<SimulatedNode> machines = new ArrayList<>();
 
   final SimulatedNetwork network;
   final ConsensusChecker consensus;
@@ -64,7 +64,7 @@ final List<SimulatedNode> machines = new ArrayList<>();
     nodes.values().forEach(this::startNode);
     faults.interruptFounding();
     runUntilTrue("the first start", this::isEveryMemberServing);
-faults.shrinkAndRegrowCluster();
+    faults.shrinkAndRegrowCluster();
 
     loadEndNanos = scheduler.getNowNanos() + FAULT_PHASE_NANOS;
     scheduler.repeatTask(
@@ -142,19 +142,19 @@ faults.shrinkAndRegrowCluster();
   Member createNode() {
     var member = createMember("node" + nodes.size());
     addMachine(new SimulatedNode(member.name(), member.name(), this));
-return member;
-}
+    return member;
+  }
 
-void addMachine(SimulatedNode node) {
-nodes.put(node.name, node);
-machines.add(node);
-}
+  void addMachine(SimulatedNode node) {
+    nodes.put(node.name, node);
+    machines.add(node);
+  }
 
-/** Clients may still be connected to the old process of a replaced member. */
-SimulatedNode drawMemberMachine() {
-List<String> names = getMembers().stream().map(Member::name).toList();
-return drawElement(machines.stream().filter(node -> names.contains(node.name)).toList());
-}
+  /** Clients may still be connected to the old process of a replaced member. */
+  SimulatedNode drawMemberMachine() {
+    List<String> names = getMembers().stream().map(Member::name).toList();
+    return drawElement(machines.stream().filter(node -> names.contains(node.name)).toList());
+  }
 
   /**
    * Starts a node whose configuration lists the current members, or all that there ever were, or
@@ -162,9 +162,9 @@ return drawElement(machines.stream().filter(node -> names.contains(node.name)).t
    * others.
    */
   void startNode(SimulatedNode node) {
-if (!node.equals(nodes.get(node.name))) {
-return;
-}
+    if (!node.equals(nodes.get(node.name))) {
+      return;
+    }
     Set<String> names = new TreeSet<>(Set.of(node.name));
     if (scheduler.drawEvent(0.3)) {
       names.addAll(nodes.keySet());

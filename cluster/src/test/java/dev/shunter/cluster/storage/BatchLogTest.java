@@ -78,21 +78,21 @@ class BatchLogTest {
   }
 
   /** CORE2 */
-@Test
-void readsTheBatchesAfterADamagedOne() throws IOException {
-try (BatchLog log = openLog()) {
-log.appendBatches(List.of(createBatch(0, 1000), createBatch(1, 1000)));
-}
-byte[] content = Files.readAllBytes(getFirstSegment());
-content[2] ^= 0x40;
-Files.write(getFirstSegment(), content);
+  @Test
+  void readsTheBatchesAfterADamagedOne() throws IOException {
+    try (BatchLog log = openLog()) {
+      log.appendBatches(List.of(createBatch(0, 1000), createBatch(1, 1000)));
+    }
+    byte[] content = Files.readAllBytes(getFirstSegment());
+    content[2] ^= 0x40;
+    Files.write(getFirstSegment(), content);
 
-openLog().close();
+    openLog().close();
 
-assertThat(readSequences).containsExactly(1L);
-}
+    assertThat(readSequences).containsExactly(1L);
+  }
 
-@Test
+  @Test
   void deletesOnlyOldSegmentsThatEveryMemberHasTrained() throws IOException {
     int segmentCount = BatchLog.RETAINED_SEGMENT_COUNT + 4;
     try (BatchLog log = openLog()) {

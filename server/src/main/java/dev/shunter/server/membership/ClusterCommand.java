@@ -31,9 +31,10 @@ public final class ClusterCommand {
       If they still serve behind a partition, their clients see lower versions until it heals.\
       """;
 
-  private static final String REMOVAL_ADVICE = "Delete removed members from every cluster.members; otherwise a restart can wait for them.";
+  private static final String REMOVAL_ADVICE =
+      "Delete removed members from every cluster.members; otherwise a restart can wait for them.";
 
-@Spec private CommandSpec specification;
+  @Spec private CommandSpec specification;
 
   private interface Operation {
     void run(ClusterAdmin admin) throws IOException;
@@ -67,10 +68,12 @@ public final class ClusterCommand {
   @Command(name = "remove", description = "Drains a member, if it is reachable, and removes it.")
   public int removeMember(
       @Mixin ConnectionOptions options, @Parameters(paramLabel = "NAME") String name) {
-    return changeMembers(options, admin -> {
-admin.removeMember(name);
-getOutput().println(REMOVAL_ADVICE);
-});
+    return changeMembers(
+        options,
+        admin -> {
+          admin.removeMember(name);
+          getOutput().println(REMOVAL_ADVICE);
+        });
   }
 
   @Command(name = "replace", description = "Replaces a member, failed or not, with a running node.")
@@ -97,9 +100,9 @@ getOutput().println(REMOVAL_ADVICE);
         admin -> {
           getOutput().println(RECOVERY_RISKS);
           admin.forceRecovery(names == null ? Set.of() : names);
-if (names != null) {
-getOutput().println(REMOVAL_ADVICE);
-}
+          if (names != null) {
+            getOutput().println(REMOVAL_ADVICE);
+          }
         });
   }
 

@@ -1,6 +1,5 @@
 package dev.shunter.server.membership;
 
-import dev.shunter.testing.ReservedPorts;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shunter.cluster.ClusterNode;
@@ -8,7 +7,7 @@ import dev.shunter.cluster.ClusterOptions;
 import dev.shunter.cluster.Member;
 import dev.shunter.model.Model;
 import dev.shunter.server.query.ModelAdapter;
-import java.net.ServerSocket;
+import dev.shunter.testing.ReservedPorts;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;

@@ -14,7 +14,8 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 
 /**
- * The file with a Ratis server's term and vote. Ratis's own implementation renames its temporary file over this one even after a failed write, and has no extension point.
+ * The file with a Ratis server's term and vote. Ratis's own implementation renames its temporary
+ * file over this one even after a failed write, and has no extension point.
  */
 public final class TermFile extends RaftStorageMetadataFileImpl {
   private static final String TERM_KEY = "term";
@@ -31,12 +32,18 @@ public final class TermFile extends RaftStorageMetadataFileImpl {
     this.failureHandler = failureHandler;
   }
 
-  /** Makes {@code storage} write the file atomically, and report failed writes to {@code failureHandler}. */
+  /**
+   * Makes {@code storage} write the file atomically, and report failed writes to {@code
+   * failureHandler}.
+   */
   @SuppressWarnings("unchecked")
-  public static void replaceWriter(RaftStorage storage, Consumer<IOException> failureHandler) throws IOException {
+  public static void replaceWriter(RaftStorage storage, Consumer<IOException> failureHandler)
+      throws IOException {
     Path file = ((RaftStorageImpl) storage).getStorageDir().getMetaFile().toPath();
     var writer = new TermFile(file, storage.getMetadataFile().getMetadata(), failureHandler);
-    ((AtomicReference<RaftStorageMetadataFileImpl>) readField(readField(storage, "metaFile"), "ref")).set(writer);
+    ((AtomicReference<RaftStorageMetadataFileImpl>)
+            readField(readField(storage, "metaFile"), "ref"))
+        .set(writer);
   }
 
   private static Object readField(Object owner, String name) {
@@ -57,7 +64,9 @@ public final class TermFile extends RaftStorageMetadataFileImpl {
     var properties = new Properties();
     try {
       properties.load(new ByteArrayInputStream(Files.readAllBytes(file)));
-      return properties.containsKey(VOTE_KEY) ? OptionalLong.of(Long.parseLong(properties.getProperty(TERM_KEY))) : OptionalLong.empty();
+      return properties.containsKey(VOTE_KEY)
+          ? OptionalLong.of(Long.parseLong(properties.getProperty(TERM_KEY)))
+          : OptionalLong.empty();
     } catch (IllegalArgumentException _) {
       return OptionalLong.empty();
     }

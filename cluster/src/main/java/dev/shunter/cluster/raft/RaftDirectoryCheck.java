@@ -113,7 +113,7 @@ final class RaftDirectoryCheck {
 
   private DamagedFileException createMissingEntriesError(long firstIndex, long lastIndex) {
     return new DamagedFileException(
-        logDirectory.getParent(),
+        logDirectory,
         "entries %d to %d are missing from both the snapshots and the log"
             .formatted(firstIndex, lastIndex));
   }

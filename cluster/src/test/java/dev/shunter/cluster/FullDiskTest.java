@@ -1,5 +1,9 @@
 package dev.shunter.cluster;
 
+import static dev.shunter.cluster.LocalCluster.TIMEOUT;
+import java.time.Duration;
+import java.util.SortedMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import static dev.shunter.cluster.LocalCluster.findFiles;
 import static dev.shunter.cluster.LocalCluster.readDefinitionKeys;
 import static dev.shunter.cluster.LocalCluster.storeDefinition;
@@ -49,8 +53,7 @@ class FullDiskTest {
   }
 
   private static boolean hasSpareSegments(LocalCluster cluster) {
-    return IntStream.range(0, 3)
-        .allMatch(
+    return IntStream.range(0, cluster.getMembers().size()).allMatch(
             index ->
                 cluster
                         .getDataDirectory(index)
@@ -85,7 +88,41 @@ class FullDiskTest {
     }
   }
 
-  private static void assertRecovery(LocalCluster cluster) throws Exception {
+  /** KC29: Ratis asks for the snapshot again after every entry, and logs each failure. */
+@Test
+void pausesAfterAFailedSnapshot() throws Exception {
+var encodingCount = new AtomicInteger();
+var machine = new CountingMachine() {
+@Override
+public byte[] encodeModel(SortedMap<Long, Integer> model, int writeFormat) {
+encodingCount.incrementAndGet();
+return super.encodeModel(model, writeFormat);
+}
+};
+try (var volume = new SmallVolume(directory); var cluster = new LocalCluster(volume.getRoot(), 1); var admin = cluster.connectAdmin()) {
+cluster.startNode(0, machine);
+cluster.startAndWait();
+waitUntil("the spare segment is allocated", () -> hasSpareSegments(cluster));
+volume.fillSpace();
+long startNanos = System.nanoTime();
+
+for (int count = 0; count < 400; count++) {
+admin.setExplorationPaused(false);
+}
+
+// The first status also encodes the model.
+long maximumCount = 3 + Duration.ofNanos(System.nanoTime() - startNanos).toSeconds() / 10;
+assertThat(encodingCount).hasValueBetween(2, (int) maximumCount);
+volume.freeSpace();
+while (findFiles(cluster.getDataDirectory(0), "snapshot.*md5").isEmpty()) {
+assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isLessThan(TIMEOUT.multipliedBy(2));
+admin.setExplorationPaused(false);
+Thread.sleep(200);
+}
+}
+}
+
+private static void assertRecovery(LocalCluster cluster) throws Exception {
     assertThat(findFiles(cluster.getDataDirectory(0).getParent(), "raft.quarantined.*")).isEmpty();
     cluster.startAndWait(0, 1, 2);
     assertThat(readDefinitionKeys(cluster.getNode(0))).containsExactly("view");

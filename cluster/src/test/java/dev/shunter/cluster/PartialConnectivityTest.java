@@ -1,5 +1,8 @@
 package dev.shunter.cluster;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static dev.shunter.cluster.LocalCluster.readDefinitionKeys;
+import static dev.shunter.cluster.LocalCluster.storeDefinition;
 import static dev.shunter.cluster.LocalCluster.waitUntil;
 
 import java.nio.file.Path;
@@ -30,6 +33,42 @@ class PartialConnectivityTest {
       cluster.commitRecords(follower, 20);
 
       waitUntil("the majority has trained", () -> cluster.countConfirmedRecords(follower) == 25);
+    }
+  }
+
+  /** CORE5: the follower gets the change from the other follower. */
+  @Test
+  void relaysDefinitionsToAFollowerThatIsCutOffFromTheLeader() throws Exception {
+    try (var cluster = new LocalCluster(directory, 3)) {
+      cluster.createProxies();
+      cluster.startAndWait(0, 1, 2);
+      int leader = cluster.findLeader();
+      int follower = (leader + 1) % 3;
+      cluster.cutLink(leader, follower);
+
+      storeDefinition(cluster.getNode(leader), "view", 10);
+      cluster.commitRecords(leader, 5);
+
+      waitUntil("the follower has the model", () -> cluster.countConfirmedRecords(follower) == 5);
+      assertThat(readDefinitionKeys(cluster.getNode(follower))).containsExactly("view");
+    }
+  }
+
+  /** CORE8: the entry takes longer than both the failure detector and the timeout of a small call. */
+  @Test
+  void catchesUpOverASlowLink() throws Exception {
+    try (var cluster = new LocalCluster(directory, 3)) {
+      cluster.createProxies();
+      cluster.startAndWait(0, 1, 2);
+      cluster.stopNode(2);
+      storeDefinition(cluster.getNode(0), "view", 6 << 20);
+      for (int index = 0; index < 2; index++) {
+        cluster.getProxies(index, 2).forEach(proxy -> proxy.limitBandwidth(512 << 10));
+      }
+
+      cluster.startAndWait(2);
+
+      assertThat(readDefinitionKeys(cluster.getNode(2))).containsExactly("view");
     }
   }
 }

@@ -1,0 +1,77 @@
+package dev.shunter.cluster;
+
+import java.util.stream.Collectors;
+import static dev.shunter.cluster.LocalCluster.TIMEOUT;
+import static dev.shunter.cluster.LocalCluster.findFiles;
+import static dev.shunter.cluster.LocalCluster.readDefinitionKeys;
+import static dev.shunter.cluster.LocalCluster.storeDefinition;
+import static dev.shunter.cluster.LocalCluster.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.shunter.cluster.admin.ClusterAdmin;
+import dev.shunter.testing.ReservedPorts;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.IntStream;
+import org.apache.ratis.util.FileUtils;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** KC20: the procedure of docs/cluster.md for a cluster that has lost every disk. */
+class BackupTest {
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void restoresOneBackupWithoutLoweringTheVersion(int memberCount, @TempDir Path directory) throws Exception {
+    try (var cluster = new LocalCluster(directory, memberCount); var admin = cluster.connectAdmin()) {
+      int[] indexes = IntStream.range(0, memberCount).toArray();
+      cluster.startAndWait(indexes);
+      storeDefinition(cluster.getNode(0), "before", 10);
+      cluster.commitRecords(0, 5);
+      cluster.assertRecordsTrainedOnce();
+      cluster.stopNode(0);
+      cluster.backUpDisk(0);
+      cluster.startAndWait(0);
+      storeDefinition(cluster.getNode(0), "after", 10);
+      long lastVersion = cluster.getNode(0).beginStatement().finish().version();
+      cluster.close();
+      for (int index : indexes) {
+        cluster.wipeDisk(index);
+      }
+
+      cluster.restoreDisk(0);
+      cluster.startNode(0);
+      cluster.waitForRefusal(0, "waits for node1");
+      List<Member> others = cluster.getMembers().subList(1, memberCount);
+      admin.forceRecovery(others.stream().map(Member::name).collect(Collectors.toSet()));
+      for (int index = 1; index < memberCount; index++) {
+        cluster.startNode(index);
+        admin.addMember(cluster.getMembers().get(index));
+      }
+
+      for (int index : indexes) {
+        assertThat(cluster.getNode(index).waitUntilReady(TIMEOUT)).isTrue();
+        assertThat(readDefinitionKeys(cluster.getNode(index))).containsExactly("before");
+        assertThat(cluster.getNode(index).beginStatement().finish().version()).isGreaterThan(lastVersion);
+      }
+      cluster.assertRecordsTrainedOnce();
+    }
+  }
+}

@@ -27,6 +27,11 @@ public interface ModelMachine<M> {
 
   M decodeModel(byte[] encoded);
 
+  /** Returns the model that replaces {@code current} when an operator republishes {@code saved}. */
+  default M prepareRepublication(M saved, M current) {
+    return saved;
+  }
+
   /**
    * Returns the delta that folds {@code records} into {@code current}, or null if they change
    * nothing. Runs on the leader only, on one thread. The result is discarded if leadership is lost,

@@ -1,36 +1,14 @@
 package dev.shunter.cluster;
 
-import java.util.stream.Collectors;
 import static dev.shunter.cluster.LocalCluster.TIMEOUT;
-import static dev.shunter.cluster.LocalCluster.findFiles;
 import static dev.shunter.cluster.LocalCluster.readDefinitionKeys;
 import static dev.shunter.cluster.LocalCluster.storeDefinition;
-import static dev.shunter.cluster.LocalCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.shunter.cluster.admin.ClusterAdmin;
-import dev.shunter.testing.ReservedPorts;
-import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
-import java.util.Set;
-import java.util.SortedMap;
-import java.util.concurrent.Semaphore;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.apache.ratis.util.FileUtils;
-import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -39,8 +17,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 class BackupTest {
   @ParameterizedTest
   @ValueSource(ints = {2, 3})
-  void restoresOneBackupWithoutLoweringTheVersion(int memberCount, @TempDir Path directory) throws Exception {
-    try (var cluster = new LocalCluster(directory, memberCount); var admin = cluster.connectAdmin()) {
+  void restoresOneBackupWithoutLoweringTheVersion(int memberCount, @TempDir Path directory)
+      throws Exception {
+    try (var cluster = new LocalCluster(directory, memberCount);
+        var admin = cluster.connectAdmin()) {
       int[] indexes = IntStream.range(0, memberCount).toArray();
       cluster.startAndWait(indexes);
       storeDefinition(cluster.getNode(0), "before", 10);
@@ -69,7 +49,8 @@ class BackupTest {
       for (int index : indexes) {
         assertThat(cluster.getNode(index).waitUntilReady(TIMEOUT)).isTrue();
         assertThat(readDefinitionKeys(cluster.getNode(index))).containsExactly("before");
-        assertThat(cluster.getNode(index).beginStatement().finish().version()).isGreaterThan(lastVersion);
+        assertThat(cluster.getNode(index).beginStatement().finish().version())
+            .isGreaterThan(lastVersion);
       }
       cluster.assertRecordsTrainedOnce();
     }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.shunter.cluster.admin.ClusterAdmin;
+import dev.shunter.testing.KnownBug;
 import dev.shunter.testing.ReservedPorts;
 import io.netty.pkitesting.CertificateBuilder;
 import io.netty.pkitesting.X509Bundle;
@@ -61,6 +62,22 @@ class MutualTlsTest {
           assertThatThrownBy(refused::listMembers).hasMessageContaining("no member responds");
         }
       }
+    }
+  }
+
+  @Test
+  @KnownBug(id = "KC22", symptom = "ready with the certificate of another name")
+  void refusesAMemberWhoseCertificateNamesAnother() throws Exception {
+    X509Bundle authority = createAuthority("cluster");
+    List<Member> members =
+        List.of(
+            new Member("a", "127.0.0.1", ReservedPorts.reservePort()),
+            new Member("b", "127.0.0.1", ReservedPorts.reservePort()));
+    try (var first = startNode("a", members, issueFiles("a", authority, authority));
+        var _ = startNode("b", members, issueFiles("operator", authority, authority))) {
+      assertThat(first.waitUntilReady(TIMEOUT))
+          .as("ready with the certificate of another name")
+          .isFalse();
     }
   }
 

@@ -1,9 +1,9 @@
 package dev.shunter.cluster;
 
-import static org.assertj.core.api.Assertions.assertThat;
 import static dev.shunter.cluster.LocalCluster.readDefinitionKeys;
 import static dev.shunter.cluster.LocalCluster.storeDefinition;
 import static dev.shunter.cluster.LocalCluster.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
 import java.time.Duration;
@@ -54,7 +54,9 @@ class PartialConnectivityTest {
     }
   }
 
-  /** CORE8: the entry takes longer than both the failure detector and the timeout of a small call. */
+  /**
+   * CORE8: the entry takes longer than both the failure detector and the timeout of a small call.
+   */
   @Test
   void catchesUpOverASlowLink() throws Exception {
     try (var cluster = new LocalCluster(directory, 3)) {

@@ -1,36 +1,21 @@
 package dev.shunter.cluster;
 
-import java.util.function.ToIntFunction;
-import static dev.shunter.cluster.LocalCluster.TIMEOUT;
-import static dev.shunter.cluster.LocalCluster.findFiles;
-import static dev.shunter.cluster.LocalCluster.readDefinitionKeys;
 import static dev.shunter.cluster.LocalCluster.storeDefinition;
 import static dev.shunter.cluster.LocalCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.shunter.cluster.admin.ClusterAdmin;
-import dev.shunter.testing.ReservedPorts;
-import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Set;
 import java.util.SortedMap;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
-import org.apache.ratis.util.FileUtils;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -45,12 +30,17 @@ class TrainingProgressTest {
       @Override
       public byte[] train(SortedMap<Long, Integer> current, List<byte[]> records, int writeFormat) {
         byte[] delta = super.train(current, records, writeFormat);
-        int paddingSize = records.stream().map(CountingMachine::decodeRecord).mapToInt(byteCount).sum();
-        return ByteBuffer.allocate(Integer.BYTES + delta.length + paddingSize).putInt(delta.length).put(delta).array();
+        int paddingSize =
+            records.stream().map(CountingMachine::decodeRecord).mapToInt(byteCount).sum();
+        return ByteBuffer.allocate(Integer.BYTES + delta.length + paddingSize)
+            .putInt(delta.length)
+            .put(delta)
+            .array();
       }
 
       @Override
-      public SortedMap<Long, Integer> applyDelta(SortedMap<Long, Integer> model, long version, byte[] delta) {
+      public SortedMap<Long, Integer> applyDelta(
+          SortedMap<Long, Integer> model, long version, byte[] delta) {
         int end = Integer.BYTES + ByteBuffer.wrap(delta).getInt();
         return super.applyDelta(model, version, Arrays.copyOfRange(delta, Integer.BYTES, end));
       }
@@ -62,15 +52,18 @@ class TrainingProgressTest {
     };
   }
 
-  private void assertTrainedOnce(CountingMachine machine, int recordCount, int expectedCount) throws Exception {
+  private void assertTrainedOnce(CountingMachine machine, int recordCount, int expectedCount)
+      throws Exception {
     try (var cluster = new LocalCluster(directory, 1)) {
       cluster.startNode(0, machine);
       cluster.startAndWait();
       var node = cluster.getNode(0);
       // Most of these share one batch.
-      IntStream.range(0, recordCount).forEach(record -> node.appendAsync(CountingMachine.encodeRecord(record)));
+      IntStream.range(0, recordCount)
+          .forEach(record -> node.appendAsync(CountingMachine.encodeRecord(record)));
 
-      waitUntil("the records are trained", () -> node.getCurrentModel().model().size() == expectedCount);
+      waitUntil(
+          "the records are trained", () -> node.getCurrentModel().model().size() == expectedCount);
       assertThat(node.getCurrentModel().model().values()).containsOnly(1);
     }
   }
@@ -90,15 +83,17 @@ class TrainingProgressTest {
   /** KC23: no single record is at fault. */
   @Test
   void trainsRecordsThatFailOnlyInCombination() throws Exception {
-    var machine = new CountingMachine() {
-      @Override
-      public byte[] train(SortedMap<Long, Integer> current, List<byte[]> records, int writeFormat) {
-        if (records.size() > 4) {
-          throw new IllegalStateException("more than 4 records");
-        }
-        return super.train(current, records, writeFormat);
-      }
-    };
+    var machine =
+        new CountingMachine() {
+          @Override
+          public byte[] train(
+              SortedMap<Long, Integer> current, List<byte[]> records, int writeFormat) {
+            if (records.size() > 4) {
+              throw new IllegalStateException("more than 4 records");
+            }
+            return super.train(current, records, writeFormat);
+          }
+        };
     assertTrainedOnce(machine, 30, 30);
   }
 
@@ -106,15 +101,17 @@ class TrainingProgressTest {
   @Test
   void repeatsATrainingThatFailedOnce() throws Exception {
     var isFirstRun = new AtomicBoolean(true);
-    var machine = new CountingMachine() {
-      @Override
-      public byte[] train(SortedMap<Long, Integer> current, List<byte[]> records, int writeFormat) {
-        if (isFirstRun.getAndSet(false)) {
-          throw new IllegalStateException("a temporary failure");
-        }
-        return super.train(current, records, writeFormat);
-      }
-    };
+    var machine =
+        new CountingMachine() {
+          @Override
+          public byte[] train(
+              SortedMap<Long, Integer> current, List<byte[]> records, int writeFormat) {
+            if (isFirstRun.getAndSet(false)) {
+              throw new IllegalStateException("a temporary failure");
+            }
+            return super.train(current, records, writeFormat);
+          }
+        };
     assertTrainedOnce(machine, 1, 1);
   }
 
@@ -124,15 +121,18 @@ class TrainingProgressTest {
   void publishesWhileTheDefinitionsKeepChanging(int memberCount) throws Exception {
     var changeCount = new AtomicInteger();
     var isDone = new AtomicBoolean();
-    var machine = new CountingMachine() {
-      @Override
-      public byte[] train(SortedMap<Long, Integer> current, List<byte[]> records, int writeFormat) {
-        for (int awaited = changeCount.get() + 2; changeCount.get() < awaited && !isDone.get(); ) {
-          LockSupport.parkNanos(Duration.ofMillis(5).toNanos());
-        }
-        return super.train(current, records, writeFormat);
-      }
-    };
+    var machine =
+        new CountingMachine() {
+          @Override
+          public byte[] train(
+              SortedMap<Long, Integer> current, List<byte[]> records, int writeFormat) {
+            for (int awaited = changeCount.get() + 2;
+                changeCount.get() < awaited && !isDone.get(); ) {
+              LockSupport.parkNanos(Duration.ofMillis(5).toNanos());
+            }
+            return super.train(current, records, writeFormat);
+          }
+        };
     try (var cluster = new LocalCluster(directory, memberCount)) {
       for (int index = 0; index < memberCount; index++) {
         cluster.startNode(index, machine);
@@ -140,11 +140,13 @@ class TrainingProgressTest {
       cluster.startAndWait();
       cluster.commitRecords(0, 5);
       try {
-        waitUntil("the records are trained", () -> {
-          storeDefinition(cluster.getNode(0), "view", 10);
-          changeCount.incrementAndGet();
-          return cluster.countConfirmedRecords(0) == 5;
-        });
+        waitUntil(
+            "the records are trained",
+            () -> {
+              storeDefinition(cluster.getNode(0), "view", 10);
+              changeCount.incrementAndGet();
+              return cluster.countConfirmedRecords(0) == 5;
+            });
       } finally {
         isDone.set(true);
       }

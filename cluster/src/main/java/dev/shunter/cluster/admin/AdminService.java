@@ -12,6 +12,7 @@ import dev.shunter.cluster.admin.AdminRequest.RemoveMember;
 import dev.shunter.cluster.admin.AdminRequest.RepublishModel;
 import dev.shunter.cluster.protocol.ForcedRecovery;
 import dev.shunter.cluster.protocol.Message.Status;
+import dev.shunter.cluster.protocol.Replica;
 import dev.shunter.cluster.protocol.ReplicaStatus;
 import dev.shunter.cluster.raft.RaftLog;
 import dev.shunter.cluster.runtime.Incarnation;
@@ -19,6 +20,7 @@ import dev.shunter.cluster.runtime.MemberInspector;
 import dev.shunter.cluster.runtime.Polling;
 import dev.shunter.cluster.runtime.Supervisor;
 import dev.shunter.cluster.state.AppliedState;
+import dev.shunter.cluster.state.BatchSet;
 import dev.shunter.cluster.state.Command;
 import dev.shunter.cluster.state.Command.RestoreModel;
 import dev.shunter.cluster.state.Command.SetExplorationPaused;
@@ -38,6 +40,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -252,22 +255,39 @@ public final class AdminService<M> {
                 ControlState.INITIAL,
                 machine.encodeModel(machine.createInitialModel(), Formats.OLDEST.application()))
             : supervisor.getHistory().readCheckpoint(version);
-    byte[] model = saved.model();
+    M savedModel;
     try {
-      var _ = machine.decodeModel(model);
+      savedModel = machine.decodeModel(saved.model());
     } catch (RuntimeException e) {
       throw new RefusedException(
           "the saved model of version %d is unreadable: %s".formatted(version, e));
     }
+    Incarnation<M> incarnation = supervisor.getIncarnation();
+    Replica<M> replica = incarnation.getReplica();
+    CompletableFuture.runAsync(
+            () -> replica.setTrainingPaused(true), supervisor.getTransport()::executeTask)
+        .join();
+    try {
+      // Once this is applied, so is every delta that was proposed before the pause.
+      commitCommand(new StageModel(0, new byte[0]));
+      AppliedState<M> current = getRaftLog().getAppliedState();
+      restoreModel(
+          machine.encodeModel(
+              machine.prepareRepublication(savedModel, current.model().model()),
+              current.getWriteFormat()),
+          saved.control().trained().subtract(saved.control().excluded()));
+    } finally {
+      incarnation.executeTask(() -> replica.setTrainingPaused(false));
+    }
+  }
+
+  private void restoreModel(byte[] model, BatchSet included) throws IOException {
     for (int index = 0; index <= model.length / MODEL_CHUNK_SIZE; index++) {
       int start = index * MODEL_CHUNK_SIZE;
       int end = Math.min(model.length, start + MODEL_CHUNK_SIZE);
       commitCommand(new StageModel(index, Arrays.copyOfRange(model, start, end)));
     }
-    commitCommand(
-        new RestoreModel(
-            Frames.computeChecksum(model),
-            saved.control().trained().subtract(saved.control().excluded())));
+    commitCommand(new RestoreModel(Frames.computeChecksum(model), included));
   }
 
   private void commitCommand(Command command) throws IOException {

@@ -30,7 +30,7 @@ public interface Environment {
   /** Runs {@code computation} on another thread. */
   <T> void computeInBackground(Supplier<T> computation, Consumer<T> callback);
 
-  /** Appends to the Raft log if this node is the leader. A failure is silent. */
+  /** Appends to the Raft log if this node is the leader. A failure is only logged. */
   void appendCommand(Command command);
 
   /**

@@ -114,10 +114,17 @@ public sealed interface Message {
 
   record FetchResponse(List<RecordBatch> batches) implements Message {}
 
-  /** Asks for the committed delta that follows {@code baseVersion}. */
-  record DeltaRequest(long baseVersion) implements Message {}
+  /**
+   * Asks for the committed change that follows {@code baseVersion}.
+   *
+   * @param readsDefinitions false from a release that cannot decode a {@link DefinitionsResponse}
+   */
+  record DeltaRequest(long baseVersion, boolean readsDefinitions) implements Message {}
 
   record DeltaResponse(Command.Publish publish) implements Message {}
+
+  record DefinitionsResponse(long baseVersion, Command.ChangeDefinitions change)
+      implements Message {}
 
   /** Messages between a permit's holder and its grantor. */
   sealed interface PermitMessage extends Message {}

@@ -8,6 +8,7 @@ import dev.shunter.cluster.protocol.Message.Append;
 import dev.shunter.cluster.protocol.Message.BudgetReport;
 import dev.shunter.cluster.protocol.Message.CallRequest;
 import dev.shunter.cluster.protocol.Message.CallResponse;
+import dev.shunter.cluster.protocol.Message.DefinitionsResponse;
 import dev.shunter.cluster.protocol.Message.DeltaRequest;
 import dev.shunter.cluster.protocol.Message.DeltaResponse;
 import dev.shunter.cluster.protocol.Message.FenceRequest;
@@ -24,6 +25,7 @@ import dev.shunter.cluster.protocol.Message.Status;
 import dev.shunter.cluster.protocol.Message.ViewUpdate;
 import dev.shunter.cluster.state.AppliedState;
 import dev.shunter.cluster.state.BatchSet;
+import dev.shunter.cluster.state.Command.Publish;
 import dev.shunter.cluster.state.Command.SetFormats;
 import dev.shunter.cluster.state.Command.SetMembers;
 import dev.shunter.cluster.state.ControlState;
@@ -91,7 +93,7 @@ public final class Replica<M> {
     relay = new VersionRelay<>(peers, environment, machine, versions);
     pacer = new RoundPacer(peers, environment.getNanoTime());
     committer = new StreamCommitter<>(peers, environment, queue, versions, pacer);
-    trainer = new Trainer<>(peers, environment, machine);
+    trainer = new Trainer<>(peers, environment, machine, applied);
     retention = new BatchRetention(peers, environment);
     membershipChanger = new MembershipChanger(peers, environment);
     permitGrantor = new PermitGrantor(peers, environment);
@@ -120,6 +122,11 @@ public final class Replica<M> {
   /** Reports this node as draining from the next tick on. */
   public void markDraining() {
     isDraining = true;
+  }
+
+  /** Keeps this node from proposing deltas, so that the model stays as it is while it leads. */
+  public void setTrainingPaused(boolean isPaused) {
+    trainer.setPaused(isPaused);
   }
 
   /** Starts to add or remove one member, if this node is the leader. */
@@ -173,6 +180,7 @@ public final class Replica<M> {
       retention.handleNewVersion(state.control());
     }
     applied = state;
+    trainer.handleAppliedState(state);
     versions.stageState(state);
     relay.handleAppliedState(state);
     adoptView(state.control().view(), state.control().incarnations());
@@ -209,7 +217,10 @@ public final class Replica<M> {
       case FetchRequest request -> collector.handleFetchRequest(sender, request);
       case FetchResponse response -> collector.handleFetchResponse(response);
       case DeltaRequest request -> relay.handleRequest(sender, request);
-      case DeltaResponse response -> relay.handleResponse(sender, response);
+      case DeltaResponse(Publish publish) ->
+          relay.handleResponse(sender, publish.baseVersion(), publish);
+      case DefinitionsResponse response ->
+          relay.handleResponse(sender, response.baseVersion(), response.change());
       case PermitRequest request -> permitGrantor.handleRequest(sender, request);
       case PermitRelease release -> permitGrantor.handleRelease(release);
       case PermitResponse response -> permitClient.handleResponse(sender, response);
@@ -322,7 +333,7 @@ public final class Replica<M> {
     committer.handleTick();
     startRound();
     collector.handleTick();
-    trainer.handleTick(applied, store.getBatches());
+    trainer.handleTick(store.getBatches());
     permitGrantor.handleTick();
     permitClient.handleTick();
   }

@@ -3,10 +3,12 @@ package dev.shunter.cluster.protocol;
 import dev.shunter.cluster.ModelMachine;
 import dev.shunter.cluster.state.AppliedState;
 import dev.shunter.cluster.state.BatchSet;
+import dev.shunter.cluster.state.Command.Publish;
 import dev.shunter.cluster.state.RecordBatch;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** On the leader, turns untrained batches into the next model version, and notices a stall. */
 final class Trainer<M> {
@@ -28,13 +30,22 @@ final class Trainer<M> {
   private int recordLimit = MAXIMUM_RECORD_COUNT;
   private long startTick;
   private long nextStartTick;
-  private long proposedBaseVersion = -1;
+  private AppliedState<M> applied;
+  private @Nullable PendingPublication<M> pending;
+  private boolean isPaused;
   private long proposalDeadlineTick;
   private BatchSet lastTrained = BatchSet.EMPTY;
   private long progressTick;
   private long stallEndTick;
 
-  Trainer(Peers peers, Environment environment, ModelMachine<M> machine) {
+  /**
+   * A delta that is valid as long as the model and the trained records are those of {@code base}.
+   */
+  private record PendingPublication<M>(AppliedState<M> base, Publish publish) {}
+
+  Trainer(
+      Peers peers, Environment environment, ModelMachine<M> machine, AppliedState<M> initialState) {
+    applied = initialState;
     this.peers = peers;
     this.environment = environment;
     this.machine = machine;
@@ -49,21 +60,58 @@ final class Trainer<M> {
     return isTraining && peers.getTickCount() - startTick > STALL_TIMEOUT_TICKS;
   }
 
-  void handleTick(AppliedState<M> state, Collection<RecordBatch> untrained) {
+  /** While paused, this node proposes no delta. */
+  void setPaused(boolean shouldPause) {
+    isPaused = shouldPause;
+    pending = null;
+  }
+
+  void handleAppliedState(AppliedState<M> state) {
+    applied = state;
+    if (pending != null && pending.publish().baseVersion() != state.getVersion()) {
+      proposePublication(pending);
+    }
+  }
+
+  /**
+   * Moves the delta to the latest version if only definitions have changed, and else discards it.
+   */
+  @SuppressWarnings(
+      "ReferenceEquality") // Models are large, and only deltas and snapshots replace them.
+  private void proposePublication(PendingPublication<M> candidate) {
+    AppliedState<M> base = candidate.base();
+    pending = null;
+    if (!isPaused
+        && base.model().model() == applied.model().model()
+        && base.control().trained().equals(applied.control().trained())
+        && base.control().formats().equals(applied.control().formats())) {
+      Publish trained = candidate.publish();
+      var publish =
+          new Publish(applied.getVersion(), trained.batches(), trained.rejected(), trained.delta());
+      pending = new PendingPublication<>(base, publish);
+      proposalDeadlineTick = peers.getTickCount() + PROPOSAL_TIMEOUT_TICKS;
+      environment.appendCommand(publish);
+    }
+  }
+
+  void handleTick(Collection<RecordBatch> untrained) {
+
     long tick = peers.getTickCount();
-    boolean hasWork = peers.isLeader() && !untrained.isEmpty();
+    boolean hasWork = !isPaused && peers.isLeader() && !untrained.isEmpty();
     if (untrained.isEmpty()
+        || isPaused
         || !peers.isFollowed()
-        || !lastTrained.equals(state.control().trained())) {
+        || !lastTrained.equals(applied.control().trained())) {
       progressTick = tick;
     } else if (tick - progressTick > STALL_TIMEOUT_TICKS) {
       stallEndTick = tick + STALL_DURATION_TICKS;
     }
-    lastTrained = state.control().trained();
-    boolean isProposalPending =
-        proposedBaseVersion == state.getVersion() && tick < proposalDeadlineTick;
-    if (hasWork && !isTraining && !isProposalPending && tick >= nextStartTick) {
-      startTraining(state, untrained);
+    lastTrained = applied.control().trained();
+    if (tick >= proposalDeadlineTick) {
+      pending = null;
+    }
+    if (hasWork && !isTraining && pending == null && tick >= nextStartTick) {
+      startTraining(applied, untrained);
     }
   }
 
@@ -86,9 +134,7 @@ final class Trainer<M> {
           boolean wasSlow = peers.getTickCount() - startTick > STALL_TIMEOUT_TICKS / 2;
           recordLimit = wasSlow ? halvedLimit : Math.min(2 * recordLimit, MAXIMUM_RECORD_COUNT);
           isTraining = false;
-          proposedBaseVersion = publish.baseVersion();
-          proposalDeadlineTick = peers.getTickCount() + PROPOSAL_TIMEOUT_TICKS;
-          environment.appendCommand(publish);
+          proposePublication(new PendingPublication<>(state, publish));
         });
   }
 }

@@ -12,10 +12,12 @@ import dev.shunter.cluster.state.Formats;
 import dev.shunter.cluster.storage.Checkpoint;
 import dev.shunter.cluster.storage.DurableFiles;
 import dev.shunter.cluster.storage.ModelHistory;
+import java.io.File;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -41,12 +43,15 @@ import org.jspecify.annotations.Nullable;
 final class ModelStateMachine<M> extends BaseStateMachine {
   static final Codec<Command> COMMAND_CODEC = new Codec<>(Command.class);
 
+  private static final Duration SNAPSHOT_RETRY_DELAY = Duration.ofSeconds(10);
+
   private final SimpleStateMachineStorage storage = new SimpleStateMachineStorage();
   private final ModelMachine<M> machine;
   private final ModelHistory history;
   private final Consumer<AppliedState<M>> listener;
   private volatile AppliedState<M> state;
   private volatile @Nullable Path voterFile;
+  private long nextSnapshotNanos = System.nanoTime();
   private volatile @Nullable Throwable logFailure;
   private volatile @Nullable UnreadableDataException readFailure;
 
@@ -218,16 +223,26 @@ final class ModelStateMachine<M> extends BaseStateMachine {
   @Override
   public long takeSnapshot() throws IOException {
     // The log must keep the entry with the voters if their file was not written.
-    if (logFailure != null) {
+    if (logFailure != null || System.nanoTime() - nextSnapshotNanos < 0) {
       return INVALID_LOG_INDEX;
     }
     TermIndex position = getLastAppliedTermIndex();
-    Path file = storage.getSnapshotFile(position.getTerm(), position.getIndex()).toPath();
-    var checkpoint = new Checkpoint(state.control(), state.encodeModel(machine));
-    checkpoint.writeFile(file);
+    File file = storage.getSnapshotFile(position.getTerm(), position.getIndex());
+    try {
+      writeSnapshot(file.toPath(), position);
+    } catch (IOException e) {
+      // Ratis asks again after every entry, and ignores all snapshots while a digest file is empty.
+      nextSnapshotNanos = System.nanoTime() + SNAPSHOT_RETRY_DELAY.toNanos();
+      Files.deleteIfExists(MD5FileUtil.getDigestFileForFile(file).toPath());
+      throw e;
+    }
+    return position.getIndex();
+  }
+
+  private void writeSnapshot(Path file, TermIndex position) throws IOException {
+    new Checkpoint(state.control(), state.encodeModel(machine)).writeFile(file);
     history.retainCheckpoint(file, state.getVersion());
     var fileInfo = new FileInfo(file, MD5FileUtil.computeAndSaveMd5ForFile(file.toFile()));
     storage.updateLatestSnapshot(new SingleFileSnapshotInfo(fileInfo, position));
-    return position.getIndex();
   }
 }

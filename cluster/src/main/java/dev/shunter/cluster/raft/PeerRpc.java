@@ -36,6 +36,10 @@ import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
  */
 final class PeerRpc implements RaftServerRpc {
   private static final Duration TIMEOUT = Duration.ofSeconds(10);
+
+  /** Only bounds the wait for a follower that hangs: a failed connection ends a call at once. */
+  private static final int MINIMUM_BYTES_PER_SECOND = 64 << 10;
+
   private static final Duration SNAPSHOT_RETRY_DELAY = Duration.ofMillis(500);
   private static final String REQUEST_VOTE = "raft.requestVote";
   private static final String APPEND_ENTRIES = "raft.appendEntries";
@@ -198,8 +202,12 @@ final class PeerRpc implements RaftServerRpc {
   private byte[] callPeer(RaftRpcRequestProto header, String service, MessageLite request)
       throws IOException {
     checkAdmission(log.getAdmission().canLead(header.getReplyId().toStringUtf8()));
+    byte[] payload = request.toByteArray();
     return calls.callService(
-        header.getReplyId().toStringUtf8(), service, request.toByteArray(), TIMEOUT);
+        header.getReplyId().toStringUtf8(),
+        service,
+        payload,
+        TIMEOUT.plusSeconds(payload.length / MINIMUM_BYTES_PER_SECOND));
   }
 
   @Override

@@ -1,5 +1,7 @@
 package dev.shunter.cluster.raft;
 
+import static dev.shunter.cluster.state.Command.MAXIMUM_ENTRY_SIZE;
+
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -16,7 +18,7 @@ import org.apache.ratis.util.TimeDuration;
 
 /** The Ratis properties that differ from its defaults. */
 final class RaftSettings {
-  private static final int MAXIMUM_ENTRY_SIZE = 16 << 20;
+
   private static final int ENTRIES_PER_SNAPSHOT = 256;
 
   private RaftSettings() {}

@@ -26,9 +26,14 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.apache.ratis.protocol.exceptions.LeaderNotReadyException;
+import org.apache.ratis.protocol.exceptions.LeaderSteppingDownException;
+import org.apache.ratis.protocol.exceptions.NotLeaderException;
+import org.apache.ratis.protocol.exceptions.ServerNotReadyException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
 
 /**
  * One run of a node's replication: a {@link Replica} with its real clock, network and storage.
@@ -206,7 +211,18 @@ public final class Incarnation<M> implements Environment {
         .thenCompose(appended -> appended)
         .exceptionally(
             error -> {
-              LOGGER.debug("{} was not appended", command.getClass().getSimpleName(), error);
+              // A change of leader fails appends routinely, and their proposers repeat them.
+              boolean isRoutine =
+                  error.getCause() instanceof NotLeaderException
+                      || error.getCause() instanceof LeaderNotReadyException
+                      || error.getCause() instanceof LeaderSteppingDownException
+                      || error.getCause() instanceof ServerNotReadyException;
+              LOGGER
+                  .atLevel(isRoutine ? Level.DEBUG : Level.WARN)
+                  .log(
+                      "{} was not appended: {}",
+                      command.getClass().getSimpleName(),
+                      error.toString());
               return null;
             });
   }

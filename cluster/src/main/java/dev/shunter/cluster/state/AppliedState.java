@@ -25,10 +25,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * The immutable result of applying a prefix of the Raft log.
  *
- * @param publication the last entry, if it published a version
+ * @param publication the last entry, if it published a delta or changed the definitions
  */
 public record AppliedState<M>(
-    ControlState control, VersionedModel<M> model, @Nullable Publish publication) {
+    ControlState control, VersionedModel<M> model, @Nullable Command publication) {
   private static final long MILLIS_PER_UNVERIFIED_VERSION = 100;
 
   private AppliedState(ControlState control, VersionedModel<M> model) {
@@ -61,7 +61,7 @@ public record AppliedState<M>(
       case Join join -> create(applyJoin(join), model.model());
       case Publish publish -> applyPublish(publish, machine);
       case SetFormats change -> create(applySetFormats(change), model.model());
-      case ChangeDefinitions change -> create(applyChangeDefinitions(change), model.model());
+      case ChangeDefinitions change -> applyChangeDefinitions(change);
       case PermitLease lease -> new AppliedState<>(control.withPermitLease(lease), model);
       case SetMembers change -> new AppliedState<>(applySetMembers(change), model);
       case SetExplorationPaused pause ->
@@ -112,13 +112,16 @@ public record AppliedState<M>(
         : control.withFormats(change.formats()).withNextVersion(BatchSet.EMPTY, control.excluded());
   }
 
-  private ControlState applyChangeDefinitions(ChangeDefinitions change) {
-    return change.baseRevision() != control.definitions().getRevision()
-        ? control
-        : control
+  private AppliedState<M> applyChangeDefinitions(ChangeDefinitions change) {
+    if (change.baseRevision() != control.definitions().getRevision()) {
+      return this;
+    }
+    ControlState next =
+        control
             .withDefinitions(
                 control.definitions().applyChanges(change.revision(), change.changes()))
             .withNextVersion(BatchSet.EMPTY, control.excluded());
+    return new AppliedState<>(next, new VersionedModel<>(next.version(), model.model()), change);
   }
 
   private ControlState applySetMembers(SetMembers change) {

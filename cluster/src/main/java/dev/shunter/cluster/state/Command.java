@@ -10,6 +10,9 @@ import org.jspecify.annotations.Nullable;
 /** An entry of the Raft log. Each is idempotent, because proposals are retried. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, include = JsonTypeInfo.As.WRAPPER_ARRAY)
 public sealed interface Command {
+  /** The limit of an encoded command, with Raft's header. */
+  int MAXIMUM_ENTRY_SIZE = 16 << 20;
+
   /**
    * Announces a member's new incarnation. The first one also creates the cluster.
    *

@@ -62,8 +62,11 @@ public final class Calls {
     boolean isAccepted =
         transport.executeTask(
             () -> {
-              if (transport.isConnected(peer)) {
+              if (transport.isWritable(peer)) {
                 transport.sendMessage(List.of(peer), new CallRequest(callId, service, payload));
+              } else if (transport.isConnected(peer)) {
+                response.completeExceptionally(
+                    new IOException("the send queue to " + peer + " is full"));
               } else {
                 handleDisconnect(peer);
               }

@@ -5,6 +5,7 @@ import dev.shunter.cluster.UnreadableDataException;
 import dev.shunter.model.Formats;
 import dev.shunter.model.Model;
 import dev.shunter.model.ModelClock;
+import dev.shunter.model.ModelDelta;
 import dev.shunter.model.Observation;
 import dev.shunter.model.codec.ModelCodec;
 import dev.shunter.model.codec.ObservationCodec;
@@ -42,6 +43,12 @@ public final class ModelAdapter implements ModelMachine<Model> {
   @Override
   public Model decodeModel(byte[] encoded) {
     return Model.EMPTY.applyDelta(decodeBytes(encoded, ModelCodec::decodeDelta));
+  }
+
+  /** Answers depend on the facts of inferred schemas, so those are never dropped. */
+  @Override
+  public Model prepareRepublication(Model saved, Model current) {
+    return saved.applyDelta(ModelDelta.create(current.schemaFacts(), current.formatVersion()));
   }
 
   @Override

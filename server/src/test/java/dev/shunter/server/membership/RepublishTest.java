@@ -28,10 +28,15 @@ class RepublishTest {
   void keepsTheFactsOfInferredSchemas(@TempDir Path directory) throws Exception {
     List<Member> members = List.of(new Member("only", "127.0.0.1", ReservedPorts.reservePort()));
     var options = new ClusterOptions("only", directory, members, null);
-    try (ClusterNode<Model> node = ClusterNode.start(options, new ModelAdapter()); var admin = new ClusterAdmin(members, null, TIMEOUT)) {
+    try (ClusterNode<Model> node = ClusterNode.start(options, new ModelAdapter());
+        var admin = new ClusterAdmin(members, null, TIMEOUT)) {
       assertThat(node.waitUntilReady(TIMEOUT)).isTrue();
-      Observation observation = Observation.create(0, SchemaFacts.create("shop", List.of("rare column")));
-      String recordId = node.beginStatement().commit(ObservationCodec.encodeObservation(observation, node.getWriteFormat())).recordId();
+      Observation observation =
+          Observation.create(0, SchemaFacts.create("shop", List.of("rare column")));
+      String recordId =
+          node.beginStatement()
+              .commit(ObservationCodec.encodeObservation(observation, node.getWriteFormat()))
+              .recordId();
       while (node.findRecordVersion(recordId).isEmpty()) {
         Thread.sleep(20);
       }
@@ -42,7 +47,8 @@ class RepublishTest {
       while (node.getCurrentModel().version() == version) {
         Thread.sleep(20);
       }
-      assertThat(node.getCurrentModel().model().schemaFacts().getFacts("shop")).containsExactly("rare column");
+      assertThat(node.getCurrentModel().model().schemaFacts().getFacts("shop"))
+          .containsExactly("rare column");
     }
   }
 }

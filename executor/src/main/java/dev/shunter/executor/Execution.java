@@ -105,7 +105,7 @@ public final class Execution implements AutoCloseable {
                 checkResultSize(result.getByteCount() + batch.estimateByteCount());
                 result.addBatch(batch);
               });
-    } catch (RuntimeException exception) {
+    } catch (RuntimeException | Error exception) {
       result.close();
       throw exception;
     }

@@ -23,16 +23,16 @@ public record CompiledNode(
     scope.checkRunning();
     NodeCounters counters = scope.run().getNodeCounters();
     counters.recordStart(nodeIndex);
-    operator.produceRows(
-        scope,
+    BatchSink countingSink =
         batch -> {
           if (batch.rowCount() > 0) {
             counters.addRows(nodeIndex, batch.rowCount());
             WorkMeter.chargeLoop(batch.rowCount() * (1L + columns.size()));
             scope.checkRunning();
-            sink.accept(batch);
+            StackGuard.runNested(scope.run(), () -> sink.accept(batch));
           }
-        });
+        };
+    StackGuard.runNested(scope.run(), () -> operator.produceRows(scope, countingSink));
     counters.recordCompletion(nodeIndex);
   }
 

@@ -1,5 +1,6 @@
 package dev.shunter.systemtest.conformance;
 
+import java.util.ArrayList;
 import static dev.shunter.systemtest.support.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -30,7 +31,7 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 
-/** The PostgreSQL connector behind a real PgBouncer in transaction mode. */
+/** The PostgreSQL connector behind a real PgBouncer in transaction and session mode. */
 final class PostgresPoolerTest {
   private static final int CLIENT_COUNT = 6;
   private static final int POOL_SIZE = 2;
@@ -64,16 +65,17 @@ final class PostgresPoolerTest {
             directory.resolve("pgbouncer.ini"),
             """
         [databases]
-        postgres = host=127.0.0.1 port=%d user=postgres
+        postgres = host=127.0.0.1 port=%1$d user=postgres
+        sessions = host=127.0.0.1 port=%1$d user=postgres dbname=postgres pool_mode=session pool_size=3
         [pgbouncer]
         listen_addr = 127.0.0.1
-        listen_port = %d
+        listen_port = %2$d
         unix_socket_dir =
         auth_type = any
         pool_mode = transaction
-        default_pool_size = %d
+        default_pool_size = %3$d
         server_round_robin = 1
-        %s
+        %4$s
         """
                 .formatted(
                     server.getPort(),
@@ -126,6 +128,32 @@ final class PostgresPoolerTest {
               """))
               .isEmpty();
         }
+      }
+    }
+  }
+
+  /** REL16. Two planners have more clients than the pooler has server connections. */
+  @Test
+  void sharesTheServerConnectionsInSessionMode() throws Exception {
+    server.executeStatement("CREATE VIEW delayed AS SELECT 1 AS id FROM pg_sleep(0.02)");
+    Map<String, Object> options = Map.of("port", poolerPort, "database", "sessions");
+    try (ConnectorHarness first = server.createHarness(options).discoverTables();
+        ConnectorHarness second = server.createHarness(options).discoverTables();
+        ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      List<ConnectorHarness> planners = List.of(first, second);
+      List<Future<?>> clients = new ArrayList<>();
+      for (int index = 0; index < 2 * CLIENT_COUNT; index++) {
+        ConnectorHarness harness = planners.get(index % 2);
+        clients.add(
+            threads.submit(
+                () -> {
+                  for (int count = 0; count < 20; count++) {
+                    assertThat(harness.readRows("TABLE delayed")).containsExactly("1");
+                  }
+                }));
+      }
+      for (Future<?> client : clients) {
+        client.get();
       }
     }
   }

@@ -50,6 +50,10 @@ final class MessageWriter {
     return writeByte(0);
   }
 
+  boolean isEmpty() {
+    return buffer.size() == 0;
+  }
+
   void flushTo(OutputStream output) throws IOException {
     output.write(buffer.getArray(), 0, buffer.size());
     if (buffer.size() > RETAINED_CAPACITY) {

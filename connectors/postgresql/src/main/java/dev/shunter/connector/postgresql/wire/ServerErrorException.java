@@ -5,6 +5,8 @@ import java.util.Set;
 
 /** An ErrorResponse. The connection is closed after it, which also ends its transaction. */
 public final class ServerErrorException extends IOException {
+  static final String TOO_MANY_CONNECTIONS = "53300";
+
   private static final Set<String> CONNECTION_CLASSES = Set.of("08", "28", "3D");
 
   private final String code;
@@ -13,7 +15,8 @@ public final class ServerErrorException extends IOException {
 
   ServerErrorException(String code, String message, String routine, String severity) {
     super(message);
-    this.code = code;
+    // PgBouncer reports its limit of clients as a protocol violation.
+    this.code = message.startsWith("no more connections allowed") ? TOO_MANY_CONNECTIONS : code;
     this.routine = routine;
     // A pooler's own errors name no routine.
     isStatementError = severity.equals("ERROR") && !routine.isEmpty();

@@ -20,7 +20,6 @@ public final class WireBackend implements AutoCloseable {
   private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(60);
   private static final Duration SHARING_SUSPENSION = Duration.ofSeconds(5);
   private static final int CATALOG_TIMEOUT_MILLIS = 30_000;
-  private static final String TOO_MANY_CONNECTIONS = "53300";
   private static final String QUERY_CANCELED = "57014";
 
   /** These end the session; on a pooled connection, they concern its previous user. */
@@ -36,7 +35,7 @@ public final class WireBackend implements AutoCloseable {
     this.name = name;
     this.login = login;
     this.engine = engine;
-    pool = new ConnectionPool<>(() -> new WireConnection(login, engine), IDLE_TIMEOUT);
+    pool = new ConnectionPool<>(() -> new WireConnection(login, engine, this::releaseServerConnections), IDLE_TIMEOUT);
   }
 
   public String getName() {
@@ -59,12 +58,16 @@ public final class WireBackend implements AutoCloseable {
 
   /** Throws {@link BackendUnavailableException} unless the server responds. */
   public void checkHealth() {
+    pool.runHealthCheck(this::pingServer);
+  }
+
+  private void pingServer() {
     try {
       queryAll(List.of(), (int) Connector.HEALTH_TIMEOUT.toMillis());
     } catch (IOException exception) {
       // A server without free connections still serves those that are open.
       if (!(exception instanceof ServerErrorException error
-          && error.getCode().equals(TOO_MANY_CONNECTIONS))) {
+          && error.getCode().equals(ServerErrorException.TOO_MANY_CONNECTIONS))) {
         throw createUnavailable(exception);
       }
     }
@@ -124,6 +127,12 @@ public final class WireBackend implements AutoCloseable {
     };
   }
 
+  /** Returns the server connections that idle connections occupy in a pooler's session mode. */
+  private void releaseServerConnections() {
+    pool.closeIdleConnections(WireConnection::isPooler);
+    pool.closeHealthConnectionIfOnly(WireConnection::isPooler);
+  }
+
   private BackendUnavailableException createUnavailable(IOException exception) {
     return new BackendUnavailableException(
         name, login.endpoint() + ": " + exception.getMessage(), exception);
@@ -157,7 +166,7 @@ public final class WireBackend implements AutoCloseable {
         connection.setReadTimeout(0);
         pool.releaseConnection(connection);
         return results.stream().map(RowCollector::getRows).toList();
-      } catch (IOException | RuntimeException exception) {
+      } catch (IOException | RuntimeException | Error exception) {
         connection.close();
         if (!(isReused && exception instanceof IOException failure && isStaleConnection(failure))) {
           throw exception;

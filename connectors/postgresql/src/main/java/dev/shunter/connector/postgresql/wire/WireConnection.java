@@ -39,12 +39,19 @@ import org.jspecify.annotations.Nullable;
 final class WireConnection extends BackendConnection {
   private static final int PROTOCOL_VERSION = 3 << 16;
   private static final int TLS_REQUEST = (1234 << 16) | 5679;
-  private static final int CANCEL_REQUEST = (1234 << 16) | 5678;
   private static final String CHECK_PORTAL = "check";
   private static final int TEXT_FORMAT = 0;
   private static final int BINARY_FORMAT = 1;
   private static final int DISCARD_TIMEOUT_MILLIS = 400;
   private static final int MAXIMUM_PREPARED_COUNT = 256;
+  private static final int MAXIMUM_PREPARED_TEXT_LENGTH = 512 << 10;
+  private static final int POOLER_POLL_MILLIS = 50;
+
+  /**
+   * In session mode, a connection occupies one of the pooler's server connections until it closes.
+   * A short lifetime lets the pooler serve its queue, which includes other planners.
+   */
+  private static final long POOLER_LIFETIME_NANOS = MILLISECONDS.toNanos(1000);
 
   private static final WireStatement PROCESS_ID_QUERY =
       WireStatement.createPrepared("SELECT pg_catalog.pg_backend_pid()", Type.INTEGER)
@@ -60,6 +67,7 @@ final class WireConnection extends BackendConnection {
 
   private final Login login;
   private final WireEngine engine;
+  private final Runnable onPoolerWait;
   private final MessageWriter writer = new MessageWriter();
   private final SequencedMap<StatementKey, String> preparedNames =
       new LinkedHashMap<>(16, 0.75f, true);
@@ -78,9 +86,14 @@ final class WireConnection extends BackendConnection {
   private int statementCount;
   private int timeoutMillis;
   private String timeZone = "";
-  private boolean isPooler;
+  private long preparedTextLength;
+  private long loginNanos;
+  private volatile boolean isPooler;
+  private volatile boolean isReady;
 
-  WireConnection(Login login, WireEngine engine) {
+  /** {@code onPoolerWait} runs periodically while a pooler has no server connection for this one. */
+  WireConnection(Login login, WireEngine engine, Runnable onPoolerWait) {
+    this.onPoolerWait = onPoolerWait;
     this.login = login;
     this.engine = engine;
   }
@@ -90,7 +103,7 @@ final class WireConnection extends BackendConnection {
     if (isOpened()) {
       return;
     }
-    Socket channel = connectSocket(socket, connectTimeoutMillis);
+    Socket channel = connectSocket(login.endpoint(), socket, connectTimeoutMillis);
     reader = new MessageReader(channel.getInputStream());
     output = channel.getOutputStream();
     writer.beginUntypedMessage().writeInt(PROTOCOL_VERSION);
@@ -117,7 +130,9 @@ final class WireConnection extends BackendConnection {
         default -> {}
       }
     }
-    isPooler = engine.isPostgres() && !isServerProcess();
+    isPooler = engine.isPostgres() && !isServerProcess(connectTimeoutMillis);
+    loginNanos = System.nanoTime();
+    isReady = true;
     setReadTimeout(0);
     if (!isPooler) {
       queueSettings(engine.getSettings());
@@ -125,17 +140,55 @@ final class WireConnection extends BackendConnection {
   }
 
   /** A pooler makes up the process ID of its cancellation key. */
-  private boolean isServerProcess() throws IOException {
+  private boolean isServerProcess(int waitMillis) throws IOException {
     RowCollector rows = new RowCollector();
     queueStatement(PROCESS_ID_QUERY, new ResultReader(PROCESS_ID_QUERY.resultTypes(), rows));
     sendPipeline();
-    readResults();
+    waitForServer(waitMillis);
     byte[] key = cancelKey;
     return key != null && ByteBuffer.wrap(key).getInt() == rows.getRows().getFirst().getLong(0);
   }
 
+  private void waitForServer(int waitMillis) throws IOException {
+    long deadlineNanos = System.nanoTime() + MILLISECONDS.toNanos(waitMillis);
+    setReadTimeout(POOLER_POLL_MILLIS);
+    while (true) {
+      try {
+        readResults();
+        return;
+      } catch (SocketTimeoutException timeout) {
+        if (System.nanoTime() - deadlineNanos > 0) {
+          throw timeout;
+        }
+        onPoolerWait.run();
+      }
+    }
+  }
+
   boolean isPooler() {
     return isPooler;
+  }
+
+  @Override
+  protected boolean isExpired(long nowNanos) {
+    return isPooler && nowNanos - loginNanos > POOLER_LIFETIME_NANOS;
+  }
+
+  /** A pooler discards its server connection if the client leaves before the last response. */
+  @Override
+  protected void closeGracefully() {
+    if (!isPooler || pendingSyncCount == 0) {
+      close();
+      return;
+    }
+    Thread.startVirtualThread(
+        () -> {
+          try (WireConnection _ = this) {
+            discardResults(false);
+          } catch (IOException _) {
+            // The connection is closed in either case.
+          }
+        });
   }
 
   Map<String, Object> getVerifiedVersions() {
@@ -153,6 +206,9 @@ final class WireConnection extends BackendConnection {
   void queueContext(
       @Nullable String beginCommand, int remainingMillis, @Nullable String newTimeZone)
       throws IOException {
+    while (preparedTextLength > MAXIMUM_PREPARED_TEXT_LENGTH && preparedNames.size() > 1) {
+      evictStatement();
+    }
     if (isPooler && beginCommand != null) {
       // The pooler reassigns the server session when the previous transaction ends.
       readResults();
@@ -298,6 +354,11 @@ final class WireConnection extends BackendConnection {
     }
   }
 
+  /** Tests whether a request, which may be incomplete, is queued but not sent. */
+  boolean hasUnsentRequest() {
+    return !writer.isEmpty();
+  }
+
   /** Tests whether every queued statement has finished in the server. */
   boolean isResultComplete() {
     return pendingResults.isEmpty();
@@ -312,8 +373,8 @@ final class WireConnection extends BackendConnection {
   void discardResults(boolean isCancelling) throws IOException {
     long deadlineNanos = System.nanoTime() + MILLISECONDS.toNanos(DISCARD_TIMEOUT_MILLIS);
     setReadTimeout(DISCARD_TIMEOUT_MILLIS);
-    if (isCancelling && !isResultComplete()) {
-      sendCancelRequest();
+    if (isCancelling && !isResultComplete() && findCanceller() instanceof Canceller canceller) {
+      canceller.sendRequest();
     }
     while (pendingSyncCount > 0) {
       char type = reader.readMessage();
@@ -329,19 +390,9 @@ final class WireConnection extends BackendConnection {
     setReadTimeout(0);
   }
 
-  /** Asks the server, from any thread, to abort this connection's statement, and waits for that. */
-  void sendCancelRequest() throws IOException {
-    byte[] key = cancelKey;
-    if (key == null) {
-      return;
-    }
-    try (Socket cancelSocket = new Socket()) {
-      Socket channel = connectSocket(cancelSocket, Endpoint.RESPONSE_TIMEOUT_MILLIS);
-      MessageWriter request = new MessageWriter();
-      request.beginUntypedMessage().writeInt(CANCEL_REQUEST).writeBytes(key).endMessage();
-      request.flushTo(channel.getOutputStream());
-      channel.getInputStream().transferTo(OutputStream.nullOutputStream());
-    }
+  /** Returns null until the server can run a statement. Callable from any thread. */
+  @Nullable Canceller findCanceller() {
+    return isReady && cancelKey instanceof byte[] key ? new Canceller(login.endpoint(), key) : null;
   }
 
   /** Outside a pooler, the settings do not become part of a following BEGIN's transaction. */
@@ -364,12 +415,18 @@ final class WireConnection extends BackendConnection {
 
   private String registerStatement(StatementKey key) {
     if (preparedNames.size() == MAXIMUM_PREPARED_COUNT) {
-      String evictedName = requireNonNull(preparedNames.pollFirstEntry()).getValue();
-      writer.beginMessage('C').writeByte('S').writeString(evictedName).endMessage();
+      evictStatement();
     }
+    preparedTextLength += key.text().length();
     String name = "s" + statementCount++;
     preparedNames.put(key, name);
     return name;
+  }
+
+  private void evictStatement() {
+    Map.Entry<StatementKey, String> evicted = requireNonNull(preparedNames.pollFirstEntry());
+    preparedTextLength -= evicted.getKey().text().length();
+    writer.beginMessage('C').writeByte('S').writeString(evicted.getValue()).endMessage();
   }
 
   private void readServerVersion() {
@@ -380,9 +437,9 @@ final class WireConnection extends BackendConnection {
   }
 
   /** Connects {@code plainSocket}, with a read timeout, and negotiates TLS if it is enabled. */
-  private Socket connectSocket(Socket plainSocket, int connectTimeoutMillis) throws IOException {
-    login.endpoint().connectSocket(plainSocket, connectTimeoutMillis);
-    if (login.endpoint().isTlsEnabled()) {
+  static Socket connectSocket(Endpoint endpoint, Socket plainSocket, int connectTimeoutMillis) throws IOException {
+    endpoint.connectSocket(plainSocket, connectTimeoutMillis);
+    if (endpoint.isTlsEnabled()) {
       MessageWriter request = new MessageWriter();
       request.beginUntypedMessage().writeInt(TLS_REQUEST).endMessage();
       request.flushTo(plainSocket.getOutputStream());
@@ -391,6 +448,6 @@ final class WireConnection extends BackendConnection {
             "the server does not offer TLS; enable it there, or set tls.mode to disable");
       }
     }
-    return login.endpoint().secureSocket(plainSocket);
+    return endpoint.secureSocket(plainSocket);
   }
 }

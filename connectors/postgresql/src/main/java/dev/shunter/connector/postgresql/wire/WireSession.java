@@ -137,6 +137,8 @@ public final class WireSession implements BackendSession {
   /** Runs one statement, as soon as one of the session's connections is free. */
   public void runStatement(WireStatement statement, RunOptions runOptions, BatchSink sink) {
     Member member = acquireMember(runOptions.needsFirstConnection());
+    // Stays false after any unexpected exit, such as a second stack overflow in a handler.
+    boolean isSynchronized = false;
     try {
       boolean isRepetitionAllowed = !runOptions.isSlow();
       while (true) {
@@ -145,6 +147,7 @@ public final class WireSession implements BackendSession {
         try {
           runPipeline(member, statement, runOptions, result, isRepetitionAllowed);
           if (!result.isDiscarded()) {
+            isSynchronized = true;
             return;
           }
           isRepetitionAllowed = false;
@@ -154,17 +157,23 @@ public final class WireSession implements BackendSession {
               || result.hasRows()
               || !(result.isDiscarded() || WireBackend.isStaleConnection(exception))
               || !replaceConnection(member)) {
-            throw recordFailure(isCancelled ? createCancelled() : translateFailure(exception));
+            throw recordFailure(isCancelled ? createCancelled() : translateFailure(member, exception));
           }
-        } catch (RuntimeException | Error exception) {
+        } catch (RuntimeException exception) {
           if (exception instanceof SnapshotChangedException change) {
             recordFailure(change);
           }
-          abortStatement(member);
+          isSynchronized = abortStatement(member);
           throw exception;
         }
       }
     } finally {
+      if (!isSynchronized) {
+        if (!member.connection.isClosed()) {
+          cancelConnection(member.connection);
+        }
+        recordFailure(new SnapshotChangedException(backend.getName()));
+      }
       releaseMember(member);
     }
   }
@@ -202,7 +211,10 @@ public final class WireSession implements BackendSession {
     idleMembers.clear();
   }
 
-  private SqlException translateFailure(IOException exception) {
+  private SqlException translateFailure(Member member, IOException exception) {
+    if (member.connection.isDropped()) {
+      return new SnapshotChangedException(backend.getName());
+    }
     if (snapshotId != null
         && exception instanceof ServerErrorException error
         && error.getCode().equals(LOCK_NOT_AVAILABLE)) {
@@ -287,37 +299,41 @@ public final class WireSession implements BackendSession {
   /**
    * Stops a statement whose consumer threw. The consumer may merely have enough rows, so a
    * transaction is kept if possible: a slow statement is cancelled inside its savepoint, and the
-   * rest of a fast one is read.
+   * rest of a fast one is read. Returns whether the connection is ready for another statement.
    */
-  private void abortStatement(Member member) {
+  private boolean abortStatement(Member member) {
     try {
-      if (member.connection.isResultComplete() || (member.isInTransaction && !isCancelled)) {
+      if (!member.connection.hasUnsentRequest()
+          && (member.connection.isResultComplete() || (member.isInTransaction && !isCancelled))) {
         member.connection.discardResults(member.hasSavepoint);
         if (member.hasSavepoint) {
           member.connection.queueStatement(ROLLBACK_SAVEPOINT, null);
           member.connection.sendPipeline();
         }
-        return;
+        return true;
       }
     } catch (IOException exception) {
       LOGGER.debug("Could not keep a transaction in backend {}", backend.getName(), exception);
     }
-    cancelConnection(member.connection);
-    recordFailure(new SnapshotChangedException(backend.getName()));
+    return false;
   }
 
   /** Closes the connection, so that a late CancelRequest cannot hit another query. */
   private void cancelConnection(WireConnection connection) {
     connection.close();
+    if (!(connection.findCanceller() instanceof Canceller canceller)) {
+      return;
+    }
+    String backendName = backend.getName();
     Thread.startVirtualThread(
         () -> {
           try {
             // The server ignores a request that overtakes the statement, so a second one follows.
-            connection.sendCancelRequest();
+            canceller.sendRequest();
             LockSupport.parkNanos(CANCEL_REPEAT_DELAY.toNanos());
-            connection.sendCancelRequest();
+            canceller.sendRequest();
           } catch (IOException exception) {
-            LOGGER.debug("Could not cancel in backend {}", backend.getName(), exception);
+            LOGGER.debug("Could not cancel in backend {}", backendName, exception);
           }
         });
   }

@@ -16,10 +16,14 @@ public abstract class BackendConnection implements AutoCloseable {
     T run() throws IOException;
   }
 
-  /** The plain socket, also below TLS: closing a TLS socket can block on a frozen peer. */
-  protected final Socket socket = new Socket();
+  private final MonitoredSocket monitoredSocket = new MonitoredSocket();
 
+  /** The plain socket, also below TLS: closing a TLS socket can block on a frozen peer. */
+  protected final Socket socket = monitoredSocket;
+
+  private final long creationNanos = System.nanoTime();
   private long idleSinceNanos;
+  private volatile boolean isDropped;
 
   /** Tests whether the connection was opened, so that it may have been lost while it was idle. */
   public final boolean isOpened() {
@@ -28,6 +32,25 @@ public abstract class BackendConnection implements AutoCloseable {
 
   public final boolean isClosed() {
     return socket.isClosed();
+  }
+
+  /** Tests whether the connection was closed because the network had stopped delivering it. */
+  public final boolean isDropped() {
+    return isDropped;
+  }
+
+  /** Tests whether the pool must close the connection instead of keeping it idle. */
+  protected boolean isExpired(long nowNanos) {
+    return false;
+  }
+
+  /** Closes an idle connection, without blocking. */
+  protected void closeGracefully() {
+    close();
+  }
+
+  protected final long getCreationNanos() {
+    return creationNanos;
   }
 
   /** Runs {@code exchange}, and closes the connection if that exceeds {@code timeoutMillis}. */
@@ -59,6 +82,15 @@ public abstract class BackendConnection implements AutoCloseable {
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
     }
+  }
+
+  boolean hasReceivedSince(long timeNanos) {
+    return monitoredSocket.getLastReceiveNanos() - timeNanos > 0;
+  }
+
+  void closeAsDropped() {
+    isDropped = true;
+    close();
   }
 
   long getIdleSinceNanos() {

@@ -1,5 +1,6 @@
 package dev.shunter.connector.sql.network;
 
+import jdk.net.ExtendedSocketOptions;
 import dev.shunter.connector.sql.network.TlsConfiguration.Mode;
 import dev.shunter.core.connector.TlsTrust;
 import java.io.IOException;
@@ -26,6 +27,9 @@ public final class Endpoint {
   /** For a query: a slow backend is not a dead one, and a failed health check cancels the query. */
   public static final int SESSION_CONNECT_TIMEOUT_MILLIS = 30_000;
 
+  private static final int KEEPALIVE_IDLE_SECONDS = 3;
+  private static final int KEEPALIVE_INTERVAL_SECONDS = 1;
+  private static final int KEEPALIVE_PROBE_COUNT = 5;
   private static final int MAXIMUM_PORT = 65_535;
   private static final Pattern LOOPBACK_HOST = Pattern.compile("localhost|::1|127(\\.\\d+){3}");
 
@@ -66,6 +70,10 @@ public final class Endpoint {
   public void connectSocket(Socket socket, int timeoutMillis) throws IOException {
     socket.setTcpNoDelay(true);
     socket.setKeepAlive(true);
+    // The kernel's default notices a dropped connection after two hours.
+    socket.setOption(ExtendedSocketOptions.TCP_KEEPIDLE, KEEPALIVE_IDLE_SECONDS);
+    socket.setOption(ExtendedSocketOptions.TCP_KEEPINTERVAL, KEEPALIVE_INTERVAL_SECONDS);
+    socket.setOption(ExtendedSocketOptions.TCP_KEEPCOUNT, KEEPALIVE_PROBE_COUNT);
     socket.setSoTimeout(timeoutMillis);
     socket.connect(new InetSocketAddress(host, port), timeoutMillis);
   }

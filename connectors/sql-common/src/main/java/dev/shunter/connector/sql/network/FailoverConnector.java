@@ -1,5 +1,8 @@
 package dev.shunter.connector.sql.network;
 
+import java.time.Duration;
+import dev.shunter.core.connector.BackendOverloadedException;
+import java.util.concurrent.atomic.AtomicLong;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.connector.BackendSession;
 import dev.shunter.core.connector.BackendUnavailableException;
@@ -37,8 +40,9 @@ import org.slf4j.LoggerFactory;
  */
 public final class FailoverConnector implements Connector {
   private static final Logger LOGGER = LoggerFactory.getLogger(FailoverConnector.class);
+  private static final Duration RESPONSE_DELAY = Duration.ofSeconds(1);
 
-  private record Host(Endpoint endpoint, Connector connector) {}
+  private record Host(Endpoint endpoint, Connector connector, AtomicLong lastResponseNanos) {}
 
   private final String backendName;
   private final List<Host> hosts;
@@ -67,7 +71,7 @@ public final class FailoverConnector implements Connector {
       Function<Endpoint, Connector> connectorFactory) {
     List<Host> hosts =
         endpoints.stream()
-            .map(endpoint -> new Host(endpoint, connectorFactory.apply(endpoint)))
+            .map(endpoint -> new Host(endpoint, connectorFactory.apply(endpoint), new AtomicLong(System.nanoTime())))
             .toList();
     return hosts.size() == 1
         ? hosts.getFirst().connector()
@@ -137,13 +141,20 @@ public final class FailoverConnector implements Connector {
     return getConnector().hasSnapshotIds();
   }
 
-  /** Succeeds if any host responds, and replaces the current host if that one does not. */
+  /**
+   * Succeeds if any host responds, and replaces the current host if that one does not. A host that
+   * answers queries during the check, or reports its overload, is busy and stays.
+   */
   @Override
   public void checkHealth() {
     Host host = getHost();
+    long startNanos = System.nanoTime();
     try {
       host.connector().checkHealth();
     } catch (BackendUnavailableException failure) {
+      if (isBusy(host, startNanos, failure)) {
+        throw failure;
+      }
       Host replacement = findReplacement(host, failure);
       if (currentHost.compareAndSet(host, replacement)) {
         LOGGER.warn(
@@ -180,6 +191,12 @@ public final class FailoverConnector implements Connector {
 
   private Connector getConnector() {
     return getHost().connector();
+  }
+
+  /** Responses early in the check may have been in transit when the host failed. */
+  private static boolean isBusy(Host host, long startNanos, BackendUnavailableException failure) {
+    return host.lastResponseNanos().get() - startNanos > RESPONSE_DELAY.toNanos()
+        || failure.getCause() instanceof BackendOverloadedException;
   }
 
   /** Returns the first other host to respond, or throws {@code failure}. */
@@ -223,7 +240,13 @@ public final class FailoverConnector implements Connector {
     @Override
     public void executeFragment(
         PreparedFragment fragment, FragmentArguments arguments, BatchSink sink) {
-      runOnHost(() -> session.executeFragment(fragment, arguments, sink));
+      BatchSink recordingSink =
+          batch -> {
+            host.lastResponseNanos().set(System.nanoTime());
+            sink.accept(batch);
+          };
+      runOnHost(() -> session.executeFragment(fragment, arguments, recordingSink));
+      host.lastResponseNanos().set(System.nanoTime());
     }
 
     @Override

@@ -1,0 +1,28 @@
+package dev.shunter.connector.sql.network;
+
+import java.io.FilterInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.Socket;
+
+/** A socket that records when it last received bytes. */
+final class MonitoredSocket extends Socket {
+  private volatile long lastReceiveNanos = System.nanoTime();
+
+  /** Returns the time of the last completed read, or else of the socket's creation. */
+  long getLastReceiveNanos() {
+    return lastReceiveNanos;
+  }
+
+  @Override
+  public InputStream getInputStream() throws IOException {
+    return new FilterInputStream(super.getInputStream()) {
+      @Override
+      public int read(byte[] bytes, int offset, int length) throws IOException {
+        int byteCount = in.read(bytes, offset, length);
+        lastReceiveNanos = System.nanoTime();
+        return byteCount;
+      }
+    };
+  }
+}

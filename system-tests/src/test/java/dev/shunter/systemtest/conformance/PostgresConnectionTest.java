@@ -1,0 +1,145 @@
+package dev.shunter.systemtest.conformance;
+
+import dev.shunter.sandbox.process.Commands;
+import static dev.shunter.systemtest.support.Conditions.waitUntil;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.shunter.core.connector.BackendSession;
+import dev.shunter.core.connector.SnapshotChangedException;
+import dev.shunter.sandbox.data.Sql;
+import dev.shunter.systemtest.conformance.ConnectorHarness.BoundFragment;
+import java.lang.ref.WeakReference;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.FutureTask;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+
+/** The state of pooled PostgreSQL connections after failures. */
+final class PostgresConnectionTest {
+  private static final Duration TIMEOUT = Duration.ofSeconds(20);
+  private static PostgresFixture server;
+
+  @BeforeAll
+  static void startServer() throws SQLException {
+    server = new PostgresFixture();
+    server.executeStatement(
+        """
+        CREATE TABLE orders AS SELECT generate_series(1, 100) AS id;
+        CREATE TABLE notes AS SELECT repeat('x', 3000000) || id AS note FROM generate_series(1, 20) id;
+        CREATE VIEW process AS SELECT pg_backend_pid() AS id;
+        CREATE VIEW connector_processes AS
+          SELECT pid FROM pg_stat_activity WHERE application_name = 'shunter';
+        CREATE VIEW blocked AS SELECT 1 AS id FROM pg_advisory_xact_lock_shared(1)
+        """);
+  }
+
+  @AfterAll
+  static void stopServer() throws SQLException {
+    server.close();
+  }
+
+  /** STR14. The parameter of the wrong class fails in the middle of the Bind message. */
+  @Test
+  void poolsNoConnectionWithAnIncompleteRequest() throws Exception {
+    try (ConnectorHarness harness = server.createHarness(Map.of()).discoverTables()) {
+      BoundFragment lookUp = harness.prepareQuery("SELECT id FROM orders WHERE id = $1", 7L);
+      assertThat(readOnce(harness, lookUp)).containsExactly("7");
+      List<Object> parameters = Collections.nCopies(lookUp.context().parameters().size(), new Object());
+      BoundFragment invalid =
+          new BoundFragment(
+              lookUp.plan(), lookUp.prepared(), lookUp.context().withParameters(parameters));
+      BoundFragment process = harness.prepareQuery("TABLE process");
+      List<String> processId = readOnce(harness, process);
+      assertThatThrownBy(() -> readOnce(harness, invalid)).isInstanceOf(ClassCastException.class);
+      String condition = "pid = " + processId.getFirst();
+      waitUntil("the connection is closed", TIMEOUT, () -> countProcesses(condition) == 0);
+      assertThat(readOnce(harness, lookUp)).containsExactly("7");
+    }
+  }
+
+  /** STR10. The thread that repeats the cancellation must not refer to the statement's sink. */
+  @Test
+  void releasesTheRowsOfAnAbortedStatement() {
+    try (ConnectorHarness harness = server.createHarness(Map.of()).discoverTables()) {
+      WeakReference<?> batches = abortScan(harness);
+      System.gc();
+      assertThat(batches.get()).isNull();
+    }
+  }
+
+  /** HIST2. Stopped server processes make the open connections silent, while new ones work. */
+  @Test
+  void recoversFromDroppedConnections() throws Exception {
+    List<String> processIds = new ArrayList<>();
+    try (ConnectorHarness harness = server.createHarness(Map.of()).discoverTables();
+        BackendSession transaction = harness.openSession(true, 1)) {
+      waitUntil("other tests' processes end", TIMEOUT, () -> countProcesses("application_name = 'shunter'") == 1);
+      harness.getConnector().checkHealth();
+      BoundFragment count = harness.prepareQuery("SELECT count(*) FROM orders");
+      assertThat(count.readRows(transaction)).containsExactly("100");
+      assertThat(readOnce(harness, count)).containsExactly("100");
+      server.executeStatement("SELECT pg_advisory_lock(1)");
+      FutureTask<List<String>> running =
+          ConnectorConformance.startTask(() -> harness.readRows("TABLE blocked"));
+      waitUntil("the statement waits for the lock", TIMEOUT, () -> countProcesses("wait_event = 'advisory'") == 1);
+      assertThat(readOnce(harness, count)).containsExactly("100");
+      processIds.addAll(
+          harness.readRows("TABLE connector_processes"));
+      sendSignal("STOP", processIds);
+      server.executeStatement("SELECT pg_advisory_unlock(1)");
+      FutureTask<?> next = ConnectorConformance.startTask(() -> count.readRows(transaction));
+
+      harness.getConnector().checkHealth();
+
+      assertThat(running.get(TIMEOUT.toSeconds(), SECONDS)).containsExactly("1");
+      assertThatThrownBy(() -> next.get(TIMEOUT.toSeconds(), SECONDS))
+          .hasCauseInstanceOf(SnapshotChangedException.class);
+      assertThat(readOnce(harness, count)).containsExactly("100");
+    } finally {
+      sendSignal("CONT", processIds);
+    }
+  }
+
+  private static void sendSignal(String name, List<String> processIds) {
+    for (String processId : processIds) {
+      Commands.runCommand(Commands.createCommand("bash", "-c", "kill -" + name + " " + processId));
+    }
+  }
+
+  private static WeakReference<?> abortScan(ConnectorHarness harness) {
+    List<Object> batches = new ArrayList<>();
+    try (BackendSession session = harness.openSession(false, 1)) {
+      assertThatThrownBy(
+              () ->
+                  harness
+                      .prepareQuery("TABLE notes")
+                      .executeIn(
+                          session,
+                          1,
+                          batch -> {
+                            batches.add(batch);
+                            throw new IllegalStateException("the consumer failed");
+                          }))
+          .hasMessage("the consumer failed");
+    }
+    return new WeakReference<>(batches);
+  }
+
+  private static long countProcesses(String condition) throws SQLException {
+    return Sql.queryLong(server.getConnection(), "SELECT count(*) FROM pg_stat_activity WHERE " + condition);
+  }
+
+  private static List<String> readOnce(ConnectorHarness harness, BoundFragment fragment) {
+    try (BackendSession session = harness.openSession(false, 1)) {
+      return fragment.readRows(session);
+    }
+  }
+}

@@ -30,7 +30,7 @@ public final class PeriodicTask implements AutoCloseable {
   private void runAction(Runnable action) {
     try {
       action.run();
-    } catch (RuntimeException exception) {
+    } catch (RuntimeException | Error exception) {
       LOGGER.error("Task {} failed", name, exception);
     }
   }

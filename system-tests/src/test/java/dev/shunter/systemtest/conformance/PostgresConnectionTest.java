@@ -1,6 +1,5 @@
 package dev.shunter.systemtest.conformance;
 
-import dev.shunter.sandbox.process.Commands;
 import static dev.shunter.systemtest.support.Conditions.waitUntil;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -9,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.shunter.core.connector.BackendSession;
 import dev.shunter.core.connector.SnapshotChangedException;
 import dev.shunter.sandbox.data.Sql;
+import dev.shunter.sandbox.process.Commands;
 import dev.shunter.systemtest.conformance.ConnectorHarness.BoundFragment;
 import java.lang.ref.WeakReference;
 import java.sql.SQLException;
@@ -52,7 +52,8 @@ final class PostgresConnectionTest {
     try (ConnectorHarness harness = server.createHarness(Map.of()).discoverTables()) {
       BoundFragment lookUp = harness.prepareQuery("SELECT id FROM orders WHERE id = $1", 7L);
       assertThat(readOnce(harness, lookUp)).containsExactly("7");
-      List<Object> parameters = Collections.nCopies(lookUp.context().parameters().size(), new Object());
+      List<Object> parameters =
+          Collections.nCopies(lookUp.context().parameters().size(), new Object());
       BoundFragment invalid =
           new BoundFragment(
               lookUp.plan(), lookUp.prepared(), lookUp.context().withParameters(parameters));
@@ -81,7 +82,10 @@ final class PostgresConnectionTest {
     List<String> processIds = new ArrayList<>();
     try (ConnectorHarness harness = server.createHarness(Map.of()).discoverTables();
         BackendSession transaction = harness.openSession(true, 1)) {
-      waitUntil("other tests' processes end", TIMEOUT, () -> countProcesses("application_name = 'shunter'") == 1);
+      waitUntil(
+          "other tests' processes end",
+          TIMEOUT,
+          () -> countProcesses("application_name = 'shunter'") == 1);
       harness.getConnector().checkHealth();
       BoundFragment count = harness.prepareQuery("SELECT count(*) FROM orders");
       assertThat(count.readRows(transaction)).containsExactly("100");
@@ -89,10 +93,12 @@ final class PostgresConnectionTest {
       server.executeStatement("SELECT pg_advisory_lock(1)");
       FutureTask<List<String>> running =
           ConnectorConformance.startTask(() -> harness.readRows("TABLE blocked"));
-      waitUntil("the statement waits for the lock", TIMEOUT, () -> countProcesses("wait_event = 'advisory'") == 1);
+      waitUntil(
+          "the statement waits for the lock",
+          TIMEOUT,
+          () -> countProcesses("wait_event = 'advisory'") == 1);
       assertThat(readOnce(harness, count)).containsExactly("100");
-      processIds.addAll(
-          harness.readRows("TABLE connector_processes"));
+      processIds.addAll(harness.readRows("TABLE connector_processes"));
       sendSignal("STOP", processIds);
       server.executeStatement("SELECT pg_advisory_unlock(1)");
       FutureTask<?> next = ConnectorConformance.startTask(() -> count.readRows(transaction));
@@ -134,7 +140,8 @@ final class PostgresConnectionTest {
   }
 
   private static long countProcesses(String condition) throws SQLException {
-    return Sql.queryLong(server.getConnection(), "SELECT count(*) FROM pg_stat_activity WHERE " + condition);
+    return Sql.queryLong(
+        server.getConnection(), "SELECT count(*) FROM pg_stat_activity WHERE " + condition);
   }
 
   private static List<String> readOnce(ConnectorHarness harness, BoundFragment fragment) {

@@ -35,7 +35,9 @@ public final class WireBackend implements AutoCloseable {
     this.name = name;
     this.login = login;
     this.engine = engine;
-    pool = new ConnectionPool<>(() -> new WireConnection(login, engine, this::releaseServerConnections), IDLE_TIMEOUT);
+    pool =
+        new ConnectionPool<>(
+            () -> new WireConnection(login, engine, this::releaseServerConnections), IDLE_TIMEOUT);
   }
 
   public String getName() {

@@ -91,7 +91,9 @@ final class WireConnection extends BackendConnection {
   private volatile boolean isPooler;
   private volatile boolean isReady;
 
-  /** {@code onPoolerWait} runs periodically while a pooler has no server connection for this one. */
+  /**
+   * {@code onPoolerWait} runs periodically while a pooler has no server connection for this one.
+   */
   WireConnection(Login login, WireEngine engine, Runnable onPoolerWait) {
     this.onPoolerWait = onPoolerWait;
     this.login = login;
@@ -437,7 +439,8 @@ final class WireConnection extends BackendConnection {
   }
 
   /** Connects {@code plainSocket}, with a read timeout, and negotiates TLS if it is enabled. */
-  static Socket connectSocket(Endpoint endpoint, Socket plainSocket, int connectTimeoutMillis) throws IOException {
+  static Socket connectSocket(Endpoint endpoint, Socket plainSocket, int connectTimeoutMillis)
+      throws IOException {
     endpoint.connectSocket(plainSocket, connectTimeoutMillis);
     if (endpoint.isTlsEnabled()) {
       MessageWriter request = new MessageWriter();

@@ -157,7 +157,8 @@ public final class WireSession implements BackendSession {
               || result.hasRows()
               || !(result.isDiscarded() || WireBackend.isStaleConnection(exception))
               || !replaceConnection(member)) {
-            throw recordFailure(isCancelled ? createCancelled() : translateFailure(member, exception));
+            throw recordFailure(
+                isCancelled ? createCancelled() : translateFailure(member, exception));
           }
         } catch (RuntimeException exception) {
           if (exception instanceof SnapshotChangedException change) {

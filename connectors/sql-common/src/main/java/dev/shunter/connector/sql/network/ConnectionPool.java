@@ -143,11 +143,15 @@ public final class ConnectionPool<C extends BackendConnection> implements AutoCl
     }
   }
 
-  /** Closes the connection of the health checks if it is the only open one that {@code isMatching}. */
+  /**
+   * Closes the connection of the health checks if it is the only open one that {@code isMatching}.
+   */
   public synchronized void closeHealthConnectionIfOnly(Predicate<C> isMatching) {
-    if (healthConnection != null && isMatching.test(healthConnection) && allConnections.stream()
-        .filter(connection -> !connection.isClosed() && !connection.equals(healthConnection))
-        .noneMatch(isMatching)) {
+    if (healthConnection != null
+        && isMatching.test(healthConnection)
+        && allConnections.stream()
+            .filter(connection -> !connection.isClosed() && !connection.equals(healthConnection))
+            .noneMatch(isMatching)) {
       closeHealthConnection();
     }
   }

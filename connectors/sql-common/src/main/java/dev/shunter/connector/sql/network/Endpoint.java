@@ -1,6 +1,5 @@
 package dev.shunter.connector.sql.network;
 
-import jdk.net.ExtendedSocketOptions;
 import dev.shunter.connector.sql.network.TlsConfiguration.Mode;
 import dev.shunter.core.connector.TlsTrust;
 import java.io.IOException;
@@ -17,6 +16,7 @@ import javax.net.ssl.SSLSocket;
 import javax.net.ssl.SSLSocketFactory;
 import javax.net.ssl.TrustManager;
 import javax.net.ssl.X509TrustManager;
+import jdk.net.ExtendedSocketOptions;
 import org.jspecify.annotations.Nullable;
 
 /** The address of a backend, and how connections to it are secured. */

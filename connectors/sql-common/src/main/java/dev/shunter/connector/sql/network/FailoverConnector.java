@@ -1,9 +1,7 @@
 package dev.shunter.connector.sql.network;
 
-import java.time.Duration;
-import dev.shunter.core.connector.BackendOverloadedException;
-import java.util.concurrent.atomic.AtomicLong;
 import dev.shunter.core.catalog.Table;
+import dev.shunter.core.connector.BackendOverloadedException;
 import dev.shunter.core.connector.BackendSession;
 import dev.shunter.core.connector.BackendUnavailableException;
 import dev.shunter.core.connector.Connector;
@@ -19,6 +17,7 @@ import dev.shunter.core.connector.SnapshotChangedException;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.plan.PlanNode;
 import dev.shunter.core.vector.BatchSink;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -27,6 +26,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -71,7 +71,12 @@ public final class FailoverConnector implements Connector {
       Function<Endpoint, Connector> connectorFactory) {
     List<Host> hosts =
         endpoints.stream()
-            .map(endpoint -> new Host(endpoint, connectorFactory.apply(endpoint), new AtomicLong(System.nanoTime())))
+            .map(
+                endpoint ->
+                    new Host(
+                        endpoint,
+                        connectorFactory.apply(endpoint),
+                        new AtomicLong(System.nanoTime())))
             .toList();
     return hosts.size() == 1
         ? hosts.getFirst().connector()

@@ -1,19 +1,19 @@
 package dev.shunter.connector.sql.network;
 
-import java.util.concurrent.locks.LockSupport;
-import java.time.Duration;
-import dev.shunter.core.connector.BackendUnavailableException;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import dev.shunter.core.connector.BackendSession;
+import dev.shunter.core.connector.BackendUnavailableException;
 import dev.shunter.core.connector.Connector;
 import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Method;
 import java.lang.reflect.Proxy;
-import java.util.concurrent.atomic.AtomicReference;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import static org.assertj.core.api.Assertions.catchThrowable;
-import static org.assertj.core.api.Assertions.assertThat;
-
-import java.lang.reflect.Method;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Test;
 
 final class FailoverConnectorTest {
@@ -62,7 +62,7 @@ final class FailoverConnectorTest {
           }
           query.run();
         });
-    catchThrowable(connector::checkHealth);
+    assertThatThrownBy(connector::checkHealth).isInstanceOf(BackendUnavailableException.class);
     query.run();
     duringCheck.set(() -> {});
     connector.checkHealth();

@@ -135,10 +135,12 @@ final class CheckConfigCommand implements Callable<Integer> {
       unmatchedPatterns.put(pattern, RelationPatterns.compilePatterns(List.of(pattern)));
     }
     RelationFilter recordingFilter =
-        (schema, relation) -> {
-          unmatchedPatterns.values().removeIf(pattern -> pattern.isIncluded(schema, relation));
-          return filter.isIncluded(schema, relation);
-        };
+        RelationFilter.createDifference(
+            (schema, relation) -> {
+              unmatchedPatterns.values().removeIf(pattern -> pattern.isIncluded(schema, relation));
+              return filter.isIncluded(schema, relation);
+            },
+            filter::isExcluded);
     try (Connector connector = backend.createConnector(name)) {
       Discovery discovery =
           connector.discoverRelations(recordingFilter).selectRelations(recordingFilter);

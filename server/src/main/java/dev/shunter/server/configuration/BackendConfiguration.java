@@ -34,9 +34,7 @@ public record BackendConfiguration(
     public RelationFilter createFilter() {
       RelationFilter included =
           include.isEmpty() ? RelationFilter.ALL : RelationPatterns.compilePatterns(include);
-      RelationFilter excluded = RelationPatterns.compilePatterns(exclude);
-      return (schema, name) ->
-          included.isIncluded(schema, name) && !excluded.isIncluded(schema, name);
+      return RelationFilter.createDifference(included, RelationPatterns.compilePatterns(exclude));
     }
   }
 

@@ -8,8 +8,8 @@ value instead of NULL.
 **Cause.** Each occurrence has its own placeholder column, and keys were compared by those.
 
 **Fix.** `ExpressionMatcher` compares placeholders by a canonical copy of their plans. Occurrences keep their own joins, so guards
-are unaffected. Numbers and times match by value, and a merged `USING` column is derived from its grouped inputs. `x IN (1)` still
-does not match `x = 1`, and gets 42803.
+are unaffected. Numbers and times match by value, and a merged `USING` column is derived from its grouped inputs. `x IN (1)` matches `x = 1`.
+As in PostgreSQL, subqueries with different table aliases do not match.
 
 **Cost.** Not measured.
 

@@ -1,5 +1,6 @@
 package dev.shunter.sql.binder;
 
+import dev.shunter.core.expression.Expressions;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.catalog.View;
 import dev.shunter.core.catalog.View.Creation;
@@ -53,7 +54,9 @@ public final class BindingContext {
       Collections.newSetFromMap(new IdentityHashMap<>());
   private final Map<Column, Expression> placeholderDefinitions = new HashMap<>();
   private final Map<Column, Expression> mergedValues = new HashMap<>();
-  private int queryBlockCount;
+  private final List<String> aliases = new ArrayList<>();
+private final Map<Column, List<String>> aliasesByPlaceholder = new HashMap<>();
+private int queryBlockCount;
 
   public BindingContext(AnalysisContext analysis, PlanFactory factory, boolean hasViewBarriers) {
     this.hasViewBarriers = hasViewBarriers;
@@ -211,6 +214,26 @@ public final class BindingContext {
 
   boolean isGenerated(Expression expression) {
     return generatedExpressions.contains(expression);
+  }
+
+  void recordAlias(String alias) {
+    aliases.add(alias);
+  }
+
+  /**
+   * Binds a subquery, and remembers the aliases in it for its placeholder. For PostgreSQL, subqueries
+   * with different aliases are different expressions.
+   */
+  Expression bindWithAliases(Supplier<Expression> binder) {
+    int startIndex = aliases.size();
+    Expression result = binder.get();
+    List<String> written = List.copyOf(aliases.subList(startIndex, aliases.size()));
+    Expressions.collectColumns(result).forEach(column -> aliasesByPlaceholder.put(column, written));
+    return result;
+  }
+
+  List<String> getAliases(Column placeholder) {
+    return aliasesByPlaceholder.getOrDefault(placeholder, List.of());
   }
 
   /** Caches the form in which {@link ExpressionMatcher} compares {@code placeholder}. */

@@ -73,9 +73,9 @@ final class ExpressionMatcher {
     definition =
         switch (scope.findPending(column)) {
           case Pending.ScalarSubquery(var plan) ->
-              describePlan(plan, plan.columns().indexOf(column), column.type());
+              describePlan(plan, plan.columns().indexOf(column), column);
           case Pending.MarkSubquery(var plan, var test) ->
-              describePlan(new Filter(plan, test), -1, column.type());
+              describePlan(new Filter(plan, test), -1, column);
           case Pending.SharedValue(var value) when ExpressionProperties.isVolatile(value) ->
               new Constructor(List.of(DEFINITION_TAG, expandPlaceholders(value)), column.type());
           case null, default -> null;
@@ -87,12 +87,12 @@ final class ExpressionMatcher {
   }
 
   /** Returns the operators of {@code plan} as one literal, followed by their expressions. */
-  private Expression describePlan(PlanNode plan, int outputIndex, Type type) {
+  private Expression describePlan(PlanNode plan, int outputIndex, Column placeholder) {
     PlanNode canonical = PlanCopier.createCanonicalCopy(plan);
-    List<Object> shape = List.of(outputIndex, PlanExpressions.mapAll(canonical, _ -> Literal.TRUE));
+    List<Object> shape = List.of(outputIndex, context.getAliases(placeholder), PlanExpressions.mapAll(canonical, _ -> Literal.TRUE));
     List<Expression> parts =
         new ArrayList<>(List.of(DEFINITION_TAG, new Literal(shape, Type.UNKNOWN)));
     PlanExpressions.getAll(canonical).forEach(each -> parts.add(expandPlaceholders(each)));
-    return new Constructor(parts, type);
+    return new Constructor(parts, placeholder.type());
   }
 }

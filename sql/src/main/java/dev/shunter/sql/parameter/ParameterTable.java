@@ -1,5 +1,7 @@
 package dev.shunter.sql.parameter;
 
+import dev.shunter.core.expression.Expression.Comparison;
+import dev.shunter.core.expression.Expression.ArrayComparison;
 import static java.util.Objects.requireNonNull;
 
 import dev.shunter.core.error.SqlException;
@@ -196,6 +198,12 @@ public final class ParameterTable {
     if (!first.type().equals(second.type())) {
       return false;
     }
+    if (first instanceof ArrayComparison list && second instanceof Comparison comparison) {
+      return matchSingletonList(list, comparison, pairs);
+    }
+    if (first instanceof Comparison comparison && second instanceof ArrayComparison list) {
+      return matchSingletonList(list, comparison, pairs);
+    }
     if (first.getClass() != second.getClass()) {
       boolean hasPinnedSide = first instanceof Literal || second instanceof Literal;
       return hasPinnedSide
@@ -226,6 +234,19 @@ public final class ParameterTable {
       }
     }
     return true;
+  }
+
+  /** As in PostgreSQL, {@code x IN (1)} is {@code x = 1}. */
+  private boolean matchSingletonList(ArrayComparison list, Comparison comparison, List<SlotPair> pairs) {
+    SlotValue source = findSlotValue(list.array());
+    if (source == null || !source.isList() || list.operator() != comparison.operator()
+        || Constants.hasColumns(comparison.right()) || !matchShapes(list.value(), comparison.left(), pairs)) {
+      return false;
+    }
+    pinnedSlots.set(source.slot());
+    List<String> texts = slots.get(source.slot()).texts();
+    return texts.size() == 1
+        && Constants.createFromText(texts.getFirst(), source.type()).equals(pinLiterals(comparison.right()));
   }
 
   /** Tests whether two slots of one type have different texts but one value, as 1 and 01 do. */

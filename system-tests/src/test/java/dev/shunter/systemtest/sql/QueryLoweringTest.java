@@ -144,6 +144,7 @@ class QueryLoweringTest {
         """
         SELECT order_id, CASE WHEN external_id < 1000 THEN (SELECT status FROM billing.invoices WHERE invoice_id = o.external_id::integer) END FROM sales.orders o
         SELECT order_id, CASE WHEN order_id < 0 THEN (SELECT sum(amount * 1000000000) FROM billing.invoices) END FROM sales.orders o
+        SELECT CASE WHEN order_id < 0 THEN (SELECT 1 / (amount - amount) FROM billing.invoices) END, CASE WHEN order_id < 0 THEN (SELECT sum(amount * 2000000000) FROM billing.invoices) END FROM sales.orders
         """);
   }
 
@@ -180,6 +181,9 @@ class QueryLoweringTest {
         SELECT (SELECT max(amount) FROM billing.invoices), count(*) FROM sales.orders o GROUP BY ROLLUP ((SELECT max(amount) FROM billing.invoices))
         SELECT reference LIKE ANY ('{1%,2%}'), count(*) FROM sales.orders o GROUP BY reference LIKE ANY ('{1%,2%}')
         SELECT array_agg(r) = array_agg(r ORDER BY r) FROM (SELECT random() * 10 AS r FROM sales.scans ORDER BY random() * 10) s
+        SELECT region IN (1), region NOT IN (2) FROM sales.orders GROUP BY region = 1, region <> 2
+        SELECT region IN (1), region IN (1, 2) FROM sales.orders GROUP BY GROUPING SETS ((region = 1), (region))
+        SELECT (SELECT max(amount) FROM billing.invoices i WHERE order_id <= region) FROM sales.orders GROUP BY region, ROLLUP ((SELECT max(amount) FROM billing.invoices other WHERE order_id <= region))
         SELECT region + 01, ordered_on > '2024-3-2' FROM sales.orders GROUP BY region + 1, ordered_on > '2024-03-02'
         SELECT order_id, count(*) FROM sales.orders o FULL JOIN billing.invoices i USING (order_id) GROUP BY o.order_id, i.order_id
         """);
@@ -210,6 +214,7 @@ class QueryLoweringTest {
         SELECT NULLIF(region, 1), count(*) FROM sales.orders o GROUP BY GROUPING SETS ((region = 1), (region))
         SELECT CASE region WHEN 1 THEN 'one' END, count(*) FROM sales.orders o GROUP BY GROUPING SETS ((region = 1), (region))
         SELECT (region, quantity) < (2, 5), count(*) FROM sales.orders o GROUP BY GROUPING SETS ((region < 2), (region, quantity))
+        SELECT region IS DISTINCT FROM NULL FROM sales.orders GROUP BY GROUPING SETS ((region IS NULL), (region))
         SELECT reference NOT LIKE '1%', reference LIKE ANY (ARRAY['1%']), reference IS NOT NULL FROM sales.orders GROUP BY GROUPING SETS ((reference LIKE '1%', reference IS NULL), (reference))
         SELECT ordered_on < timestamp '2024-03-02', ordered_on = ANY (ARRAY[timestamp '2024-03-02']), count(*) FROM sales.orders o GROUP BY GROUPING SETS ((ordered_on::timestamp), (ordered_on))
         """);
@@ -370,11 +375,7 @@ class QueryLoweringTest {
     assertSameOutcomes("UTC", 1, "SELECT count(*) FROM sales.order_ages WHERE read_at = now()");
   }
 
-  @Test
-  @KnownBug(id = "QRY9", symptom = "got 42803")
-  void matchesAListOfOneElementWithAnEquality() throws SQLException {
-    assertSameOutcomes("UTC", 1, "SELECT region IN (1) FROM sales.orders GROUP BY region = 1");
-  }
+  
 
   @Test
   @KnownBug(id = "KA29", symptom = "policy learned: ", isIntermittent = true)

@@ -6,7 +6,8 @@
 
 **Cause.** `PlanBuilder` guarded and deferred only subqueries with domain errors, whatever the laziness.
 
-**Fix.** `Laziness.needsGuard` decides, as it does for the arguments of aggregates. Each laziness includes the lower ones.
+**Fix.** `Laziness.needsGuard` decides, as it does for the arguments of aggregates. Each laziness includes the lower ones, and
+a query whose lazy form fails is retried at a greater one.
 
 **Cost.** None for a query that does not fail.
 

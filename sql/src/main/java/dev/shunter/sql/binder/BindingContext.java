@@ -1,6 +1,5 @@
 package dev.shunter.sql.binder;
 
-import dev.shunter.core.expression.Expressions;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.catalog.View;
 import dev.shunter.core.catalog.View.Creation;
@@ -8,6 +7,7 @@ import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
 import dev.shunter.core.expression.Column;
 import dev.shunter.core.expression.Expression;
+import dev.shunter.core.expression.Expressions;
 import dev.shunter.core.plan.PlanNode;
 import dev.shunter.core.type.Type;
 import dev.shunter.sql.AnalysisContext;
@@ -55,8 +55,8 @@ public final class BindingContext {
   private final Map<Column, Expression> placeholderDefinitions = new HashMap<>();
   private final Map<Column, Expression> mergedValues = new HashMap<>();
   private final List<String> aliases = new ArrayList<>();
-private final Map<Column, List<String>> aliasesByPlaceholder = new HashMap<>();
-private int queryBlockCount;
+  private final Map<Column, List<String>> aliasesByPlaceholder = new HashMap<>();
+  private int queryBlockCount;
 
   public BindingContext(AnalysisContext analysis, PlanFactory factory, boolean hasViewBarriers) {
     this.hasViewBarriers = hasViewBarriers;
@@ -221,8 +221,8 @@ private int queryBlockCount;
   }
 
   /**
-   * Binds a subquery, and remembers the aliases in it for its placeholder. For PostgreSQL, subqueries
-   * with different aliases are different expressions.
+   * Binds a subquery, and remembers the aliases in it for its placeholder. For PostgreSQL,
+   * subqueries with different aliases are different expressions.
    */
   Expression bindWithAliases(Supplier<Expression> binder) {
     int startIndex = aliases.size();

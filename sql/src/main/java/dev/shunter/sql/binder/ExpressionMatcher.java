@@ -89,7 +89,11 @@ final class ExpressionMatcher {
   /** Returns the operators of {@code plan} as one literal, followed by their expressions. */
   private Expression describePlan(PlanNode plan, int outputIndex, Column placeholder) {
     PlanNode canonical = PlanCopier.createCanonicalCopy(plan);
-    List<Object> shape = List.of(outputIndex, context.getAliases(placeholder), PlanExpressions.mapAll(canonical, _ -> Literal.TRUE));
+    List<Object> shape =
+        List.of(
+            outputIndex,
+            context.getAliases(placeholder),
+            PlanExpressions.mapAll(canonical, _ -> Literal.TRUE));
     List<Expression> parts =
         new ArrayList<>(List.of(DEFINITION_TAG, new Literal(shape, Type.UNKNOWN)));
     PlanExpressions.getAll(canonical).forEach(each -> parts.add(expandPlaceholders(each)));

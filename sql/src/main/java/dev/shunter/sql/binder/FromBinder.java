@@ -86,7 +86,7 @@ final class FromBinder {
       }
       case FromItem.FunctionTable table -> bindFunctions(table, null, preceding);
       case FromItem.Aliased(var inner, var alias, var columnNames, var offset) -> {
-context.recordAlias(alias);
+        context.recordAlias(alias);
         Source source =
             inner instanceof FromItem.FunctionTable table
                 ? bindFunctions(table, alias, preceding)

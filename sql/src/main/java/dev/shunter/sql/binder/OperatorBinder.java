@@ -95,7 +95,9 @@ final class OperatorBinder {
     if (isNullSafe && (Constants.isNullLiteral(left) || Constants.isNullLiteral(right))) {
       Expression isNull =
           new IsNull(terms.coercer.resolveUnknown(Constants.isNullLiteral(left) ? right : left));
-      return operator == ComparisonOperator.DISTINCT ? Predicates.negate(terms.context.markGenerated(isNull)) : isNull;
+      return operator == ComparisonOperator.DISTINCT
+          ? Predicates.negate(terms.context.markGenerated(isNull))
+          : isNull;
     }
     if (!isNullSafe
         && bindCollatedComparison(operator.getSymbol(), left, right, Type.TEXT)

@@ -171,8 +171,10 @@ final class TermBinder {
       case Term.Between between -> new OperatorBinder(this).bindBetween(between);
       case Term.InList list -> new MembershipBinder(this).bindInList(list);
       case Term.ArrayTest test -> new MembershipBinder(this).bindArrayTest(test);
-      case Term.SubqueryTest test -> context.bindWithAliases(() -> new SubqueryBinder(this).bindTest(test));
-      case Term.Subquery subquery -> context.bindWithAliases(() -> new SubqueryBinder(this).bindSubquery(subquery));
+      case Term.SubqueryTest test ->
+          context.bindWithAliases(() -> new SubqueryBinder(this).bindTest(test));
+      case Term.Subquery subquery ->
+          context.bindWithAliases(() -> new SubqueryBinder(this).bindSubquery(subquery));
       case Term.FunctionCall call -> new CallBinder(this).bindCall(call);
       case Term.ArrayConstructor array -> new CompositeBinder(this).bindArray(array);
       case Term.RowConstructor row ->

@@ -1,13 +1,13 @@
 package dev.shunter.sql.parameter;
 
-import dev.shunter.core.expression.Expression.Comparison;
-import dev.shunter.core.expression.Expression.ArrayComparison;
 import static java.util.Objects.requireNonNull;
 
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
 import dev.shunter.core.expression.Expression;
+import dev.shunter.core.expression.Expression.ArrayComparison;
 import dev.shunter.core.expression.Expression.Cast;
+import dev.shunter.core.expression.Expression.Comparison;
 import dev.shunter.core.expression.Expression.Literal;
 import dev.shunter.core.expression.Expression.Parameter;
 import dev.shunter.core.expression.Expressions;
@@ -237,16 +237,21 @@ public final class ParameterTable {
   }
 
   /** As in PostgreSQL, {@code x IN (1)} is {@code x = 1}. */
-  private boolean matchSingletonList(ArrayComparison list, Comparison comparison, List<SlotPair> pairs) {
+  private boolean matchSingletonList(
+      ArrayComparison list, Comparison comparison, List<SlotPair> pairs) {
     SlotValue source = findSlotValue(list.array());
-    if (source == null || !source.isList() || list.operator() != comparison.operator()
-        || Constants.hasColumns(comparison.right()) || !matchShapes(list.value(), comparison.left(), pairs)) {
+    if (source == null
+        || !source.isList()
+        || list.operator() != comparison.operator()
+        || Constants.hasColumns(comparison.right())
+        || !matchShapes(list.value(), comparison.left(), pairs)) {
       return false;
     }
     pinnedSlots.set(source.slot());
     List<String> texts = slots.get(source.slot()).texts();
     return texts.size() == 1
-        && Constants.createFromText(texts.getFirst(), source.type()).equals(pinLiterals(comparison.right()));
+        && Constants.createFromText(texts.getFirst(), source.type())
+            .equals(pinLiterals(comparison.right()));
   }
 
   /** Tests whether two slots of one type have different texts but one value, as 1 and 01 do. */

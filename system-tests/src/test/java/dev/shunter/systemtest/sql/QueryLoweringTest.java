@@ -375,8 +375,6 @@ class QueryLoweringTest {
     assertSameOutcomes("UTC", 1, "SELECT count(*) FROM sales.order_ages WHERE read_at = now()");
   }
 
-  
-
   @Test
   @KnownBug(id = "KA29", symptom = "policy learned: ", isIntermittent = true)
   void computesTheLastDigitOfTheCLibrary() throws SQLException {

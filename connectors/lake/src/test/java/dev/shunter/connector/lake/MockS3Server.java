@@ -122,6 +122,7 @@ final class MockS3Server implements AutoCloseable {
   @Override
   public void close() {
     server.stop(0);
+    files.close();
   }
 
   private void handleRequest(HttpExchange exchange) throws IOException {

@@ -1,22 +1,31 @@
 package dev.shunter.connector.lake.parquet;
 
-import com.github.luben.zstd.Zstd;
 import dev.hardwood.internal.compression.Decompressor;
 import dev.hardwood.internal.compression.DecompressorFactory;
 import dev.hardwood.metadata.CompressionCodec;
+import io.airlift.compress.snappy.SnappyDecompressor;
+import io.airlift.compress.zstd.ZstdDecompressor;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.zip.GZIPInputStream;
 import org.brotli.dec.BrotliInputStream;
-import org.xerial.snappy.Snappy;
 
 /**
  * Decompresses from array to array. Hardwood's decompressors keep direct buffers per thread, which
- * would allocate native memory for every query on virtual threads.
+ * would allocate native memory for every query on virtual threads. No codec needs a native library,
+ * which would have to be unpacked into the temporary directory.
  */
 final class HeapDecompressors extends DecompressorFactory {
+  private static final int ZSTD_FLAGS_INDEX = 4;
+  private static final int ZSTD_WINDOW_INDEX = 5;
+  private static final int ZSTD_SINGLE_SEGMENT_FLAG = 0x20;
+
+  /** The descriptor of an 8 MB window, the largest that the decompressor accepts. */
+  private static final byte ZSTD_MAXIMUM_WINDOW = 13 << 3;
+
   /** Fills {@code output} and returns the number of bytes written. */
   private interface ArrayCodec {
     long decompress(byte[] input, int offset, int length, byte[] output) throws IOException;
@@ -52,19 +61,13 @@ final class HeapDecompressors extends DecompressorFactory {
   @Override
   public Decompressor getDecompressor(CompressionCodec codec) {
     return switch (codec) {
-      // The native decompressor trusts the length in the stream, so it is checked first.
       case SNAPPY ->
           new ArrayDecompressor(
               codec,
               (input, offset, length, output) ->
-                  Snappy.uncompressedLength(input, offset, length) == output.length
-                      ? Snappy.uncompress(input, offset, length, output, 0)
-                      : -1);
-      case ZSTD ->
-          new ArrayDecompressor(
-              codec,
-              (input, offset, length, output) ->
-                  Zstd.decompressByteArray(output, 0, output.length, input, offset, length));
+                  new SnappyDecompressor()
+                      .decompress(input, offset, length, output, 0, output.length));
+      case ZSTD -> new ArrayDecompressor(codec, HeapDecompressors::decompressZstd);
       case GZIP ->
           new ArrayDecompressor(
               codec,
@@ -81,6 +84,21 @@ final class HeapDecompressors extends DecompressorFactory {
                       output));
       case UNCOMPRESSED, LZ4, LZ4_RAW, LZO -> super.getDecompressor(codec);
     };
+  }
+
+  /**
+   * Streaming writers declare a larger window at high levels. It is unused, since {@code output}
+   * holds the whole page.
+   */
+  private static int decompressZstd(byte[] input, int offset, int length, byte[] output) {
+    if (length > ZSTD_WINDOW_INDEX
+        && (input[offset + ZSTD_FLAGS_INDEX] & ZSTD_SINGLE_SEGMENT_FLAG) == 0
+        && Byte.toUnsignedInt(input[offset + ZSTD_WINDOW_INDEX]) > ZSTD_MAXIMUM_WINDOW) {
+      byte[] frame = Arrays.copyOfRange(input, offset, offset + length);
+      frame[ZSTD_WINDOW_INDEX] = ZSTD_MAXIMUM_WINDOW;
+      return decompressZstd(frame, 0, length, output);
+    }
+    return new ZstdDecompressor().decompress(input, offset, length, output, 0, output.length);
   }
 
   private static int readStream(InputStream stream, byte[] output) throws IOException {

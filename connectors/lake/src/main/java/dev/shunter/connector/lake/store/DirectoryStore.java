@@ -1,6 +1,7 @@
 package dev.shunter.connector.lake.store;
 
 import dev.shunter.core.connector.BackendUnavailableException;
+import dev.shunter.core.connector.Connector;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
 import java.io.IOException;
@@ -37,16 +38,31 @@ public final class DirectoryStore implements ObjectStore {
   /** For a file system whose times are whole seconds. */
   private static final Duration COARSE_TIME_RESOLUTION = Duration.ofSeconds(2);
 
+  private static final Duration SILENCE_TIMEOUT = Duration.ofSeconds(10);
+
+  /** Each thread keeps a native buffer of the length of its longest read. */
+  private static final int MAXIMUM_READ_LENGTH = 256 << 10;
+
   private final String backendName;
   private final Path root;
+  private final FileSystemCalls calls;
 
   public DirectoryStore(String backendName, Path root) {
     this.backendName = backendName;
     this.root = root;
+    calls = new FileSystemCalls(backendName);
   }
 
   @Override
   public List<StoredObject> listObjects(String prefix, boolean isRecursive) {
+    return calls.runCall(
+        SILENCE_TIMEOUT,
+        ReadScope.createWithoutDeadline(),
+        progressListener -> walkDirectory(prefix, isRecursive, progressListener));
+  }
+
+  private List<StoredObject> walkDirectory(
+      String prefix, boolean isRecursive, Runnable progressListener) {
     List<StoredObject> objects = new ArrayList<>();
     try {
       Files.walkFileTree(
@@ -63,6 +79,7 @@ public final class DirectoryStore implements ObjectStore {
             @Override
             public FileVisitResult visitFile(Path file, BasicFileAttributes attributes)
                 throws IOException {
+              progressListener.run();
               if (attributes.isSymbolicLink()) {
                 objects.add(describeUnreadable(file, prefix, "the target of the link is missing"));
               } else if (!attributes.isOther()) {
@@ -93,13 +110,21 @@ public final class DirectoryStore implements ObjectStore {
       throw new BackendUnavailableException(
           backendName, "cannot list " + root.resolve(prefix) + ": " + e, e);
     }
-    checkHealth();
+    requireRoot();
     objects.sort(Comparator.comparing(StoredObject::path));
     return objects;
   }
 
   @Override
   public byte[] readRange(StoredObject object, ByteRange range, ReadScope scope) {
+    return calls.runCall(
+        SILENCE_TIMEOUT,
+        scope,
+        progressListener -> readFile(object, range, scope, progressListener));
+  }
+
+  private byte[] readFile(
+      StoredObject object, ByteRange range, ReadScope scope, Runnable progressListener) {
     scope.throwIfAborted();
     Path file = root.resolve(object.path());
     ByteBuffer buffer = ByteBuffer.allocate(range.length());
@@ -108,8 +133,11 @@ public final class DirectoryStore implements ObjectStore {
         awaitNextFileTime(file, scope);
       }
       int readCount = 0;
-      while (buffer.hasRemaining() && readCount >= 0) {
+      while (buffer.position() < range.length() && readCount >= 0) {
+        buffer.limit(
+            buffer.position() + Math.min(MAXIMUM_READ_LENGTH, range.length() - buffer.position()));
         readCount = channel.read(buffer, range.start() + buffer.position());
+        progressListener.run();
       }
       // The check follows the read, so that it also detects a write during the read.
       if (buffer.hasRemaining()
@@ -145,13 +173,26 @@ public final class DirectoryStore implements ObjectStore {
 
   @Override
   public void checkHealth() {
+    var _ =
+        calls.runCall(
+            Connector.HEALTH_TIMEOUT,
+            ReadScope.createWithoutDeadline(),
+            _ -> {
+              requireRoot();
+              return true;
+            });
+  }
+
+  private void requireRoot() {
     if (!Files.isDirectory(root)) {
       throw new BackendUnavailableException(backendName, root + " is not a directory", null);
     }
   }
 
   @Override
-  public void close() {}
+  public void close() {
+    calls.close();
+  }
 
   /**
    * Waits until a further write would change the version, so that no copy of older content keeps

@@ -1,0 +1,58 @@
+package dev.shunter.connector.lake.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.shunter.core.connector.BackendUnavailableException;
+import java.io.RandomAccessFile;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+final class DirectoryStoreTest {
+  @TempDir Path directory;
+
+  /** HIST8. Opening a named pipe without a writer blocks, as any call to a hung mount does. */
+  @Test
+  void endsEveryWaitForAHungFileSystem() throws Exception {
+    Path pipe = directory.resolve("pipe");
+    assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor()).isZero();
+    try (DirectoryStore store = new DirectoryStore("lake", directory)) {
+      List<CompletableFuture<byte[]>> reads = new ArrayList<>();
+      for (int index = 0; index < 300; index++) {
+        reads.add(startReading(store, ReadScope.createWithoutDeadline()));
+      }
+      assertThat(
+              startReading(
+                  store,
+                  ReadScope.createWithDeadline(
+                      System.nanoTime() + Duration.ofMillis(200).toNanos())))
+          .failsWithin(Duration.ofMinutes(1))
+          .withThrowableThat()
+          .withMessageContaining("statement timeout");
+      for (CompletableFuture<byte[]> read : reads) {
+        assertThat(read)
+            .failsWithin(Duration.ofMinutes(1))
+            .withThrowableThat()
+            .withCauseInstanceOf(BackendUnavailableException.class);
+      }
+    } finally {
+      // A writer ends the blocked calls.
+      try (RandomAccessFile _ = new RandomAccessFile(pipe.toFile(), "rw")) {
+        Files.delete(pipe);
+      }
+    }
+  }
+
+  private static CompletableFuture<byte[]> startReading(DirectoryStore store, ReadScope scope) {
+    return CompletableFuture.supplyAsync(
+        () ->
+            store.readRange(
+                StoredObject.createImmutable("pipe", 1, ""), new ByteRange(0, 1), scope),
+        Thread::startVirtualThread);
+  }
+}

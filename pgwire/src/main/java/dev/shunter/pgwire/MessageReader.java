@@ -6,15 +6,11 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
-import java.util.Arrays;
-import java.util.concurrent.locks.Condition;
-import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
 
 /** Splits the input of a connection into messages. */
 final class MessageReader {
   private static final int INITIAL_CAPACITY = 4096;
-  private static final int READ_AHEAD_BYTE_LIMIT = 64 * 1024;
 
   /** The decoded values and tokens of a message take several times its size. */
   private static final int DECODED_SIZE_FACTOR = 4;
@@ -26,11 +22,7 @@ final class MessageReader {
   private int position;
   private int limit;
 
-  private final ReentrantLock readAheadLock = new ReentrantLock();
-  private final Condition readAheadFinished = readAheadLock.newCondition();
-  private volatile boolean hasReadAhead;
-  private boolean isReadingAhead;
-  private byte[] readAheadBytes = {};
+  private final ReadAheadBuffer readAhead = new ReadAheadBuffer();
 
   /** Charges large messages to {@code newAccount}; those before authentication are all small. */
   void setAccount(MemoryBudget.Account newAccount) {
@@ -44,6 +36,7 @@ final class MessageReader {
   /** Returns the buffer's memory to the budget. No message may be read afterwards. */
   void close() {
     reserveCapacity(0);
+    readAhead.close();
   }
 
   private void reserveCapacity(int capacity) {
@@ -78,45 +71,12 @@ final class MessageReader {
   }
 
   /**
-   * Starts one read on another thread, unless one is pending, and keeps its bytes for later
-   * messages. A blocking socket offers no other way to notice that the client has disconnected.
-   * Must be called only while the connection's own thread does not read.
+   * Reads on another thread until this connection's own thread reads again, which it must not be
+   * doing. A blocking socket offers no other way to notice that the client has disconnected.
    */
   void readAhead(Runnable onDisconnect) {
-    readAheadLock.lock();
-    try {
-      if (!isReadingAhead && readAheadBytes.length < READ_AHEAD_BYTE_LIMIT) {
-        isReadingAhead = true;
-        hasReadAhead = true;
-        Thread.startVirtualThread(() -> performReadAhead(onDisconnect));
-      }
-    } finally {
-      readAheadLock.unlock();
-    }
-  }
-
-  private void performReadAhead(Runnable onDisconnect) {
-    byte[] bytes = new byte[INITIAL_CAPACITY];
-    int byteCount;
-    try {
-      byteCount = input.read(bytes);
-    } catch (IOException _) {
-      byteCount = -1;
-    }
-    readAheadLock.lock();
-    try {
-      if (byteCount > 0) {
-        int oldLength = readAheadBytes.length;
-        readAheadBytes = Arrays.copyOf(readAheadBytes, oldLength + byteCount);
-        System.arraycopy(bytes, 0, readAheadBytes, oldLength, byteCount);
-      }
-      isReadingAhead = false;
-      readAheadFinished.signal();
-    } finally {
-      readAheadLock.unlock();
-    }
-    if (byteCount < 0) {
-      onDisconnect.run();
+    if (account != null) {
+      readAhead.startReading(input, account, onDisconnect);
     }
   }
 
@@ -144,7 +104,7 @@ final class MessageReader {
       } else if (limit == buffer.length) {
         moveToBuffer(Math.min(byteCount, 2 * buffer.length));
       }
-      int readCount = hasReadAhead ? takeReadAhead() : 0;
+      int readCount = readAhead.takeBytes(buffer, limit);
       if (readCount == 0) {
         readCount = input.read(buffer, limit, buffer.length - limit);
       }
@@ -167,21 +127,5 @@ final class MessageReader {
     buffer = target;
     position = 0;
     limit = byteCount;
-  }
-
-  private int takeReadAhead() {
-    readAheadLock.lock();
-    try {
-      while (isReadingAhead && readAheadBytes.length == 0) {
-        readAheadFinished.awaitUninterruptibly();
-      }
-      int byteCount = Math.min(readAheadBytes.length, buffer.length - limit);
-      System.arraycopy(readAheadBytes, 0, buffer, limit, byteCount);
-      readAheadBytes = Arrays.copyOfRange(readAheadBytes, byteCount, readAheadBytes.length);
-      hasReadAhead = isReadingAhead || readAheadBytes.length > 0;
-      return byteCount;
-    } finally {
-      readAheadLock.unlock();
-    }
   }
 }

@@ -47,9 +47,7 @@ public final class PgServer implements AutoCloseable {
     this.factory = factory;
     sessionPermits = new Semaphore(options.connectionLimit());
     memoryBudget = new MemoryBudget(options.clientMemoryLimit());
-    serverSocket =
-        new ServerSocket(
-            options.address().getPort(), ACCEPT_BACKLOG, options.address().getAddress());
+    serverSocket = ClientSocket.bindListener(options.address(), ACCEPT_BACKLOG);
   }
 
   /** Binds the address and accepts connections on a non-daemon thread until {@link #close}. */

@@ -32,7 +32,8 @@ public interface PreparedStatement {
   /**
    * Runs the statement to completion.
    *
-   * @param parameters boxed values of the types of {@link #getParameterTypes}
+   * @param parameters boxed values of the types of {@link #getParameterTypes}, of which the
+   *     statement must validate the labels of enums
    * @param cancellation signalled by a CancelRequest, and when the client disconnects
    */
   StatementResult execute(List<@Nullable Object> parameters, CancellationToken cancellation);

@@ -12,6 +12,7 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -120,6 +121,16 @@ class ProtocolTest {
     client.send(encodeMessage('X'));
     client.close();
     assertThat(cancellation.get()).hasMessage("connection to client lost");
+  }
+
+  /** USER21. */
+  @Test
+  void noticesADisconnectBehindALongPipeline() throws Exception {
+    client.send(encodeMessage('Q', "block"));
+    CompletableFuture<SqlException> cancellation = server.probe.blockedStatements.take();
+    client.send(encodeMessage('Q', "series 1" + " ".repeat(100_000)));
+    client.close();
+    assertThat(cancellation.get(30, TimeUnit.SECONDS)).hasMessage("connection to client lost");
   }
 
   @Test

@@ -96,7 +96,10 @@ public final class StatementAnalyzer {
     }
     StatementText text = query.getText();
     AnalysisContext typedContext =
-        context.withParameterTypes(query.getTemplate().getClientParameterTypes());
+        context.withParameterTypes(
+            query.getTemplate().getClientParameterTypes().stream()
+                .map(type -> EnumTypes.updateLabels(type, context.catalog()))
+                .toList());
     return reportErrors(
         text.source(), () -> prepareQuery(text, tokenizeStatement(text), typedContext));
   }

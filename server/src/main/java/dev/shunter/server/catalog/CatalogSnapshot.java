@@ -191,11 +191,16 @@ public final class CatalogSnapshot implements Catalog {
     if (unserved != null) {
       throw new SqlException(SqlState.UNDEFINED_TABLE, unserved.formatMessage());
     }
+    requireDiscovered(schema);
+    return null;
+  }
+
+  /** Throws HV00N if {@code schema} may belong to a backend whose tables are unknown. */
+  public void requireDiscovered(String schema) {
     Map.Entry<String, Supplier<String>> backend = findUndiscoveredBackend(schema);
     if (backend != null) {
       throw new BackendUnavailableException(backend.getKey(), backend.getValue().get(), null);
     }
-    return null;
   }
 
   @Override

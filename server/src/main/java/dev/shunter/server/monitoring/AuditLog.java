@@ -5,12 +5,14 @@ import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.primitives.Bytes;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
 import dev.shunter.server.configuration.ConfigurationException;
 import dev.shunter.server.session.StatementOutcome;
 import java.io.FileOutputStream;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -48,6 +50,9 @@ public final class AuditLog implements AutoCloseable {
 
   /** Identifies the open file, which another program may rename. */
   private @Nullable Object fileKey;
+
+  /** Whether the open file ends with a line that a crash has truncated. */
+  private boolean needsLineBreak;
 
   private Instant nextRotationTime = Instant.EPOCH;
   private LocalDate fileDate = LocalDate.now(ZoneOffset.UTC);
@@ -123,7 +128,8 @@ public final class AuditLog implements AutoCloseable {
       length = 0;
     }
     try {
-      target.write(line);
+      target.write(needsLineBreak ? Bytes.concat(new byte[] {'\n'}, line) : line);
+      needsLineBreak = false;
     } catch (IOException failure) {
       // A full disk can take a part of the line.
       try {
@@ -149,6 +155,7 @@ public final class AuditLog implements AutoCloseable {
   private FileOutputStream openFile() throws IOException {
     close();
     BasicFileAttributes attributes = readAttributes();
+    boolean hasTruncatedLine = endsWithinLine(attributes.size());
     FileOutputStream opened = new FileOutputStream(file.toFile(), true);
     if (!tryLock(opened)) {
       opened.close();
@@ -156,10 +163,22 @@ public final class AuditLog implements AutoCloseable {
     }
     output = opened;
     fileKey = attributes.fileKey();
+    needsLineBreak = hasTruncatedLine;
     Instant modificationTime =
         attributes.size() == 0 ? Instant.now() : attributes.lastModifiedTime().toInstant();
     fileDate = LocalDate.ofInstant(modificationTime, ZoneOffset.UTC);
     return opened;
+  }
+
+  /** Must precede the lock, which closing any descriptor of the file releases. */
+  private boolean endsWithinLine(long length) throws IOException {
+    if (length == 0 || !Files.isReadable(file)) {
+      return false;
+    }
+    try (RandomAccessFile input = new RandomAccessFile(file.toFile(), "r")) {
+      input.seek(length - 1);
+      return input.read() != '\n';
+    }
   }
 
   private static boolean tryLock(FileOutputStream stream) throws IOException {

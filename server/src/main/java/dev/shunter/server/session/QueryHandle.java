@@ -6,6 +6,7 @@ import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
 import dev.shunter.core.function.EvaluationContext;
 import dev.shunter.core.type.Type;
+import dev.shunter.core.type.TypeKind;
 import dev.shunter.pgwire.ResultColumn;
 import dev.shunter.pgwire.ResultTypeChangedException;
 import dev.shunter.pgwire.StatementResult;
@@ -14,13 +15,17 @@ import dev.shunter.server.inference.InferredColumnCheck;
 import dev.shunter.server.query.BackendDirectory;
 import dev.shunter.server.query.QueryResult;
 import dev.shunter.server.security.GrantCheck;
+import dev.shunter.sql.EnumTypes;
 import dev.shunter.sql.Laziness;
 import dev.shunter.sql.PreparedQuery;
 import dev.shunter.sql.QueryTemplate;
+import dev.shunter.sql.Statement;
 import dev.shunter.sql.algebra.PlanProperties;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** A session's query, which follows changes of the catalog and checks grants at every use. */
@@ -230,12 +235,46 @@ final class QueryHandle {
             .refreshQuery(query, session.createAnalysisContext(declaredTypes));
     QueryTemplate template = current.getTemplate();
     requireGrants(template);
-    if (!template.equals(query.getTemplate())
-        && (!template.getClientParameterTypes().equals(getParameterTypes())
-            || (publishedColumns != null && !publishedColumns.equals(createColumns(template))))) {
-      throw new ResultTypeChangedException();
+    if (!template.equals(query.getTemplate())) {
+      CatalogSnapshot catalog = session.views.getCatalog();
+      UnaryOperator<Type> update = type -> EnumTypes.updateLabels(type, catalog);
+      List<ResultColumn> expectedColumns =
+          publishedColumns == null
+              ? null
+              : publishedColumns.stream()
+                  .map(column -> new ResultColumn(column.name(), update.apply(column.type())))
+                  .toList();
+      if (!template
+              .getClientParameterTypes()
+              .equals(getParameterTypes().stream().map(update).toList())
+          || (expectedColumns != null && !expectedColumns.equals(createColumns(template)))) {
+        throw new ResultTypeChangedException();
+      }
+      publishedColumns = expectedColumns;
     }
     query = current;
+  }
+
+  /** Evaluates the arguments of EXECUTE, which may be labels that the catalog still lacks. */
+  List<@Nullable Object> evaluateArguments(Statement.Execute execute) {
+    Supplier<List<@Nullable Object>> evaluation =
+        () ->
+            session
+                .getServices()
+                .analyzer()
+                .evaluateArguments(
+                    execute,
+                    query,
+                    session.createAnalysisContext(List.of()),
+                    session.getEvaluationContext());
+    return getParameterTypes().stream().noneMatch(type -> type.containsKind(TypeKind.ENUM))
+        ? evaluation.get()
+        : session.analysis.runWithCurrentCatalog(
+            text,
+            () -> {
+              refreshQuery();
+              return evaluation.get();
+            });
   }
 
   private void checkInferredColumns(boolean searchesFractions, CancellationToken cancellation) {

@@ -5,11 +5,13 @@ import dev.shunter.core.connector.BackendUnavailableException;
 import dev.shunter.core.connector.SnapshotChangedException;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
+import dev.shunter.core.type.Type;
 import dev.shunter.server.query.RequestSource;
 import dev.shunter.server.query.execution.QueryRequest;
 import dev.shunter.server.query.report.QueryProgress;
 import dev.shunter.server.settings.SessionSettings;
 import dev.shunter.server.settings.SettingValues;
+import dev.shunter.sql.EnumTypes;
 import dev.shunter.sql.Laziness;
 import dev.shunter.sql.PreparedQuery;
 import java.time.Duration;
@@ -70,6 +72,10 @@ final class QueryRetries implements RequestSource {
     SessionSettings.requirePolicyPrivilege(settings.getPolicy(), session.getUser());
     PreparedQuery query = variant == null ? handle.getQuery() : variant;
     isBound = false;
+    List<Type> types = handle.getParameterTypes();
+    for (int index = 0; index < Math.min(types.size(), parameters.size()); index++) {
+      EnumTypes.checkLabels(types.get(index), parameters.get(index));
+    }
     var context =
         query.bindParameters(
             parameters, session.getEvaluationContext(), handle.getLiteralContext());

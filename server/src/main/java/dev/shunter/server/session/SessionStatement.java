@@ -172,14 +172,7 @@ final class SessionStatement implements PreparedStatement {
   }
 
   private List<@Nullable Object> evaluateArguments(Statement.Execute execute) {
-    return session
-        .getServices()
-        .analyzer()
-        .evaluateArguments(
-            execute,
-            findPreparedQuery(execute).getQuery(),
-            session.createAnalysisContext(List.of()),
-            session.getEvaluationContext());
+    return findPreparedQuery(execute).evaluateArguments(execute);
   }
 
   private static boolean isJsonFormat(Statement.Explain explain) {

@@ -27,9 +27,7 @@ record ObjectNames(CatalogSnapshot catalog, List<String> searchPath) {
   /** Returns the existing schemas of the search path, with the implicit ones if asked. */
   List<String> listSchemas(boolean isImplicitIncluded) {
     return Stream.concat(
-            Stream.of(View.TEMPORARY_SCHEMA, "pg_catalog")
-                .filter(schema -> isImplicitIncluded && !searchPath.contains(schema)),
-            searchPath.stream())
+            isImplicitIncluded ? listImplicitSchemas() : Stream.empty(), searchPath.stream())
         .filter(catalog.getSchemaOids()::containsKey)
         .distinct()
         .toList();
@@ -97,11 +95,24 @@ record ObjectNames(CatalogSnapshot catalog, List<String> searchPath) {
 
   private @Nullable Relation findRelation(String name) {
     List<String> parts = Identifiers.parseList(name, '.');
-    return switch (parts.size()) {
-      case 1 -> findUnqualified(parts.getFirst());
-      case 2, 3 -> catalog.findRelation(parts.get(parts.size() - 2), parts.getLast());
-      default -> throw new SqlException(SqlState.INVALID_NAME, "invalid name syntax");
-    };
+    List<String> schemas =
+        switch (parts.size()) {
+          case 1 -> Stream.concat(listImplicitSchemas(), searchPath.stream()).toList();
+          case 2, 3 -> List.of(parts.get(parts.size() - 2));
+          default -> throw new SqlException(SqlState.INVALID_NAME, "invalid name syntax");
+        };
+    for (String schema : schemas) {
+      if (catalog.findRelation(schema, parts.getLast()) instanceof Relation relation) {
+        return relation;
+      }
+      catalog.requireDiscovered(schema);
+    }
+    return null;
+  }
+
+  private Stream<String> listImplicitSchemas() {
+    return Stream.of(View.TEMPORARY_SCHEMA, "pg_catalog")
+        .filter(schema -> !searchPath.contains(schema));
   }
 
   @Nullable Relation findUnqualified(String name) {

@@ -3,6 +3,7 @@ package dev.shunter.server.system;
 import dev.shunter.core.catalog.TableColumn;
 import dev.shunter.core.catalog.View;
 import dev.shunter.core.concurrent.CancellationToken;
+import dev.shunter.core.connector.BackendUnavailableException;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.function.EvaluationContext;
 import dev.shunter.core.type.ObjectNameResolver;
@@ -79,12 +80,23 @@ public interface SessionContext extends ObjectNameResolver {
 
   /** Returns no columns for a view that is invalid, or whose backend was never reachable. */
   default List<TableColumn> listColumns(Relation relation) {
+    try {
+      return requireColumns(relation);
+    } catch (BackendUnavailableException _) {
+      return List.of();
+    }
+  }
+
+  /** Returns no columns for an invalid view; throws HV00N if its backend was never reachable. */
+  default List<TableColumn> requireColumns(Relation relation) {
     View view = relation.view();
     if (view == null) {
       return Objects.requireNonNull(relation.table()).columns();
     }
     try {
       return ViewColumns.deriveColumns(getServices().analyzer(), getCatalog(), view);
+    } catch (BackendUnavailableException unavailable) {
+      throw unavailable;
     } catch (SqlException _) {
       return List.of();
     }

@@ -41,7 +41,9 @@ public final class SystemConnector implements Connector {
         PreparedFragment fragment, FragmentArguments arguments, BatchSink sink) {
       PlanNode.Scan scan = ((SystemScan) fragment).scan();
       SystemTable table = (SystemTable) Objects.requireNonNull(scan.table().handle());
-      table.scanRows(SessionContext.getFrom(arguments.context()), scan.columnIndexes(), sink);
+      SessionContext session = SessionContext.getFrom(arguments.context());
+      CatalogCompleteness.checkScan(session, scan.table(), arguments.context().parameters());
+      table.scanRows(session, scan.columnIndexes(), sink);
     }
 
     @Override

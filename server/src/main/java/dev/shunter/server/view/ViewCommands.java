@@ -19,6 +19,7 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -52,6 +53,7 @@ public final class ViewCommands {
     UserDirectory users = session.getServices().configuration().getUsers();
     GrantCheck.requireGrants(session.getUser(), template, session.getCatalog(), users);
     String owner = session.getUser().name();
+    List<String> previousNames = List.of();
     List<TableColumn> previousColumns = List.of();
     if (session.getCatalog().findRelation(name.schema(), name.name())
         instanceof Relation previous) {
@@ -61,7 +63,9 @@ public final class ViewCommands {
       }
       String previousOwner = requireOwnership(name, previous.view());
       owner = users.findViewOwner(previousOwner) == null ? owner : previousOwner;
-      previousColumns = session.listColumns(previous);
+      previousNames =
+          Objects.requireNonNull(Objects.requireNonNull(previous.view()).creation()).columnNames();
+      previousColumns = session.requireColumns(previous);
     }
     View view =
         new View(
@@ -77,6 +81,7 @@ public final class ViewCommands {
                 context.transactionTimestamp()));
     views.changeView(name, view, seenViews);
     requireSameColumns(
+        previousNames,
         previousColumns,
         ViewColumns.deriveColumns(session.getServices().analyzer(), session.getCatalog(), view));
   }
@@ -208,14 +213,18 @@ public final class ViewCommands {
     return List.copyOf(names);
   }
 
+  /** {@code previousColumns} is empty for a view that has become invalid. */
   private static void requireSameColumns(
-      List<TableColumn> previousColumns, List<TableColumn> columns) {
-    for (int index = 0; index < previousColumns.size(); index++) {
-      TableColumn previous = previousColumns.get(index);
-      if (index >= columns.size() || !previous.equals(columns.get(index))) {
+      List<String> previousNames, List<TableColumn> previousColumns, List<TableColumn> columns) {
+    for (int index = 0; index < previousNames.size(); index++) {
+      String name = previousNames.get(index);
+      if (index >= columns.size()
+          || !name.equals(columns.get(index).name())
+          || (index < previousColumns.size()
+              && !previousColumns.get(index).equals(columns.get(index)))) {
         throw new SqlException(
                 SqlState.INVALID_TABLE_DEFINITION,
-                "cannot drop, rename or change the type of view column \"" + previous.name() + "\"")
+                "cannot drop, rename or change the type of view column \"" + name + "\"")
             .withHint("Drop the view and create it again.");
       }
     }

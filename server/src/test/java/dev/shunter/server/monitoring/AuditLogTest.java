@@ -155,4 +155,13 @@ class AuditLogTest {
     assertThat(catchState(connection, command)).isEqualTo("58030");
     Files.delete(file);
   }
+
+  /** ADM33. */
+  @Test
+  void startsANewLineAfterOneThatACrashTruncated() throws Exception {
+    Files.delete(file);
+    Files.writeString(file, "{\"format_ver");
+    runSql(connection, "SELECT 'first'", "SELECT 'second'");
+    assertThat(Files.readAllLines(file)).hasSize(3).startsWith("{\"format_ver");
+  }
 }

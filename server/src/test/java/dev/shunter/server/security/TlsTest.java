@@ -8,13 +8,19 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.shunter.server.MemoryBackend;
 import dev.shunter.server.TestNode;
 import dev.shunter.server.configuration.ServerConfiguration;
+import java.io.IOException;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.GeneralSecurityException;
 import java.security.KeyStore;
 import java.sql.Connection;
 import java.util.Base64;
+import javax.net.ssl.SSLSocket;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.postgresql.PGConnection;
+import org.postgresql.ssl.NonValidatingFactory;
 
 class TlsTest {
   @TempDir Path directory;
@@ -32,6 +38,41 @@ class TlsTest {
         Connection connection = node.connect("ana", properties)) {
       assertThat(runSql(connection, "SELECT pg_sleep(0.4)", "TABLE sales.orders")).hasSize(10);
       assertThat(catchState(() -> node.connect("ana", "sslmode=disable"))).isEqualTo("28000");
+    }
+  }
+
+  /** ADM28. */
+  @Test
+  void sendsTheReasonOfATerminationOverTls12() throws Exception {
+    createCertificate(directory, "node");
+    String configuration =
+        TestNode.BASE_CONFIGURATION.replace(
+            "listen: {port: 0}",
+            "listen: {port: 0, tls: {certificate_file: node.crt, key_file: node.key}}");
+    String properties = "sslmode=require&sslfactory=" + Tls12Factory.class.getName();
+    try (TestNode node = new TestNode(directory, configuration, new MemoryBackend());
+        Connection administrator = node.connect("admin");
+        Connection target = node.connect("ana", properties)) {
+      runSql(
+          administrator,
+          "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE usename = 'ana'");
+      assertThat(catchState(() -> target.unwrap(PGConnection.class).getNotifications(60_000)))
+          .isEqualTo("57P01");
+    }
+  }
+
+  /** Limits pgJDBC to TLS 1.2. */
+  public static final class Tls12Factory extends NonValidatingFactory {
+    public Tls12Factory(String argument) throws GeneralSecurityException {
+      super(argument);
+    }
+
+    @Override
+    public Socket createSocket(Socket socket, String host, int port, boolean closesSocket)
+        throws IOException {
+      SSLSocket tlsSocket = (SSLSocket) super.createSocket(socket, host, port, closesSocket);
+      tlsSocket.setEnabledProtocols(new String[] {"TLSv1.2"});
+      return tlsSocket;
     }
   }
 

@@ -6,7 +6,9 @@ import static dev.shunter.server.TestNode.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import dev.shunter.server.MemoryBackend;
 import dev.shunter.server.TestNode;
+import dev.shunter.testing.KnownBug;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -26,7 +28,9 @@ class StaleCatalogTest {
 
   @BeforeEach
   void startNode(@TempDir Path directory) throws Exception {
-    node = new TestNode(directory);
+    String configuration =
+        TestNode.BASE_CONFIGURATION.replace("type: memory", "type: memory, refresh_interval: 1h");
+    node = new TestNode(directory, configuration, new MemoryBackend());
     connection = node.connect("admin");
   }
 
@@ -159,5 +163,36 @@ class StaleCatalogTest {
       node.backend.discoveryStart.complete(true);
       Uninterruptibles.joinUninterruptibly(client);
     }
+  }
+
+  /** CORE13. */
+  @Test
+  void keepsTheColumnsOfAViewWhoseTableWasDropped() throws SQLException {
+    runSql(connection, "CREATE VIEW items AS SELECT id, note FROM sales.orders");
+    node.backend.tableNames = List.of("salaries");
+    assertThat(catchState(connection, "TABLE items")).isEqualTo("42P01");
+    String replacement = "CREATE OR REPLACE VIEW items AS SELECT %s FROM sales.salaries";
+    assertThat(catchState(connection, replacement.formatted("id"))).isEqualTo("42P16");
+    assertThat(catchState(connection, replacement.formatted("id, note"))).isNull();
+  }
+
+  /** USER5. */
+  @Test
+  void resolvesARegclassLiteralWithTheSearchPathOfItsView() throws SQLException {
+    runSql(
+        connection,
+        "CREATE VIEW team.orders AS SELECT 1",
+        "SET search_path = sales",
+        "CREATE VIEW team.v AS SELECT 'Orders'::regclass::oid = 'sales.orders'::regclass::oid AS b",
+        "SET search_path = team");
+    assertThat(runSql(connection, "TABLE v")).containsExactly("t");
+  }
+
+  @Test
+  @KnownBug(id = "USER20", symptom = "(?s)\\[\"1\"\\].*\\[\"10\"\\]")
+  void findsANewTableInAnEarlierSchemaOfTheSearchPath() throws SQLException {
+    runSql(connection, "CREATE VIEW team.prices AS SELECT 1", "SET search_path = sales, team");
+    node.backend.tableNames = List.of("orders", "salaries", "prices");
+    assertThat(runSql(connection, "SELECT count(*) FROM prices")).containsExactly("10");
   }
 }

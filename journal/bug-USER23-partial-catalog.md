@@ -1,0 +1,17 @@
+# USER23 = CORE13: a planner that started during an outage had a partial catalog
+
+**Found by.** Independent testing of clients, and of the cluster.
+
+**Symptom.** `information_schema` and `to_regclass` omitted the unreachable backend's tables without an error.
+`CREATE OR REPLACE VIEW` could drop and retype the columns of a view over them.
+
+**Cause.** Only the binder checked for undiscovered backends, and a view that could not be analyzed counted as
+having no columns.
+
+**Fix.** Name lookups and `OR REPLACE` get HV00N, and the stored column names of an invalid view must stay.
+`CatalogCompleteness` refuses listings. Refusing all of them would break clients of healthy backends, and a
+scan does not see its query's conditions, so a query that names another schema or an OID is answered with a
+warning. That is still partial if the name is negated. Cost: other listings fail until the backend responds.
+
+**Test.** `PartialCatalogTest`, where the negated name is an expected failure, and
+`StaleCatalogTest.keepsTheColumnsOfAViewWhoseTableWasDropped`.

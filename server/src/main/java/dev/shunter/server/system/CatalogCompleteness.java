@@ -1,0 +1,103 @@
+package dev.shunter.server.system;
+
+import dev.shunter.core.catalog.Table;
+import dev.shunter.core.type.Type;
+import dev.shunter.server.catalog.CatalogSnapshot;
+import dev.shunter.server.catalog.Relation;
+import dev.shunter.server.configuration.ConfigurationLoader;
+import dev.shunter.server.security.User;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Refuses a listing of relations while the tables of a backend have never been read. A scan does
+ * not know its query's conditions, so a query that has another schema or an object's OID among its
+ * literals and parameters is answered, with a warning.
+ */
+final class CatalogCompleteness {
+  private static final Set<String> COLUMN_LISTINGS = Set.of("pg_attribute", "columns");
+  private static final Set<String> TABLE_LISTINGS =
+      Set.of(
+          "pg_class",
+          "pg_index",
+          "pg_constraint",
+          "pg_indexes",
+          "pg_tables",
+          "pg_stat_user_tables",
+          "table_constraints",
+          "key_column_usage",
+          "constraint_column_usage",
+          "table_privileges",
+          "role_table_grants",
+          "tables");
+
+  private CatalogCompleteness() {}
+
+  /** Throws HV00N if the scan of {@code table} may lack rows that its query needs. */
+  static void checkScan(SessionContext session, Table table, List<@Nullable Object> parameters) {
+    boolean listsColumns = COLUMN_LISTINGS.contains(table.name());
+    if (table.schema().equals("shunter")
+        || !(listsColumns || TABLE_LISTINGS.contains(table.name()))) {
+      return;
+    }
+    CatalogSnapshot catalog = session.getCatalog();
+    List<String> missingBackends =
+        catalog.getBackendNames().stream().filter(catalog::isUndiscovered).toList();
+    if (missingBackends.isEmpty()) {
+      return;
+    }
+    Set<Object> values =
+        parameters.stream().flatMap(CatalogCompleteness::splitValue).collect(Collectors.toSet());
+    boolean isRestricted = values.stream().anyMatch(value -> namesObject(catalog, value));
+    User user = session.getUser();
+    for (String backend : missingBackends) {
+      if (user.canUseSchema(backend)
+          || user.grants().stream().anyMatch(grant -> grant.startsWith(backend + "_"))) {
+        if (!isRestricted || values.contains(catalog.getSchemaOids().get(backend))) {
+          catalog.requireDiscovered(backend);
+        }
+        values.forEach(value -> catalog.requireDiscovered(value.toString()));
+        session.addWarning("the catalogs lack the tables of the unreachable backend " + backend);
+      }
+    }
+    if (listsColumns) {
+      RelationTables.listRelations(session)
+          .filter(
+              relation ->
+                  !isRestricted
+                      || values.contains(relation.oid())
+                      || values.contains(relation.schema()))
+          .forEach(session::requireColumns);
+    }
+  }
+
+  /** Returns the elements of a list, and a text with its words, which a pattern may contain. */
+  private static Stream<Object> splitValue(@Nullable Object value) {
+    return switch (value) {
+      case Collection<?> elements -> elements.stream().flatMap(CatalogCompleteness::splitValue);
+      case String text ->
+          Stream.concat(Stream.of(text), Arrays.stream(text.replace("\\", "").split("\\W+")));
+      case null, default -> Stream.ofNullable(value);
+    };
+  }
+
+  private static boolean namesObject(CatalogSnapshot catalog, Object value) {
+    return switch (value) {
+      case String name ->
+          catalog.hasSchema(name) && !name.matches(ConfigurationLoader.RESERVED_SCHEMA_PATTERN);
+      case Long oid ->
+          Type.isBackendTypeOid(oid.intValue())
+              || (catalog.findOwningRelation(oid) instanceof Relation relation
+                  && namesObject(catalog, relation.schema()))
+              || ObjectNames.findKey(catalog.getSchemaOids(), oid)
+                  .filter(schema -> namesObject(catalog, schema))
+                  .isPresent();
+      default -> false;
+    };
+  }
+}

@@ -1,0 +1,80 @@
+package dev.shunter.server.system;
+
+import static dev.shunter.server.TestNode.BASE_CONFIGURATION;
+import static dev.shunter.server.TestNode.catchState;
+import static dev.shunter.server.TestNode.runSql;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.shunter.server.MemoryBackend;
+import dev.shunter.server.TestNode;
+import dev.shunter.testing.KnownBug;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** USER23 = CORE13: a planner that has never read the tables of the backend {@code archive}. */
+class PartialCatalogTest {
+  private static TestNode node;
+  private static Connection connection;
+
+  @BeforeAll
+  static void startNode(@TempDir Path directory) throws Exception {
+    String configuration = BASE_CONFIGURATION + "  archive: {type: memory, password: valid}\n";
+    try (TestNode first = new TestNode(directory, configuration, new MemoryBackend());
+        Connection creator = first.connect("admin")) {
+      runSql(creator, "CREATE VIEW team.items AS TABLE archive.orders");
+    }
+    node = new TestNode(directory, configuration.replace("valid", "wrong"), new MemoryBackend());
+    connection = node.connect("admin");
+  }
+
+  @AfterAll
+  static void stopNode() throws SQLException {
+    connection.close();
+    node.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "TABLE information_schema.tables",
+        "SELECT 1 FROM pg_tables WHERE schemaname IN ('sales', 'archive')",
+        "SELECT 1 FROM pg_tables WHERE schemaname <> 'pg_catalog'",
+        "SELECT 1 FROM information_schema.columns WHERE table_name = 'orders'",
+        "SELECT 1 FROM information_schema.columns WHERE table_schema = 'team'",
+        "SELECT to_regclass('archive.orders')",
+        "SELECT 'archive.orders'::regclass",
+        "CREATE OR REPLACE VIEW team.items AS SELECT id::text, note, amount FROM sales.orders"
+      })
+  void refusesWhatDependsOnTheMissingTables(String text) {
+    assertThat(catchState(connection, text)).isEqualTo("HV00N");
+  }
+
+  @Test
+  void describesTheOtherSchemas() throws SQLException {
+    assertThat(runSql(connection, "SELECT tablename FROM pg_tables WHERE schemaname = 'sales'"))
+        .containsExactlyInAnyOrder("orders", "salaries");
+    assertThat(TestNode.readRows(connection.getMetaData().getColumns(null, "sales", "orders", "%")))
+        .hasSize(3);
+    assertThat(
+            runSql(
+                connection, "SELECT 1 FROM pg_attribute WHERE attrelid = 'sales.orders'::regclass"))
+        .hasSize(3);
+    try (Connection analyst = node.connect("ana")) {
+      assertThat(runSql(analyst, "SELECT tablename FROM pg_tables")).contains("orders");
+    }
+  }
+
+  @Test
+  @KnownBug(id = "USER23", symptom = "expected: \"HV00N\"")
+  void refusesAListingThatExcludesAnotherSchema() {
+    assertThat(catchState(connection, "SELECT 1 FROM pg_tables WHERE schemaname <> 'sales'"))
+        .isEqualTo("HV00N");
+  }
+}

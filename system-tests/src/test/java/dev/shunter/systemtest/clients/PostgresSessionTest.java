@@ -1,0 +1,133 @@
+package dev.shunter.systemtest.clients;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.collect.Iterables;
+import dev.shunter.sandbox.Engines;
+import dev.shunter.sandbox.Sandbox;
+import dev.shunter.sandbox.SandboxOptions;
+import dev.shunter.sandbox.data.BackendKind;
+import dev.shunter.sandbox.data.DatasetSchema;
+import dev.shunter.sandbox.data.Sql;
+import dev.shunter.sandbox.engine.PostgresServer;
+import dev.shunter.systemtest.support.Queries;
+import dev.shunter.systemtest.support.SharedFixtures;
+import java.io.ByteArrayOutputStream;
+import java.nio.charset.StandardCharsets;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.postgresql.PGConnection;
+
+/** Sessions over the features of a real PostgreSQL backend, which has the schema {@code store}. */
+@Timeout(300)
+class PostgresSessionTest {
+
+  private static Sandbox sandbox;
+  private static Connection backend;
+  private static String url;
+
+  @BeforeAll
+  static void startSandbox() throws SQLException {
+
+    sandbox =
+        Sandbox.up(
+            SandboxOptions.createBuilder(SharedFixtures.createDirectory("sessions"))
+                .schema(new DatasetSchema(Map.of("store", BackendKind.ROW_STORE), List.of()))
+                .dataDirectory(SharedFixtures.createDirectory("sessions-data"))
+                .engines(Engines.REAL)
+                .plannerCount(1)
+                .build());
+    url = sandbox.getCluster().planners().getFirst().jdbcUrl();
+    backend =
+        Iterables.getOnlyElement(Iterables.filter(sandbox.getServers(), PostgresServer.class))
+            .openConnection();
+  }
+
+  @AfterAll
+  static void stopSandbox() throws SQLException {
+    backend.close();
+    sandbox.close();
+  }
+
+  /** USER4. */
+  @Test
+  void followsALabelThatWasAddedToAnEnum() throws SQLException {
+    Sql.executeStatement(
+        backend,
+        """
+        CREATE TYPE store.status AS ENUM ('open', 'paid');
+        CREATE TABLE store.bills AS SELECT 1 AS id, 'open'::store.status AS status""");
+    List<String> queries =
+        List.of(
+            "SELECT max(status) FROM store.bills WHERE status = ?",
+            "SELECT max(status) FROM store.bills WHERE status <= ?");
+    try (Connection connection =
+        DriverManager.getConnection(url + "&prepareThreshold=1&stringtype=unspecified")) {
+      // The driver does not retry within a transaction.
+      connection.setAutoCommit(false);
+      Sql.executeStatement(connection, "PREPARE p AS " + queries.getLast().replace("?", "$1"));
+      addLabel("first");
+      assertThat(Queries.readValue(connection, "EXECUTE p('first')")).isEqualTo("first");
+      for (String label : List.of("second", "third")) {
+        addLabel(label);
+        for (String query : queries) {
+          assertThat(Queries.readValue(connection, query, label)).isEqualTo(label);
+        }
+        String arrayQuery = "SELECT max(status) FROM store.bills WHERE status = ANY (?)";
+        addLabel(label + "_element");
+        assertThat(Queries.readValue(connection, arrayQuery, "{" + label + "_element}"))
+            .isEqualTo(label + "_element");
+      }
+      assertThatThrownBy(() -> Queries.readValue(connection, queries.getFirst(), "absent"))
+          .hasFieldOrPropertyWithValue("SQLState", "22P02");
+    }
+  }
+
+  /** USER14. */
+  @Test
+  void copiesATableWithoutItsChildrenAndGeneratedColumns() throws Exception {
+    Sql.executeStatement(
+        backend,
+        """
+        CREATE TABLE store.loads (id int, "a,b" text, cube int GENERATED ALWAYS AS (id ^ 3) STORED);
+        CREATE TABLE store.old_loads () INHERITS (store.loads);
+        INSERT INTO store.loads VALUES (1, 'x');
+        INSERT INTO store.old_loads VALUES (2, 'y');
+        CREATE TABLE store.parts (id int) PARTITION BY RANGE (id);
+        CREATE TABLE store.all_parts PARTITION OF store.parts DEFAULT;
+        INSERT INTO store.parts VALUES (3)""");
+    try (Connection connection = DriverManager.getConnection(url)) {
+      for (String change : List.of("ADD added int DEFAULT 4", "DROP added", "DROP cube")) {
+        for (String command :
+            List.of(
+                "COPY store.loads TO STDOUT",
+                "COPY store.loads (id) TO STDOUT",
+                "COPY store.loads TO STDOUT (FORMAT csv, FORCE_QUOTE (\"a,b\"))",
+                "COPY BINARY store.loads TO STDOUT")) {
+          assertThat(copyOut(connection, command)).as(command).isEqualTo(copyOut(backend, command));
+        }
+        Sql.executeStatement(backend, "ALTER TABLE store.loads " + change);
+      }
+      assertThat(copyOut(connection, "COPY store.parts TO STDOUT")).isEqualTo("3\n");
+    }
+  }
+
+  private static void addLabel(String label) throws SQLException {
+    Sql.executeStatement(backend, "ALTER TYPE store.status ADD VALUE '" + label + "'");
+    Sql.executeStatement(backend, "INSERT INTO store.bills VALUES (2, '" + label + "')");
+  }
+
+  private static String copyOut(Connection connection, String command) throws Exception {
+    var output = new ByteArrayOutputStream();
+    connection.unwrap(PGConnection.class).getCopyAPI().copyOut(command, output);
+    return output.toString(StandardCharsets.ISO_8859_1);
+  }
+}

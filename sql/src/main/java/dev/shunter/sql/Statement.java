@@ -85,7 +85,8 @@ public sealed interface Statement {
    * @param options by the names of the parenthesized syntax, such as {@code format} and {@code
    *     header}; one without a value maps to {@code true}, and a column list is joined with commas
    */
-  record CopyOut(PreparedQuery query, Map<String, String> options) implements Statement {}
+  record CopyOut(PreparedQuery query, Map<String, String> options, boolean isTable)
+      implements Statement {}
 
   /**
    * CREATE VIEW, whose query is not yet analyzed.

@@ -32,6 +32,12 @@ public record Table(
 
     /** Returns the handle that reads the table without its partitions and child tables. */
     InheritanceMember withoutChildren();
+
+    /** Tests whether all of the table's rows are in its partitions. */
+    boolean isPartitioned();
+
+    /** Returns the columns that the engine computes from others, which COPY omits. */
+    List<String> generatedColumnNames();
   }
 
   /**

@@ -1,16 +1,17 @@
 package dev.shunter.server.session;
 
+import com.google.common.base.Splitter;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
 import dev.shunter.pgwire.CopyFormat;
 import dev.shunter.pgwire.CopyFormat.Kind;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /** Validates the options of {@code COPY ... TO STDOUT}. */
 final class CopyOptions {
@@ -89,16 +90,20 @@ final class CopyOptions {
     if (list.equals("*")) {
       return IntStream.range(0, columnNames.size()).boxed().collect(Collectors.toSet());
     }
-    return Stream.of(list.split(","))
-        .map(
-            name -> {
-              if (!columnNames.contains(name)) {
-                throw new SqlException(
-                    SqlState.UNDEFINED_COLUMN, "column \"" + name + "\" does not exist");
-              }
-              return columnNames.indexOf(name);
-            })
-        .collect(Collectors.toSet());
+    // Commas separate the names, and can also occur in one.
+    Set<Integer> indexes = new HashSet<>();
+    String name = "";
+    for (String part : Splitter.on(',').split(list)) {
+      name = name.isEmpty() ? part : name + "," + part;
+      if (columnNames.contains(name)) {
+        indexes.add(columnNames.indexOf(name));
+        name = "";
+      }
+    }
+    if (!name.isEmpty()) {
+      throw new SqlException(SqlState.UNDEFINED_COLUMN, "column \"" + name + "\" does not exist");
+    }
+    return indexes;
   }
 
   private static SqlException createInvalidOption(String message) {

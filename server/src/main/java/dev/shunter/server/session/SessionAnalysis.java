@@ -123,11 +123,13 @@ final class SessionAnalysis {
   }
 
   QueryTemplate analyzeTemplate(StatementText text) {
-    Statement statement =
-        runWithCurrentCatalog(
-            text.getText(),
-            () -> services.analyzer().analyze(text, session.createAnalysisContext(List.of())));
-    return ((Statement.Query) statement).query().getTemplate();
+    return ((Statement.Query) analyzeStatement(text)).query().getTemplate();
+  }
+
+  Statement analyzeStatement(StatementText text) {
+    return runWithCurrentCatalog(
+        text.getText(),
+        () -> services.analyzer().analyze(text, session.createAnalysisContext(List.of())));
   }
 
   static List<String> listBackends(QueryTemplate template) {

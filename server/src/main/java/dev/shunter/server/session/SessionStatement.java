@@ -2,6 +2,7 @@ package dev.shunter.server.session;
 
 import dev.shunter.core.concurrent.CancellationToken;
 import dev.shunter.core.error.SqlException;
+import dev.shunter.core.error.SqlState;
 import dev.shunter.core.type.Type;
 import dev.shunter.pgwire.ClientEncoding;
 import dev.shunter.pgwire.CopyFormat;
@@ -13,6 +14,7 @@ import dev.shunter.pgwire.StatementResult.Command;
 import dev.shunter.server.view.ViewCommands;
 import dev.shunter.sql.PreparedQuery;
 import dev.shunter.sql.Statement;
+import dev.shunter.sql.StatementText;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -198,10 +200,55 @@ final class SessionStatement implements PreparedStatement {
         && session.getClientEncoding() != ClientEncoding.UTF8) {
       throw SqlException.createUnsupported("a COPY encoding other than the client_encoding UTF8");
     }
-    List<String> columnNames = getQuery().getQuery().getTemplate().getOutputNames();
-    CopyFormat format = CopyOptions.createFormat(copy.options(), columnNames);
-    StatementResult.Rows result = getQuery().execute(parameters, token);
-    return new StatementResult.CopyOut(result.columns(), result.rows(), format);
+    CopyOptions.createFormat(copy.options(), getQuery().getQuery().getTemplate().getOutputNames());
+    StatementResult.Rows result =
+        copy.isTable() ? readTable(parameters, token) : getQuery().execute(parameters, token);
+    try {
+      List<String> columnNames = result.columns().stream().map(ResultColumn::name).toList();
+      CopyFormat format = CopyOptions.createFormat(copy.options(), columnNames);
+      return new StatementResult.CopyOut(result.columns(), result.rows(), format);
+    } catch (SqlException error) {
+      result.rows().close();
+      throw error;
+    }
+  }
+
+  /** The query of a table depends on its definition, which only that query's execution verifies. */
+  private StatementResult.Rows readTable(
+      List<@Nullable Object> parameters, CancellationToken token) {
+    PreparedQuery executed = analyzeTableQuery();
+    while (true) {
+      StatementResult.Rows result = null;
+      SqlException failure = null;
+      try {
+        result = new QueryHandle(session, executed, text, declaredTypes).execute(parameters, token);
+      } catch (SqlException error) {
+        if (error.getState() != SqlState.UNDEFINED_COLUMN) {
+          throw error;
+        }
+        failure = error;
+      }
+      boolean isCurrent = false;
+      try {
+        PreparedQuery current = analyzeTableQuery();
+        isCurrent = current.getText().getText().equals(executed.getText().getText());
+        executed = current;
+      } finally {
+        if (!isCurrent && result != null) {
+          result.rows().close();
+        }
+      }
+      if (isCurrent && failure != null) {
+        throw failure;
+      }
+      if (isCurrent) {
+        return Objects.requireNonNull(result);
+      }
+    }
+  }
+
+  private PreparedQuery analyzeTableQuery() {
+    return ((Statement.CopyOut) session.analysis.analyzeStatement(new StatementText(text))).query();
   }
 
   private StatementResult declareCursor(

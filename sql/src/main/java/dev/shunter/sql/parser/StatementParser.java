@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Parses the utility statements. */
@@ -208,16 +209,19 @@ public final class StatementParser {
   }
 
   private Statement parseCopy() {
-    StatementText text;
-    if (cursor.isAt("(")) {
-      text = cursor.parseParenthesized(() -> skipUntil(Set.of(")")));
-    } else {
+    boolean isBinary = cursor.accept("binary");
+    Supplier<PreparedQuery> analysis;
+    boolean isTable = !cursor.isAt("(");
+    if (isTable) {
       String table = skipUntil(Set.of("(", "to", "from")).getText();
       String columns =
           cursor.isAt("(")
               ? cursor.parseParenthesized(() -> skipUntil(Set.of(")"))).getText()
               : "*";
-      text = new StatementText("SELECT " + columns + " FROM " + table);
+      analysis = () -> CopyQueries.analyzeTableQuery(queries, table, columns);
+    } else {
+      StatementText text = cursor.parseParenthesized(() -> skipUntil(Set.of(")")));
+      analysis = () -> queries.analyzeQuery(text, List.of());
     }
     if (cursor.isAt("from")) {
       throw createReadOnlyError("COPY FROM");
@@ -229,7 +233,10 @@ public final class StatementParser {
     }
     cursor.accept("with");
     Map<String, String> options = cursor.isAt("(") ? parseOptions() : parseLegacyCopyOptions();
-    return new Statement.CopyOut(queries.analyzeQuery(text, List.of()), options);
+    if (isBinary) {
+      options.put("format", "binary");
+    }
+    return new Statement.CopyOut(analysis.get(), options, isTable);
   }
 
   private Map<String, String> parseLegacyCopyOptions() {

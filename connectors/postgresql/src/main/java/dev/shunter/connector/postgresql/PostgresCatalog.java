@@ -55,7 +55,8 @@ final class PostgresCatalog {
              a.attnotnull AND r.is_constrained AND NOT EXISTS (
                SELECT FROM pg_catalog.pg_constraint x
                WHERE x.conrelid = r.oid AND x.contype = 'n' AND NOT x.convalidated),
-             coalesce((SELECT collname::text FROM pg_catalog.pg_collation WHERE oid = a.attcollation), 'default')
+             coalesce((SELECT collname::text FROM pg_catalog.pg_collation WHERE oid = a.attcollation), 'default'),
+             a.attgenerated <> ''
       FROM relations r
       JOIN pg_catalog.pg_attribute a ON a.attrelid = r.oid AND a.attnum > 0
       LEFT JOIN pg_catalog.pg_collation k ON k.oid = a.attcollation AND NOT k.collisdeterministic
@@ -142,7 +143,8 @@ final class PostgresCatalog {
                         Type.BIGINT,
                         Type.TEXT,
                         Type.BOOLEAN,
-                        Type.TEXT)),
+                        Type.TEXT,
+                        Type.BOOLEAN)),
                 createQuery(
                     INDEX_QUERY, List.of(Type.BIGINT, Type.BOOLEAN, Type.createArray(Type.TEXT))),
                 createQuery(SOURCE_QUERY, List.of(Type.BIGINT, Type.BIGINT)),
@@ -235,6 +237,10 @@ final class PostgresCatalog {
                 usage.typeOids,
                 usage.citextSchema,
                 relation.getBoolean(6),
+                columns.stream()
+                    .filter(column -> column.getBoolean(8))
+                    .map(column -> column.getString(1))
+                    .toList(),
                 collationsByColumn));
   }
 

@@ -27,6 +27,7 @@ record PostgresTable(
     Map<Type, Integer> typeOids,
     @Nullable String citextSchema,
     boolean isPartition,
+    List<String> generatedColumnNames,
     Map<String, ColumnCollation> collationsByColumn)
     implements Table.Collated, Table.InheritanceMember, Table.Indexable, Table.Stored {
 
@@ -63,7 +64,13 @@ record PostgresTable(
         typeOids,
         citextSchema,
         isPartition,
+        generatedColumnNames,
         collationsByColumn);
+  }
+
+  @Override
+  public boolean isPartitioned() {
+    return sqlTable.kind().equals("p");
   }
 
   @Override

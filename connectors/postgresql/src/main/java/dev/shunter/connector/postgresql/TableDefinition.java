@@ -27,7 +27,7 @@ record TableDefinition(
   static final String RELATION_DIGEST =
       """
       pg_catalog.hashtextextended(ROW(c.relkind, c.relrowsecurity, c.relkind = 'r' AND c.relhassubclass,
-        ARRAY(SELECT ROW(attnum, attname, atttypid, atttypmod, attcollation, attnotnull)
+        ARRAY(SELECT ROW(attnum, attname, atttypid, atttypmod, attcollation, attnotnull, attgenerated)
               FROM pg_catalog.pg_attribute WHERE attrelid = c.oid AND attnum > 0 ORDER BY attnum),
         ARRAY(SELECT ROW(indkey, indnkeyatts) FROM pg_catalog.pg_index
               WHERE indrelid = c.oid AND indisprimary AND indisvalid),

@@ -4,6 +4,7 @@ import dev.shunter.core.expression.Column;
 import dev.shunter.core.expression.Expression;
 import dev.shunter.core.expression.ExpressionProperties;
 import dev.shunter.core.expression.Expressions;
+import dev.shunter.core.function.CollatedComparison;
 import dev.shunter.core.function.FailureMode;
 import dev.shunter.core.plan.Assignment;
 import dev.shunter.core.plan.JoinKind;
@@ -48,6 +49,12 @@ record LookupSplit(
             split.predicate,
             split.lowerPart,
             rows -> Plans.mapChildren(node, _ -> split.upperPart.apply(rows)));
+  }
+
+  /** Tests whether {@code node} reads a column that only its backend can compare. */
+  static boolean hasCollatedColumn(PlanNode node) {
+    return node.columns().stream().map(Column::type).anyMatch(CollatedComparison::isApplicable)
+        || Plans.getChildren(node).stream().anyMatch(LookupSplit::hasCollatedColumn);
   }
 
   /** A look-up tests its predicate on the rows of the others, so that must not fail. */

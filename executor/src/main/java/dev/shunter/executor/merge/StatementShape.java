@@ -65,7 +65,10 @@ public final class StatementShape {
       Function<Table, ScanMerger> scanMergers) {
     this.remote = remote;
     parameterIndexes = List.copyOf(PlanProperties.collectParameterIndexes(remote.fragment()));
-    split = LookupSplit.findSplit(remote.fragment());
+    split =
+        LookupSplit.hasCollatedColumn(remote.fragment())
+            ? null
+            : LookupSplit.findSplit(remote.fragment());
     if (split == null) {
       tableKeyTest = null;
       merger = null;

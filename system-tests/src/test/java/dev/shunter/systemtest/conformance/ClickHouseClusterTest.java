@@ -2,6 +2,7 @@ package dev.shunter.systemtest.conformance;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.shunter.core.connector.BackendSession;
 import dev.shunter.core.connector.BackendUnavailableException;
@@ -13,10 +14,13 @@ import dev.shunter.sandbox.process.PortAllocator;
 import dev.shunter.sandbox.support.LocalFiles;
 import dev.shunter.systemtest.conformance.ConnectorHarness.BoundFragment;
 import dev.shunter.systemtest.support.SharedFixtures;
+import dev.shunter.testing.KnownBug;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -136,6 +140,9 @@ final class ClickHouseClusterTest {
     try (ConnectorHarness own = createHarness("default")) {
       assertThatThrownBy(() -> own.readRows("SELECT sum(v) FROM d"))
           .hasMessageContaining("TOO_MANY_ROWS");
+    } finally {
+      // The error can end a shard's clickhouse-local.
+      stopServers();
     }
   }
 
@@ -216,6 +223,28 @@ final class ClickHouseClusterTest {
       }
       assertThat(own.readRows("SELECT count(*) FROM d WHERE k = 1")).containsExactly("2");
       assertThat(own.readRows("SELECT v FROM materialized")).containsExactly("20", "20");
+    }
+  }
+
+  /** A KILL QUERY that resets the connection to a shard ends that shard's clickhouse-local. */
+  @Test
+  @KnownBug(id = "KA9", symptom = "backend \"store\"", isIntermittent = true)
+  void keepsShardsRunningWhenStatementsAreCancelled() throws Exception {
+    executeOnAll("INSERT INTO @.t VALUES (1, 1)");
+    executeOn(0, "CREATE TABLE @.d2 AS @.d ENGINE = Distributed(remote, @, t)");
+    try (ConnectorHarness own = createHarness("default")) {
+      BoundFragment sum = own.prepareQuery("SELECT sum(v) FROM d2");
+      for (int index = 0; index < 300; index++) {
+        try (BackendSession session = own.openSession(false, 1)) {
+          CompletableFuture.delayedExecutor(index % 30, TimeUnit.MILLISECONDS)
+              .execute(session::cancel);
+          var _ = catchThrowable(() -> sum.readRows(session));
+        }
+      }
+      assertThat(own.readRows("SELECT sum(v) FROM d2")).containsExactly("2");
+    } finally {
+      // A server can still be in the middle of its crash.
+      stopServers();
     }
   }
 

@@ -15,6 +15,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Copies of the chunks of MergeTree parts, beside every kind of change. */
 final class ClickHouseCopyTest extends ClickHouseFixture {
@@ -72,6 +73,25 @@ final class ClickHouseCopyTest extends ClickHouseFixture {
       assertThat(own.readRows(QUERY)).containsExactly("1|1|a");
       fragment.readRows(session);
       assertThatThrownBy(session::verifySnapshot).hasMessageContaining("has changed");
+    }
+  }
+
+  /** REL13. This server reads grants only at its start. */
+  @ParameterizedTest
+  @ValueSource(strings = {"SHOW ON database*.*", "SELECT(k, e) ON @.t"})
+  void noticesARevokedGrant(String remainingGrant) throws Exception {
+    createCopiedTable().close();
+    String users =
+        ConformanceData.readResource("clickhouse-users.xml")
+            .replace(
+                "</users>",
+                "<reader><password/><profile>default</profile><grants><query>GRANT SELECT ON system.*</query><query>GRANT SHOW ON database*.*</query><query>GRANT ?</query></grants></reader></users>");
+    restartServer(users.replace("GRANT ?", "GRANT SELECT ON database*.*"));
+    try (ConnectorHarness own = createHarness(Map.of("user", "reader"))) {
+      own.readRowsFromCopies(QUERY);
+      restartServer(
+          users.replace("GRANT ?", "GRANT " + remainingGrant.replace("@", getDatabase())));
+      assertThatThrownBy(() -> own.readRows(QUERY)).hasMessageContaining("ACCESS_DENIED");
     }
   }
 

@@ -46,6 +46,10 @@ abstract class ClickHouseFixture extends ConnectorFixture {
     executeStatements(statements);
   }
 
+  String getDatabase() {
+    return database;
+  }
+
   ConnectorHarness createHarness(Map<String, Object> overrides) {
     Map<String, Object> configuration = new HashMap<>(getConfiguration());
     configuration.put("database", database);

@@ -158,6 +158,26 @@ final class ClickHousePruningTest extends ClickHouseFixture {
     softly.assertAll();
   }
 
+  /** PUB14: a projection with fewer granules than its table is chosen under any condition. */
+  @ParameterizedTest
+  @ValueSource(strings = {"default", "read_only"})
+  void neverScansAStaleProjection(String user) throws Exception {
+    createDatabase(
+        "CREATE TABLE @.t (id Int32, net Int32, padding String, gross Int32 MATERIALIZED net * 2, PROJECTION p (SELECT id, gross ORDER BY gross))"
+            + " ORDER BY id SETTINGS index_granularity_bytes = 65536",
+        "INSERT INTO @.t SELECT number, 1, repeat('x', 1000) FROM numbers(1000)",
+        "ALTER TABLE @.t UPDATE net = 500 WHERE id = 3 SETTINGS mutations_sync = 1",
+        "CREATE VIEW @.viewed AS SELECT gross FROM @.t",
+        "CREATE TABLE @.sharded AS @.t ENGINE = Distributed(shards, @, t)");
+    try (ConnectorHarness own = createHarness(Map.of("user", user))) {
+      for (String relation : List.of("t", "viewed", "sharded")) {
+        assertThat(own.readRows("SELECT max(gross), (SELECT count(*) FROM t) FROM " + relation))
+            .as(relation)
+            .containsExactly("1000|1000");
+      }
+    }
+  }
+
   /** PUB10. */
   @Test
   void findsTheTopRowsUnderARowPolicy() throws Exception {

@@ -2,17 +2,26 @@ package dev.shunter.systemtest.conformance;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.nio.charset.StandardCharsets;
 import java.util.concurrent.atomic.AtomicLong;
 import javax.net.ServerSocketFactory;
 
 /** Forwards loopback connections to a port, and closes them once a byte budget is spent. */
 final class CuttingProxy implements AutoCloseable {
+  /** Runs before a chunk of bytes is forwarded, on the thread of its connection. */
+  interface Interceptor {
+    /** Returns false to discard {@code chunk} and all later bytes in its direction. */
+    boolean acceptChunk(String chunk) throws Exception;
+  }
+
   private final ServerSocket listener;
   private final AtomicLong remainingByteCount = new AtomicLong(Long.MAX_VALUE);
   private final int targetPort;
+  private volatile Interceptor interceptor = _ -> true;
 
   CuttingProxy(ServerSocketFactory factory, int targetPort) throws IOException {
     listener = factory.createServerSocket(0, 0, InetAddress.getLoopbackAddress());
@@ -27,6 +36,11 @@ final class CuttingProxy implements AutoCloseable {
   /** Lets this many more bytes of responses pass; every response after them is cut. */
   void setResponseBudget(long byteCount) {
     remainingByteCount.set(byteCount);
+  }
+
+  /** Sets the interceptor of requests and responses. */
+  void setInterceptor(Interceptor interceptor) {
+    this.interceptor = interceptor;
   }
 
   @Override
@@ -48,13 +62,17 @@ final class CuttingProxy implements AutoCloseable {
     }
   }
 
-  private static void forwardBytes(Socket source, Socket destination, AtomicLong budget) {
+  private void forwardBytes(Socket source, Socket destination, AtomicLong budget) {
     try (source;
         destination) {
       destination.setTcpNoDelay(true);
       InputStream input = source.getInputStream();
       byte[] buffer = new byte[16_384];
       for (int count = input.read(buffer); count > 0; count = input.read(buffer)) {
+        if (!interceptor.acceptChunk(new String(buffer, 0, count, StandardCharsets.ISO_8859_1))) {
+          input.transferTo(OutputStream.nullOutputStream());
+          return;
+        }
         int allowedCount = Math.clamp(budget.getAndAdd(-count), 0, count);
         destination.getOutputStream().write(buffer, 0, allowedCount);
         if (allowedCount < count) {
@@ -63,6 +81,8 @@ final class CuttingProxy implements AutoCloseable {
       }
     } catch (IOException _) {
       // The opposite direction has closed both sockets.
+    } catch (Exception exception) {
+      throw new IllegalStateException("the interceptor failed", exception);
     }
   }
 }

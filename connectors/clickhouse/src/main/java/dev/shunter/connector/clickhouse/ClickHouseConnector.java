@@ -57,7 +57,7 @@ final class ClickHouseConnector implements Connector {
   @Override
   public @Nullable PreparedFragment prepareFragment(PlanNode fragment) {
     ServerSettings settings = client.getSettings();
-    if (!ClickHouseFragment.isExact(fragment, settings)) {
+    if (!settings.allowsPushdown() && !(fragment instanceof PlanNode.Scan)) {
       return null;
     }
     SqlStatement statement =

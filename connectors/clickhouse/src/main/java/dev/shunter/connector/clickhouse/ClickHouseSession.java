@@ -89,9 +89,9 @@ final class ClickHouseSession implements BackendSession {
       return;
     }
     PlanNode plan = ((ClickHouseFragment) prepared).plan();
-    if (!ClickHouseFragment.isExact(plan, settings)) {
+    if (!settings.allowsPushdown() && !(plan instanceof Scan)) {
       throw new PushdownRejectedException(
-          client.getBackendName(), "the user's settings allow inexact results");
+          client.getBackendName(), "the user's settings change the semantics of SQL");
     }
     List<FilteredScan> scans = FilteredScan.listScans(plan);
     expectSources(scans);
@@ -181,6 +181,9 @@ final class ClickHouseSession implements BackendSession {
 
   private void expectSources(List<FilteredScan> scans) {
     streamSources(scans).forEach(access -> snapshot.expectSource(access.source()));
+    if (streamSources(scans).anyMatch(access -> access.source() instanceof Source.ShardLayouts)) {
+      runner.preferKill();
+    }
     for (FilteredScan filteredScan : scans) {
       Scan scan = filteredScan.scan();
       if (Set.copyOf(scan.columnIndexes()).size() == scan.table().columns().size()) {
@@ -193,7 +196,8 @@ final class ClickHouseSession implements BackendSession {
     List<Read> reads = new ArrayList<>();
     Set<Read> sharedReads = new HashSet<>();
     for (SourceAccess access : streamSources(scans).toList()) {
-      if (access.source() instanceof Source.Assumption) {
+      if (access.source() instanceof Source.Assumption
+          || access.source() instanceof Source.UnlistedPolicy) {
         continue;
       }
       Read read = new Read(access.source(), ScanTranslator.findRestriction(access, settings));

@@ -9,6 +9,7 @@ import dev.shunter.connector.clickhouse.snapshot.Source.Definition.Aspect;
 import dev.shunter.connector.clickhouse.snapshot.SourceAccess;
 import dev.shunter.connector.clickhouse.snapshot.SourceAccess.Route;
 import dev.shunter.connector.clickhouse.snapshot.TableName;
+import dev.shunter.connector.clickhouse.snapshot.UnlistedPolicies;
 import dev.shunter.connector.sql.RowCollector.Row;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -68,10 +69,19 @@ final class SourceResolver {
     return isGranted("row_policies");
   }
 
-  private boolean hasUnlistedDependency(TableDefinition relation) {
-    return !canListRowPolicies()
-        && hasUnlistedDependencyByName.computeIfAbsent(
-            relation.name(), _ -> UnlistedPolicies.mayReadTables(client, relation));
+  private boolean hasUnlistedDependency(Source.UnlistedPolicy policy) {
+    return hasUnlistedDependencyByName.computeIfAbsent(
+        policy.name(), _ -> UnlistedPolicies.mayReadTables(client.createCatalogRunner(), policy));
+  }
+
+  /** The highest version on one replica says nothing about the rows of another. */
+  private boolean readsRandomReplicas(TableDefinition relation) {
+    return tables.listDependencies(relation) instanceof List<TableDefinition> dependencies
+        && dependencies.stream()
+            .anyMatch(
+                table ->
+                    table.engine().equals("Distributed")
+                        && tables.readShardTables(table).isReplicaChoiceRandom());
   }
 
   /** Returns the source that is read by {@code name}, and whose rows {@code storage} holds. */
@@ -177,7 +187,8 @@ final class SourceResolver {
       } else if (relation == null) {
         addSource(new Source.Untracked(name), route);
       } else if (isConfigurable
-          && declarations.versionColumns().get(name.table()) instanceof String column) {
+          && declarations.versionColumns().get(name.table()) instanceof String column
+          && !readsRandomReplicas(relation)) {
         boolean isTimestamp =
             Pattern.compile(Pattern.quote(quoteName(column)) + " (Nullable\\()?DateTime")
                 .matcher(relation.createStatement())
@@ -209,8 +220,9 @@ final class SourceResolver {
           addQuery("SELECT " + condition, Route.INDIRECT);
         }
       }
-      if (relation != null && !isExternal && !wasBelowDefiner && hasUnlistedDependency(relation)) {
-        addSource(new Source.Untracked(name), route);
+      if (relation != null && !isExternal && !wasBelowDefiner && !canListRowPolicies()) {
+        Source.UnlistedPolicy policy = new Source.UnlistedPolicy(name, relation.engine());
+        addSource(hasUnlistedDependency(policy) ? new Source.Untracked(name) : policy, route);
       }
       isBelowDefiner = wasBelowDefiner;
     }

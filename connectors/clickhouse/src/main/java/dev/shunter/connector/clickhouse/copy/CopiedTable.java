@@ -3,13 +3,16 @@ package dev.shunter.connector.clickhouse.copy;
 import static java.util.Objects.requireNonNull;
 
 import dev.shunter.connector.clickhouse.catalog.ClickHouseTable;
+import dev.shunter.connector.clickhouse.http.QueryRunner;
 import dev.shunter.connector.clickhouse.pruning.KeyLookup;
 import dev.shunter.connector.clickhouse.snapshot.ChangeToken;
 import dev.shunter.connector.clickhouse.snapshot.Part;
 import dev.shunter.connector.clickhouse.snapshot.Source;
 import dev.shunter.connector.clickhouse.snapshot.Source.Tracked;
 import dev.shunter.connector.clickhouse.snapshot.TableName;
+import dev.shunter.connector.clickhouse.snapshot.TokenReader;
 import dev.shunter.core.catalog.Table;
+import dev.shunter.core.catalog.TableColumn;
 import dev.shunter.core.plan.PlanNode;
 import java.util.HashSet;
 import java.util.List;
@@ -28,6 +31,7 @@ final class CopiedTable {
   private final Table table;
   private final Source.ListedParts parts;
   private final Source.Definition definition;
+  private final Source.Grant grant;
   private final List<Tracked> policies;
   private final @Nullable Integer keyIndex;
   private final AtomicLong missCount = new AtomicLong();
@@ -39,6 +43,8 @@ final class CopiedTable {
     ClickHouseTable handle = ClickHouseTable.getHandle(table);
     parts = requireNonNull(handle.findOwnParts());
     definition = handle.getStoredColumns();
+    grant =
+        new Source.Grant(parts.name(), table.columns().stream().map(TableColumn::name).toList());
     policies =
         List.of(
             new Source.RowPolicies(parts.name(), ""),
@@ -68,13 +74,18 @@ final class CopiedTable {
     return keyIndex;
   }
 
-  /** Returns the sources whose tokens {@link #findValidToken} needs. */
-  Stream<Tracked> streamSources() {
-    return Stream.concat(Stream.of(parts, definition), policies.stream());
-  }
-
-  /** Returns the table's parts, or null unless their rows are the table's rows as discovered. */
-  @Nullable ChangeToken findValidToken(Map<Tracked, ChangeToken> tokens) {
+  /**
+   * Returns the table's parts, or null unless their rows are the table's rows as discovered. Throws
+   * if the user may not read them.
+   */
+  @Nullable ChangeToken readValidToken(TokenReader reader, long earliestNanos, QueryRunner runner) {
+    reader.readTokensSince(List.of(grant), earliestNanos, runner);
+    Map<Tracked, ChangeToken> tokens =
+        reader.readTokensInOrder(
+            definition,
+            Stream.concat(Stream.of(parts), policies.stream()).toList(),
+            earliestNanos,
+            runner);
     ChangeToken token = requireNonNull(tokens.get(parts));
     boolean isValid =
         token.revision().equals(definition.uuid())

@@ -229,9 +229,7 @@ public final class PartCopies implements RangeCopies {
 
   private @Nullable ChangeToken readToken(
       CopiedTable table, long earliestNanos, QueryRunner runner) {
-    ChangeToken token =
-        table.findValidToken(
-            tokenReader.readTokensSince(table.streamSources().toList(), earliestNanos, runner));
+    ChangeToken token = table.readValidToken(tokenReader, earliestNanos, runner);
     if (token == null) {
       table.setLayouts(null, cache);
     }

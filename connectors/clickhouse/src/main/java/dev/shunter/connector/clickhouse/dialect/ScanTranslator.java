@@ -36,6 +36,8 @@ import org.jspecify.annotations.Nullable;
 public final class ScanTranslator {
   private static final Pattern STORING_ENGINE = Pattern.compile(".*MergeTree|.*Log|Memory");
 
+  private static final String BARRIER = " LIMIT " + Long.MAX_VALUE;
+
   private record KeyHint(int columnIndex, List<KeyRange> ranges) {}
 
   private final ServerSettings settings;
@@ -85,7 +87,7 @@ public final class ScanTranslator {
 
   /** Lets ClickHouse skip the granules outside {@code ranges}, where no row passes the filter. */
   public void addKeyRanges(Scan scan, int columnIndex, List<KeyRange> ranges) {
-    if (isPrunable(scan, columnIndex)) {
+    if (isPrunable(scan, columnIndex) && !needsBarrier(scan)) {
       hints.computeIfAbsent(scan, _ -> new ArrayList<>()).add(new KeyHint(columnIndex, ranges));
     }
   }
@@ -96,6 +98,16 @@ public final class ScanTranslator {
     String column = scan.table().columns().get(columnIndex).name();
     return !pruning.inexactColumns().contains(column)
         && (settings.canDisableStatistics() || !pruning.nonKeyColumns().contains(column));
+  }
+
+  /**
+   * Tests whether the scan must be below a LIMIT, which keeps every condition, order and aggregate
+   * from skipping indexes and projections. A sample need not be exact.
+   */
+  private boolean needsBarrier(Scan scan) {
+    return getHandle(scan.table()).pruning().hasIndexes()
+        && !settings.canDisableIndexes()
+        && sampleCondition == null;
   }
 
   /** Restricts the statement's only scan by a condition on its virtual columns. */
@@ -144,6 +156,7 @@ public final class ScanTranslator {
     // Without a subquery, ClickHouse would send a join with a Distributed table to its shards.
     if (pin == null
         && isStored
+        && !needsBarrier(scan)
         && restored.isEmpty()
         && !readsAllColumns
         && scan.columnIndexes().stream().allMatch(index -> isPrunable(scan, index))) {
@@ -161,6 +174,7 @@ public final class ScanTranslator {
     // A hint is evaluated once per part, and a filter also once per row.
     if (pin != null) {
       if (pin.source().isAtomic()
+          && !needsBarrier(scan)
           && !pin.token().parts().isEmpty()
           && settings.findExactHintSettings() instanceof List<String> assignments) {
         statementSettings.addAll(assignments);
@@ -176,12 +190,20 @@ public final class ScanTranslator {
     scan.columnIndexes().stream()
         .distinct()
         .forEach(index -> columns.add(formatSelectItem(scan, index, alias)));
-    return "(SELECT %s FROM %s%s%s) AS %s"
+    String condition = conditions.isEmpty() ? "TRUE" : String.join(" AND ", conditions);
+    String settingsClause = restored.isEmpty() ? "" : " SETTINGS " + restored;
+    if (needsBarrier(scan) && !table.isFinal()) {
+      // Even a condition on parts can select a projection, unless the scan has FINAL.
+      return "(SELECT * FROM (SELECT %s, %s AS _is_selected FROM %s%s%s) WHERE _is_selected) AS %s"
+          .formatted(columns, condition, item, BARRIER, settingsClause, alias);
+    }
+    return "(SELECT %s FROM %s%s%s%s) AS %s"
         .formatted(
             columns,
             item,
-            conditions.isEmpty() ? "" : " WHERE " + String.join(" AND ", conditions),
-            restored.isEmpty() ? "" : " SETTINGS " + restored,
+            conditions.isEmpty() ? "" : " WHERE " + condition,
+            needsBarrier(scan) ? BARRIER : "",
+            settingsClause,
             alias);
   }
 

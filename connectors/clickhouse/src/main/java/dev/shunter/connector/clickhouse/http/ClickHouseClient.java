@@ -17,7 +17,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicLong;
-import org.jspecify.annotations.Nullable;
 
 /** The connections to one ClickHouse server, and the settings that it needs. Thread-safe. */
 public final class ClickHouseClient implements AutoCloseable {
@@ -33,6 +32,7 @@ public final class ClickHouseClient implements AutoCloseable {
   private final QueryKiller killer = new QueryKiller(this);
   private final AtomicLong queryCount = new AtomicLong();
   private volatile ServerSettings settings = ServerSettings.UNKNOWN;
+  private volatile boolean canKillQueries;
 
   public ClickHouseClient(String backendName, Endpoint endpoint, String user, String password) {
     this.backendName = backendName;
@@ -65,6 +65,12 @@ public final class ClickHouseClient implements AutoCloseable {
       profile.remove(ServerSettings.JOIN_PRUNING);
     }
     settings = new ServerSettings(profile);
+    canKillQueries = isAccepted("SELECT '' FROM system.processes WHERE 0", "ACCESS_DENIED");
+  }
+
+  /** Creates a runner for queries outside any session. */
+  public QueryRunner createCatalogRunner() {
+    return QueryRunner.createAdministrative(this, CATALOG_TIMEOUT_MILLIS, settings.getParameters());
   }
 
   /** Runs a query of {@code columnCount} text columns outside any session. */
@@ -80,16 +86,20 @@ public final class ClickHouseClient implements AutoCloseable {
   /** Like {@link #queryTexts}, but returns no rows if the user lacks a grant. */
   public List<Row> queryTextsIfGranted(String query, int columnCount) {
     return Objects.requireNonNullElse(
-        queryUnlessRefused(query, columnCount, "ACCESS_DENIED"), List.of());
+        createCatalogRunner().queryUnlessRefused(query, columnCount, "ACCESS_DENIED"), List.of());
   }
 
   /** Runs a query of one text column, and returns false if it fails with {@code errorName}. */
   public boolean isAccepted(String query, String errorName) {
-    return queryUnlessRefused(query, 1, errorName) != null;
+    return createCatalogRunner().queryUnlessRefused(query, 1, errorName) != null;
   }
 
   /** Throws {@link BackendUnavailableException} unless the server responds. */
   public void checkHealth() {
+    pool.runHealthCheck(this::pingServer);
+  }
+
+  private void pingServer() {
     try {
       QueryRunner.createAdministrative(this, (int) Connector.HEALTH_TIMEOUT.toMillis(), "")
           .queryRows("SELECT 1", Type.INTEGER);
@@ -118,22 +128,15 @@ public final class ClickHouseClient implements AutoCloseable {
     return pool;
   }
 
+  boolean canKillQueries() {
+    return canKillQueries;
+  }
+
   QueryKiller getKiller() {
     return killer;
   }
 
   String createQueryId() {
     return queryIdPrefix + queryCount.incrementAndGet();
-  }
-
-  private @Nullable List<Row> queryUnlessRefused(String query, int columnCount, String errorName) {
-    try {
-      return queryTexts(query, columnCount);
-    } catch (SqlException exception) {
-      if (String.valueOf(exception.getMessage()).contains(errorName + ": ")) {
-        return null;
-      }
-      throw exception;
-    }
   }
 }

@@ -6,6 +6,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.shunter.connector.clickhouse.format.ExternalTable;
 import dev.shunter.connector.sql.network.BackendConnection;
 import dev.shunter.connector.sql.network.Endpoint;
+import dev.shunter.core.connector.Connector;
 import dev.shunter.core.type.ByteOutput;
 import java.io.EOFException;
 import java.io.IOException;
@@ -107,7 +108,8 @@ final class HttpConnection extends BackendConnection {
   /** Returns the first response header; a connection without one in time counts as closed. */
   private ClassicHttpResponse receiveAcknowledgment(int readTimeoutMillis)
       throws IOException, HttpException {
-    if (readTimeoutMillis != 0 && readTimeoutMillis <= Endpoint.RESPONSE_TIMEOUT_MILLIS) {
+    // A second attempt would delay the failure of a health check.
+    if (readTimeoutMillis != 0 && readTimeoutMillis <= Connector.HEALTH_TIMEOUT.toMillis()) {
       return http.receiveResponseHeader();
     }
     socket.setSoTimeout(Endpoint.RESPONSE_TIMEOUT_MILLIS);

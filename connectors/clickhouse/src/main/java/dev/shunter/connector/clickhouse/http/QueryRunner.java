@@ -19,6 +19,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.math.BigDecimal;
 import java.net.SocketTimeoutException;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -37,6 +38,12 @@ public final class QueryRunner {
    */
   private static final int UNLIMITED_THREAD_COUNT = 8;
 
+  /** A block of a result with this many values takes 32 MiB in Shunter. */
+  private static final int MAXIMUM_BLOCK_VALUE_COUNT = 1 << 22;
+
+  /** From this count on, ClickHouse's default block size exceeds that number of values. */
+  private static final int WIDE_COLUMN_COUNT = 65;
+
   private final ClickHouseClient client;
   private final int connectionCount;
   private final long deadlineNanos;
@@ -44,6 +51,7 @@ public final class QueryRunner {
 
   private final CompletableFuture<Boolean> cancellation = new CompletableFuture<>();
   private volatile boolean isCancelled;
+  private volatile boolean isKillPreferred;
 
   /** 0 for a session, which is cancelled when its backend stops responding. */
   private int readTimeoutMillis;
@@ -75,6 +83,18 @@ public final class QueryRunner {
   /** Runs a query with a small result. */
   public List<Row> queryRows(String text, Type... resultTypes) {
     return queryRows(text, List.of(resultTypes), readTimeoutMillis);
+  }
+
+  /** Runs a query of {@code columnCount} text columns; null if it fails with {@code errorName}. */
+  public @Nullable List<Row> queryUnlessRefused(String text, int columnCount, String errorName) {
+    try {
+      return queryRows(text, Collections.nCopies(columnCount, Type.TEXT).toArray(Type[]::new));
+    } catch (SqlException exception) {
+      if (String.valueOf(exception.getMessage()).contains(errorName + ": ")) {
+        return null;
+      }
+      throw exception;
+    }
   }
 
   /**
@@ -116,6 +136,14 @@ public final class QueryRunner {
       // One stale connection suggests a restart, which has invalidated the others too.
       client.getPool().closeIdleConnections();
     }
+  }
+
+  /**
+   * Lets an aborted statement run until the {@link QueryKiller} ends it, so that a short one ends
+   * by itself. A cancellation resets the connections to shards, which can end clickhouse-local.
+   */
+  public void preferKill() {
+    isKillPreferred = client.canKillQueries();
   }
 
   /** Aborts running and future queries without blocking. */
@@ -221,12 +249,19 @@ public final class QueryRunner {
       return parameters + administrativeParameters;
     }
     ServerSettings settings = client.getSettings();
+    int columnCount = query.resultTypes().size();
     return parameters
         + settings.formatParameter(
             "max_execution_time", BigDecimal.valueOf(getRemainingMillis(), 3).toString())
         + (query.threadCount() < UNLIMITED_THREAD_COUNT
             ? settings.formatParameter("max_threads", Integer.toString(query.threadCount()))
             : "")
+        + (columnCount >= WIDE_COLUMN_COUNT
+            ? settings.formatParameter(
+                "max_block_size", Integer.toString(MAXIMUM_BLOCK_VALUE_COUNT / columnCount))
+            : "")
+        + settings.formatParameter(
+            "cancel_http_readonly_queries_on_client_close", isKillPreferred ? "0" : "1")
         + settings.getParameters();
   }
 

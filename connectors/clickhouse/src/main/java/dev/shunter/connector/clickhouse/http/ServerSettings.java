@@ -46,7 +46,7 @@ public final class ServerSettings {
    */
   private static final Map<String, String> OPTIONAL =
       parseSettings(
-          "readonly=2 final=1 cancel_http_readonly_queries_on_client_close=1 max_query_size=16777216 %s=1 %s=1 %s=0"
+          "readonly=2 final=1 max_query_size=16777216 %s=1 %s=1 %s=0"
               .formatted(JOIN_PRUNING, SHARED_SNAPSHOT, CONDITIONAL_AGGREGATE_REWRITE));
 
   /** Without these, any result could be stale or silently shortened. */
@@ -172,7 +172,8 @@ public final class ServerSettings {
     overrideClause = clause.toString();
     restoredNames =
         Stream.of(SEMANTICS, JSON_OUTPUT).flatMap(group -> listDeviations(group).stream()).toList();
-    allowsPartCopies = allowsPushdown && allowsTableFilters() && !appliesPendingMutations();
+    allowsPartCopies =
+        allowsPushdown && canDisableIndexes() && allowsTableFilters() && !appliesPendingMutations();
   }
 
   public boolean appliesPendingMutations() {

@@ -64,6 +64,11 @@ public record ChangeToken(String revision, List<Part> parts) {
     return revision.equals(earlier.revision) && coveredCount == earlier.parts.size();
   }
 
+  /** Tests whether a mutation has rewritten a part of {@code earlier}. */
+  boolean hasMutatedParts(ChangeToken earlier) {
+    return parts.stream().anyMatch(part -> isMutated(part, earlier.listPartsInside(part)));
+  }
+
   /**
    * Returns the parts that together have exactly the rows of {@code laterPart}, or null if none do.
    */

@@ -15,7 +15,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Stream;
 
 /**
  * Gives the statements of a session one state of all their sources, which ClickHouse has only for
@@ -60,6 +59,7 @@ public final class SessionSnapshot {
    */
   private final Set<Tracked> uncheckedSources = new HashSet<>();
 
+  private final Set<Source.UnlistedPolicy> unlistedPolicies = new HashSet<>();
   private final List<Read> reads = new ArrayList<>();
   private Map<Tracked, ChangeToken> cut = Map.of();
 
@@ -74,6 +74,8 @@ public final class SessionSnapshot {
       definitions.add(definition);
     } else if (source instanceof Tracked tracked) {
       cutSources.add(tracked);
+    } else if (source instanceof Source.UnlistedPolicy policy) {
+      unlistedPolicies.add(policy);
     }
   }
 
@@ -161,14 +163,11 @@ public final class SessionSnapshot {
 
   /** Confirms, after the last statement, that all of them saw one state. */
   public synchronized void verifyReads(QueryRunner runner) {
+    long startNanos = System.nanoTime();
+    List<Tracked> readSources = cutSources.stream().filter(this::isRead).toList();
+    mappedDefinitions.forEach(definition -> verifyMappedTable(definition, startNanos, runner));
     Map<Tracked, ChangeToken> current =
-        tokenReader.readTokens(
-            Stream.concat(cutSources.stream().filter(this::isRead), mappedDefinitions.stream())
-                .toList(),
-            runner);
-    if (mappedDefinitions.stream().anyMatch(definition -> isViolated(definition, current))) {
-      throw createConflict();
-    }
+        tokenReader.readTokensSince(readSources, startNanos, runner);
     verifyDefinitions(current, runner);
     List<Read> changedReads =
         reads.stream().filter(read -> !isUnchanged(read.source, current)).toList();
@@ -178,6 +177,22 @@ public final class SessionSnapshot {
             && !changedReads.getFirst().isPinned()
             && changedReads.getFirst().source.isAtomic();
     if (!isOneLateRead && !changedReads.stream().allMatch(read -> hasReadCut(read, current))) {
+      throw createConflict();
+    }
+  }
+
+  /** An ALTER that applied to a statement is either still pending, or has rewritten the parts. */
+  private void verifyMappedTable(
+      Source.Definition definition, long startNanos, QueryRunner runner) {
+    List<Tracked> sources =
+        cutSources.stream()
+            .filter(source -> source.name().equals(definition.name()) && isRead(source))
+            .toList();
+    Map<Tracked, ChangeToken> current =
+        tokenReader.readTokensInOrder(definition, sources, startNanos, runner);
+    if (isViolated(definition, current)
+        || sources.stream()
+            .anyMatch(source -> getToken(current, source).hasMutatedParts(getToken(cut, source)))) {
       throw createConflict();
     }
   }
@@ -198,6 +213,13 @@ public final class SessionSnapshot {
   }
 
   private void verifyDefinitions(Map<Tracked, ChangeToken> current, QueryRunner runner) {
+    // A single read applies whatever policies exist.
+    for (Source.UnlistedPolicy policy : unlistedPolicies) {
+      if (reads.size() > 1 && UnlistedPolicies.mayReadTables(runner, policy)) {
+        throw ServerErrorException.createSchemaChange(
+            backendName, policy.name() + " has a new row policy");
+      }
+    }
     List<Tracked> unverified =
         definitions.stream()
             .filter(definition -> !isImplied(definition, current))

@@ -4,6 +4,7 @@ import static dev.shunter.connector.clickhouse.format.Quoting.quoteName;
 import static dev.shunter.connector.clickhouse.format.Quoting.quoteText;
 import static dev.shunter.connector.clickhouse.format.Quoting.quoteTexts;
 
+import dev.shunter.connector.clickhouse.format.Quoting;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -30,6 +31,9 @@ public sealed interface Source {
 
   /** Rows from another system, which are outside ClickHouse's snapshot like another backend's. */
   record External(TableName name) implements Source {}
+
+  /** A row policy that the user may not list. If it exists, it must not read any table. */
+  record UnlistedPolicy(TableName name, String engine) implements Source {}
 
   /** A source with a {@link ChangeToken}. */
   sealed interface Tracked extends Source {
@@ -93,7 +97,9 @@ public sealed interface Source {
 
     public static final String LOCAL = "_part";
     public static final String MERGE = "concat(_database, '.', _table, '/', _part)";
-    public static final String DISTRIBUTED = "concat(" + REPLICA + ", _part)";
+
+    /** Without the cast, a shard's result has another type than the configured server expects. */
+    public static final String DISTRIBUTED = "concat(" + REPLICA + ", CAST(_part, 'String'))";
 
     @Override
     public boolean isOnShards() {
@@ -142,6 +148,17 @@ public sealed interface Source {
           FROM system.tables WHERE database = %1$s AND name = %2$s
           """
           .formatted(quoteText(name.database()), quoteText(name.table()));
+    }
+  }
+
+  /** The user's right to read {@code columns}. Without it, the token query fails. */
+  record Grant(TableName name, List<String> columns) implements Tracked {
+    @Override
+    public String formatTokenQuery(Stream<String> rowKeys) {
+      return "'', toString(ignore(%s)), '', toInt64(0) FROM %s WHERE 0"
+          .formatted(
+              columns.stream().map(Quoting::quoteName).collect(Collectors.joining(", ")),
+              name.formatSql());
     }
   }
 
@@ -264,8 +281,16 @@ public sealed interface Source {
 
     @Override
     public String formatTokenQuery(Stream<String> rowKeys) {
-      return "name, %s, '', toInt64(0) FROM system.tables WHERE database = %s AND name IN (%s)"
-          .formatted(aspect.expression, quoteText(name.database()), quoteTexts(rowKeys));
+      String rows =
+          "FROM system.tables WHERE database = %s AND name IN (%s)"
+              .formatted(quoteText(name.database()), quoteTexts(rowKeys));
+      // An ALTER that ends during the statement must show in the parts or here. So this aspect is
+      // in
+      // a scalar subquery, which precedes the statement's other reads.
+      return aspect == Aspect.STORED_COLUMNS
+          ? "_row.1, _row.2, '', toInt64(0) FROM (SELECT arrayJoin((SELECT groupArray((name, %s)) %s)) AS _row)"
+              .formatted(aspect.expression, rows)
+          : "name, %s, '', toInt64(0) %s".formatted(aspect.expression, rows);
     }
   }
 }

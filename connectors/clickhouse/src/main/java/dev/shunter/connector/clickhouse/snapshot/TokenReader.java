@@ -1,5 +1,7 @@
 package dev.shunter.connector.clickhouse.snapshot;
 
+import static java.util.Objects.requireNonNull;
+
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.shunter.connector.clickhouse.http.QueryRunner;
@@ -21,6 +23,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -81,6 +84,17 @@ public final class TokenReader {
             (key, batch) ->
                 awaitReading(queues.get(key, _ -> new ReadQueue()), batch, earliestNanos, runner));
     return getLatestTokens(sources);
+  }
+
+  /** As {@link #readTokensSince}, but {@code first} was read no later than any other source. */
+  public Map<Tracked, ChangeToken> readTokensInOrder(
+      Tracked first, Collection<Tracked> others, long earliestNanos, QueryRunner runner) {
+    readTokensSince(
+        Stream.concat(Stream.of(first), others.stream()).toList(), earliestNanos, runner);
+    Reading firstReading = requireNonNull(readings.getIfPresent(first));
+    Map<Tracked, ChangeToken> tokens = readTokensSince(others, firstReading.startNanos - 1, runner);
+    tokens.put(first, firstReading.token);
+    return tokens;
   }
 
   private void awaitReading(

@@ -1,13 +1,16 @@
-package dev.shunter.connector.clickhouse.catalog;
+package dev.shunter.connector.clickhouse.snapshot;
 
 import static java.util.stream.Collectors.joining;
 
-import dev.shunter.connector.clickhouse.http.ClickHouseClient;
+import dev.shunter.connector.clickhouse.http.QueryRunner;
+import dev.shunter.connector.sql.RowCollector.Row;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.regex.Pattern;
 
 /** Finds, in the plan of a scan, the row policies that the user may not list. */
-final class UnlistedPolicies {
+public final class UnlistedPolicies {
   /** Planning a scan of another engine can contact another system. */
   private static final Pattern LOCAL_ENGINE =
       Pattern.compile(".*MergeTree|.*View|(Tiny|Stripe)?Log|Memory");
@@ -28,7 +31,7 @@ final class UnlistedPolicies {
   private UnlistedPolicies() {}
 
   /** Returns false if {@code relation} has no row policy, or one without a subquery. */
-  static boolean mayReadTables(ClickHouseClient client, TableDefinition relation) {
+  public static boolean mayReadTables(QueryRunner runner, Source.UnlistedPolicy relation) {
     if (!LOCAL_ENGINE.matcher(relation.engine()).matches()) {
       return false;
     }
@@ -36,19 +39,21 @@ final class UnlistedPolicies {
         "EXPLAIN actions = 1, optimize = 0 SELECT materialize(1) FROM "
             + relation.name().formatSql();
     String plan =
-        readPlan(client, query + client.getSettings().formatSettingsClause(SHORT_SUBQUERIES));
+        readPlan(runner, query + runner.getSettings().formatSettingsClause(SHORT_SUBQUERIES));
     if (!(relation.engine().equals("View") ? VIEW_POLICY : TABLE_POLICY).matcher(plan).find()) {
       return false;
     }
-    String limit = client.getSettings().formatSettingsClause(FAILING_SUBQUERIES);
+    String limit = runner.getSettings().formatSettingsClause(FAILING_SUBQUERIES);
     return plan.contains("CreatingSet")
         || limit.isEmpty()
-        || !client.isAccepted(query + limit, "TOO_MANY_QUERY_PLAN_OPTIMIZATIONS");
+        || runner.queryUnlessRefused(query + limit, 1, "TOO_MANY_QUERY_PLAN_OPTIMIZATIONS") == null;
   }
 
   /** Returns an empty text for a relation that the user can see but not read. */
-  private static String readPlan(ClickHouseClient client, String query) {
-    return client.queryTextsIfGranted(query, 1).stream()
+  private static String readPlan(QueryRunner runner, String query) {
+    return Objects.requireNonNullElse(
+            runner.queryUnlessRefused(query, 1, "ACCESS_DENIED"), List.<Row>of())
+        .stream()
         .map(row -> row.getString(0))
         .collect(joining("\n"));
   }

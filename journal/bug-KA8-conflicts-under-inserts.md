@@ -1,0 +1,14 @@
+# KA8: 40001 under plain inserts (open)
+
+**Found by** a review of the snapshot protocol.
+
+**Symptom.** A query fails after its retries if merges keep mixing pinned parts with later ones. On shards, any merge is a conflict.
+
+**Cause.** ClickHouse cannot keep a snapshot between statements. A shard's pin does not check its parts, so the final reading cannot tell whether a merge preceded the statement.
+
+**Fix.** None. A pin that fails on shards would allow later merges, but a failure on one shard ended another shard's clickhouse-local within 26 statements,
+in each of eight runs under four settings of connections.
+
+**Cost.** None.
+
+**Test.** `ClickHouseRaceTest.acceptsAMergeOnAShardAfterTheLastStatement`, which is expected to fail.

@@ -1,0 +1,15 @@
+# KA9: statements could end a shard (partly fixed)
+
+**Found by** a failing test of the discovery.
+
+**Symptom.** clickhouse-local 26.7 ended with an uncaught "Connection reset by peer".
+
+**Cause.** A failed or cancelled statement resets its connections to shards. clickhouse-local does not catch that on an idle connection. A full server was not available for tests.
+
+**Fix.** The discovery reads each shard's row of `system.tables`, through a `RIGHT JOIN ... ON 0` with the Distributed table. Unlike `cluster()`, that needs no further grant.
+The failing probe remains only for nested forwarding engines and table functions. A cancelled statement on shards runs until `KILL QUERY`, 200 ms later:
+600 closed connections ended both shards with `cancel_http_readonly_queries_on_client_close`, and none without. Cancellations on a loaded machine still ended a shard.
+
+**Cost.** Cancelled statements on shards run for 200 ms longer.
+
+**Test.** `ClickHouseClusterTest.discoversRemoteShardsWithoutAFailingStatement`. `keepsShardsRunningWhenStatementsAreCancelled` is expected to fail at times.

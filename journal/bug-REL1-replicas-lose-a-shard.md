@@ -1,0 +1,15 @@
+# REL1: a Distributed table with two replicas lost a shard
+
+**Found by** independent testing of the relational connectors.
+
+**Symptom.** About half of all queries counted 1,000 rows instead of 2,000, without a fault.
+
+**Cause.** The pin filtered shards by the part names of one replica, and ClickHouse chose a random replica for each statement. On another one, the filter removed all rows.
+
+**Fix.** Statements set `load_balancing = in_order`. A constant condition, which a shard folds before it plans, fails on any replica but the one that listed the parts.
+`throwIf` was tried first: it is not evaluated on a replica without matching rows. Views over shards get the same condition as a table filter.
+A read-only user with random load balancing gets no pin, and may read such a table once per query. With `version_columns`, a failover to a lagging replica is still unseen.
+
+**Cost.** The first replica gets all load. Each query reads the shards' definitions once more. Not measured.
+
+**Test.** `ClickHouseClusterTest.readsEveryShardIfReplicasHaveDifferentParts` and `failsAStatementThatReachesAnotherReplica`.

@@ -1,0 +1,13 @@
+# REL2: an unreachable shard gave a partial answer
+
+**Found by** independent testing of the relational connectors.
+
+**Symptom.** With `skip_unavailable_shards = 1` on a table, a killed shard halved `count(*)`. A read limit with `break` in a shard's profile, or in a changed profile, did the same.
+
+**Cause.** A mandatory setting was sent only if the profile differed. ClickHouse also drops a URL parameter that equals the profile's value, so the table's or the shard's own value applied.
+
+**Fix.** Every statement of a session ends with a `SETTINGS` clause of all overrides. A read-only user may assign a setting its current value, so this covers such users too.
+
+**Cost.** The clause is parsed with each statement. Not measured.
+
+**Test.** `ClickHouseClusterTest.failsIfAShardIsUnreachable` and `failsIfTheProfileOfAShardShortensTheResult`.

@@ -14,9 +14,11 @@ import dev.shunter.connector.lake.snapshot.ListingKey;
 import dev.shunter.connector.lake.store.DirectoryStore;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.connector.Connector;
+import dev.shunter.core.connector.RelationFilter;
 import dev.shunter.core.expression.ComparisonOperator;
 import dev.shunter.core.plan.PlanNode.Filter;
 import dev.shunter.core.plan.PlanNode.Scan;
+import dev.shunter.core.plan.Plans;
 import dev.shunter.testing.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -259,6 +261,21 @@ final class LayoutTest {
         "tmp_u.parquet");
     assertThat(readTable("t")).containsExactly("0", "1");
     assertThat(readTable("tmp_u")).containsExactly("5");
+  }
+
+  /** ADM32. */
+  @Test
+  void neverServesAnExcludedFileAsAPartOfItsDirectory() throws Exception {
+    RelationFilter filter =
+        RelationFilter.createDifference(
+            RelationFilter.ALL, (_, name) -> name.equals("hr_salaries"));
+    writeQuery(directory.resolve("hr/sites.parquet"), "SELECT 'Hull' AS site");
+    Scan outdatedScan =
+        Plans.createScan(connector.discoverRelations(filter).tables().getFirst(), List.of(0));
+    writeQuery(directory.resolve("hr/salaries.parquet"), "SELECT 'Leeds' AS site");
+    assertThatThrownBy(() -> readRows(connector, outdatedScan)).hasMessageContaining("excluded");
+    Files.delete(directory.resolve("hr/sites.parquet"));
+    assertThat(connector.discoverRelations(filter).tables()).isEmpty();
   }
 
   /** FILE12. */

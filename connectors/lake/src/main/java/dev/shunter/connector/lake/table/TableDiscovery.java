@@ -66,6 +66,7 @@ public final class TableDiscovery {
   }
 
   public Discovery discoverRelations() {
+    tableFiles.setExclusionTest(name -> filter.isExcluded(backendName, name));
     catalogLogs.putAll(logs.listCatalogTables());
     catalogLogs.forEach(
         (path, log) ->

@@ -19,6 +19,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -35,6 +36,11 @@ public final class TableFiles {
   private final TableVersions versions;
   private final UnfinishedFiles unfinishedFiles;
   private final SchemaChanges schemaChanges = new SchemaChanges();
+
+  /**
+   * Tests a table name against the backend's {@code exclude}, as the last discovery received it.
+   */
+  private volatile Predicate<String> exclusionTest = _ -> false;
 
   public TableFiles(
       LakeLayout layout,
@@ -88,6 +94,10 @@ public final class TableFiles {
 
   public SchemaChanges getSchemaChanges() {
     return schemaChanges;
+  }
+
+  void setExclusionTest(Predicate<String> test) {
+    exclusionTest = test;
   }
 
   TableVersions getVersions() {
@@ -226,10 +236,7 @@ public final class TableFiles {
 
   /** Tests whether a directory's files are named in words and have unrelated columns. */
   boolean hasFilePerTable(String prefix, Map<DataFile, Summary> files) {
-    if (layout.isDeclared(prefix)
-        || !files.keySet().stream()
-            .map(file -> DataPaths.removeExtension(file.object().path().substring(prefix.length())))
-            .allMatch(WORDS.asMatchPredicate())) {
+    if (!files.keySet().stream().allMatch(file -> canBeTable(file, prefix))) {
       return false;
     }
     List<List<TableColumn>> schemas = files.values().stream().map(Summary::columns).toList();
@@ -238,10 +245,28 @@ public final class TableFiles {
     return columnCount > 0 && schemas.stream().noneMatch(schema -> schema.size() == columnCount);
   }
 
+  /** Tests whether {@code file} is a table of its own beside files with unrelated columns. */
+  private boolean canBeTable(DataFile file, String prefix) {
+    return !layout.isDeclared(prefix)
+        && WORDS
+            .matcher(DataPaths.removeExtension(file.object().path().substring(prefix.length())))
+            .matches();
+  }
+
   void rejectSeparateTables(String prefix, Map<DataFile, Summary> files) {
     if (hasFilePerTable(prefix, files)) {
       throw new UnservedTableException(
           "the files in \"%s\" have different columns, so each is a table; to read them as one, declare that path under tables"
+              .formatted(prefix));
+    }
+    // The other files decide whether a file is a table, but must not decide whether it is hidden.
+    if (files.keySet().stream()
+        .anyMatch(
+            file ->
+                canBeTable(file, prefix)
+                    && exclusionTest.test(layout.getTableName(file.object().path())))) {
+      throw new UnservedTableException(
+          "\"%s\" holds a file whose own table name is excluded; declare the paths that are tables under tables"
               .formatted(prefix));
     }
   }

@@ -1,0 +1,14 @@
+# FILE10: a truncated Iceberg manifest list gave an empty table
+
+**Found by** independent testing of the lake connector. `count(*)` was 0 without an error, also after the file was restored.
+
+**Cause.** Avro's reader takes the end of the input inside a block for the end of the file. The empty version was cached.
+
+**Fix.** `ManifestLists` requires the list to end with its sync marker. For a cut between blocks, it compares the listed files with the
+totals of the snapshot's summary. Both raise XX001, which is not cached. Removing a file that was appended twice leaves all later totals too
+high, so only a deficit that the parent snapshot lacks counts. If the parent has expired, a cut exactly between blocks is detected only when
+no manifest is left.
+
+**Cost.** Not measured.
+
+**Test.** `IcebergTest.refusesATruncatedManifestListUntilItIsRepaired`, `readsAFileThatWasAppendedTwice`.

@@ -1,0 +1,11 @@
+# KA10: listings of S3 can miss an object that is renamed continuously (open)
+
+**Found by** review of the lake connector. A file that moves behind the cursor of every listing is missing from the answer.
+
+**Cause.** S3 has no atomic listing, and an unversioned bucket keeps no trace of a deleted key.
+
+**Fix.** None is possible there. The responses for this history equal, byte for byte, those for a bucket without the file, so no reader can
+tell them apart, and the only exact rule refuses all plain Parquet on S3. The 16 further listings after a short-lived object was seen prove
+nothing, but stay: in `ListingTest`, they turn every wrong agreement of 100,000 listings into a wait.
+
+**Test.** `SnapshotTest.findsAFileThatMovesDuringEveryListing`, which is expected to fail.

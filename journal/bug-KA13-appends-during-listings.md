@@ -1,0 +1,10 @@
+# KA13: a table that grows during every listing gets 40001 (open)
+
+**Found by** review of the lake connector. A listing of 3 s beside a new file every 2 s fails after 8 rounds.
+
+**Cause.** A state is proven by two equal listings.
+
+**Fix.** Not applied. Accepting a listing that only adds to the previous one is not exact: it can show a later file and miss an earlier one
+behind its cursor. S3's modification times cannot order them, since a multipart upload has the time of its start.
+
+**Test.** `SnapshotTest.readsATableThatGrowsDuringEveryListing`, which is expected to fail.

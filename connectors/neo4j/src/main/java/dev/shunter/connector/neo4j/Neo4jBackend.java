@@ -1,5 +1,6 @@
 package dev.shunter.connector.neo4j;
 
+import java.net.ConnectException;
 import dev.shunter.connector.neo4j.bolt.BoltConnection;
 import dev.shunter.connector.neo4j.bolt.BoltFailureException;
 import dev.shunter.connector.neo4j.schema.PropertySampler;
@@ -24,6 +25,8 @@ final class Neo4jBackend {
 
   private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(1);
 
+  private static final long WARM_UP_NANOS = Duration.ofSeconds(25).toNanos();
+
   private final String name;
   private final Endpoint endpoint;
   private final ConnectionPool<BoltConnection> pool;
@@ -36,6 +39,7 @@ final class Neo4jBackend {
   private final TrivialLatency trivialLatency = new TrivialLatency();
   private final TableSizes tableSizes = new TableSizes();
   private final BookmarkCache bookmarks = new BookmarkCache();
+  private volatile long warmUpEndNanos = System.nanoTime();
 
   Neo4jBackend(String name, Endpoint endpoint, Neo4jConfiguration configuration) {
     this.name = name;
@@ -126,7 +130,15 @@ final class Neo4jBackend {
     return isStale;
   }
 
+  /** Tests whether the server refused a connection so recently that it has probably restarted. */
+  boolean isWarmingUp() {
+    return warmUpEndNanos - System.nanoTime() > 0;
+  }
+
   BackendUnavailableException createUnavailable(IOException cause) {
+    if (cause instanceof ConnectException) {
+      warmUpEndNanos = System.nanoTime() + WARM_UP_NANOS;
+    }
     String reason =
         cause instanceof EOFException ? "the connection was closed" : cause.getMessage();
     return new BackendUnavailableException(name, endpoint + ": " + reason, cause);

@@ -76,7 +76,7 @@ final class SnapshotProof {
       return repeatUntilProven(reads);
     } catch (SnapshotChangedException failure) {
       if (!failure.isRetryable()
-          && !options.repeatBudget().isExhausted()
+          && !hasTimedOut()
           && reads.stream().anyMatch(StatementRead::hasSlowOperators)
           && runner
               .getBackend()
@@ -103,8 +103,7 @@ final class SnapshotProof {
     for (int repeatCount = 0; ; repeatCount++) {
       if (isLatencyBound(reads)) {
         leaveQueue();
-      } else if (repeatCount >= IMMEDIATE_REPEAT_COUNT
-          || !runner.getBackend().getBookmarks().fitsBetweenCommits(sumDurations(reads))) {
+      } else if (!allowsImmediateRepeat(reads, repeatCount)) {
         waitForQueue(reads);
         if (findCommonState(reads) instanceof State state) {
           return state;
@@ -150,6 +149,14 @@ final class SnapshotProof {
     return reads.stream().mapToLong(StatementRead::getDurationNanos).sum();
   }
 
+  private boolean allowsImmediateRepeat(List<StatementRead> reads, int repeatCount) {
+    long durationNanos = sumDurations(reads);
+    // The first run may have included a compilation or a wait in the server.
+    return (repeatCount == 0 && RepeatBudget.isShort(durationNanos))
+        || (repeatCount < IMMEDIATE_REPEAT_COUNT
+            && runner.getBackend().getBookmarks().fitsBetweenCommits(durationNanos));
+  }
+
   /** Such reads cost the server little, and one queue could not pass them at their rate. */
   private boolean isLatencyBound(List<StatementRead> reads) {
     return sumDurations(reads) < 2 * runner.getBackend().getTrivialLatency().getMedianNanos();
@@ -189,9 +196,14 @@ final class SnapshotProof {
   }
 
   private void checkRepeatTime() {
-    if (options.repeatBudget().isExhausted()) {
+    if (hasTimedOut()) {
       throw RepeatBudget.createFailure(runner.getBackend().getName());
     }
+  }
+
+  /** Reads that are too slow for a restarted server fit once it is warm. */
+  private boolean hasTimedOut() {
+    return options.repeatBudget().isExhausted() && !runner.getBackend().isWarmingUp();
   }
 
   private State readState(List<StatementRead> reads) {

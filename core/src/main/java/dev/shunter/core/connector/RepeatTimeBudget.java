@@ -7,7 +7,7 @@ import java.time.Duration;
  * and challengers together. Time that several of them spend at once counts once. Thread-safe.
  */
 public final class RepeatTimeBudget {
-  private static final long LIMIT_NANOS = Duration.ofSeconds(5).toNanos();
+  public static final long LIMIT_NANOS = Duration.ofSeconds(5).toNanos();
 
   private int chargeCount;
   private long chargeStartNanos;
@@ -26,11 +26,7 @@ public final class RepeatTimeBudget {
     }
   }
 
-  public synchronized long getRemainingNanos() {
-    return LIMIT_NANOS - spentNanos - (chargeCount == 0 ? 0 : System.nanoTime() - chargeStartNanos);
-  }
-
-  public boolean isExhausted() {
-    return getRemainingNanos() <= 0;
+  public synchronized boolean isExhausted() {
+    return spentNanos + (chargeCount == 0 ? 0 : System.nanoTime() - chargeStartNanos) >= LIMIT_NANOS;
   }
 }

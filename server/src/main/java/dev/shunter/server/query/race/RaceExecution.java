@@ -68,6 +68,7 @@ final class RaceExecution implements RaceDriver {
   private final Decision decision;
   private final RepeatTimeBudget repeatBudget;
   private final Consumer<Attempt> incumbentListener;
+  private final long startNanos = System.nanoTime();
   private final Race race;
   private final Map<Run, RunState> states = new ConcurrentHashMap<>(2);
   private final CompletableFuture<RaceOutcome> outcome = new CompletableFuture<>();
@@ -256,10 +257,10 @@ final class RaceExecution implements RaceDriver {
     if (state.failure instanceof SnapshotChangedException change
         && !change.isRetryable()
         && run.equals(race.getIncumbent())) {
-      // The challenger is one more repeat of the reads, so it gets only the rest of their budget.
+      // The challenger is one more repeat of the reads, and those of a shared statement were not charged.
       var _ =
           Timeouts.scheduleAction(
-              () -> states.keySet().forEach(this::cancelRun), repeatBudget.getRemainingNanos());
+              () -> states.keySet().forEach(this::cancelRun), startNanos + RepeatTimeBudget.LIMIT_NANOS - System.nanoTime());
     }
     RunTrace trace = state.attempt.getTrace();
     services.log().addUsage(trace);

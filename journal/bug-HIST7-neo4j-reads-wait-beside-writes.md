@@ -18,7 +18,11 @@ commits queues from its first repeat on. The queue serves whoever will have used
 **Failed attempt.** The budget and the released slots alone left reads of 31 and 38 s, on a busy machine. Thread dumps showed them waiting for long slots
 that immediate repeats held.
 
-**Result and cost.** In the first case no read took over 8.2 s, and 141 of 760 got 40001. On a cold server that is also short of CPU, reports that
-used to succeed after 22 s get 40001 after 5 s: 230 of 281 in the 30 s after a restart, at a load average of 130 on 32 cores.
+A budget of 5 s also failed 106 of 269 reports and 14 look-ups after a restart of the server, which all used to succeed, in up to 22 s.
+So the budget is suspended for 25 s after a refused connection, and a short read gets one immediate repeat. Treating every read of small tables as
+short during that time was tried and removed: on a busy machine it filled the queue.
+
+**Result and cost.** In the first case no read took over 5.5 s, and 195 of 1,074 got 40001. After a restart, 7 of 277 reports still got 40001,
+so KC3's case, which allows no error, does not pass. These are single runs on a busy machine.
 
 **Tests.** `Neo4jWriterTest`, `SiteQueueTest.lendsALongSlotDuringTheWait`.

@@ -27,6 +27,7 @@ public final class RepeatTimeBudget {
   }
 
   public synchronized boolean isExhausted() {
-    return spentNanos + (chargeCount == 0 ? 0 : System.nanoTime() - chargeStartNanos) >= LIMIT_NANOS;
+    return spentNanos + (chargeCount == 0 ? 0 : System.nanoTime() - chargeStartNanos)
+        >= LIMIT_NANOS;
   }
 }

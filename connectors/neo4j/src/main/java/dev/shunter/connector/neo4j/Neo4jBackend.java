@@ -1,6 +1,5 @@
 package dev.shunter.connector.neo4j;
 
-import java.net.ConnectException;
 import dev.shunter.connector.neo4j.bolt.BoltConnection;
 import dev.shunter.connector.neo4j.bolt.BoltFailureException;
 import dev.shunter.connector.neo4j.schema.PropertySampler;
@@ -11,6 +10,7 @@ import dev.shunter.core.connector.BackendUnavailableException;
 import dev.shunter.core.vector.ObjectVector;
 import java.io.EOFException;
 import java.io.IOException;
+import java.net.ConnectException;
 import java.net.SocketTimeoutException;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -78,7 +78,10 @@ final class SnapshotProof {
       if (!failure.isRetryable()
           && !hasTimedOut()
           && reads.stream().anyMatch(StatementRead::hasSlowOperators)
-          && readsSmallTables(reads)) {
+          && runner
+              .getBackend()
+              .getTableSizes()
+              .areSmall(reads.stream().flatMap(read -> read.getStatement().tables().stream()))) {
         throw new PushdownRejectedException(
             failure.getBackend(), "only scans of these tables fit between two commits");
       }
@@ -152,13 +155,6 @@ final class SnapshotProof {
     return (repeatCount == 0 && RepeatBudget.isShort(durationNanos))
         || (repeatCount < IMMEDIATE_REPEAT_COUNT
             && runner.getBackend().getBookmarks().fitsBetweenCommits(durationNanos));
-  }
-
-  private boolean readsSmallTables(List<StatementRead> reads) {
-    return runner
-        .getBackend()
-        .getTableSizes()
-        .areSmall(reads.stream().flatMap(read -> read.getStatement().tables().stream()));
   }
 
   /** Such reads cost the server little, and one queue could not pass them at their rate. */
@@ -240,8 +236,7 @@ final class SnapshotProof {
     long expectedNanos = totalNanos / Math.min(desiredCount, EXPECTED_CONNECTION_COUNT);
     boolean isDelayed =
         expectedNanos
-            < SERVER_DELAY_FACTOR * runner.getBackend().getTrivialLatency().getDelayNanos()
-            || (runner.getBackend().isWarmingUp() && readsSmallTables(reads));
+            < SERVER_DELAY_FACTOR * runner.getBackend().getTrivialLatency().getDelayNanos();
     boolean isShort = isDelayed || RepeatBudget.isShort(expectedNanos);
     repeatNanos += totalNanos;
     Runnable repeat =

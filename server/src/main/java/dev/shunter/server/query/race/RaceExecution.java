@@ -257,10 +257,12 @@ final class RaceExecution implements RaceDriver {
     if (state.failure instanceof SnapshotChangedException change
         && !change.isRetryable()
         && run.equals(race.getIncumbent())) {
-      // The challenger is one more repeat of the reads, and those of a shared statement were not charged.
+      // The challenger is one more repeat of the reads, and those of a shared statement were not
+      // charged.
       var _ =
           Timeouts.scheduleAction(
-              () -> states.keySet().forEach(this::cancelRun), startNanos + RepeatTimeBudget.LIMIT_NANOS - System.nanoTime());
+              () -> states.keySet().forEach(this::cancelRun),
+              startNanos + RepeatTimeBudget.LIMIT_NANOS - System.nanoTime());
     }
     RunTrace trace = state.attempt.getTrace();
     services.log().addUsage(trace);

@@ -6,6 +6,9 @@ import org.jspecify.annotations.Nullable;
 
 /** An analyzed statement. Unquoted names are in lower case. */
 public sealed interface Statement {
+  /** Separates the names in the value of an option; no name can contain it. */
+  String OPTION_LIST_SEPARATOR = "\0";
+
   /** A text that holds only white space and comments. */
   record Empty() implements Statement {}
 

@@ -5,6 +5,7 @@ import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
 import dev.shunter.pgwire.CopyFormat;
 import dev.shunter.pgwire.CopyFormat.Kind;
+import dev.shunter.sql.Statement;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
@@ -90,18 +91,12 @@ final class CopyOptions {
     if (list.equals("*")) {
       return IntStream.range(0, columnNames.size()).boxed().collect(Collectors.toSet());
     }
-    // Commas separate the names, and can also occur in one.
     Set<Integer> indexes = new HashSet<>();
-    String name = "";
-    for (String part : Splitter.on(',').split(list)) {
-      name = name.isEmpty() ? part : name + "," + part;
-      if (columnNames.contains(name)) {
-        indexes.add(columnNames.indexOf(name));
-        name = "";
+    for (String name : Splitter.on(Statement.OPTION_LIST_SEPARATOR).split(list)) {
+      if (!columnNames.contains(name)) {
+        throw new SqlException(SqlState.UNDEFINED_COLUMN, "column \"" + name + "\" does not exist");
       }
-    }
-    if (!name.isEmpty()) {
-      throw new SqlException(SqlState.UNDEFINED_COLUMN, "column \"" + name + "\" does not exist");
+      indexes.add(columnNames.indexOf(name));
     }
     return indexes;
   }

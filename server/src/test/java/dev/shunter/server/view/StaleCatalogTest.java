@@ -176,8 +176,8 @@ class StaleCatalogTest {
     assertThat(catchState(connection, replacement.formatted("id, note"))).isNull();
   }
 
+  /** USER5. */
   @Test
-  @KnownBug(id = "USER5", symptom = "(?s)\\[\"f\"\\].*\\[\"t\"\\]")
   void resolvesARegclassLiteralWithTheSearchPathOfItsView() throws SQLException {
     runSql(
         connection,

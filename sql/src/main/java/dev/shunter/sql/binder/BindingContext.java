@@ -268,4 +268,8 @@ public final class BindingContext {
   int getOffset(Expression expression) {
     return offsets.getOrDefault(expression, -1);
   }
+
+  boolean isInTemporaryView() {
+    return isInView() && openViews.getFirst().schema().equals(View.TEMPORARY_SCHEMA);
+  }
 }

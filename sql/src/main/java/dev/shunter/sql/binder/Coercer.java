@@ -5,6 +5,7 @@ import static dev.shunter.sql.lexer.SqlErrors.locateErrors;
 import static dev.shunter.sql.lexer.SqlErrors.quote;
 
 import dev.shunter.core.catalog.Catalog;
+import dev.shunter.core.catalog.View;
 import dev.shunter.core.catalog.View.Creation;
 import dev.shunter.core.conversion.Casts;
 import dev.shunter.core.error.SqlException;
@@ -15,6 +16,8 @@ import dev.shunter.core.expression.Expression.Constructor;
 import dev.shunter.core.expression.Expression.Literal;
 import dev.shunter.core.expression.Expression.Parameter;
 import dev.shunter.core.function.EvaluationContext;
+import dev.shunter.core.text.Identifiers;
+import dev.shunter.core.text.Quoting;
 import dev.shunter.core.type.CoercionContext;
 import dev.shunter.core.type.Type;
 import dev.shunter.core.type.TypeKind;
@@ -111,6 +114,9 @@ public final class Coercer {
                   new EvaluationContext(
                       List.of(), ZoneId.of(creation.timeZone()), creation.timeMicros(), null)),
               type);
+      case Literal(String text, _)
+          when type.kind() == TypeKind.REGCLASS && context.findViewCreation() != null ->
+          Constants.createFromText(qualifyRelationName(text), type);
       case Literal(String text, _) -> Constants.createFromText(text, type);
       case Literal _ -> new Literal(null, type);
       case Expression.Call(CollateClause clause, var operands, _) ->
@@ -139,6 +145,24 @@ public final class Coercer {
     return IntStream.range(0, expressions.size())
         .mapToObj(index -> coerce(expressions.get(index), types.get(index)))
         .toList();
+  }
+
+  /** Resolves a name in a view with that view's search path, instead of the reader's. */
+  private String qualifyRelationName(String text) {
+    List<String> parts = Identifiers.parseList(text, '.');
+    if (parts.size() != 1 || text.matches("[0-9]+|-")) {
+      return text;
+    }
+    Catalog catalog = context.getAnalysis().catalog();
+    String name = parts.getFirst();
+    for (String schema : context.getSearchPath()) {
+      // The reader's temporary views did not exist for the creator of a permanent one.
+      if ((!schema.equals(View.TEMPORARY_SCHEMA) || context.isInTemporaryView())
+          && (catalog.findView(schema, name) != null || catalog.findTable(schema, name) != null)) {
+        return Quoting.quoteIdentifier(schema) + "." + Quoting.quoteIdentifier(name);
+      }
+    }
+    throw new SqlException(SqlState.UNDEFINED_TABLE, "relation " + quote(name) + " does not exist");
   }
 
   List<Expression> coerceAll(List<Expression> expressions, Type type) {

@@ -119,7 +119,7 @@ public final class StatementParser {
 
   private String parseOptionValue() {
     if (cursor.isAt("(")) {
-      return String.join(",", cursor.parseOptionalNames());
+      return String.join(Statement.OPTION_LIST_SEPARATOR, cursor.parseOptionalNames());
     }
     return cursor.accept("*") ? "*" : sessionCommands.parseValue();
   }
@@ -258,7 +258,10 @@ public final class StatementParser {
       } else {
         cursor.expect("force", "quote");
         name = "force_quote";
-        value = cursor.accept("*") ? "*" : String.join(",", cursor.parseList(cursor::parseName));
+        value =
+            cursor.accept("*")
+                ? "*"
+                : String.join(Statement.OPTION_LIST_SEPARATOR, cursor.parseList(cursor::parseName));
       }
       if (options.put(name, value) != null) {
         throw createSyntaxError(offset, "conflicting or redundant options");

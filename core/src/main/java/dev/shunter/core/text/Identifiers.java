@@ -1,4 +1,4 @@
-package dev.shunter.server.catalog;
+package dev.shunter.core.text;
 
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;

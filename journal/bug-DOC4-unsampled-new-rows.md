@@ -8,8 +8,8 @@ new nodes after 20,000.
 **Cause.** Views were sampled only at their start, collections only if their count grew, and labels only after 10% of growth.
 
 **Fix.** `NewDocumentSampler` reads backwards to the documents that were the newest before, a time series by its time field.
-Neo4j's last elements are summarized whenever their count grows. Left: `collMod` of a time series starts its inference anew,
-because MongoDB 8.3 lists no UUID for it, and another key would discard stored facts. Cost: `SELECT *` reads at least 16 more
+Neo4j's last elements are summarized whenever their count grows. A time series keeps its columns after `collMod`, and loses
+them when it is recreated: `SchemaKeys` ties its key to the UUID of its buckets. Cost: `SELECT *` reads at least 16 more
 documents; not measured.
 
 **Test.** `MongoChangingCollectionsTest.samplesNewDocumentsWhoseCountIsUnknown`, `Neo4jInferenceTest.samplesASmallGrowth`.

@@ -52,6 +52,11 @@ public final class InferredColumnCheck {
     return List.of();
   }
 
+  /** Tests whether one fraction in the table would change an operator of the query. */
+  public boolean hasIntegerDivision() {
+    return !assumption.dividedColumnIndexes().isEmpty();
+  }
+
   /**
    * Returns once the catalog has the columns that the table's current rows imply.
    *
@@ -104,7 +109,7 @@ public final class InferredColumnCheck {
     if (assumption.dependsOnNewRows()) {
       newRowSample.runUnlessCovered(reading, () -> {}, () -> search.sampleNewRows(table));
     }
-    if (searchesFractions && !assumption.dividedColumnIndexes().isEmpty()) {
+    if (searchesFractions && hasIntegerDivision()) {
       fractionSearch.runUnlessCovered(
           reading,
           () -> {},

@@ -1,5 +1,6 @@
 package dev.shunter.systemtest.conformance;
 
+import java.util.concurrent.TimeUnit;
 import static dev.shunter.systemtest.support.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -72,7 +73,7 @@ final class InferredQueriesTest {
   @ValueSource(
       strings = {"SELECT * FROM %s WHERE _id = 7", "SELECT price / 2 FROM %s WHERE _id = 7"})
   void refusesQueriesThatSampleAFrozenBackend(String template) throws Exception {
-    String query = template.formatted(BACKEND + "." + createPrices());
+    String query = template.formatted(BACKEND + "." + createPrices(3000));
     readValue("learned", query);
     sandbox.pause(BACKEND);
     try {
@@ -106,10 +107,53 @@ final class InferredQueriesTest {
   })
   @KnownBug(id = "DOC1", symptom = "expected: \"1500\"", isIntermittent = true)
   void findsAFractionInAnInferredIntegerColumn(String policy, String template) throws SQLException {
-    String name = createPrices();
+    String name = createPrices(3000);
     getCollection(name).updateOne(Filters.eq(1500), Updates.set("price", 10.5));
 
     assertThat(readValue(policy, template.formatted(BACKEND + "." + name))).isEqualTo("1500");
+  }
+
+  /**
+   * KA16. The search takes far longer than the look-ups, so the fraction nearly always arrives after
+   * it has passed the first document, and before the snapshot.
+   */
+  @Test
+  @KnownBug(id = "KA16", symptom = "0/2", isIntermittent = true)
+  void dividesAsFloatsIfTheSnapshotHasAFraction() throws Exception {
+    String name = createPrices(200_000);
+    String query =
+        """
+        SELECT (SELECT n / 2 * 10 FROM %1$s WHERE _id = 7)::bigint
+          || '/' || (SELECT price FROM %1$s WHERE _id = 0)
+        """
+            .formatted(BACKEND + "." + name);
+    assertThat(readValue("push", query)).isEqualTo("0/0");
+    CompletableFuture<?> update =
+        CompletableFuture.runAsync(
+            () ->
+                getCollection(name)
+                    .replaceOne(Filters.eq(0), new Document("price", 2).append("n", 0.5)),
+            CompletableFuture.delayedExecutor(1, TimeUnit.SECONDS));
+
+    try (Connection connection = SharedFixtures.openConnection(sandbox, 0)) {
+      String answer;
+      do {
+        answer = Queries.readValue(connection, query);
+      } while (answer.endsWith("/0") && !update.isCompletedExceptionally());
+      assertThat(answer).isEqualTo("5/2");
+    }
+  }
+
+  /** DOC1. */
+  @Test
+  @KnownBug(id = "DOC1", symptom = "but was: \"30\"")
+  void roundsAFractionThatACastToBigintSelects() throws SQLException {
+    String name = createPrices(3000);
+    getCollection(name).updateOne(Filters.eq(1500), Updates.set("price", 10.4));
+
+    assertThat(
+            readValue("push", "SELECT count(*) FROM store." + name + " WHERE price::bigint = 10"))
+        .isEqualTo("31");
   }
 
   /** STR2. A shape for each of the 6 million paths would exceed the planner's heap. */
@@ -132,11 +176,11 @@ final class InferredQueriesTest {
   }
 
   /** Returns the name of a new collection that the planner has sampled, with an indexed price. */
-  private String createPrices() throws SQLException {
+  private String createPrices(int documentCount) throws SQLException {
     String name = "prices" + collectionCount++;
     getCollection("staging")
         .insertMany(
-            IntStream.range(0, 3000)
+            IntStream.range(0, documentCount)
                 .mapToObj(id -> new Document("_id", id).append("price", id % 100).append("n", 1))
                 .toList());
     getCollection("staging").createIndex(Indexes.ascending("price"));

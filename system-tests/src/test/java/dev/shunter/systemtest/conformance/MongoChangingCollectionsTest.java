@@ -1,5 +1,8 @@
 package dev.shunter.systemtest.conformance;
 
+import dev.shunter.testing.KnownBug;
+import dev.shunter.core.type.Type;
+import org.bson.Document;
 import static dev.shunter.systemtest.support.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -284,6 +287,73 @@ final class MongoChangingCollectionsTest {
     assertThatThrownBy(() -> harness.readRows(query)).hasMessageContaining("BSON double");
 
     assertThat(harness.discoverTables().readRows(query)).containsExactly("1500");
+  }
+
+  @Test
+  @KnownBug(id = "KA15", symptom = "could not find.*\\s+\\[\"rare\"]")
+  void findsAFieldThatOneOldDocumentHasGained() {
+    server.insertSeries("items", 3000, "{_id: %d}");
+    harness.discoverTables();
+    server.runCommand("{update: 'items', updates: [{q: {_id: 1500}, u: {rare: 1}}]}");
+
+    getSchema().getColumnSearch().sampleNewRows(harness.getTable("items"));
+    harness.readRows("SELECT * FROM items WHERE _id = 1500");
+
+    harness.discoverTables();
+    assertThat(listColumnNames("items")).contains("rare");
+  }
+
+  @Test
+  @KnownBug(id = "KA17", symptom = "HV004")
+  void reportsAMismatchInAnExcludedRowUnderEveryPlanOrNone() {
+    server.insertDocuments("items", "{_id: 1, n: 1}");
+    harness.discoverTables();
+    server.insertDocuments("items", "{_id: 2, n: 'two'}");
+    String query = "SELECT n FROM items WHERE _id = 1";
+
+    assertThat(harness.runPushed(query, ZoneOffset.UTC).outcome())
+        .isEqualTo(harness.runUnpushed(query, ZoneOffset.UTC));
+  }
+
+  /** The second connector stands for a planner that samples before it gets the first one's facts. */
+  @Test
+  @KnownBug(id = "KA18", symptom = "but was: jsonb")
+  void keepsATypeThatAnotherPlannerContradicts() {
+    server.insertDocuments("items", "{_id: 1, n: 1}");
+    harness.discoverTables();
+    server.runCommand("{update: 'items', updates: [{q: {_id: 1}, u: {n: 'one'}}]}");
+    try (ConnectorHarness other = MongoDeployment.createHarness(server.getUri())) {
+      getSchema().addFacts(other.discoverTables().getConnector().findInferredSchema().getFacts());
+    }
+
+    assertThat(harness.discoverTables().getTable("items").columns().getLast().type())
+        .isEqualTo(Type.BIGINT);
+  }
+
+  @Test
+  @KnownBug(id = "KA19", symptom = "Expected size: 3 but was: 1")
+  void servesFieldsWithADotOrADollarSign() {
+    server.insertDocuments("items", "{_id: 1, 'a.b': 1, '$c': 2}");
+
+    assertThat(harness.discoverTables().getTable("items").columns()).hasSize(3);
+  }
+
+  /** DOC4. */
+  @Test
+  void keepsTheColumnsOfATimeSeriesUntilItIsRecreated() {
+    server.runCommand("{create: 'readings', timeseries: {timeField: 'at'}}");
+    server.insertDocuments("readings", "{at: new Date(0), rare: 1}");
+    harness.discoverTables();
+    server.getDatabase().getCollection("readings").deleteMany(new Document());
+    server.runCommand("{collMod: 'readings', expireAfterSeconds: 86400}");
+
+    harness.discoverTables();
+
+    assertThat(listColumnNames("readings")).contains("rare");
+    server.getDatabase().getCollection("readings").drop();
+    server.runCommand("{create: 'readings', timeseries: {timeField: 'at'}}");
+    server.insertDocuments("readings", "{at: new Date(0), rare: 'text'}");
+    assertThat(harness.discoverTables().readRows("SELECT rare FROM readings")).containsExactly("text");
   }
 
   private InferredSchema getSchema() {

@@ -128,7 +128,7 @@ final class MongoCatalog {
     } else if (declaration != null) {
       addTable(name, description, null, declaration.createFields(name), declaration.primaryKey());
     } else {
-      String schemaKey = computeSchemaKey(collectionName);
+      String schemaKey = new SchemaKeys(sampler.getSchema(), database.getName(), descriptions).assignKey(collectionName, findSources(collectionName));
       boolean readsNewDocuments = System.nanoTime() - startNanos < NEW_DOCUMENTS_TIMEOUT_NANOS;
       boolean isSampled =
           isView(description)
@@ -238,18 +238,6 @@ final class MongoCatalog {
                     && (isView(source)
                         || BsonBoolean.TRUE.equals(getOptions(source).get("capped"))));
     return Set.copyOf(sources.keySet());
-  }
-
-  /** A collection that is created again, or a view that is redefined, gets a new key. */
-  private String computeSchemaKey(String collectionName) {
-    BsonDocument identity = new BsonDocument();
-    findSources(collectionName)
-        .forEach(
-            (name, source) ->
-                identity.put(name, source.getDocument("info", source).get("uuid", source)));
-    return UUID.nameUUIDFromBytes(
-            (database.getName() + "." + collectionName + identity.toJson()).getBytes(UTF_8))
-        .toString();
   }
 
   /** Returns the collections and time series whose writes change the documents of {@code name}. */

@@ -1,0 +1,59 @@
+package dev.shunter.connector.mongodb;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.shunter.core.connector.InferredSchema;
+import java.util.Collections;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import java.util.function.UnaryOperator;
+import org.bson.BsonDocument;
+
+/**
+ * The keys of collections among the facts of {@code schema}. A collection that is created again, or
+ * a view that is redefined, gets a new key.
+ *
+ * @param descriptions the result of listCollections, by name
+ */
+record SchemaKeys(InferredSchema schema, String database, Map<String, BsonDocument> descriptions) {
+  private static final String ALIASES_KEY = "aliases";
+
+  /**
+   * The description of a time series has no UUID, and changes with its options. Stored facts may
+   * have a key from that description, so the UUID of its buckets is an alias of the first such key.
+   */
+  String assignKey(String name, Map<String, BsonDocument> sources) {
+    String describedKey = hashSources(name, sources, source -> source);
+    String stableKey =
+        hashSources(
+            name,
+            sources,
+            source ->
+                descriptions.getOrDefault(
+                    "system.buckets." + source.getString("name").getValue(), source));
+    if (stableKey.equals(describedKey)) {
+      return stableKey;
+    }
+    Map<String, Set<String>> aliases = schema.getAttributes(ALIASES_KEY);
+    if (aliases.get(stableKey) instanceof Set<String> keys) {
+      return Collections.min(keys);
+    }
+    boolean isRecreated = aliases.values().stream().anyMatch(keys -> keys.contains(describedKey));
+    String key = isRecreated ? stableKey : describedKey;
+    schema.addAttribute(ALIASES_KEY, stableKey, key);
+    return key;
+  }
+
+  private String hashSources(
+      String name, Map<String, BsonDocument> sources, UnaryOperator<BsonDocument> resolver) {
+    BsonDocument identity = new BsonDocument();
+    sources.forEach(
+        (sourceName, description) -> {
+          BsonDocument source = resolver.apply(description);
+          identity.put(sourceName, source.getDocument("info", source).get("uuid", source));
+        });
+    return UUID.nameUUIDFromBytes((database + "." + name + identity.toJson()).getBytes(UTF_8))
+        .toString();
+  }
+}

@@ -2,6 +2,7 @@ package dev.shunter.planner.graph;
 
 import static dev.shunter.planner.graph.RelationSets.isSubset;
 
+import dev.shunter.core.connector.InferredSchema;
 import dev.shunter.core.expression.Column;
 import dev.shunter.core.expression.ComparisonOperator;
 import dev.shunter.core.expression.Expression;
@@ -11,6 +12,7 @@ import dev.shunter.core.expression.Expression.Comparison;
 import dev.shunter.core.expression.ExpressionProperties;
 import dev.shunter.core.expression.Expressions;
 import dev.shunter.core.type.TypeKind;
+import dev.shunter.core.type.Types;
 import dev.shunter.planner.graph.Relation.Dependency;
 import java.util.ArrayList;
 import java.util.EnumSet;
@@ -67,6 +69,7 @@ public record KeyLink(Expression source, Map<Integer, Expression> targets) {
       return;
     }
     if (target instanceof Cast cast
+        && !mayHoldFraction(graph, cast.operand())
         && KeyConversion.invertCast(cast, source) instanceof Expression key) {
       addLink(graph, key, cast.operand(), groupSet, links);
       return;
@@ -96,6 +99,16 @@ public record KeyLink(Expression source, Map<Integer, Expression> targets) {
       }
     }
     links.add(new KeyLink(source, targets));
+  }
+
+  /** An integer key would hide a fraction that is stored in an integer column without a schema. */
+  private static boolean mayHoldFraction(JoinGraph graph, Expression value) {
+    return Types.isInteger(value.type())
+        && InferredSchema.mayHoldFractions(
+            graph
+                .getRelations()
+                .get(Long.numberOfTrailingZeros(graph.getRelationSet(value)))
+                .node());
   }
 
   /**

@@ -6,6 +6,7 @@ import static dev.shunter.core.expression.ComparisonOperator.GREATER_OR_EQUAL;
 import static dev.shunter.core.expression.ComparisonOperator.LESS;
 import static dev.shunter.core.expression.ComparisonOperator.LESS_OR_EQUAL;
 
+import dev.shunter.core.connector.InferredSchema;
 import dev.shunter.core.expression.ComparisonOperator;
 import dev.shunter.core.expression.Expression;
 import dev.shunter.core.expression.Expression.Cast;
@@ -43,8 +44,10 @@ final class CastUnwrapper {
 
   private final PlanFactory factory;
   private final boolean hasFixedOffset;
+  private final boolean derivesIntegerBounds;
 
-  private CastUnwrapper(PlanFactory factory, boolean hasFixedOffset) {
+  private CastUnwrapper(PlanFactory factory, boolean hasFixedOffset, boolean derivesIntegerBounds) {
+    this.derivesIntegerBounds = derivesIntegerBounds;
     this.factory = factory;
     this.hasFixedOffset = hasFixedOffset;
   }
@@ -53,7 +56,9 @@ final class CastUnwrapper {
    * Rewrites all comparisons; {@code hasFixedOffset} if the session's time zone has no transitions.
    */
   static PlanNode unwrapCasts(PlanNode plan, PlanFactory factory, boolean hasFixedOffset) {
-    return PlanExpressions.mapAll(plan, new CastUnwrapper(factory, hasFixedOffset)::unwrap);
+    boolean derivesIntegerBounds = !InferredSchema.mayHoldFractions(plan);
+    return PlanExpressions.mapAll(
+        plan, new CastUnwrapper(factory, hasFixedOffset, derivesIntegerBounds)::unwrap);
   }
 
   private Expression unwrap(Expression expression) {
@@ -75,7 +80,9 @@ final class CastUnwrapper {
       if (source == TypeKind.TIMESTAMP && type.kind() == TypeKind.TIMESTAMPTZ) {
         return compareLocalTime(operator, operand, new Cast(constant, Type.TIMESTAMP), expression);
       }
-      if (Types.isInteger(operand.type()) && type.kind() == TypeKind.NUMERIC) {
+      if (derivesIntegerBounds
+          && Types.isInteger(operand.type())
+          && type.kind() == TypeKind.NUMERIC) {
         return Predicates.conjoin(
             compareValue(includeBound(operator), operand, roundToBigint(constant)), expression);
       }

@@ -1,6 +1,5 @@
 package dev.shunter.systemtest.conformance;
 
-import java.util.concurrent.TimeUnit;
 import static dev.shunter.systemtest.support.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -26,6 +25,7 @@ import java.sql.Statement;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.bson.Document;
 import org.junit.jupiter.api.AfterAll;
@@ -105,7 +105,6 @@ final class InferredQueriesTest {
     "push, SELECT max(_id) FROM %s WHERE price = 10.5 OR price = 11.5",
     "bind, SELECT max(p._id) FROM %s p JOIN store.quotes q ON q.amount = p.price"
   })
-  @KnownBug(id = "DOC1", symptom = "expected: \"1500\"", isIntermittent = true)
   void findsAFractionInAnInferredIntegerColumn(String policy, String template) throws SQLException {
     String name = createPrices(3000);
     getCollection(name).updateOne(Filters.eq(1500), Updates.set("price", 10.5));
@@ -114,8 +113,8 @@ final class InferredQueriesTest {
   }
 
   /**
-   * KA16. The search takes far longer than the look-ups, so the fraction nearly always arrives after
-   * it has passed the first document, and before the snapshot.
+   * KA16. The search takes far longer than the look-ups, so the fraction nearly always arrives
+   * after it has passed the first document, and before the snapshot.
    */
   @Test
   @KnownBug(id = "KA16", symptom = "0/2", isIntermittent = true)

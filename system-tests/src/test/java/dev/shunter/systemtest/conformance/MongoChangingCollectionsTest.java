@@ -1,8 +1,5 @@
 package dev.shunter.systemtest.conformance;
 
-import dev.shunter.testing.KnownBug;
-import dev.shunter.core.type.Type;
-import org.bson.Document;
 import static dev.shunter.systemtest.support.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -12,11 +9,14 @@ import dev.shunter.core.concurrent.WorkMeter;
 import dev.shunter.core.connector.BackendSession;
 import dev.shunter.core.connector.InferredSchema;
 import dev.shunter.core.connector.SnapshotChangedException;
+import dev.shunter.core.type.Type;
 import dev.shunter.systemtest.conformance.MongoDeployment.Server;
+import dev.shunter.testing.KnownBug;
 import java.io.IOException;
 import java.time.ZoneOffset;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.bson.Document;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -315,7 +315,9 @@ final class MongoChangingCollectionsTest {
         .isEqualTo(harness.runUnpushed(query, ZoneOffset.UTC));
   }
 
-  /** The second connector stands for a planner that samples before it gets the first one's facts. */
+  /**
+   * The second connector stands for a planner that samples before it gets the first one's facts.
+   */
   @Test
   @KnownBug(id = "KA18", symptom = "but was: jsonb")
   void keepsATypeThatAnotherPlannerContradicts() {
@@ -353,7 +355,8 @@ final class MongoChangingCollectionsTest {
     server.getDatabase().getCollection("readings").drop();
     server.runCommand("{create: 'readings', timeseries: {timeField: 'at'}}");
     server.insertDocuments("readings", "{at: new Date(0), rare: 'text'}");
-    assertThat(harness.discoverTables().readRows("SELECT rare FROM readings")).containsExactly("text");
+    assertThat(harness.discoverTables().readRows("SELECT rare FROM readings"))
+        .containsExactly("text");
   }
 
   private InferredSchema getSchema() {

@@ -1,7 +1,5 @@
 package dev.shunter.connector.mongodb;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.google.common.collect.Maps;
 import com.mongodb.MongoCommandException;
 import com.mongodb.MongoExecutionTimeoutException;
@@ -32,7 +30,6 @@ import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.UUID;
 import java.util.stream.Collectors;
 import org.bson.BsonArray;
 import org.bson.BsonBoolean;
@@ -128,7 +125,9 @@ final class MongoCatalog {
     } else if (declaration != null) {
       addTable(name, description, null, declaration.createFields(name), declaration.primaryKey());
     } else {
-      String schemaKey = new SchemaKeys(sampler.getSchema(), database.getName(), descriptions).assignKey(collectionName, findSources(collectionName));
+      String schemaKey =
+          new SchemaKeys(sampler.getSchema(), database.getName(), descriptions)
+              .assignKey(collectionName, findSources(collectionName));
       boolean readsNewDocuments = System.nanoTime() - startNanos < NEW_DOCUMENTS_TIMEOUT_NANOS;
       boolean isSampled =
           isView(description)

@@ -4,7 +4,6 @@ import static dev.shunter.connector.mongodb.pipeline.Template.createDocument;
 
 import dev.shunter.connector.mongodb.schema.CollectionHandle;
 import dev.shunter.connector.mongodb.schema.Field;
-import dev.shunter.core.connector.IntegerBounds;
 import dev.shunter.core.expression.Column;
 import dev.shunter.core.expression.CompiledExpression;
 import dev.shunter.core.expression.Expression;
@@ -135,7 +134,7 @@ final class Pipeline {
   }
 
   void addFilter(Expression predicate) {
-    for (Expression conjunct : IntegerBounds.splitWithOpenBounds(predicate)) {
+    for (Expression conjunct : Expressions.splitConjuncts(predicate)) {
       if (form == Form.FILTERED
           && filter != null
           && sourceColumns.containsAll(Expressions.collectColumns(conjunct))

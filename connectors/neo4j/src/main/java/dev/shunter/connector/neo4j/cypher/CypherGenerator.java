@@ -13,9 +13,9 @@ import dev.shunter.connector.neo4j.schema.TableDeclaration;
 import dev.shunter.connector.sql.UnsupportedPushdownException;
 import dev.shunter.core.catalog.TableColumn;
 import dev.shunter.core.connector.FragmentArguments;
-import dev.shunter.core.connector.IntegerBounds;
 import dev.shunter.core.expression.Column;
 import dev.shunter.core.expression.Expression;
+import dev.shunter.core.expression.Expressions;
 import dev.shunter.core.plan.Assignment;
 import dev.shunter.core.plan.JoinKind;
 import dev.shunter.core.plan.PlanNode;
@@ -232,7 +232,7 @@ public final class CypherGenerator {
   private Block translateFilter(PlanNode.Filter filter) {
     Block block = translateNode(filter.input());
     PredicateTranslator translator = new PredicateTranslator(context, block.getTerms());
-    IntegerBounds.splitWithOpenBounds(filter.predicate())
+    Expressions.splitConjuncts(filter.predicate())
         .forEach(conjunct -> block.addPredicate(translator.translateConjunct(conjunct)));
     return block;
   }

@@ -1,5 +1,7 @@
 package dev.shunter.planner;
 
+import dev.shunter.core.concurrent.CacheLimit;
+import dev.shunter.sql.algebra.PlanSizes;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.shunter.core.concurrent.SingleFlight;
@@ -24,10 +26,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Chooses the plan of each execution. Thread-safe, and free of I/O. */
 public final class Planner {
-  private static final int MAXIMUM_TEMPLATE_COUNT = 4_000;
-  private static final int MAXIMUM_CLASS_COUNT = 4_000;
-  private static final int ORDINARY_VALUE_COUNT = 200;
-  private static final int MAXIMUM_FORCED_COUNT = 1_000;
+  private static final CacheLimit PROFILE_LIMIT = CacheLimit.createFromHeap(64, 4_000);
+  private static final CacheLimit CLASS_LIMIT = CacheLimit.createFromHeap(24, 4_000);
+  private static final CacheLimit FORCED_LIMIT = CacheLimit.createFromHeap(128, 1_000);
+  private static final CacheLimit ENUMERATION_LIMIT = CacheLimit.createFromHeap(64, 100);
 
   /** Long enough that the candidates of one query keep their numbers while each is timed. */
   private static final Duration ENUMERATION_LIFETIME = Duration.ofMinutes(2);
@@ -41,29 +43,30 @@ public final class Planner {
   private final Function<String, Connector> connectors;
   private final Executor background;
   private final SingleFlight<Object> computations = new SingleFlight<>();
-  // Waking a pool thread for the upkeep of these two caches takes longer than the upkeep itself.
   private final Cache<QueryTemplate, TemplateProfile> profiles =
-      Caffeine.newBuilder()
-          .executor(Runnable::run)
-          .maximumWeight(MAXIMUM_TEMPLATE_COUNT)
-          .weigher((QueryTemplate template, TemplateProfile _) -> getWeight(template))
+      createBuilder(PROFILE_LIMIT)
+          .weigher(
+              (QueryTemplate template, TemplateProfile _) ->
+                  computeWeight(PROFILE_LIMIT, template, List.of()))
           .build();
   private final Cache<ClassKey, QueryClass> classes =
-      Caffeine.newBuilder()
-          .executor(Runnable::run)
-          .maximumWeight(MAXIMUM_CLASS_COUNT)
-          .weigher((ClassKey key, QueryClass _) -> getWeight(key.template()))
+      createBuilder(CLASS_LIMIT)
+          .weigher(
+              (ClassKey key, QueryClass queryClass) ->
+                  computeWeight(CLASS_LIMIT, key.template(), queryClass.listRetainedPlans()))
           .build();
   private final Cache<ForcedKey, PhysicalPlan> forcedPlans =
-      Caffeine.newBuilder()
-          .executor(Runnable::run)
-          .maximumSize(MAXIMUM_FORCED_COUNT)
+      createBuilder(FORCED_LIMIT)
+          .weigher(
+              (ForcedKey key, PhysicalPlan plan) ->
+                  computeWeight(FORCED_LIMIT, key.template(), List.of(plan)))
           .expireAfterWrite(FORCED_PLAN_LIFETIME)
           .build();
   private final Cache<ClassKey, List<PhysicalPlan>> enumerations =
-      Caffeine.newBuilder()
-          .executor(Runnable::run)
-          .maximumSize(100)
+      createBuilder(ENUMERATION_LIMIT)
+          .weigher(
+              (ClassKey key, List<PhysicalPlan> plans) ->
+                  computeWeight(ENUMERATION_LIMIT, key.template(), plans))
           .expireAfterAccess(ENUMERATION_LIFETIME)
           .build();
 
@@ -75,11 +78,6 @@ public final class Planner {
   public Planner(Function<String, Connector> connectors, Executor background) {
     this.connectors = connectors;
     this.background = background;
-  }
-
-  /** Returns how many ordinary templates, and their plans, take the memory of this one. */
-  public static int getWeight(QueryTemplate template) {
-    return 1 + (template.getColumnCount() + template.getParameterCount()) / ORDINARY_VALUE_COUNT;
   }
 
   public Decision choosePlan(
@@ -108,7 +106,11 @@ public final class Planner {
     long epochHash = profile.hashEpochTimes(model);
     while (true) {
       ClassKey key = new ClassKey(template, subject.classKey() + epochHash);
-      QueryClass queryClass = classes.get(key, _ -> new QueryClass(nowNanos));
+      // Replacing a value by itself makes the cache weigh it again.
+      QueryClass queryClass =
+          classes.get(
+              key,
+              _ -> new QueryClass(nowNanos, grown -> classes.asMap().replace(key, grown, grown)));
       if (queryClass.choosePlan(subject, nowNanos, background) instanceof Decision decision) {
         return decision;
       }
@@ -151,6 +153,17 @@ public final class Planner {
               new ForcedKey(template, subject.classKey(), policy.kind()),
               () -> subject.replan(policy, Restrictions.NONE));
     };
+  }
+
+  /** Waking a pool thread for the upkeep of a cache takes longer than the upkeep itself. */
+  private static Caffeine<Object, Object> createBuilder(CacheLimit limit) {
+    return Caffeine.newBuilder().executor(Runnable::run).maximumWeight(limit.byteLimit());
+  }
+
+  private static int computeWeight(
+      CacheLimit limit, QueryTemplate template, List<PhysicalPlan> plans) {
+    return limit.computeWeight(
+        PlanSizes.estimateByteCount(template, plans.stream().map(PhysicalPlan::getRoot).toList()));
   }
 
   private <K, V> V getOrCompute(Cache<K, V> cache, K key, Supplier<V> supplier) {

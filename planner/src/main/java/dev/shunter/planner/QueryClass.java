@@ -1,5 +1,6 @@
 package dev.shunter.planner;
 
+import java.util.function.Consumer;
 import dev.shunter.core.concurrent.SingleFlight;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.model.Hashes;
@@ -42,6 +43,7 @@ public final class QueryClass {
   private static final String FIRST_SEARCH_KEY = "first search";
 
   private final long creationNanos;
+  private final Consumer<QueryClass> changeListener;
   private final SingleFlight<Object> computations = new SingleFlight<>();
   private final Map<Long, Optional<PhysicalPlan>> measuredPlans = new ConcurrentHashMap<>();
   private final Map<StallSet, Optional<PhysicalPlan>> hedgePlans = new ConcurrentHashMap<>();
@@ -55,7 +57,9 @@ public final class QueryClass {
   private volatile long searchedSiteHash;
   private volatile long nextExperimentNanos;
 
-  QueryClass(long nowNanos) {
+  /** {@code changeListener} receives this class whenever its retained plans have changed. */
+  QueryClass(long nowNanos, Consumer<QueryClass> changeListener) {
+    this.changeListener = changeListener;
     creationNanos = nowNanos;
     searchNanos = nowNanos;
     nextExperimentNanos = nowNanos;
@@ -91,6 +95,7 @@ public final class QueryClass {
   private PhysicalPlan searchFirstPlan(PlanningSubject subject) {
     PhysicalPlan plan = subject.replan(Policy.LEARNED, Restrictions.NONE);
     candidates = List.of(plan);
+    changeListener.accept(this);
     return plan;
   }
 
@@ -98,6 +103,12 @@ public final class QueryClass {
   public List<PhysicalPlan> listPlans() {
     List<PhysicalPlan> plans = new ArrayList<>(candidates);
     measuredPlans.values().forEach(plan -> plan.ifPresent(plans::add));
+    return plans;
+  }
+
+  List<PhysicalPlan> listRetainedPlans() {
+    List<PhysicalPlan> plans = listPlans();
+    hedgePlans.values().forEach(plan -> plan.ifPresent(plans::add));
     return plans;
   }
 
@@ -134,6 +145,7 @@ public final class QueryClass {
             () -> {
               Optional<PhysicalPlan> plan = Optional.ofNullable(supplier.get());
               plans.put(key, plan);
+              changeListener.accept(this);
               return plan;
             })
         .orElse(null);
@@ -198,6 +210,7 @@ public final class QueryClass {
       candidates = CandidateSearch.searchCandidates(subject, seed);
       measuredPlans.clear();
       hedgePlans.clear();
+      changeListener.accept(this);
     } catch (SqlException _) {
       // A backend was removed since the query ran, so the class will not be used again.
     }

@@ -20,12 +20,18 @@ public final class PlanningBudget {
   private final WorkMeter meter = WorkMeter.getCurrent();
   private long stepCount;
   private long byteCount;
+  private long chargedByteCount;
 
   private PlanningBudget() {}
 
-  /** Runs {@code action} under a new budget. */
+  /** Runs {@code action} under a new budget, whose bytes are reserved for the current statement. */
   public static <T extends @Nullable Object> T runPlanning(Supplier<T> action) {
-    return ScopedValue.where(CURRENT, new PlanningBudget()).call(action::get);
+    PlanningBudget budget = new PlanningBudget();
+    try {
+      return ScopedValue.where(CURRENT, budget).call(action::get);
+    } finally {
+      budget.meter.releaseBytes(budget.chargedByteCount);
+    }
   }
 
   /** Counts a unit of work of about the size of one node's visit. */
@@ -50,6 +56,9 @@ public final class PlanningBudget {
   }
 
   private void checkLimits() {
+    long addedByteCount = byteCount - chargedByteCount;
+    chargedByteCount = byteCount;
+    meter.chargeBytes(addedByteCount);
     meter.checkLimits();
     if (byteCount > MAXIMUM_BYTE_COUNT || stepCount > MAXIMUM_STEP_COUNT) {
       throw new SqlException(

@@ -1,5 +1,16 @@
 package dev.shunter.server.activity;
 
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.BlockingQueue;
+import com.fasterxml.jackson.databind.MappingIterator;
+import com.google.common.util.concurrent.Uninterruptibles;
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
+import java.io.UncheckedIOException;
+import java.io.OutputStream;
+import java.io.IOException;
+import java.time.Duration;
 import dev.shunter.cluster.ClusterNode;
 import dev.shunter.core.concurrent.CancellationToken;
 import dev.shunter.core.error.SqlException;
@@ -19,11 +30,25 @@ import java.util.function.Function;
 
 /** A function that this node and all reachable peers evaluate concurrently. Thread-safe. */
 public final class ClusterCall<Q, R> {
-  private static final int TIMEOUT_SECONDS = 5;
+  private static final Logger LOGGER = LoggerFactory.getLogger(ClusterCall.class);
+  private static final Duration TIMEOUT = Duration.ofSeconds(5);
+
+  /** A response in progress holds a chunk, and at most one file of the query history. */
+  private static final int MAXIMUM_RESPONSE_COUNT = 8;
+
+  private static final int QUEUE_LENGTH = 256;
+
+  /** What the thread of one peer passes to the caller. */
+  private sealed interface Event<R> {
+    record Row<R>(R row) implements Event<R> {}
+
+    record End<R>(String peer, boolean isComplete) implements Event<R> {}
+  }
 
   private final ClusterNode<?> cluster;
   private final Class<R[]> rowsType;
-  private final Function<Q, List<R>> function;
+  private final Function<Q, Iterable<R>> function;
+  private final Semaphore responsePermits = new Semaphore(MAXIMUM_RESPONSE_COUNT, true);
   private final PeerCalls calls;
 
   /** Serves {@code function} to peers under {@code topic}, which ends with the format version. */
@@ -33,7 +58,7 @@ public final class ClusterCall<Q, R> {
       String topic,
       Class<Q> requestType,
       Class<R[]> rowsType,
-      Function<Q, List<R>> function) {
+      Function<Q, Iterable<R>> function) {
     this.cluster = cluster;
     this.rowsType = rowsType;
     this.function = function;
@@ -42,37 +67,79 @@ public final class ClusterCall<Q, R> {
             cluster,
             nodeName,
             topic,
-            (request, _) ->
-                Json.encodeValue(function.apply(Json.decodeValue(request, requestType))));
+            (request, response, cancellation) ->
+                writeRows(Json.decodeValue(request, requestType), response, cancellation));
   }
 
-  /** Returns the rows of all nodes, and passes a warning for each peer that does not answer. */
+  /**
+   * Returns the rows of all nodes, and passes a warning for each peer that does not answer. Raises
+   * 53200 if the current statement has no memory for the rows.
+   */
   public List<R> gatherRows(Q request, Consumer<String> warningListener) {
     byte[] bytes = Json.encodeValue(request);
     CancellationToken cancellation = new CancellationToken();
-    Map<String, CompletableFuture<byte[]>> responses = new TreeMap<>();
-    for (String peer : cluster.listReachablePeers()) {
-      responses.put(
-          peer,
-          CompletableFuture.supplyAsync(
-                  () -> calls.callPeer(peer, bytes, cancellation), Thread::startVirtualThread)
-              .orTimeout(TIMEOUT_SECONDS, TimeUnit.SECONDS));
-    }
+    List<String> peers = List.copyOf(cluster.listReachablePeers());
+    BlockingQueue<Event<R>> events = new ArrayBlockingQueue<>(QUEUE_LENGTH + 2 * peers.size());
     try {
-      List<R> rows = new ArrayList<>(function.apply(request));
-      responses.forEach(
-          (peer, response) -> {
-            try {
-              Collections.addAll(rows, Json.decodeValue(response.join(), rowsType));
-            } catch (CompletionException _) {
+      for (String peer : peers) {
+        Thread.startVirtualThread(() -> callPeer(peer, bytes, cancellation, events));
+      }
+      RowList<R> rows = new RowList<>(rowsType.getComponentType());
+      function.apply(request).forEach(rows::addRow);
+      for (int openCount = peers.size(); openCount > 0; ) {
+        switch (Uninterruptibles.takeUninterruptibly(events)) {
+          case Event.Row<R>(R row) -> rows.addRow(row);
+          case Event.End<R>(String peer, boolean isComplete) -> {
+            openCount--;
+            if (!isComplete) {
               warningListener.accept(
                   "node %s did not answer within %d s, so its rows are missing"
-                      .formatted(peer, TIMEOUT_SECONDS));
+                      .formatted(peer, TIMEOUT.toSeconds()));
             }
-          });
-      return rows;
+          }
+        }
+      }
+      return rows.getRows();
     } finally {
       cancellation.cancel(new SqlException(SqlState.QUERY_CANCELED, "the call has ended"));
+      // After the cancellation, each thread adds at most one row and its end.
+      events.clear();
+    }
+  }
+
+  private void callPeer(
+      String peer, byte[] request, CancellationToken cancellation, BlockingQueue<Event<R>> events) {
+    boolean isComplete = false;
+    try {
+      isComplete =
+          calls.callPeer(
+              peer,
+              request,
+              cancellation,
+              TIMEOUT,
+              response -> {
+                MappingIterator<R> rows = Json.readArray(response, rowsType.getComponentType());
+                while (rows.hasNextValue()) {
+                  cancellation.throwIfCancelled();
+                  Uninterruptibles.putUninterruptibly(events, new Event.Row<>(rows.nextValue()));
+                }
+                return true;
+              });
+    } catch (SqlException | UncheckedIOException exception) {
+      LOGGER.debug("A call to member {} failed", peer, exception);
+    } finally {
+      Uninterruptibles.putUninterruptibly(events, new Event.End<>(peer, isComplete));
+    }
+  }
+
+  private void writeRows(Q request, OutputStream response, CancellationToken cancellation)
+      throws IOException {
+    responsePermits.acquireUninterruptibly();
+    try {
+      cancellation.throwIfCancelled();
+      Json.writeArray(function.apply(request), response);
+    } finally {
+      responsePermits.release();
     }
   }
 }

@@ -34,7 +34,7 @@ public final class ClusterQueries {
             "queries.recent.1",
             QueryFilter.class,
             QueryRecord[].class,
-            local::listRecent);
+            local::iterateRecent);
     archived =
         new ClusterCall<>(
             cluster,

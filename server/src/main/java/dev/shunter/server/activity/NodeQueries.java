@@ -93,6 +93,13 @@ public final class NodeQueries implements AutoCloseable {
 
   /** Returns the executions and experiments in memory, newest first. */
   public List<QueryRecord> listRecent(QueryFilter filter) {
+    RowList<QueryRecord> rows = new RowList<>(QueryRecord.class);
+    iterateRecent(filter).forEach(rows::addRow);
+    return rows.getRows();
+  }
+
+  /** As {@link #listRecent}, but creates each record on demand. */
+  Iterable<QueryRecord> iterateRecent(QueryFilter filter) {
     QueryLog log = engine.getLog();
     return log.createRecords(
         log.listEntriesAfter(0).reversed().stream()
@@ -101,7 +108,7 @@ public final class NodeQueries implements AutoCloseable {
             .toList());
   }
 
-  List<FinishedQuery> listArchived(QueryFilter filter) {
+  Iterable<FinishedQuery> listArchived(QueryFilter filter) {
     return archive.searchEntries(filter);
   }
 

@@ -1,5 +1,6 @@
 package dev.shunter.server.activity;
 
+import com.google.common.collect.FluentIterable;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Joiner;
@@ -86,12 +87,12 @@ final class QueryArchive {
     }
   }
 
-  /** Returns the matching entries, newest first. */
-  List<FinishedQuery> searchEntries(QueryFilter filter) {
+  /** Returns the matching entries, newest first, and reads their files on demand. */
+  FluentIterable<FinishedQuery> searchEntries(QueryFilter filter) {
     flushEntries();
-    return listFiles().stream()
-        .flatMap(file -> readLines(file).reversed().stream())
-        .flatMap(line -> parseField(line, 0, FinishedQuery.class))
+    return FluentIterable.from(listFiles())
+        .transformAndConcat(file -> readLines(file).reversed())
+        .transformAndConcat(line -> parseField(line, 0, FinishedQuery.class).toList())
         .filter(
             query ->
                 filter.matchesQuery(
@@ -99,8 +100,7 @@ final class QueryArchive {
                     Joiner.on('\n')
                         .skipNulls()
                         .join(query.text(), query.errorCode(), query.errorMessage())))
-        .limit(filter.limit())
-        .toList();
+        .limit(filter.limit());
   }
 
   Optional<QueryDetail> findEntry(long queryId) {
@@ -119,8 +119,12 @@ final class QueryArchive {
     long fileSize = file.toFile().length();
     byte[] line = formatLine(new QueryDetail(entry.summary()));
     if (fileSize < FILE_BYTE_LIMIT / 2) {
-      byte[] detailedLine = formatLine(entry.describer().get());
-      line = detailedLine.length <= DETAIL_BYTE_LIMIT ? detailedLine : line;
+      try {
+        byte[] detailedLine = formatLine(entry.describer().get());
+        line = detailedLine.length <= DETAIL_BYTE_LIMIT ? detailedLine : line;
+      } catch (RuntimeException | StackOverflowError failure) {
+        LOGGER.debug("Archiving query {} without its plan", entry.summary().queryId(), failure);
+      }
     }
     if (fileSize + line.length > FILE_BYTE_LIMIT) {
       droppedCount.increment();

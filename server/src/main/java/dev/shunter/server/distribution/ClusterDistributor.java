@@ -42,13 +42,14 @@ public final class ClusterDistributor implements FragmentDistributor {
     this.localMember = localMember;
     this.cluster = cluster;
     this.executor = executor;
+    SplitService service = new SplitService(backends, executor);
     // Another version may evaluate differently. It does not answer, so its splits run elsewhere.
     calls =
         new PeerCalls(
             cluster,
             localMember,
             "splits." + ProductVersion.VERSION,
-            new SplitService(backends, executor)::handleRequest);
+            (request, response, cancellation) -> response.write(service.handleRequest(request, cancellation)));
   }
 
   @Override

@@ -1,5 +1,11 @@
 package dev.shunter.server.distribution;
 
+import com.google.common.collect.Comparators;
+import java.io.ByteArrayInputStream;
+import java.io.UncheckedIOException;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.InputStream;
 import dev.shunter.cluster.ClusterNode;
 import dev.shunter.core.concurrent.CancellationToken;
 import dev.shunter.core.error.SqlException;
@@ -7,7 +13,6 @@ import dev.shunter.core.error.SqlState;
 import java.io.ByteArrayOutputStream;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -15,7 +20,6 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BiFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -31,6 +35,20 @@ public final class PeerCalls {
   private static final Duration REACHABILITY_INTERVAL = Duration.ofMillis(200);
   private static final Duration CHUNK_TIMEOUT = Duration.ofSeconds(10);
 
+  /** Answers the requests of peers. */
+  @FunctionalInterface
+  public interface Service {
+    /** A write to {@code response} blocks until the peer has read the preceding chunk. */
+    void writeResponse(byte[] request, OutputStream response, CancellationToken cancellation)
+        throws IOException;
+  }
+
+  /** Consumes a response while it arrives. */
+  @FunctionalInterface
+  public interface ResponseReader<T> {
+    T readResponse(InputStream response) throws IOException;
+  }
+
   private enum Kind {
     /** A part of a message, which the receiver acknowledges unless it is the last. */
     CHUNK,
@@ -44,14 +62,14 @@ public final class PeerCalls {
   private final ClusterNode<?> cluster;
   private final String localMember;
   private final String topic;
-  private final BiFunction<byte[], CancellationToken, byte[]> service;
+  private final Service service;
   private final Map<String, Call> calls = new ConcurrentHashMap<>();
 
   public PeerCalls(
       ClusterNode<?> cluster,
       String localMember,
       String topic,
-      BiFunction<byte[], CancellationToken, byte[]> service) {
+      Service service) {
     this.cluster = cluster;
     this.localMember = localMember;
     this.topic = topic;
@@ -62,10 +80,24 @@ public final class PeerCalls {
 
   /** Returns the response of the service on {@code peer}, for which it waits until cancelled. */
   public byte[] callPeer(String peer, byte[] request, CancellationToken cancellation) {
+    return callPeer(peer, request, cancellation, ChronoUnit.YEARS.getDuration(), InputStream::readAllBytes);
+  }
+
+  /** Passes the response to {@code reader}, which fails if a chunk takes over {@code timeout}. */
+  public <T> T callPeer(
+      String peer,
+      byte[] request,
+      CancellationToken cancellation,
+      Duration timeout,
+      ResponseReader<T> reader) {
     try (Call call = new Call(UUID.randomUUID().toString(), peer)) {
       cancellation.addListener(call.cancellation::cancel);
-      call.sendMessage(request, true);
-      return call.receiveMessage(ChronoUnit.YEARS.getDuration());
+      OutputStream output = call.new MessageOutput(true);
+      output.write(request);
+      output.close();
+      return reader.readResponse(call.new MessageInput(timeout));
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
     }
   }
 
@@ -73,10 +105,13 @@ public final class PeerCalls {
     if (frame.isFirst()) {
       try (Call call = new Call(frame.callId(), frame.sender())) {
         call.frames.add(frame);
-        call.sendMessage(
-            service.apply(call.receiveMessage(CHUNK_TIMEOUT), call.cancellation), false);
+        byte[] request = call.new MessageInput(CHUNK_TIMEOUT).readAllBytes();
+        // After a failure, the response stays open, so that the peer receives an abort.
+        OutputStream response = call.new MessageOutput(false);
+        service.writeResponse(request, response, call.cancellation);
+        response.close();
         call.isAnswered = true;
-      } catch (RuntimeException e) {
+      } catch (IOException | RuntimeException e) {
         LOGGER.debug("A call from member {} failed", frame.sender(), e);
       }
     } else if (calls.get(frame.callId()) instanceof Call call) {
@@ -107,28 +142,76 @@ public final class PeerCalls {
       calls.put(id, this);
     }
 
-    void sendMessage(byte[] message, boolean isRequest) {
-      for (int start = 0; ; start += CHUNK_LENGTH) {
-        int end = Math.min(message.length, start + CHUNK_LENGTH);
-        sendFrame(
-            isRequest && start == 0,
-            end == message.length ? Kind.LAST_CHUNK : Kind.CHUNK,
-            Arrays.copyOfRange(message, start, end));
-        if (end == message.length) {
-          return;
+    /** Sends each full chunk, and the last one when it is closed. */
+    final class MessageOutput extends OutputStream {
+      private final ByteArrayOutputStream chunk = new ByteArrayOutputStream();
+      private boolean isFirstOfCall;
+
+      MessageOutput(boolean isRequest) {
+        isFirstOfCall = isRequest;
+      }
+
+      @Override
+      public void write(int value) {
+        write(new byte[] {(byte) value}, 0, 1);
+      }
+
+      @Override
+      public void write(byte[] bytes, int offset, int length) {
+        for (int writtenCount = 0; writtenCount < length; ) {
+          if (chunk.size() == CHUNK_LENGTH) {
+            sendChunk(Kind.CHUNK);
+            takeFrame(CHUNK_TIMEOUT);
+          }
+          int count = Math.min(length - writtenCount, CHUNK_LENGTH - chunk.size());
+          chunk.write(bytes, offset + writtenCount, count);
+          writtenCount += count;
         }
-        takeFrame(CHUNK_TIMEOUT);
+      }
+
+      @Override
+      public void close() {
+        sendChunk(Kind.LAST_CHUNK);
+      }
+
+      private void sendChunk(Kind kind) {
+        sendFrame(isFirstOfCall, kind, chunk.toByteArray());
+        isFirstOfCall = false;
+        chunk.reset();
       }
     }
 
-    byte[] receiveMessage(Duration firstTimeout) {
-      ByteArrayOutputStream message = new ByteArrayOutputStream();
-      for (Frame frame = takeFrame(firstTimeout); ; frame = takeFrame(CHUNK_TIMEOUT)) {
-        message.writeBytes(frame.bytes());
-        if (frame.kind() == Kind.LAST_CHUNK) {
-          return message.toByteArray();
+    /** Requests each chunk when it begins to read the preceding one. */
+    final class MessageInput extends InputStream {
+      private InputStream chunk = InputStream.nullInputStream();
+      private Duration timeout;
+      private boolean isLastChunk;
+
+      MessageInput(Duration timeout) {
+        this.timeout = timeout;
+      }
+
+      @Override
+      public int read() throws IOException {
+        return getChunk().read();
+      }
+
+      @Override
+      public int read(byte[] bytes, int offset, int length) throws IOException {
+        return getChunk().read(bytes, offset, length);
+      }
+
+      private InputStream getChunk() throws IOException {
+        while (chunk.available() == 0 && !isLastChunk) {
+          Frame frame = takeFrame(timeout);
+          timeout = Comparators.min(timeout, CHUNK_TIMEOUT);
+          chunk = new ByteArrayInputStream(frame.bytes());
+          isLastChunk = frame.kind() == Kind.LAST_CHUNK;
+          if (!isLastChunk) {
+            sendFrame(false, Kind.ACKNOWLEDGEMENT, new byte[0]);
+          }
         }
-        sendFrame(false, Kind.ACKNOWLEDGEMENT, new byte[0]);
+        return chunk;
       }
     }
 

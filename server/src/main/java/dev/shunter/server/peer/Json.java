@@ -1,5 +1,10 @@
 package dev.shunter.server.peer;
 
+import com.fasterxml.jackson.databind.SerializationFeature;
+import com.fasterxml.jackson.databind.MappingIterator;
+import com.fasterxml.jackson.core.JsonGenerator;
+import java.io.OutputStream;
+import java.io.InputStream;
 import com.fasterxml.jackson.databind.DeserializationContext;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -37,6 +42,23 @@ public final class Json {
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
     }
+  }
+
+  /** Writes {@code elements} as an array, one at a time, and leaves {@code output} open. */
+  public static void writeArray(Iterable<?> elements, OutputStream output) throws IOException {
+    MAPPER
+        .writer()
+        .without(SerializationFeature.FLUSH_AFTER_WRITE_VALUE)
+        .without(JsonGenerator.Feature.AUTO_CLOSE_TARGET)
+        .writeValuesAsArray(output)
+        .writeAll(elements)
+        .close();
+  }
+
+  /** Returns the elements of an array, which are decoded on demand. */
+  public static <T> MappingIterator<T> readArray(InputStream input, Class<?> elementType)
+      throws IOException {
+    return MAPPER.readerFor(elementType).readValues(input);
   }
 
   public static <T> T decodeValue(byte[] bytes, Class<T> type) {

@@ -81,6 +81,24 @@ class ClusterQueriesTest {
         .contains("shunter_backend_statement_duration_seconds_count{backend=\"sales\"}");
   }
 
+  /** STR6. The response has several chunks, which end inside characters. */
+  @Test
+  void streamsALargeResponseOfAPeer() throws Exception {
+    String text = "SELECT id AS streamed FROM sales.orders /* " + "€".repeat(1900) + " */";
+    try (Connection connection = worker.connect("admin")) {
+      for (int count = 0; count < 300; count++) {
+        runSql(connection, text);
+      }
+    }
+    assertThat(
+            runQuery(
+                observer,
+                "admin",
+                "SELECT count(*) FROM shunter.queries WHERE NOT is_exploration AND text = '%s'"
+                    .formatted(text)))
+        .containsExactly("300");
+  }
+
   @Test
   void cancelsOnlyTheNamedStatementOfAPeer() throws Exception {
     try (Connection connection = worker.connect("ana")) {

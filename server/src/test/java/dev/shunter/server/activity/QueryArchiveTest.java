@@ -59,6 +59,18 @@ class QueryArchiveTest {
     assertThat(listTexts()).hasSize(11).startsWith("after").endsWith("before");
   }
 
+  @Test
+  void keepsEveryEntryIfOnePlanCannotBeDescribed() {
+    var summary = new FinishedQuery(1, "planner1", Instant.now(), "ana", "deep", 1, 0, null, null);
+    archive.addEntry(
+        summary,
+        () -> {
+          throw new StackOverflowError();
+        });
+    addEntry(summary.finishedAt(), "next");
+    assertThat(listTexts()).containsExactly("next", "deep");
+  }
+
   private void addEntry(Instant time, String text) {
     long queryId = new QueryIds(0, () -> time).createId();
     var summary = new FinishedQuery(queryId, "planner1", time, "ana", text, 1, 0, null, null);

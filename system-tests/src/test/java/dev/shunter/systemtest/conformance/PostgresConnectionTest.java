@@ -51,7 +51,6 @@ final class PostgresConnectionTest {
   void poolsNoConnectionWithAnIncompleteRequest() throws Exception {
     try (ConnectorHarness harness = server.createHarness(Map.of()).discoverTables()) {
       BoundFragment lookUp = harness.prepareQuery("SELECT id FROM orders WHERE id = $1", 7L);
-      assertThat(readOnce(harness, lookUp)).containsExactly("7");
       List<Object> parameters =
           Collections.nCopies(lookUp.context().parameters().size(), new Object());
       BoundFragment invalid =
@@ -59,6 +58,7 @@ final class PostgresConnectionTest {
               lookUp.plan(), lookUp.prepared(), lookUp.context().withParameters(parameters));
       BoundFragment process = harness.prepareQuery("TABLE process");
       List<String> processId = readOnce(harness, process);
+      assertThat(readOnce(harness, lookUp)).containsExactly("7");
       assertThatThrownBy(() -> readOnce(harness, invalid)).isInstanceOf(ClassCastException.class);
       String condition = "pid = " + processId.getFirst();
       waitUntil("the connection is closed", TIMEOUT, () -> countProcesses(condition) == 0);

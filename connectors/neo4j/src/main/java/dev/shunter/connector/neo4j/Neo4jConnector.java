@@ -97,6 +97,10 @@ final class Neo4jConnector implements Connector {
 
   @Override
   public void checkHealth() {
+    backend.getPool().runHealthCheck(this::pingServer);
+  }
+
+  private void pingServer() {
     try {
       new StatementRunner(backend, System.nanoTime() + HEALTH_TIMEOUT.toNanos()).readBookmark();
     } catch (BackendUnavailableException exception) {
@@ -106,7 +110,6 @@ final class Neo4jConnector implements Connector {
           ? backend.createUnavailable(cause)
           : new BackendUnavailableException(backend.getName(), "it is overloaded", exception);
     }
-    backend.getPool().closeExpiredConnections();
   }
 
   @Override

@@ -90,7 +90,7 @@ final class PageSampler {
   }
 
   static boolean canSample(PostgresTable table) {
-    return SAMPLED_KINDS.contains(table.sqlTable().kind());
+    return table.definition().hasSystemColumns() && SAMPLED_KINDS.contains(table.sqlTable().kind());
   }
 
   private long[] estimateRowCounts() {

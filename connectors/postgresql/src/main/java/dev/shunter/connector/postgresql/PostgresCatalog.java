@@ -43,7 +43,8 @@ final class PostgresCatalog {
   private static final String RELATION_QUERY =
       """
       SELECT oid::int8, nspname::text, relname::text, relkind::text, %s,
-             relrowsecurity OR relhassubclass, relispartition, has_usage, relrowsecurity
+             relrowsecurity OR relhassubclass, relispartition, has_usage, relrowsecurity,
+             has_table_privilege(oid, 'SELECT') IS TRUE
       FROM relations c ORDER BY c.nspname, c.relname
       """
           .formatted(TableDefinition.RELATION_DIGEST);
@@ -132,6 +133,7 @@ final class PostgresCatalog {
                         Type.BOOLEAN,
                         Type.BOOLEAN,
                         Type.BOOLEAN,
+                        Type.BOOLEAN,
                         Type.BOOLEAN)),
                 createQuery(
                     COLUMN_QUERY,
@@ -217,7 +219,7 @@ final class PostgresCatalog {
             usage.enumDigests,
             isSelfContained,
             sourceOids,
-            isStored);
+            isStored, relation.getBoolean(9));
     Map<String, ColumnCollation> collationsByColumn = new HashMap<>();
     for (Row column : columns) {
       ColumnCollation collation =

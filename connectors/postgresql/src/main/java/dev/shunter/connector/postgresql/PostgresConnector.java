@@ -1,5 +1,7 @@
 package dev.shunter.connector.postgresql;
 
+import dev.shunter.connector.postgresql.wire.WireStatement;
+import dev.shunter.core.type.Type;
 import dev.shunter.connector.postgresql.wire.Login;
 import dev.shunter.connector.postgresql.wire.WireBackend;
 import dev.shunter.connector.postgresql.wire.WireConnector;
@@ -28,6 +30,13 @@ final class PostgresConnector extends WireConnector {
     super(new WireBackend(backendName, login, new PostgresEngine()));
     this.schema = schema;
     this.profile = profile;
+  }
+
+  boolean isStandby() {
+    return backend
+        .queryRows(WireStatement.createPrepared("SELECT pg_catalog.pg_is_in_recovery()", Type.BOOLEAN))
+        .getFirst()
+        .getBoolean(0);
   }
 
   @Override

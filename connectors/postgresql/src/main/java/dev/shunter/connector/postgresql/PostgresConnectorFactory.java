@@ -25,6 +25,7 @@ public final class PostgresConnectorFactory implements ConnectorFactory<Postgres
         configuration.createEndpoints(),
         endpoint ->
             new PostgresConnector(
-                backendName, configuration.createLogin(endpoint), configuration.schema(), profile));
+                backendName, configuration.createLogin(endpoint), configuration.schema(), profile),
+ connector -> ((PostgresConnector) connector).isStandby());
   }
 }

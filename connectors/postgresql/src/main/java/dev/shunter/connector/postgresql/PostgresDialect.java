@@ -150,6 +150,10 @@ final class PostgresDialect extends SqlDialect {
   @Override
   protected SqlExpression translateCast(SqlExpression operand, Type type) {
     requireSupport(!operand.type().containsKind(TypeKind.RECORD), "a cast of a record");
+    // Lengths and bytes of text differ in another encoding.
+    requireSupport(
+        profile.isUtf8() || type.equals(Type.TEXT) || !(isCollatable(operand.type()) || isCollatable(type)),
+        "a cast of text in another encoding than UTF-8");
     for (Type castType : List.of(operand.type(), type)) {
       requirements.recordOperand(castType);
       if (isCollatable(operand.type()) || isCollatable(type)) {

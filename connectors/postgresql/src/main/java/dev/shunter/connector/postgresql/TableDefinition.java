@@ -13,6 +13,8 @@ import java.util.Set;
  * @param isSelfContained whether a scan reads no other relation and evaluates no expression
  * @param sourceOids the relations behind its partitions, children, view definition and policies
  * @param isStored whether a scan evaluates no view definition or policy, and reads no foreign table
+ * @param hasSystemColumns whether the user may read {@code ctid} and {@code xmin}, which a grant on
+ *     some columns does not allow
  */
 record TableDefinition(
     String sqlName,
@@ -21,9 +23,12 @@ record TableDefinition(
     Map<Long, Long> enumDigests,
     boolean isSelfContained,
     Set<Long> sourceOids,
-    boolean isStored) {
+    boolean isStored, boolean hasSystemColumns) {
 
-  /** An expression over the {@code pg_class} row {@code c}. */
+  /**
+   * An expression over the {@code pg_class} row {@code c}. It includes what {@link DatabaseProfile}
+   * derives from, which a restore or a failover can change under equal tables.
+   */
   static final String RELATION_DIGEST =
       """
       pg_catalog.hashtextextended(ROW(c.relkind, c.relrowsecurity, c.relkind = 'r' AND c.relhassubclass,
@@ -32,7 +37,11 @@ record TableDefinition(
         ARRAY(SELECT ROW(indkey, indnkeyatts) FROM pg_catalog.pg_index
               WHERE indrelid = c.oid AND indisprimary AND indisvalid),
         EXISTS (SELECT FROM pg_catalog.pg_constraint
-                WHERE conrelid = c.oid AND contype = 'n' AND NOT convalidated OFFSET 0))::text, 0)
+                WHERE conrelid = c.oid AND contype = 'n' AND NOT convalidated OFFSET 0),
+        (SELECT ROW(encoding, datcollate, datctype, j -> 'datlocprovider', j -> 'datlocale', j -> 'daticulocale',
+                    pg_catalog.current_setting('server_version_num')::int4 / 10000)
+         FROM pg_catalog.pg_database d, pg_catalog.to_jsonb(d) j
+         WHERE datname = pg_catalog.current_database()))::text, 0)
       """;
 
   /** An expression over the {@code pg_type} row {@code t}. */

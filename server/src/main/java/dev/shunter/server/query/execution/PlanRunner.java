@@ -1,5 +1,7 @@
 package dev.shunter.server.query.execution;
 
+import dev.shunter.core.concurrent.CacheLimit;
+import dev.shunter.sql.algebra.PlanSizes;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.shunter.core.catalog.Table;
@@ -23,12 +25,17 @@ public final class PlanRunner {
   public record CompiledPlan(
       ExecutablePlan executable, Map<Integer, FragmentControl> controls, boolean isVolatile) {}
 
+  /** An entry retains its plan's nodes, and operators of about the same size. */
+  private static final CacheLimit COMPILED_LIMIT = CacheLimit.createFromHeap(32, 8_000);
+
   private final QueryExecutor executor;
   private final BackendDirectory backends;
   private final long resultByteLimit;
   private final TableSamples tableSamples = new TableSamples();
   private final Cache<PhysicalPlan, CompiledPlan> compiledPlans =
-      Caffeine.newBuilder().executor(Runnable::run).weakKeys().maximumSize(8_000).build();
+      Caffeine.newBuilder().executor(Runnable::run).weakKeys().maximumWeight(COMPILED_LIMIT.byteLimit())
+          .weigher((PhysicalPlan plan, CompiledPlan _) -> COMPILED_LIMIT.computeWeight(2 * PlanSizes.estimateByteCount(plan.getRoot())))
+          .build();
 
   public PlanRunner(QueryExecutor executor, BackendDirectory backends, long resultByteLimit) {
     this.executor = executor;

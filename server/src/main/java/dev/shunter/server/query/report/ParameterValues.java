@@ -1,5 +1,7 @@
 package dev.shunter.server.query.report;
 
+import dev.shunter.core.vector.ObjectVector;
+import java.util.Arrays;
 import dev.shunter.core.conversion.TextCodec;
 import dev.shunter.core.expression.Expression;
 import dev.shunter.core.expression.Expressions;
@@ -39,6 +41,14 @@ public final class ParameterValues {
         values[index] = OMITTED;
       }
     }
+  }
+
+  PlanNode getPlan() {
+    return plan;
+  }
+
+  long estimateByteCount() {
+    return Arrays.stream(values).mapToLong(value -> 4 + ObjectVector.estimateValueByteCount(value)).sum();
   }
 
   /** Returns an element such as {@code $2 = '42'} for each parameter that the plan uses. */

@@ -1,9 +1,10 @@
 package dev.shunter.server.query.report;
 
+import com.google.common.collect.Lists;
+import com.google.common.base.CharMatcher;
 import dev.shunter.core.error.SqlState;
 import dev.shunter.core.text.Texts;
 import dev.shunter.planner.Decision;
-import dev.shunter.planner.Planner;
 import dev.shunter.planner.search.PhysicalPlan;
 import dev.shunter.server.query.execution.QueryRequest;
 import dev.shunter.server.query.execution.RunTrace;
@@ -22,7 +23,11 @@ import org.jspecify.annotations.Nullable;
 /** This node's most recent executions, and its totals per backend. Thread-safe. */
 public final class QueryLog {
   private static final int CAPACITY = 1 << 14;
+  private static final long BYTE_LIMIT = Runtime.getRuntime().maxMemory() / 20;
+  private static final int ENTRY_BYTE_COUNT = 400;
+  private static final int FRAGMENT_BYTE_COUNT = 150;
   private static final int MAXIMUM_TEXT_LENGTH = 2048;
+  private static final CharMatcher LATIN_1 = CharMatcher.inRange('\0', '\u00ff');
   private static final double NANOS_PER_MILLI = 1e6;
 
   /** How a query ended. */
@@ -53,14 +58,15 @@ public final class QueryLog {
       RunTrace.Usage usage,
       Completion completion,
       ParameterValues parameters,
-      int weight) {}
+      long byteCount) {}
 
   private final String nodeName;
   private final QueryIds ids;
   private final Deque<Entry> entries = new ArrayDeque<>();
   private final Map<String, RunTrace.Usage> totals = new ConcurrentHashMap<>();
 
-  private int totalWeight;
+  private final RetainedPlans plans = new RetainedPlans();
+  private long entryByteCount;
 
   public QueryLog(String nodeName, QueryIds ids) {
     this.nodeName = nodeName;
@@ -75,15 +81,17 @@ public final class QueryLog {
     return text.length() > MAXIMUM_TEXT_LENGTH ? Texts.getPrefix(text, MAXIMUM_TEXT_LENGTH) : text;
   }
 
+  /** The JVM stores one byte per character if all are in Latin-1, and otherwise two. */
+  public static long estimateTextByteCount(String text) {
+    return (LATIN_1.matchesAllOf(text) ? 1L : 2L) * text.length();
+  }
+
   public static String formatId(long id) {
     return HexFormat.of().toHexDigits(id);
   }
 
   public Entry addQuery(
       QueryRequest request, Decision decision, RunTrace trace, Completion completion) {
-    // A large plan displaces several entries, which bounds the memory that the log retains.
-    int weight = Math.min(CAPACITY, Planner.getWeight(request.template()));
-
     RunTrace.Usage usage = new RunTrace.Usage(0, 0, 0);
     for (RunTrace.Usage each : trace.getUsages().values()) {
       usage = usage.add(each);
@@ -91,6 +99,16 @@ public final class QueryLog {
     ParameterValues parameters =
         new ParameterValues(request.template().getPlan(), request.context().parameters());
     String policy = request.policy().toString();
+    String text = truncateText(request.text());
+    RunTrace.Run run = trace.getLastRun();
+    long byteCount =
+        ENTRY_BYTE_COUNT
+            + estimateTextByteCount(text)
+            + parameters.estimateByteCount()
+            + (long) FRAGMENT_BYTE_COUNT * run.fragments().size()
+            + (long) Long.BYTES * run.counts().length;
+    plans.addReference(run.plan().getRoot());
+    plans.addReference(parameters.getPlan());
     synchronized (entries) {
       Entry entry =
           new Entry(
@@ -98,22 +116,26 @@ public final class QueryLog {
               System.currentTimeMillis(),
               request.user(),
               request.isPlanVisible(),
-              truncateText(request.text()),
+              text,
               policy,
               decision.subject().templateId(),
               decision.subject().classKey(),
               decision.bestKnownNanos(),
-              trace.getLastRun(),
+              run,
               trace.getRunCount(),
               trace.getElapsedNanos(),
               usage,
               completion,
               parameters,
-              weight);
+              byteCount);
       entries.addLast(entry);
-      totalWeight += weight;
-      while (totalWeight > CAPACITY) {
-        totalWeight -= entries.removeFirst().weight();
+      entryByteCount += byteCount;
+      while (entries.size() > CAPACITY
+          || (entries.size() > 1 && entryByteCount + plans.getByteCount() > BYTE_LIMIT)) {
+        Entry oldest = entries.removeFirst();
+        entryByteCount -= oldest.byteCount();
+        plans.removeReference(oldest.run().plan().getRoot());
+        plans.removeReference(oldest.parameters().getPlan());
       }
       return entry;
     }
@@ -156,16 +178,15 @@ public final class QueryLog {
     return copy;
   }
 
+  /** Returns a view that creates each record when it is read. Only one thread may use it. */
   public List<QueryRecord> createRecords(List<Entry> selectedEntries) {
     Map<PhysicalPlan, String> placements = new IdentityHashMap<>();
-    return selectedEntries.stream()
-        .map(
+    return Lists.transform(selectedEntries,
             entry ->
                 createRecord(
                     entry,
                     placements.computeIfAbsent(
-                        entry.run().plan(), PlanDescriber::summarizePlacement)))
-        .toList();
+                        entry.run().plan(), PlanDescriber::summarizePlacement)));
   }
 
   private QueryRecord createRecord(Entry entry, String placement) {

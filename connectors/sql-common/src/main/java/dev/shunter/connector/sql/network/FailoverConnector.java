@@ -1,5 +1,10 @@
 package dev.shunter.connector.sql.network;
 
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.Executor;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.connector.BackendOverloadedException;
 import dev.shunter.core.connector.BackendSession;
@@ -42,6 +47,9 @@ public final class FailoverConnector implements Connector {
   private static final Logger LOGGER = LoggerFactory.getLogger(FailoverConnector.class);
   private static final Duration RESPONSE_DELAY = Duration.ofSeconds(1);
 
+  private static final Duration SLOW_CHECK_DURATION = Duration.ofSeconds(1);
+  private static final Duration FAILBACK_INTERVAL = Duration.ofSeconds(2);
+
   private record Host(Endpoint endpoint, Connector connector, AtomicLong lastResponseNanos) {}
 
   private final String backendName;
@@ -49,7 +57,13 @@ public final class FailoverConnector implements Connector {
   private final Set<PinnedSession> sessions = ConcurrentHashMap.newKeySet();
   private final AtomicReference<Host> currentHost;
 
-  private FailoverConnector(String backendName, List<Host> hosts) {
+  private final Predicate<Connector> isStandby;
+  private CompletableFuture<?> latestCheck = CompletableFuture.completedFuture(null);
+  private CompletableFuture<?> latestFailback = CompletableFuture.completedFuture(null);
+  private boolean hasPreviousCheckFailed;
+
+  private FailoverConnector(String backendName, List<Host> hosts, Predicate<Connector> isStandby) {
+    this.isStandby = isStandby;
     this.backendName = backendName;
     this.hosts = hosts;
     currentHost = new AtomicReference<>(hosts.getFirst());
@@ -69,6 +83,19 @@ public final class FailoverConnector implements Connector {
       String backendName,
       List<Endpoint> endpoints,
       Function<Endpoint, Connector> connectorFactory) {
+    return createConnector(backendName, endpoints, connectorFactory, _ -> false);
+  }
+
+  /**
+   * Creates a connector that also returns from a standby to the first host, if that is no standby.
+   *
+   * @param isStandby asks a host whether it replays the data of another, and so may lag
+   */
+  public static Connector createConnector(
+      String backendName,
+      List<Endpoint> endpoints,
+      Function<Endpoint, Connector> connectorFactory,
+      Predicate<Connector> isStandby) {
     List<Host> hosts =
         endpoints.stream()
             .map(
@@ -80,7 +107,7 @@ public final class FailoverConnector implements Connector {
             .toList();
     return hosts.size() == 1
         ? hosts.getFirst().connector()
-        : new FailoverConnector(backendName, hosts);
+        : new FailoverConnector(backendName, hosts, isStandby);
   }
 
   @Override
@@ -88,7 +115,7 @@ public final class FailoverConnector implements Connector {
     try {
       return getConnector().discoverRelations(filter);
     } catch (BackendUnavailableException _) {
-      checkHealth();
+      replaceHostIfDown();
       return getConnector().discoverRelations(filter);
     }
   }
@@ -147,11 +174,71 @@ public final class FailoverConnector implements Connector {
   }
 
   /**
-   * Succeeds if any host responds, and replaces the current host if that one does not. A host that
-   * answers queries during the check, or reports its overload, is busy and stays.
+   * Succeeds if any host responds. A slow check of the current host then continues in the
+   * background, so that the backend's queries can wait for the failover.
    */
   @Override
   public void checkHealth() {
+    CompletableFuture<?> check;
+    boolean acceptsOtherHosts;
+    synchronized (this) {
+      if (latestCheck.isDone()) {
+        hasPreviousCheckFailed = latestCheck.isCompletedExceptionally();
+        latestCheck = CompletableFuture.runAsync(this::replaceHostIfDown, Thread::startVirtualThread);
+      }
+      if (latestFailback.isDone() && !getHost().equals(hosts.getFirst())) {
+        latestFailback = CompletableFuture.runAsync(this::returnToPrimary, createExecutor(FAILBACK_INTERVAL));
+      }
+      check = latestCheck;
+      acceptsOtherHosts = !hasPreviousCheckFailed;
+    }
+    CompletableFuture<?> outcome = check.copy();
+    if (acceptsOtherHosts) {
+      Host checkedHost = getHost();
+      for (Host host : hosts) {
+        if (!host.equals(checkedHost)) {
+          createExecutor(SLOW_CHECK_DURATION).execute(() -> completeIfResponding(outcome, host));
+        }
+      }
+    }
+    try {
+      outcome.join();
+    } catch (CompletionException exception) {
+      throw exception.getCause() instanceof RuntimeException cause ? cause : exception;
+    }
+  }
+
+  private static Executor createExecutor(Duration delay) {
+    return CompletableFuture.delayedExecutor(delay.toNanos(), TimeUnit.NANOSECONDS, Thread::startVirtualThread);
+  }
+
+  private static void completeIfResponding(CompletableFuture<?> outcome, Host host) {
+    if (outcome.isDone()) {
+      return;
+    }
+    try {
+      host.connector().checkHealth();
+      outcome.complete(null);
+    } catch (SqlException failure) {
+      LOGGER.debug("Host {} does not respond", host.endpoint(), failure);
+    }
+  }
+
+  /** A promoted standby stays, since the first host then lacks its commits. */
+  private void returnToPrimary() {
+    Host host = getHost();
+    Host primary = hosts.getFirst();
+    if (!host.equals(primary) && isStandby.test(host.connector())) {
+      primary.connector().checkHealth();
+      if (!isStandby.test(primary.connector())) {
+        prepareHost(primary.connector());
+        replaceHost(host, primary, "the primary responds again");
+      }
+    }
+  }
+
+  /** A host that answers queries during the check, or reports its overload, is busy and stays. */
+  private void replaceHostIfDown() {
     Host host = getHost();
     long startNanos = System.nanoTime();
     try {
@@ -160,17 +247,14 @@ public final class FailoverConnector implements Connector {
       if (isBusy(host, startNanos, failure)) {
         throw failure;
       }
-      Host replacement = findReplacement(host, failure);
-      if (currentHost.compareAndSet(host, replacement)) {
-        LOGGER.warn(
-            "Backend {} fails over to {}: {}",
-            backendName,
-            replacement.endpoint(),
-            failure.getMessage());
-        sessions.stream()
-            .filter(session -> session.host.equals(host))
-            .forEach(PinnedSession::abandon);
-      }
+      replaceHost(host, findReplacement(host, failure), String.valueOf(failure.getMessage()));
+    }
+  }
+
+  private void replaceHost(Host host, Host replacement, String reason) {
+    if (currentHost.compareAndSet(host, replacement)) {
+      LOGGER.warn("Backend {} fails over to {}: {}", backendName, replacement.endpoint(), reason);
+      sessions.stream().filter(session -> session.host.equals(host)).forEach(PinnedSession::abandon);
     }
   }
 
@@ -292,7 +376,7 @@ public final class FailoverConnector implements Connector {
       try {
         operation.run();
       } catch (BackendUnavailableException failure) {
-        checkHealth();
+        replaceHostIfDown();
         throw host.equals(getHost()) ? failure : new SnapshotChangedException(backendName);
       } catch (SqlException failure) {
         throw isAbandoned ? new SnapshotChangedException(backendName) : failure;

@@ -1,5 +1,9 @@
 package dev.shunter.connector.sql.network;
 
+import org.junit.jupiter.api.function.Executable;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Timeout;
+import java.util.concurrent.CountDownLatch;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -17,6 +21,10 @@ import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Test;
 
 final class FailoverConnectorTest {
+  private static final String FIRST_HOST = "localhost:1";
+
+  private volatile Executable firstHostCheck;
+
   /** An inherited default would silently replace the behaviour of the host's connector. */
   @Test
   void forwardsEveryDefaultMethod() {
@@ -32,42 +40,66 @@ final class FailoverConnectorTest {
   /** REL16. The first host answers a query while its health check waits. */
   @Test
   void keepsAHostThatAnswersQueries() {
-    List<String> usedHosts = new ArrayList<>();
-    AtomicReference<Runnable> duringCheck = new AtomicReference<>();
-    Connector connector =
-        FailoverConnector.createConnector(
-            "shop",
-            List.of(new Endpoint("localhost", 1, null), new Endpoint("localhost", 2, null)),
-            endpoint ->
-                createProxy(
-                    Connector.class,
-                    (_, method, _) -> {
-                      if (method.getName().equals("openSession")) {
-                        usedHosts.add(endpoint.toString());
-                        return createProxy(BackendSession.class, (_, _, _) -> null);
-                      }
-                      if (method.getName().equals("checkHealth")
-                          && endpoint.toString().endsWith("1")) {
-                        duringCheck.get().run();
-                        throw new BackendUnavailableException("shop", "timed out", null);
-                      }
-                      return null;
-                    }));
-    Runnable query = () -> connector.openSession(null).executeFragment(null, null, _ -> {});
-    duringCheck.set(
+    Connector connector = createConnector();
+    firstHostCheck =
         () -> {
-          long endNanos = System.nanoTime() + Duration.ofMillis(1100).toNanos();
-          while (System.nanoTime() - endNanos < 0) {
-            LockSupport.parkNanos(endNanos - System.nanoTime());
-          }
-          query.run();
-        });
-    assertThatThrownBy(connector::checkHealth).isInstanceOf(BackendUnavailableException.class);
-    query.run();
-    duringCheck.set(() -> {});
+          Thread.sleep(Duration.ofMillis(1100));
+          connector.openSession(null).executeFragment(null, null, _ -> {});
+          throw new BackendUnavailableException("shop", "timed out", null);
+        };
+    // A failed discovery waits for a complete check.
+    assertThatThrownBy(() -> connector.discoverRelations((_, _) -> true))
+        .isInstanceOf(BackendUnavailableException.class);
+    assertThat(getCurrentHost(connector)).isEqualTo(FIRST_HOST);
+  }
+
+  /** HIST9. The backend must count as alive before the silent host's check has timed out. */
+  @Test
+  @Timeout(60)
+  void reportsTheResponseOfAnotherHostDuringASlowCheck() {
+    Connector connector = createConnector();
+    CountDownLatch timeout = new CountDownLatch(1);
+    firstHostCheck =
+        () -> {
+          var _ = timeout.await(20, TimeUnit.SECONDS);
+          throw new BackendUnavailableException("shop", "timed out", null);
+        };
     connector.checkHealth();
-    query.run();
-    assertThat(usedHosts).containsExactly("localhost:1", "localhost:1", "localhost:2");
+    assertThat(getCurrentHost(connector)).isEqualTo(FIRST_HOST);
+    timeout.countDown();
+    while (getCurrentHost(connector).equals(FIRST_HOST)) {
+      connector.checkHealth();
+    }
+  }
+
+  private Connector createConnector() {
+    return FailoverConnector.createConnector(
+        "shop",
+        List.of(new Endpoint("localhost", 1, null), new Endpoint("localhost", 2, null)),
+        endpoint ->
+            createProxy(Connector.class, (_, method, _) -> invokeOnHost(endpoint, method)));
+  }
+
+  private Object invokeOnHost(Endpoint endpoint, Method method) throws Throwable {
+    boolean isFirst = endpoint.toString().equals(FIRST_HOST);
+    if (method.getName().equals("openSession")) {
+      return createProxy(
+          BackendSession.class,
+          (_, call, _) -> call.getName().equals("findSnapshotId") ? "snapshot" : null);
+    }
+    if (isFirst && method.getName().equals("discoverRelations")) {
+      throw new BackendUnavailableException("shop", "timed out", null);
+    }
+    if (isFirst && method.getName().equals("checkHealth")) {
+      firstHostCheck.execute();
+    }
+    return null;
+  }
+
+  private static String getCurrentHost(Connector connector) {
+    try (BackendSession session = connector.openSession(null)) {
+      return session.findSnapshotId().replace(" snapshot", "");
+    }
   }
 
   private static <T> T createProxy(Class<T> type, InvocationHandler handler) {

@@ -1,0 +1,75 @@
+package dev.shunter.sandbox.engine;
+
+import dev.shunter.sandbox.process.Commands;
+import dev.shunter.sandbox.process.ManagedProcess;
+import dev.shunter.sandbox.process.PortAllocator;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.util.List;
+
+/** A PostgreSQL primary and its streaming standby, on loopback ports. */
+public final class ReplicatedPostgres implements AutoCloseable {
+  /** One of the two servers. */
+  public static final class Server {
+    private final int port = PortAllocator.allocateRange(1);
+    private final ManagedProcess process;
+    private final Path dataDirectory;
+
+    private Server(Path directory) {
+      process = new ManagedProcess("postgresql", directory);
+      dataDirectory = directory.resolve("data");
+    }
+
+    public int getPort() {
+      return port;
+    }
+
+    public Connection openConnection() throws SQLException {
+      return DriverManager.getConnection(
+          "jdbc:postgresql://127.0.0.1:" + port + "/postgres?user=postgres");
+    }
+
+    public void start() {
+      process.launch(
+          createCommand("postgres", "-p", port, "-h", "127.0.0.1", "-k", "", "--fsync=off"));
+      process.waitUntilReady(() -> openConnection().close());
+    }
+
+    public void stop() {
+      process.stop("INT");
+      PostgresAccount.releaseDataDirectory(dataDirectory);
+    }
+
+    private List<String> createCommand(String program, Object... arguments) {
+      return PostgresAccount.createCommand(
+          PostgresAccount.installPrograms().resolve(program),
+          "-D",
+          PostgresAccount.acquireDataDirectory(dataDirectory),
+          Commands.createCommand(arguments));
+    }
+  }
+
+  public final Server primary;
+  public final Server standby;
+
+  public ReplicatedPostgres(Path directory) {
+    primary = new Server(directory.resolve("primary"));
+    standby = new Server(directory.resolve("standby"));
+    Commands.runCommand(
+        primary.createCommand("initdb", "-U", "postgres", "--auth=trust", "--locale=C", "-E", "UTF8", "-N"));
+    primary.start();
+    Commands.runCommand(
+        standby.createCommand(
+            "pg_basebackup", "-h", "127.0.0.1", "-p", primary.port, "-U", "postgres", "-RN", "-c", "fast"));
+    Commands.runCommand(Commands.createCommand("chmod", "700", standby.dataDirectory + "/"));
+    standby.start();
+  }
+
+  @Override
+  public void close() {
+    standby.stop();
+    primary.stop();
+  }
+}

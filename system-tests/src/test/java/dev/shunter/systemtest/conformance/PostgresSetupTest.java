@@ -1,0 +1,85 @@
+package dev.shunter.systemtest.conformance;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.shunter.core.connector.BackendSession;
+import dev.shunter.core.connector.SnapshotChangedException;
+import dev.shunter.systemtest.conformance.ConnectorHarness.BoundFragment;
+import java.sql.SQLException;
+import java.util.Map;
+import java.util.concurrent.atomic.LongAdder;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+
+/** The PostgreSQL connector under unusual locales, encodings and grants. */
+final class PostgresSetupTest {
+  private static PostgresFixture server;
+
+  @BeforeAll
+  static void startServer() {
+    server = new PostgresFixture();
+  }
+
+  @AfterAll
+  static void stopServer() throws SQLException {
+    server.close();
+  }
+
+  /** REL11. */
+  @Test
+  void detectsARestoreWithAnotherCollation() throws SQLException {
+    String table = "CREATE TABLE names AS SELECT unnest(ARRAY['adam', 'Zoe']) AS name";
+    String query = "SELECT name FROM names ORDER BY name LIMIT 1";
+    server.executeStatement("CREATE DATABASE restored");
+    server.executeIn("restored", table);
+    try (ConnectorHarness harness =
+        server.createHarness(Map.of("database", "restored")).discoverTables()) {
+      assertThat(harness.readRows(query)).containsExactly("Zoe");
+      server.executeStatement("DROP DATABASE restored (FORCE)");
+      server.executeStatement(
+          "CREATE DATABASE restored TEMPLATE template0 LOCALE_PROVIDER icu ICU_LOCALE 'en-US'");
+      server.executeIn("restored", table);
+      assertThatThrownBy(() -> harness.readRows(query))
+          .isInstanceOf(SnapshotChangedException.class);
+      assertThat(harness.discoverTables().readRows(query)).containsExactly("Zoe");
+    }
+  }
+
+  /** REL12. */
+  @Test
+  void countsCharactersInCastsWithoutAnEncoding() throws SQLException {
+    server.executeStatement(
+        "CREATE DATABASE legacy TEMPLATE template0 ENCODING 'SQL_ASCII' LOCALE_PROVIDER libc LOCALE 'C'");
+    server.executeIn("legacy", "CREATE TABLE names AS SELECT '日本語です' AS name");
+    try (ConnectorHarness harness =
+        server.createHarness(Map.of("database", "legacy")).discoverTables()) {
+      assertThat(harness.readRows("SELECT name::varchar(3) FROM names")).containsExactly("日本語");
+      assertThat(harness.readRows("SELECT name::char(6) FROM names")).containsExactly("日本語です ");
+      assertThat(harness.readRows("SELECT ARRAY[name]::varchar(3)[] FROM names"))
+          .containsExactly("{日本語}");
+    }
+  }
+
+  /** REL15. */
+  @Test
+  void readsNoSystemColumnWithAGrantOnSomeColumns() throws SQLException {
+    server.executeStatement(
+        """
+        CREATE TABLE orders AS SELECT id, 'secret' AS note FROM generate_series(1, 100000) id;
+        CREATE ROLE reader LOGIN;
+        GRANT SELECT (id) ON orders TO reader
+        """);
+    try (ConnectorHarness harness =
+            server.createHarness(Map.of("user", "reader")).discoverTables();
+        BackendSession session = harness.openSession(false, 4)) {
+      BoundFragment scan = harness.prepareQuery("SELECT id FROM orders");
+      LongAdder rowCount = new LongAdder();
+      scan.executeIn(session, 4, batch -> rowCount.add(batch.rowCount()));
+      assertThat(rowCount.sum()).isEqualTo(100_000);
+      assertThat(harness.getConnector().hasTableVersions(harness.getTable("orders"))).isFalse();
+      assertThat(harness.getConnector().prepareRowEstimate(harness.getTable("orders"))).isNull();
+    }
+  }
+}

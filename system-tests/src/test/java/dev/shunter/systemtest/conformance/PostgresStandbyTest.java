@@ -1,0 +1,148 @@
+package dev.shunter.systemtest.conformance;
+
+import static dev.shunter.systemtest.support.Conditions.waitUntil;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import dev.shunter.core.connector.BackendUnavailableException;
+import dev.shunter.sandbox.data.Sql;
+import dev.shunter.sandbox.engine.ReplicatedPostgres;
+import dev.shunter.sandbox.engine.ReplicatedPostgres.Server;
+import dev.shunter.systemtest.support.SharedFixtures;
+import dev.shunter.testing.KnownBug;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** The PostgreSQL connector with a streaming standby. */
+final class PostgresStandbyTest {
+  private static final Duration TIMEOUT = Duration.ofSeconds(30);
+  private static final String BALANCE = "SELECT amount FROM balances";
+
+  private ReplicatedPostgres servers;
+
+  @BeforeEach
+  void startServers() throws Exception {
+    servers = new ReplicatedPostgres(SharedFixtures.createDirectory("replicated"));
+    executeOn(
+        servers.primary,
+        """
+        CREATE TABLE balances AS SELECT 1 AS amount;
+        CREATE TABLE events (year int) PARTITION BY LIST (year);
+        CREATE TABLE old_events PARTITION OF events FOR VALUES IN (1);
+        CREATE TABLE new_events PARTITION OF events FOR VALUES IN (2)
+        """);
+    waitForStandby("pg_class WHERE relname = 'new_events'");
+  }
+
+  @AfterEach
+  void stopServers() {
+    servers.close();
+  }
+
+  /** KA24 and REL16: stale answers end when the primary is back. */
+  @Test
+  void returnsFromALaggingStandbyToThePrimary() throws Exception {
+    try (ConnectorHarness harness = createHarness(servers.primary, servers.standby)) {
+      stopPrimaryAfterUnreplayedUpdate(harness);
+      waitForFailover(harness);
+      servers.primary.start();
+      waitUntil(
+          "the primary answers",
+          TIMEOUT,
+          () -> {
+            harness.getConnector().checkHealth();
+            return harness.readRows(BALANCE).equals(List.of("2"));
+          });
+    }
+  }
+
+  @Test
+  void keepsAPromotedStandby() throws Exception {
+    try (ConnectorHarness harness = createHarness(servers.primary, servers.standby)) {
+      servers.primary.stop();
+      waitForFailover(harness);
+      executeOn(servers.standby, "SELECT pg_promote()");
+      executeOn(servers.standby, "UPDATE balances SET amount = 3");
+      servers.primary.start();
+      for (int count = 0; count < 12; count++) {
+        harness.getConnector().checkHealth();
+        assertThat(harness.readRows(BALANCE)).containsExactly("3");
+        Thread.sleep(500);
+      }
+    }
+  }
+
+  @Test
+  @KnownBug(id = "KA24", symptom = "the balance after the failover")
+  void neverAnswersWithOlderDataAfterAFailover() throws Exception {
+    try (ConnectorHarness harness = createHarness(servers.primary, servers.standby)) {
+      stopPrimaryAfterUnreplayedUpdate(harness);
+      if (!(catchThrowable(() -> harness.readRows(BALANCE)) instanceof BackendUnavailableException)) {
+        assertThat(harness.readRows(BALANCE)).as("the balance after the failover").containsExactly("2");
+      }
+    }
+  }
+
+  @Test
+  @KnownBug(id = "KA27", symptom = "TimeoutException")
+  void ignoresALockOnAPartitionThatIsNotRead() throws Exception {
+    try (ConnectorHarness harness = createHarness(servers.standby, servers.primary);
+        Connection writer = servers.primary.openConnection()) {
+      Sql.executeStatement(writer, "BEGIN; LOCK old_events");
+      executeOn(servers.primary, "SELECT pg_switch_wal()");
+      waitForStandby("pg_locks WHERE mode = 'AccessExclusiveLock'");
+      assertThat(
+              ConnectorConformance.startTask(
+                      () -> harness.readRows("SELECT count(*) FROM events WHERE year = 2"))
+                  .get(10, SECONDS))
+          .containsExactly("0");
+    }
+  }
+
+  private void stopPrimaryAfterUnreplayedUpdate(ConnectorHarness harness) throws Exception {
+    executeOn(servers.standby, "SELECT pg_wal_replay_pause()");
+    waitForStandby("pg_get_wal_replay_pause_state() state WHERE state = 'paused'");
+    executeOn(servers.primary, "UPDATE balances SET amount = 2");
+    assertThat(harness.readRows(BALANCE)).containsExactly("2");
+    servers.primary.stop();
+  }
+
+  private static void waitForFailover(ConnectorHarness harness) throws InterruptedException {
+    waitUntil("the standby answers", TIMEOUT, () -> !harness.readRows(BALANCE).isEmpty());
+  }
+
+  private void waitForStandby(String source) throws Exception {
+    try (Connection connection = servers.standby.openConnection()) {
+      waitUntil(
+          "the standby has a row in " + source,
+          TIMEOUT,
+          () -> Sql.queryLong(connection, "SELECT count(*) FROM " + source) > 0);
+    }
+  }
+
+  private static ConnectorHarness createHarness(Server first, Server second) {
+    return new ConnectorHarness(
+            "shop",
+            Map.of(
+                "type", "postgresql",
+                "host", "127.0.0.1",
+                "port", first.getPort(),
+                "database", "postgres",
+                "user", "postgres",
+                "failover_hosts", List.of(Map.of("host", "127.0.0.1", "port", second.getPort()))))
+        .discoverTables();
+  }
+
+  private static void executeOn(Server server, String text) throws SQLException {
+    try (Connection connection = server.openConnection()) {
+      Sql.executeStatement(connection, text);
+    }
+  }
+}

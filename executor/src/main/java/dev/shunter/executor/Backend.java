@@ -168,6 +168,11 @@ public final class Backend {
     }
   }
 
+  /** Tests whether an execution has announced work here, or a statement is active or queued. */
+  public boolean isInUse() {
+    return !executions.isEmpty() || getActiveCount() + getQueuedCount() > 0;
+  }
+
   void removeExecution(CancellationToken execution) {
     executions.remove(execution);
   }

@@ -10,6 +10,7 @@ import dev.shunter.core.catalog.Table;
 import dev.shunter.core.catalog.UnservedRelation;
 import dev.shunter.core.connector.BackendUnavailableException;
 import dev.shunter.core.connector.Discovery;
+import dev.shunter.core.connector.RelationFilter;
 import dev.shunter.core.type.Type;
 import dev.shunter.core.type.TypeKind;
 import java.util.ArrayList;
@@ -44,6 +45,8 @@ final class PostgresCatalog {
       """
       SELECT oid::int8, nspname::text, relname::text, relkind::text, %s,
              relrowsecurity OR relhassubclass, relispartition, has_usage, relrowsecurity,
+             coalesce((SELECT array_agg(relid::oid::text) FROM pg_catalog.pg_partition_ancestors(c.oid)
+                       WHERE c.relispartition AND relid <> c.oid), '{}'),
              has_table_privilege(oid, 'SELECT') IS TRUE
       FROM relations c ORDER BY c.nspname, c.relname
       """
@@ -134,7 +137,7 @@ final class PostgresCatalog {
                         Type.BOOLEAN,
                         Type.BOOLEAN,
                         Type.BOOLEAN,
-                        Type.BOOLEAN)),
+                        Type.createArray(Type.TEXT), Type.BOOLEAN)),
                 createQuery(
                     COLUMN_QUERY,
                     List.of(
@@ -165,15 +168,24 @@ final class PostgresCatalog {
     return profile;
   }
 
-  Discovery createDiscovery() {
+  /**
+   * Omits the partitions of the tables that {@code filter} excludes, since no listing shows them.
+   */
+  Discovery createDiscovery(RelationFilter filter) {
+    Set<String> excludedOids =
+        relations.stream()
+            .filter(row -> filter.isExcluded(getExposedSchema(row), row.getString(2)))
+            .map(row -> Long.toString(row.getLong(0)))
+            .collect(Collectors.toSet());
     List<Table> tables = new ArrayList<>();
     List<UnservedRelation> unserved = new ArrayList<>();
     for (Row relation : relations) {
       String backendSchema = relation.getString(1);
-      String exposedSchema =
-          schema != null || backendSchema.equals("public")
-              ? backendName
-              : backendName + "_" + backendSchema;
+      String exposedSchema = getExposedSchema(relation);
+      if (filter.isIncluded(exposedSchema, relation.getString(2))
+          && !Collections.disjoint(excludedOids, relation.getStrings(9))) {
+        continue;
+      }
       List<Row> columns = columnsByRelation.get(relation.getLong(0));
       if (columns != null) {
         tables.add(createTable(relation, exposedSchema, columns));
@@ -188,6 +200,13 @@ final class PostgresCatalog {
       }
     }
     return new Discovery(tables, unserved, objectNames);
+  }
+
+  private String getExposedSchema(Row relation) {
+    String backendSchema = relation.getString(1);
+    return schema != null || backendSchema.equals("public")
+        ? backendName
+        : backendName + "_" + backendSchema;
   }
 
   private Table createTable(Row relation, String exposedSchema, List<Row> columns) {
@@ -219,7 +238,7 @@ final class PostgresCatalog {
             usage.enumDigests,
             isSelfContained,
             sourceOids,
-            isStored, relation.getBoolean(9));
+            isStored, relation.getBoolean(10));
     Map<String, ColumnCollation> collationsByColumn = new HashMap<>();
     for (Row column : columns) {
       ColumnCollation collation =

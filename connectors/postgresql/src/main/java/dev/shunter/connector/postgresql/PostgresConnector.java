@@ -48,7 +48,7 @@ final class PostgresConnector extends WireConnector {
   public Discovery discoverRelations(RelationFilter filter) {
     PostgresCatalog catalog = new PostgresCatalog(backend, schema);
     profile.set(catalog.getProfile());
-    return catalog.createDiscovery();
+    return catalog.createDiscovery(filter);
   }
 
   @Override

@@ -1,9 +1,8 @@
 package dev.shunter.planner;
 
-import dev.shunter.core.concurrent.CacheLimit;
-import dev.shunter.sql.algebra.PlanSizes;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import dev.shunter.core.concurrent.CacheLimit;
 import dev.shunter.core.concurrent.SingleFlight;
 import dev.shunter.core.connector.Connector;
 import dev.shunter.core.error.SqlException;
@@ -17,6 +16,7 @@ import dev.shunter.planner.estimation.ValueHasher;
 import dev.shunter.planner.search.PhysicalPlan;
 import dev.shunter.planner.search.Restrictions;
 import dev.shunter.sql.QueryTemplate;
+import dev.shunter.sql.algebra.PlanSizes;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Executor;

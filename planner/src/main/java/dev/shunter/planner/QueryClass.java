@@ -1,6 +1,5 @@
 package dev.shunter.planner;
 
-import java.util.function.Consumer;
 import dev.shunter.core.concurrent.SingleFlight;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.model.Hashes;
@@ -22,6 +21,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 

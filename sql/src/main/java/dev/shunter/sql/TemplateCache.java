@@ -1,9 +1,9 @@
 package dev.shunter.sql;
 
-import dev.shunter.sql.algebra.PlanSizes;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.shunter.core.concurrent.SingleFlight;
+import dev.shunter.sql.algebra.PlanSizes;
 import dev.shunter.sql.lexer.Fingerprint;
 import dev.shunter.sql.parameter.LiteralDependencies;
 import java.util.List;
@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class TemplateCache {
   /** Weights are rough sizes in bytes. */
-  private static final long MAXIMUM_WEIGHT = Math.min(128L << 20, Runtime.getRuntime().maxMemory() / 32);
+  private static final long MAXIMUM_WEIGHT =
+      Math.min(128L << 20, Runtime.getRuntime().maxMemory() / 32);
 
   private static final int ENTRY_WEIGHT = 500;
 
@@ -74,7 +75,9 @@ final class TemplateCache {
 
   private static int estimateWeight(Variant variant, QueryTemplate template) {
     return Math.clamp(
-        ENTRY_WEIGHT + PlanSizes.estimateByteCount(template, List.of()) + variant.observations().toString().length(),
+        ENTRY_WEIGHT
+            + PlanSizes.estimateByteCount(template, List.of())
+            + variant.observations().toString().length(),
         0,
         Integer.MAX_VALUE);
   }

@@ -1,32 +1,25 @@
 package dev.shunter.server.activity;
 
-import java.util.concurrent.Semaphore;
-import java.util.concurrent.ArrayBlockingQueue;
-import java.util.concurrent.BlockingQueue;
 import com.fasterxml.jackson.databind.MappingIterator;
 import com.google.common.util.concurrent.Uninterruptibles;
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
-import java.io.UncheckedIOException;
-import java.io.OutputStream;
-import java.io.IOException;
-import java.time.Duration;
 import dev.shunter.cluster.ClusterNode;
 import dev.shunter.core.concurrent.CancellationToken;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
 import dev.shunter.server.distribution.PeerCalls;
 import dev.shunter.server.peer.Json;
-import java.util.ArrayList;
-import java.util.Collections;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
-import java.util.concurrent.TimeUnit;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A function that this node and all reachable peers evaluate concurrently. Thread-safe. */
 public final class ClusterCall<Q, R> {

@@ -1,9 +1,9 @@
 package dev.shunter.server.activity;
 
-import com.google.common.collect.FluentIterable;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Joiner;
+import com.google.common.collect.FluentIterable;
 import com.google.common.primitives.Bytes;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;

@@ -49,7 +49,8 @@ public final class ClusterDistributor implements FragmentDistributor {
             cluster,
             localMember,
             "splits." + ProductVersion.VERSION,
-            (request, response, cancellation) -> response.write(service.handleRequest(request, cancellation)));
+            (request, response, cancellation) ->
+                response.write(service.handleRequest(request, cancellation)));
   }
 
   @Override

@@ -1,16 +1,16 @@
 package dev.shunter.server.distribution;
 
 import com.google.common.collect.Comparators;
-import java.io.ByteArrayInputStream;
-import java.io.UncheckedIOException;
-import java.io.IOException;
-import java.io.OutputStream;
-import java.io.InputStream;
 import dev.shunter.cluster.ClusterNode;
 import dev.shunter.core.concurrent.CancellationToken;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
+import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
@@ -65,11 +65,7 @@ public final class PeerCalls {
   private final Service service;
   private final Map<String, Call> calls = new ConcurrentHashMap<>();
 
-  public PeerCalls(
-      ClusterNode<?> cluster,
-      String localMember,
-      String topic,
-      Service service) {
+  public PeerCalls(ClusterNode<?> cluster, String localMember, String topic, Service service) {
     this.cluster = cluster;
     this.localMember = localMember;
     this.topic = topic;
@@ -80,7 +76,8 @@ public final class PeerCalls {
 
   /** Returns the response of the service on {@code peer}, for which it waits until cancelled. */
   public byte[] callPeer(String peer, byte[] request, CancellationToken cancellation) {
-    return callPeer(peer, request, cancellation, ChronoUnit.YEARS.getDuration(), InputStream::readAllBytes);
+    return callPeer(
+        peer, request, cancellation, ChronoUnit.YEARS.getDuration(), InputStream::readAllBytes);
   }
 
   /** Passes the response to {@code reader}, which fails if a chunk takes over {@code timeout}. */

@@ -58,11 +58,21 @@ public final class ReplicatedPostgres implements AutoCloseable {
     primary = new Server(directory.resolve("primary"));
     standby = new Server(directory.resolve("standby"));
     Commands.runCommand(
-        primary.createCommand("initdb", "-U", "postgres", "--auth=trust", "--locale=C", "-E", "UTF8", "-N"));
+        primary.createCommand(
+            "initdb", "-U", "postgres", "--auth=trust", "--locale=C", "-E", "UTF8", "-N"));
     primary.start();
     Commands.runCommand(
         standby.createCommand(
-            "pg_basebackup", "-h", "127.0.0.1", "-p", primary.port, "-U", "postgres", "-RN", "-c", "fast"));
+            "pg_basebackup",
+            "-h",
+            "127.0.0.1",
+            "-p",
+            primary.port,
+            "-U",
+            "postgres",
+            "-RN",
+            "-c",
+            "fast"));
     Commands.runCommand(Commands.createCommand("chmod", "700", standby.dataDirectory + "/"));
     standby.start();
   }

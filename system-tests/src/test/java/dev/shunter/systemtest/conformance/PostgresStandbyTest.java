@@ -84,8 +84,11 @@ final class PostgresStandbyTest {
   void neverAnswersWithOlderDataAfterAFailover() throws Exception {
     try (ConnectorHarness harness = createHarness(servers.primary, servers.standby)) {
       stopPrimaryAfterUnreplayedUpdate(harness);
-      if (!(catchThrowable(() -> harness.readRows(BALANCE)) instanceof BackendUnavailableException)) {
-        assertThat(harness.readRows(BALANCE)).as("the balance after the failover").containsExactly("2");
+      if (!(catchThrowable(() -> harness.readRows(BALANCE))
+          instanceof BackendUnavailableException)) {
+        assertThat(harness.readRows(BALANCE))
+            .as("the balance after the failover")
+            .containsExactly("2");
       }
     }
   }

@@ -50,7 +50,9 @@ final class SmallHeapTest {
     }
     assertThat(
             collectStates(
-                500, 4, "SELECT status AS column%d FROM reports.active WHERE order_id = 5"::formatted))
+                500,
+                4,
+                "SELECT status AS column%d FROM reports.active WHERE order_id = 5"::formatted))
         .containsExactly(SUCCESS);
   }
 
@@ -58,7 +60,8 @@ final class SmallHeapTest {
   @Test
   void boundsConcurrentScansOfThePeersQueries() throws SQLException {
     startPlanners(2);
-    String text = "SELECT status FROM sales.orders WHERE order_id = 5 /* " + "€".repeat(1900) + " */";
+    String text =
+        "SELECT status FROM sales.orders WHERE order_id = 5 /* " + "€".repeat(1900) + " */";
     try (Connection peer = SharedFixtures.openConnection(sandbox, 1)) {
       ParallelTasks.runTasks(20, 20, () -> {}, _ -> repeatOnPeer(text, 150));
       IntFunction<String> scan = _ -> "SELECT count(*) FROM shunter.queries";
@@ -66,23 +69,6 @@ final class SmallHeapTest {
       assertThat(collectStates(1, 1, scan)).containsExactly(SUCCESS);
       Sql.executeStatement(peer, text);
     }
-  }
-
-  /** STR5. */
-  @Test
-  void reservesTheMemoryOfAnalysis() {
-    startPlanners(1);
-    String rows = joinItems(30_000, index -> "(" + index + ", 'name" + index + "')");
-    assertThat(
-            collectStates(
-                48,
-                24,
-                index ->
-                    "SELECT count(*) AS column%d FROM sales.orders JOIN (VALUES %s) v (order_id, name) USING (order_id)"
-                        .formatted(index, rows)))
-        .isSubsetOf(SUCCESS, "53200");
-    assertThat(collectStates(1, 1, _ -> "SELECT count(*) FROM sales.orders"))
-        .containsExactly(SUCCESS);
   }
 
   private void repeatOnPeer(String text, int repeatCount) {

@@ -137,7 +137,8 @@ final class PostgresCatalog {
                         Type.BOOLEAN,
                         Type.BOOLEAN,
                         Type.BOOLEAN,
-                        Type.createArray(Type.TEXT), Type.BOOLEAN)),
+                        Type.createArray(Type.TEXT),
+                        Type.BOOLEAN)),
                 createQuery(
                     COLUMN_QUERY,
                     List.of(
@@ -238,7 +239,8 @@ final class PostgresCatalog {
             usage.enumDigests,
             isSelfContained,
             sourceOids,
-            isStored, relation.getBoolean(10));
+            isStored,
+            relation.getBoolean(10));
     Map<String, ColumnCollation> collationsByColumn = new HashMap<>();
     for (Row column : columns) {
       ColumnCollation collation =

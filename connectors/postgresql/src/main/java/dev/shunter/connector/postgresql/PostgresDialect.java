@@ -152,7 +152,9 @@ final class PostgresDialect extends SqlDialect {
     requireSupport(!operand.type().containsKind(TypeKind.RECORD), "a cast of a record");
     // Lengths and bytes of text differ in another encoding.
     requireSupport(
-        profile.isUtf8() || type.equals(Type.TEXT) || !(isCollatable(operand.type()) || isCollatable(type)),
+        profile.isUtf8()
+            || type.equals(Type.TEXT)
+            || !(isCollatable(operand.type()) || isCollatable(type)),
         "a cast of text in another encoding than UTF-8");
     for (Type castType : List.of(operand.type(), type)) {
       requirements.recordOperand(castType);

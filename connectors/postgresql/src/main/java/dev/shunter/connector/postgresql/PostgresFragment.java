@@ -221,7 +221,8 @@ final class PostgresFragment implements WireFragment {
       case PlanNode.Project project -> findHeapTable(project.input());
       case PlanNode.Scan scan
           when scan.table().handle() instanceof PostgresTable table
-              && table.definition().hasSystemColumns() && PostgresTable.HEAP_KINDS.contains(table.sqlTable().kind()) ->
+              && table.definition().hasSystemColumns()
+              && PostgresTable.HEAP_KINDS.contains(table.sqlTable().kind()) ->
           table;
       default -> null;
     };

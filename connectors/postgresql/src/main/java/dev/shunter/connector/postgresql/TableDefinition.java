@@ -23,7 +23,8 @@ record TableDefinition(
     Map<Long, Long> enumDigests,
     boolean isSelfContained,
     Set<Long> sourceOids,
-    boolean isStored, boolean hasSystemColumns) {
+    boolean isStored,
+    boolean hasSystemColumns) {
 
   /**
    * An expression over the {@code pg_class} row {@code c}. It includes what {@link DatabaseProfile}

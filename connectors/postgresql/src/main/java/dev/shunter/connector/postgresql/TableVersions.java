@@ -45,7 +45,8 @@ final class TableVersions {
   /** The text of an opaque or composite value can change without a change of its row. */
   static boolean isSupported(Table table) {
     PostgresTable handle = PostgresTable.getHandle(table);
-    return handle.definition().isSelfContained() && handle.definition().hasSystemColumns()
+    return handle.definition().isSelfContained()
+        && handle.definition().hasSystemColumns()
         && PostgresTable.HEAP_KINDS.contains(handle.sqlTable().kind())
         && handle.definition().compositeDigests().isEmpty()
         && table.streamBackendTypes().noneMatch(type -> type.kind() == TypeKind.OPAQUE);

@@ -1,10 +1,9 @@
 package dev.shunter.server.query.execution;
 
-import dev.shunter.core.concurrent.CacheLimit;
-import dev.shunter.sql.algebra.PlanSizes;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.shunter.core.catalog.Table;
+import dev.shunter.core.concurrent.CacheLimit;
 import dev.shunter.core.connector.BackendUnavailableException;
 import dev.shunter.core.connector.RetainedSnapshot;
 import dev.shunter.core.function.EvaluationContext;
@@ -17,6 +16,7 @@ import dev.shunter.executor.compiler.PlanProperties;
 import dev.shunter.planner.search.PhysicalPlan;
 import dev.shunter.planner.staging.TableSamples;
 import dev.shunter.server.query.BackendDirectory;
+import dev.shunter.sql.algebra.PlanSizes;
 import java.util.Map;
 import java.util.function.Predicate;
 
@@ -33,8 +33,13 @@ public final class PlanRunner {
   private final long resultByteLimit;
   private final TableSamples tableSamples = new TableSamples();
   private final Cache<PhysicalPlan, CompiledPlan> compiledPlans =
-      Caffeine.newBuilder().executor(Runnable::run).weakKeys().maximumWeight(COMPILED_LIMIT.byteLimit())
-          .weigher((PhysicalPlan plan, CompiledPlan _) -> COMPILED_LIMIT.computeWeight(2 * PlanSizes.estimateByteCount(plan.getRoot())))
+      Caffeine.newBuilder()
+          .executor(Runnable::run)
+          .weakKeys()
+          .maximumWeight(COMPILED_LIMIT.byteLimit())
+          .weigher(
+              (PhysicalPlan plan, CompiledPlan _) ->
+                  COMPILED_LIMIT.computeWeight(2 * PlanSizes.estimateByteCount(plan.getRoot())))
           .build();
 
   public PlanRunner(QueryExecutor executor, BackendDirectory backends, long resultByteLimit) {

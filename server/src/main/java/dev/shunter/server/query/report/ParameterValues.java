@@ -1,16 +1,16 @@
 package dev.shunter.server.query.report;
 
-import dev.shunter.core.vector.ObjectVector;
-import java.util.Arrays;
 import dev.shunter.core.conversion.TextCodec;
 import dev.shunter.core.expression.Expression;
 import dev.shunter.core.expression.Expressions;
 import dev.shunter.core.plan.PlanNode;
 import dev.shunter.core.text.Quoting;
 import dev.shunter.core.type.Type;
+import dev.shunter.core.vector.ObjectVector;
 import dev.shunter.sql.algebra.PlanExpressions;
 import java.math.BigDecimal;
 import java.time.ZoneOffset;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -48,7 +48,9 @@ public final class ParameterValues {
   }
 
   long estimateByteCount() {
-    return Arrays.stream(values).mapToLong(value -> 4 + ObjectVector.estimateValueByteCount(value)).sum();
+    return Arrays.stream(values)
+        .mapToLong(value -> 4 + ObjectVector.estimateValueByteCount(value))
+        .sum();
   }
 
   /** Returns an element such as {@code $2 = '42'} for each parameter that the plan uses. */

@@ -1,7 +1,7 @@
 package dev.shunter.server.query.report;
 
-import com.google.common.collect.Lists;
 import com.google.common.base.CharMatcher;
+import com.google.common.collect.Lists;
 import dev.shunter.core.error.SqlState;
 import dev.shunter.core.text.Texts;
 import dev.shunter.planner.Decision;
@@ -181,12 +181,12 @@ public final class QueryLog {
   /** Returns a view that creates each record when it is read. Only one thread may use it. */
   public List<QueryRecord> createRecords(List<Entry> selectedEntries) {
     Map<PhysicalPlan, String> placements = new IdentityHashMap<>();
-    return Lists.transform(selectedEntries,
-            entry ->
-                createRecord(
-                    entry,
-                    placements.computeIfAbsent(
-                        entry.run().plan(), PlanDescriber::summarizePlacement)));
+    return Lists.transform(
+        selectedEntries,
+        entry ->
+            createRecord(
+                entry,
+                placements.computeIfAbsent(entry.run().plan(), PlanDescriber::summarizePlacement)));
   }
 
   private QueryRecord createRecord(Entry entry, String placement) {

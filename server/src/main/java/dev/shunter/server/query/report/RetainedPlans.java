@@ -39,6 +39,7 @@ final class RetainedPlans {
       usages.put(plan, new Usage(referenceCount, usage.byteCount()));
     }
     byteCount +=
-        usage.byteCount() * (Integer.signum(referenceCount) - Integer.signum(usage.referenceCount()));
+        usage.byteCount()
+            * (Integer.signum(referenceCount) - Integer.signum(usage.referenceCount()));
   }
 }

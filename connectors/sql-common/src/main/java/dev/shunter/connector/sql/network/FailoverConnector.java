@@ -1,10 +1,5 @@
 package dev.shunter.connector.sql.network;
 
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.Executor;
-import java.util.concurrent.CompletionException;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Predicate;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.connector.BackendOverloadedException;
 import dev.shunter.core.connector.BackendSession;
@@ -27,13 +22,18 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -184,10 +184,12 @@ public final class FailoverConnector implements Connector {
     synchronized (this) {
       if (latestCheck.isDone()) {
         hasPreviousCheckFailed = latestCheck.isCompletedExceptionally();
-        latestCheck = CompletableFuture.runAsync(this::replaceHostIfDown, Thread::startVirtualThread);
+        latestCheck =
+            CompletableFuture.runAsync(this::replaceHostIfDown, Thread::startVirtualThread);
       }
       if (latestFailback.isDone() && !getHost().equals(hosts.getFirst())) {
-        latestFailback = CompletableFuture.runAsync(this::returnToPrimary, createExecutor(FAILBACK_INTERVAL));
+        latestFailback =
+            CompletableFuture.runAsync(this::returnToPrimary, createExecutor(FAILBACK_INTERVAL));
       }
       check = latestCheck;
       acceptsOtherHosts = !hasPreviousCheckFailed;
@@ -209,7 +211,8 @@ public final class FailoverConnector implements Connector {
   }
 
   private static Executor createExecutor(Duration delay) {
-    return CompletableFuture.delayedExecutor(delay.toNanos(), TimeUnit.NANOSECONDS, Thread::startVirtualThread);
+    return CompletableFuture.delayedExecutor(
+        delay.toNanos(), TimeUnit.NANOSECONDS, Thread::startVirtualThread);
   }
 
   private static void completeIfResponding(CompletableFuture<?> outcome, Host host) {
@@ -254,7 +257,9 @@ public final class FailoverConnector implements Connector {
   private void replaceHost(Host host, Host replacement, String reason) {
     if (currentHost.compareAndSet(host, replacement)) {
       LOGGER.warn("Backend {} fails over to {}: {}", backendName, replacement.endpoint(), reason);
-      sessions.stream().filter(session -> session.host.equals(host)).forEach(PinnedSession::abandon);
+      sessions.stream()
+          .filter(session -> session.host.equals(host))
+          .forEach(PinnedSession::abandon);
     }
   }
 

@@ -1,9 +1,5 @@
 package dev.shunter.connector.sql.network;
 
-import org.junit.jupiter.api.function.Executable;
-import java.util.concurrent.TimeUnit;
-import org.junit.jupiter.api.Timeout;
-import java.util.concurrent.CountDownLatch;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -14,11 +10,12 @@ import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Method;
 import java.lang.reflect.Proxy;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicReference;
-import java.util.concurrent.locks.LockSupport;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.function.Executable;
 
 final class FailoverConnectorTest {
   private static final String FIRST_HOST = "localhost:1";
@@ -76,8 +73,7 @@ final class FailoverConnectorTest {
     return FailoverConnector.createConnector(
         "shop",
         List.of(new Endpoint("localhost", 1, null), new Endpoint("localhost", 2, null)),
-        endpoint ->
-            createProxy(Connector.class, (_, method, _) -> invokeOnHost(endpoint, method)));
+        endpoint -> createProxy(Connector.class, (_, method, _) -> invokeOnHost(endpoint, method)));
   }
 
   private Object invokeOnHost(Endpoint endpoint, Method method) throws Throwable {

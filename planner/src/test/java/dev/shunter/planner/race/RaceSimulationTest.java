@@ -80,6 +80,27 @@ class RaceSimulationTest {
   }
 
   @Test
+  @KnownBug(id = "KC5", symptom = "queries above the bound")
+  void noQueryOfABurstTakesThreeTimesItsFastestPlan() {
+    simulation = new Simulation(FIXTURE, 1);
+    runMix(60);
+    List<SimulatedQuery> queries = runBurst();
+    runMix(30);
+    Map<String, Double> fastestNanos = new HashMap<>();
+    assertThat(
+            queries.stream()
+                .filter(
+                    query ->
+                        query.latencyNanos
+                            > 3
+                                * fastestNanos.computeIfAbsent(
+                                    query.text, this::computeFastestNanos))
+                .count())
+        .as("queries above the bound")
+        .isZero();
+  }
+
+  @Test
   @KnownBug(id = "KC17", symptom = "regret after factor")
   void plansFollowAnOperatorWithSeed7() {
     plansFollowAnOperatorThatSlowsDownAndRecovers(7);
@@ -173,9 +194,7 @@ class RaceSimulationTest {
     simulation = new Simulation(FIXTURE, seed);
     runMix(60);
     double regret = computeRegret(runMix(20));
-    List<Traffic> burst =
-        MIX.stream().map(traffic -> new Traffic(traffic.text(), 100 * traffic.rate())).toList();
-    List<SimulatedQuery> queries = simulation.runTraffic(burst, ofSeconds(3));
+    List<SimulatedQuery> queries = runBurst();
     runMix(30);
     assertThat(queries.stream().allMatch(SimulatedQuery::hasEndedAllRuns))
         .as("all runs of the burst have ended")
@@ -237,6 +256,12 @@ class RaceSimulationTest {
       assertThat(query.hasEndedAllRuns()).isTrue();
     }
     return query;
+  }
+
+  private List<SimulatedQuery> runBurst() {
+    List<Traffic> burst =
+        MIX.stream().map(traffic -> new Traffic(traffic.text(), 100 * traffic.rate())).toList();
+    return simulation.runTraffic(burst, ofSeconds(3));
   }
 
   private List<SimulatedQuery> runMix(int seconds) {

@@ -2,6 +2,7 @@ package dev.shunter.server.backend;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.shunter.testing.KnownBug;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 
@@ -18,6 +19,13 @@ class HealthPolicyTest {
     assertThat(advanceTicks(5)).isEqualTo("no response to a health check");
     policy.recordSuccess(nowNanos, nowNanos);
     assertThat(advanceTicks(1)).isNull();
+  }
+
+  /** Conflicts with the refusal within 5 s, since a silent backend may be slow or dead. */
+  @Test
+  @KnownBug(id = "KC8", symptom = "no response to a health check")
+  void keepsALiveBackendThatIsSilentForFourSeconds() {
+    assertThat(advanceTicks(40)).isNull();
   }
 
   @Test

@@ -11,6 +11,7 @@ import dev.shunter.sandbox.data.Sql;
 import dev.shunter.sandbox.engine.Neo4jServer;
 import dev.shunter.systemtest.support.Queries;
 import dev.shunter.systemtest.support.SharedFixtures;
+import dev.shunter.testing.KnownBug;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
@@ -22,6 +23,9 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.neo4j.driver.Driver;
 
@@ -31,43 +35,57 @@ class Neo4jWriterTest {
   private static final int CLIENT_COUNT = 48;
   private static final String SUM = "SELECT sum(id) FROM store.item WHERE id <> ";
 
+  @AutoClose private static Sandbox sandbox;
+  @AutoClose private static Driver driver;
+  @AutoClose private static ScheduledExecutorService writers;
+  private static ScheduledFuture<?> writer;
+
+  @BeforeAll
+  static void startWriter() {
+    sandbox =
+        Sandbox.up(
+            SandboxOptions.createBuilder(SharedFixtures.createDirectory("written-graph"))
+                .schema(new DatasetSchema(Map.of("store", BackendKind.GRAPH_STORE), List.of()))
+                .dataDirectory(SharedFixtures.createDirectory("written-graph-data"))
+                .engines(Engines.REAL)
+                .plannerCount(1)
+                .build());
+    driver = ((Neo4jServer) sandbox.getBackendServer("store")).openDriver();
+    driver
+        .executableQuery("UNWIND range(1, %d) AS id CREATE (:item {id: id})".formatted(ITEM_COUNT))
+        .execute();
+    for (int id = 1; id <= 10; id++) {
+      assertThat(runSum(id)).isEqualTo(formatSum(id));
+    }
+    writers = Executors.newSingleThreadScheduledExecutor();
+    writer =
+        writers.scheduleWithFixedDelay(
+            () -> driver.executableQuery("CREATE (:other)").execute(), 0, 1, TimeUnit.MILLISECONDS);
+  }
+
+  @AfterAll
+  static void stopWriter() {
+    assertThat(writer.cancel(false)).as("the writer was still running").isTrue();
+  }
+
   @Test
   void queriesBesideAFastWriterAnswerOrGetASerializationFailure() throws Exception {
-    try (Sandbox sandbox =
-            Sandbox.up(
-                SandboxOptions.createBuilder(SharedFixtures.createDirectory("written-graph"))
-                    .schema(new DatasetSchema(Map.of("store", BackendKind.GRAPH_STORE), List.of()))
-                    .dataDirectory(SharedFixtures.createDirectory("written-graph-data"))
-                    .engines(Engines.REAL)
-                    .plannerCount(1)
-                    .build());
-        Driver driver = ((Neo4jServer) sandbox.getBackendServer("store")).openDriver();
-        ScheduledExecutorService writers = Executors.newSingleThreadScheduledExecutor();
-        ExecutorService clients = Executors.newVirtualThreadPerTaskExecutor()) {
-      driver
-          .executableQuery(
-              "UNWIND range(1, %d) AS id CREATE (:item {id: id})".formatted(ITEM_COUNT))
-          .execute();
-      for (int id = 1; id <= 10; id++) {
-        assertThat(runSum(sandbox, id)).isEqualTo(formatSum(id));
-      }
-      ScheduledFuture<?> writer =
-          writers.scheduleWithFixedDelay(
-              () -> driver.executableQuery("CREATE (:other)").execute(),
-              0,
-              1,
-              TimeUnit.MILLISECONDS);
-
+    try (ExecutorService clients = Executors.newVirtualThreadPerTaskExecutor()) {
       List<Future<String>> outcomes =
           IntStream.rangeClosed(1, CLIENT_COUNT)
-              .mapToObj(id -> clients.submit(() -> runSum(sandbox, id)))
+              .mapToObj(id -> clients.submit(() -> runSum(id)))
               .toList();
-
       for (int id = 1; id <= CLIENT_COUNT; id++) {
         assertThat(outcomes.get(id - 1).get()).isIn(formatSum(id), "40001");
       }
-      assertThat(writer.isDone()).as("the writer has failed").isFalse();
     }
+  }
+
+  /** Also KA21, and what is left of KC3 and KC6. A pause of the writer lets the read succeed. */
+  @Test
+  @KnownBug(id = "KC13", symptom = "40001", isIntermittent = true)
+  void queryBesideAWriterOfAnotherLabelIsAnswered() {
+    assertThat(runSum(1)).isEqualTo(formatSum(1));
   }
 
   private static String formatSum(int excludedId) {
@@ -75,7 +93,7 @@ class Neo4jWriterTest {
   }
 
   /** Returns the sum, or the SQLSTATE. */
-  private static String runSum(Sandbox sandbox, int excludedId) {
+  private static String runSum(int excludedId) {
     try (Connection connection = SharedFixtures.openConnection(sandbox, 0)) {
       Sql.executeStatement(connection, "SET statement_timeout = '20s'");
       return Queries.readValue(connection, SUM + excludedId);

@@ -6,7 +6,7 @@ package dev.shunter.model;
  */
 public final class Formats {
   public static final int OLDEST = 2;
-  public static final int NEWEST = 3;
+  public static final int NEWEST = 4;
 
   private Formats() {}
 }

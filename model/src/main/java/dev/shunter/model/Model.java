@@ -43,7 +43,7 @@ public record Model(
         base.sites.withUpdates(delta.sites(), version),
         base.summaries.withUpdates(delta.summaries(), version),
         base.histories.withUpdates(delta.histories(), version),
-        schemaFacts.merge(delta.schemaFacts()),
+        schemaFacts.applyChanges(delta.schemaFacts()),
         Math.max(time, delta.findNewestTime()),
         version);
   }

@@ -10,14 +10,24 @@ import java.util.TreeSet;
 
 /**
  * What connectors have seen of the structure of schemaless backends, as texts that only they
- * interpret. The sets only grow, so a schema that is derived from them never loses a column.
- * Immutable.
+ * interpret. A set loses only the facts of tables that no longer exist, so a schema that is derived from it never loses a column. Immutable.
  */
 public record SchemaFacts(SortedMap<String, SortedSet<String>> factsByBackend) {
   public static final SchemaFacts NONE = new SchemaFacts(Collections.emptySortedMap());
 
   /** The number of one backend's facts beyond which no more are added. */
   public static final int MAXIMUM_FACT_COUNT = 1 << 17;
+
+  /** The first format in which a delta may hold removals. Older members would store them. */
+  public static final int REMOVAL_FORMAT = 4;
+
+  /** Starts a removal, and no fact. */
+  private static final String REMOVAL_MARK = "\0";
+
+  /** Returns the text that makes {@link #applyChanges} remove the facts that start with {@code prefix}. */
+  public static String formatRemoval(String prefix) {
+    return REMOVAL_MARK + prefix;
+  }
 
   public static SchemaFacts create(String backend, Collection<String> facts) {
     return new SchemaFacts(new TreeMap<>(Map.of(backend, new TreeSet<>(facts))));
@@ -28,6 +38,29 @@ public record SchemaFacts(SortedMap<String, SortedSet<String>> factsByBackend) {
     return factsByBackend.getOrDefault(backend, Collections.emptySortedSet());
   }
 
+  /** Applies the removals of {@code changes}, and then adds its facts. */
+  public SchemaFacts applyChanges(SchemaFacts changes) {
+    SortedMap<String, SortedSet<String>> remaining = new TreeMap<>(factsByBackend);
+    SortedMap<String, SortedSet<String>> additions = new TreeMap<>();
+    changes.factsByBackend.forEach(
+        (backend, texts) -> {
+          additions.put(backend, texts.tailSet("\1"));
+          if (!texts.headSet("\1").isEmpty()) {
+            SortedSet<String> facts = new TreeSet<>(getFacts(backend));
+            for (String removal : texts.headSet("\1")) {
+              String prefix = removal.substring(REMOVAL_MARK.length());
+              facts.tailSet(prefix).stream()
+                  .takeWhile(fact -> fact.startsWith(prefix))
+                  .toList()
+                  .forEach(facts::remove);
+            }
+            remaining.put(backend, Collections.unmodifiableSortedSet(facts));
+          }
+        });
+    return new SchemaFacts(remaining).merge(new SchemaFacts(additions));
+  }
+
+  /** Returns the union, in which removals are texts like any other. */
   public SchemaFacts merge(SchemaFacts other) {
     SortedMap<String, SortedSet<String>> merged = new TreeMap<>(factsByBackend);
     other.factsByBackend.forEach(

@@ -1,5 +1,6 @@
 package dev.shunter.model;
 
+import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shunter.model.RowSample.Term;
@@ -11,7 +12,7 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 
-/** What format 3 adds to format 2, and the migration between them. */
+/** What formats 3 and 4 add to format 2, and the migration from it. */
 class FormatTest {
   private static Model restoreCheckpoint(Model model) {
     return Model.EMPTY.applyDelta(ModelCodec.decodeDelta(ModelCodec.encodeDelta(model.toDelta())));
@@ -41,6 +42,23 @@ class FormatTest {
     fixture.train(Observation.create(2, SchemaFacts.create("events", List.of("c", "a"))));
     assertThat(restoreCheckpoint(fixture.getModel()).schemaFacts().getFacts("events"))
         .containsExactly("a", "b", "c");
+  }
+
+  /** CORE15. */
+  @Test
+  void aRemovalMakesRoomInAFullSetOfSchemaFacts() {
+    ModelFixture fixture = new ModelFixture();
+    List<String> facts =
+        IntStream.range(1, SchemaFacts.MAXIMUM_FACT_COUNT).mapToObj(index -> "old " + index).toList();
+    fixture.train(Observation.create(1, SchemaFacts.create("events", facts)));
+    fixture.train(Observation.create(2, SchemaFacts.create("events", List.of("older"))));
+
+    fixture.train(
+        Observation.create(
+            3, SchemaFacts.create("events", List.of("new", SchemaFacts.formatRemoval("old ")))));
+
+    assertThat(restoreCheckpoint(fixture.getModel()).schemaFacts().getFacts("events"))
+        .containsExactly("new", "older");
   }
 
   @Test

@@ -1,5 +1,7 @@
 package dev.shunter.server;
 
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import dev.shunter.cluster.ClusterNode;
 import dev.shunter.model.Model;
 import dev.shunter.model.Observation;
@@ -12,6 +14,8 @@ import java.util.Set;
 
 /** Stores the facts of inferred schemas in the model, by logging them as observations. */
 record ModelSchemaFactStore(ClusterNode<Model> cluster) implements SchemaFactStore {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ModelSchemaFactStore.class);
+
   /** Keeps a record below 64 kB at three bytes per character. */
   private static final int MAXIMUM_CHARACTER_COUNT = 16_000;
 
@@ -27,6 +31,23 @@ record ModelSchemaFactStore(ClusterNode<Model> cluster) implements SchemaFactSto
 
   @Override
   public void offerFacts(String backend, List<String> facts) {
+    int capacity = SchemaFacts.MAXIMUM_FACT_COUNT - getFacts(backend).size();
+    if (facts.size() > capacity) {
+      LOGGER.warn(
+          "Backend {} has more inferred columns than the cluster can store; declare or exclude some tables",
+          backend);
+    }
+    appendTexts(backend, facts.stream().limit(capacity).toList());
+  }
+
+  @Override
+  public void offerRemovals(String backend, List<String> prefixes) {
+    if (cluster.getWriteFormat() >= SchemaFacts.REMOVAL_FORMAT) {
+      appendTexts(backend, prefixes.stream().map(SchemaFacts::formatRemoval).toList());
+    }
+  }
+
+  private void appendTexts(String backend, List<String> facts) {
     List<String> batch = new ArrayList<>();
     int characterCount = 0;
     for (String fact : facts) {

@@ -21,8 +21,12 @@ public final class InferredNames {
   /** {@code scope} identifies the table or the database. */
   public InferredNames(InferredSchema schema, String scope) {
     this.schema = schema;
-    // The facts have their own key, because an older planner would read them as types of fields.
-    factKey = "names:" + scope;
+    factKey = formatFactKey(scope);
+  }
+
+  /** The facts have their own key, because an older planner would read them as types of fields. */
+  public static String formatFactKey(String scope) {
+    return "names:" + scope;
   }
 
   /** Returns every key that was ever given a name. */

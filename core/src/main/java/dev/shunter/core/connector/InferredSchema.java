@@ -1,5 +1,8 @@
 package dev.shunter.core.connector;
 
+import java.util.List;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.plan.PlanNode;
 import dev.shunter.core.plan.Plans;
@@ -14,7 +17,7 @@ import java.util.concurrent.ConcurrentSkipListSet;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What is known about the fields of a backend without a schema: a grow-only set of facts, each of
+ * What is known about the fields of a backend without a schema: a set of facts, each of
  * which gives a field of a table one attribute, such as a type that was seen in it. The connector
  * derives its columns from the set alone, and the server replicates the set, so all planners have
  * the same columns. Thread-safe.
@@ -61,6 +64,10 @@ public final class InferredSchema {
   /** No engine allows this character in a name. */
   private static final String SEPARATOR = "\0";
 
+  /** Half of what the cluster stores. Below it, a table that returns finds its facts again. */
+  private static final int REMOVAL_THRESHOLD = 1 << 16;
+
+  private final Set<String> removedPrefixes = ConcurrentHashMap.newKeySet();
   private volatile NavigableSet<String> facts = new ConcurrentSkipListSet<>();
   private final ColumnSearch columnSearch;
 
@@ -92,6 +99,34 @@ public final class InferredSchema {
     facts.clear();
   }
 
+  /**
+   * Returns the tables that have facts, or none while there is room for more. The caller must then
+   * list the backend's tables, and pass those that are missing to {@link #removeTable}.
+   */
+  public Set<String> listRemovalCandidates() {
+    return facts.size() < REMOVAL_THRESHOLD
+        ? Set.of()
+        : facts.stream()
+            .map(fact -> fact.substring(0, fact.indexOf(SEPARATOR)))
+            .collect(Collectors.toSet());
+  }
+
+  public void removeTable(String table) {
+    selectFacts(table).clear();
+    removedPrefixes.add(table + SEPARATOR);
+  }
+
+  /** Returns the prefixes of the facts that were removed since the last call. */
+  public List<String> takeRemovedPrefixes() {
+    List<String> prefixes = List.copyOf(removedPrefixes);
+    prefixes.forEach(removedPrefixes::remove);
+    return prefixes;
+  }
+
+  private Set<String> selectFacts(String table) {
+    return facts.subSet(table + SEPARATOR, table + "\1");
+  }
+
   public void addAttribute(String table, String field, String attribute) {
     facts.add(String.join(SEPARATOR, table, field, attribute));
   }
@@ -99,7 +134,7 @@ public final class InferredSchema {
   /** Returns a modifiable copy of the attributes of each field of {@code table}. */
   public SortedMap<String, Set<String>> getAttributes(String table) {
     SortedMap<String, Set<String>> attributes = new TreeMap<>();
-    for (String fact : facts.subSet(table + SEPARATOR, table + "\1")) {
+    for (String fact : selectFacts(table)) {
       String[] parts = fact.split(SEPARATOR, -1);
       attributes.computeIfAbsent(parts[1], _ -> new TreeSet<>()).add(parts[2]);
     }

@@ -12,4 +12,7 @@ public interface SchemaFactStore {
 
   /** Adds {@code facts} in the background, or drops them if the cluster cannot store them now. */
   void offerFacts(String backend, List<String> facts);
+
+  /** As {@link #offerFacts}, but removes the facts that start with one of {@code prefixes}. */
+  void offerRemovals(String backend, List<String> prefixes);
 }

@@ -1,6 +1,7 @@
 package dev.shunter.server.backend;
 
 import dev.shunter.core.connector.InferredSchema;
+import java.util.List;
 import java.util.Set;
 
 /** Exchanges the facts of a connector's inferred schema with the cluster. Not thread-safe. */
@@ -41,7 +42,9 @@ final class SchemaReplica {
   }
 
   void storeFacts() {
+    List<String> removedPrefixes = schema.takeRemovedPrefixes();
     if (hasLoadedCurrentFacts) {
+      store.offerRemovals(backendName, removedPrefixes);
       Set<String> storedFacts = store.getFacts(backendName);
       store.offerFacts(
           backendName,

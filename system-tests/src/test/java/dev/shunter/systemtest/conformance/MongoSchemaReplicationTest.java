@@ -1,5 +1,6 @@
 package dev.shunter.systemtest.conformance;
 
+import com.mongodb.client.MongoDatabase;
 import static dev.shunter.systemtest.support.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -33,14 +34,7 @@ final class MongoSchemaReplicationTest {
 
   @Test
   void sharesAndKeepsInferredColumns() throws Exception {
-    SandboxOptions options =
-        SandboxOptions.createBuilder(SharedFixtures.createDirectory("inferred"))
-            .schema(new DatasetSchema(Map.of("store", BackendKind.DOCUMENT_STORE), List.of()))
-            .dataDirectory(SharedFixtures.createDirectory("inferred-data"))
-            .engines(Engines.REAL)
-            .plannerCount(2)
-            .build();
-    try (Sandbox sandbox = Sandbox.up(options);
+    try (Sandbox sandbox = startSandbox();
         MongoClient client = ((MongoDbServer) sandbox.getServers().getLast()).openClient()) {
       MongoCollection<Document> items = client.getDatabase("store").getCollection("items");
       items.insertMany(
@@ -73,6 +67,52 @@ final class MongoSchemaReplicationTest {
       sandbox.start(plannerName);
       assertThat(queryText(sandbox, 0, COLUMNS_QUERY)).isEqualTo(EXPECTED_COLUMNS);
     }
+  }
+
+  /** CORE15. The dropped collections have 144,000 facts, and the cluster stores 131,072. */
+  @Test
+  void sharesColumnsAfterManyCollectionsWereReplaced() throws Exception {
+    Document wideDocument = new Document("_id", 0);
+    IntStream.range(1, 1600).forEach(index -> wideDocument.append("f" + index, index));
+    try (Sandbox sandbox = startSandbox();
+        MongoClient client = ((MongoDbServer) sandbox.getServers().getLast()).openClient()) {
+      MongoDatabase database = client.getDatabase("store");
+      for (int round = 0; round < 6; round++) {
+        database.drop();
+        for (int index = 0; index < 5; index++) {
+          database.getCollection("wide" + round + index).insertOne(wideDocument);
+        }
+        assertThat(queryText(sandbox, 0, "SELECT f1 FROM store.wide" + round + "4")).isEqualTo("1");
+      }
+      MongoCollection<Document> items = database.getCollection("items");
+      items.insertMany(
+          IntStream.range(0, 2000)
+              .mapToObj(id -> new Document("_id", id).append("price", 7))
+              .toList());
+      for (int plannerIndex = 0; plannerIndex < 2; plannerIndex++) {
+        queryText(sandbox, plannerIndex, "SELECT max(price) FROM store.items");
+      }
+      items.replaceOne(
+          new Document("_id", 1000), Document.parse("{price: 7.5, ship_to: {city: 'Ulm'}}"));
+      assertThat(queryText(sandbox, 0, "SELECT max(ship_to_city) || max(price) FROM store.items"))
+          .isEqualTo("Ulm7.5");
+      items.deleteOne(new Document("_id", 1000));
+
+      waitUntil(
+          "the other planner has the columns",
+          Duration.ofSeconds(120),
+          () -> queryText(sandbox, 1, COLUMNS_QUERY).equals(EXPECTED_COLUMNS));
+    }
+  }
+
+  private static Sandbox startSandbox() {
+    return Sandbox.up(
+        SandboxOptions.createBuilder(SharedFixtures.createDirectory("inferred"))
+            .schema(new DatasetSchema(Map.of("store", BackendKind.DOCUMENT_STORE), List.of()))
+            .dataDirectory(SharedFixtures.createDirectory("inferred-data"))
+            .engines(Engines.REAL)
+            .plannerCount(2)
+            .build());
   }
 
   private static String queryText(Sandbox sandbox, int plannerIndex, String query)

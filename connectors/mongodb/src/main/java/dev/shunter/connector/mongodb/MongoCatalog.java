@@ -48,6 +48,7 @@ final class MongoCatalog {
   private final Map<String, TableDeclaration> declarations;
   private final CollectionSampler sampler;
   private final Runnable healthCheck;
+  private final SchemaKeys schemaKeys;
   private final long startNanos = System.nanoTime();
   private final Map<String, BsonDocument> descriptions = new TreeMap<>();
   private final List<Table> tables = new ArrayList<>();
@@ -69,8 +70,19 @@ final class MongoCatalog {
     BsonDocument hello = runCommand("{hello: 1}");
     isSharded = hello.containsKey("msg");
     supportsSnapshots = isSharded || hello.containsKey("setName");
+    schemaKeys = new SchemaKeys(sampler.getSchema(), database.getName(), descriptions);
+    // A collection whose facts arrive after the listing may be missing from it.
+    Set<String> removalCandidates = sampler.getSchema().listRemovalCandidates();
     CollectionDescriptions.listCollections(database, new BsonDocument())
         .forEach(one -> descriptions.put(one.getString("name").getValue(), one));
+    if (!removalCandidates.isEmpty()) {
+      schemaKeys.removeObsoleteFacts(
+          removalCandidates, descriptions.keySet().stream().map(this::assignSchemaKey).toList());
+    }
+  }
+
+  private String assignSchemaKey(String collectionName) {
+    return schemaKeys.assignKey(collectionName, findSources(collectionName));
   }
 
   Discovery discoverRelations(RelationFilter filter) {
@@ -125,9 +137,7 @@ final class MongoCatalog {
     } else if (declaration != null) {
       addTable(name, description, null, declaration.createFields(name), declaration.primaryKey());
     } else {
-      String schemaKey =
-          new SchemaKeys(sampler.getSchema(), database.getName(), descriptions)
-              .assignKey(collectionName, findSources(collectionName));
+      String schemaKey = assignSchemaKey(collectionName);
       boolean readsNewDocuments = System.nanoTime() - startNanos < NEW_DOCUMENTS_TIMEOUT_NANOS;
       boolean isSampled =
           isView(description)

@@ -1,5 +1,8 @@
 package dev.shunter.connector.mongodb;
 
+import java.util.List;
+import java.util.HashSet;
+import dev.shunter.core.connector.InferredNames;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.shunter.core.connector.InferredSchema;
@@ -43,6 +46,14 @@ record SchemaKeys(InferredSchema schema, String database, Map<String, BsonDocume
     String key = isRecreated ? stableKey : describedKey;
     schema.addAttribute(ALIASES_KEY, stableKey, key);
     return key;
+  }
+
+  /** Removes the facts of those {@code candidates} that belong to none of {@code currentKeys}. */
+  void removeObsoleteFacts(Set<String> candidates, List<String> currentKeys) {
+    Set<String> obsoleteKeys = new HashSet<>(candidates);
+    obsoleteKeys.removeAll(Set.of(ALIASES_KEY, InferredNames.formatFactKey(database)));
+    currentKeys.forEach(key -> obsoleteKeys.removeAll(Set.of(key, InferredNames.formatFactKey(key))));
+    obsoleteKeys.forEach(schema::removeTable);
   }
 
   private String hashSources(

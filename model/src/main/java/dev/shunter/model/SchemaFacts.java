@@ -10,7 +10,8 @@ import java.util.TreeSet;
 
 /**
  * What connectors have seen of the structure of schemaless backends, as texts that only they
- * interpret. A set loses only the facts of tables that no longer exist, so a schema that is derived from it never loses a column. Immutable.
+ * interpret. A set loses only the facts of tables that no longer exist, so a schema that is derived
+ * from it never loses a column. Immutable.
  */
 public record SchemaFacts(SortedMap<String, SortedSet<String>> factsByBackend) {
   public static final SchemaFacts NONE = new SchemaFacts(Collections.emptySortedMap());
@@ -24,7 +25,10 @@ public record SchemaFacts(SortedMap<String, SortedSet<String>> factsByBackend) {
   /** Starts a removal, and no fact. */
   private static final String REMOVAL_MARK = "\0";
 
-  /** Returns the text that makes {@link #applyChanges} remove the facts that start with {@code prefix}. */
+  /**
+   * Returns the text that makes {@link #applyChanges} remove the facts that start with {@code
+   * prefix}.
+   */
   public static String formatRemoval(String prefix) {
     return REMOVAL_MARK + prefix;
   }

@@ -1,6 +1,5 @@
 package dev.shunter.model;
 
-import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shunter.model.RowSample.Term;
@@ -10,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** What formats 3 and 4 add to format 2, and the migration from it. */
@@ -49,7 +49,9 @@ class FormatTest {
   void aRemovalMakesRoomInAFullSetOfSchemaFacts() {
     ModelFixture fixture = new ModelFixture();
     List<String> facts =
-        IntStream.range(1, SchemaFacts.MAXIMUM_FACT_COUNT).mapToObj(index -> "old " + index).toList();
+        IntStream.range(1, SchemaFacts.MAXIMUM_FACT_COUNT)
+            .mapToObj(index -> "old " + index)
+            .toList();
     fixture.train(Observation.create(1, SchemaFacts.create("events", facts)));
     fixture.train(Observation.create(2, SchemaFacts.create("events", List.of("older"))));
 

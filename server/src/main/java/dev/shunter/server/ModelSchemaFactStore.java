@@ -1,7 +1,5 @@
 package dev.shunter.server;
 
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import dev.shunter.cluster.ClusterNode;
 import dev.shunter.model.Model;
 import dev.shunter.model.Observation;
@@ -11,6 +9,8 @@ import dev.shunter.server.backend.SchemaFactStore;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Stores the facts of inferred schemas in the model, by logging them as observations. */
 record ModelSchemaFactStore(ClusterNode<Model> cluster) implements SchemaFactStore {

@@ -1,26 +1,26 @@
 package dev.shunter.core.connector;
 
-import java.util.List;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.stream.Collectors;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.plan.PlanNode;
 import dev.shunter.core.plan.Plans;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.List;
 import java.util.NavigableSet;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What is known about the fields of a backend without a schema: a set of facts, each of
- * which gives a field of a table one attribute, such as a type that was seen in it. The connector
- * derives its columns from the set alone, and the server replicates the set, so all planners have
- * the same columns. Thread-safe.
+ * What is known about the fields of a backend without a schema: a set of facts, each of which gives
+ * a field of a table one attribute, such as a type that was seen in it. The connector derives its
+ * columns from the set alone, and the server replicates the set, so all planners have the same
+ * columns. Thread-safe.
  */
 public final class InferredSchema {
   /** The handle of a table whose columns may be inferred. */

@@ -142,12 +142,40 @@ final class QueryHandle {
 
   private QueryResult runQuery(List<@Nullable Object> parameters, CancellationToken cancellation) {
     checkInferredColumns(true, cancellation);
-    return session.runCounted(
-        () ->
-            session
-                .getServices()
-                .engine()
-                .execute(new QueryRetries(session, this, parameters, cancellation)));
+    while (true) {
+      QueryResult result =
+          session.runCounted(
+              () ->
+                  session
+                      .getServices()
+                      .engine()
+                      .execute(new QueryRetries(session, this, parameters, cancellation)));
+      if (!discardIfWidened(result, cancellation)) {
+        return result;
+      }
+    }
+  }
+
+  /**
+   * Closes {@code result} and returns true if a column of an integer division now has a fraction,
+   * which may have arrived between the first search and the query's snapshot.
+   */
+  private boolean discardIfWidened(QueryResult result, CancellationToken cancellation) {
+    QueryTemplate template = query.getTemplate();
+    if (InferredColumnCheck.listChecks(template).stream()
+        .noneMatch(InferredColumnCheck::hasIntegerDivision)) {
+      return false;
+    }
+    boolean isWidened = true;
+    try {
+      checkInferredColumns(true, cancellation);
+      isWidened = query.getTemplate().getFingerprint() != template.getFingerprint();
+      return isWidened;
+    } finally {
+      if (isWidened) {
+        result.rows().close();
+      }
+    }
   }
 
   /** Closes {@code result} and returns true if the query reads a changed view, or the catalogs. */

@@ -117,7 +117,6 @@ final class InferredQueriesTest {
    * after it has passed the first document, and before the snapshot.
    */
   @Test
-  @KnownBug(id = "KA16", symptom = "0/2", isIntermittent = true)
   void dividesAsFloatsIfTheSnapshotHasAFraction() throws Exception {
     String name = createPrices(200_000);
     String query =

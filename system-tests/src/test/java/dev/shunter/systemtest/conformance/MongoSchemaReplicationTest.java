@@ -1,12 +1,12 @@
 package dev.shunter.systemtest.conformance;
 
-import com.mongodb.client.MongoDatabase;
 import static dev.shunter.systemtest.support.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.mongodb.client.MongoClient;
 import com.mongodb.client.MongoCollection;
+import com.mongodb.client.MongoDatabase;
 import dev.shunter.sandbox.Engines;
 import dev.shunter.sandbox.Sandbox;
 import dev.shunter.sandbox.SandboxOptions;

@@ -1,12 +1,12 @@
 package dev.shunter.connector.mongodb;
 
-import java.util.List;
-import java.util.HashSet;
-import dev.shunter.core.connector.InferredNames;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.shunter.core.connector.InferredNames;
 import dev.shunter.core.connector.InferredSchema;
 import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
@@ -52,7 +52,8 @@ record SchemaKeys(InferredSchema schema, String database, Map<String, BsonDocume
   void removeObsoleteFacts(Set<String> candidates, List<String> currentKeys) {
     Set<String> obsoleteKeys = new HashSet<>(candidates);
     obsoleteKeys.removeAll(Set.of(ALIASES_KEY, InferredNames.formatFactKey(database)));
-    currentKeys.forEach(key -> obsoleteKeys.removeAll(Set.of(key, InferredNames.formatFactKey(key))));
+    currentKeys.forEach(
+        key -> obsoleteKeys.removeAll(Set.of(key, InferredNames.formatFactKey(key))));
     obsoleteKeys.forEach(schema::removeTable);
   }
 

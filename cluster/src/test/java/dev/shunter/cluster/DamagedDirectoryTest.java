@@ -91,7 +91,7 @@ class DamagedDirectoryTest {
     createDirectories();
     Path log = findFile("killed", "log_inprogress.*");
     byte[] content = Files.readAllBytes(log);
-    Arrays.fill(content, 8, findOffset(log, "third"), (byte) 0);
+    Arrays.fill(content, 8, findOffset(log, "second"), (byte) 0);
     Files.write(log, content);
 
     assertThatThrownBy(() -> startNode("killed").close()).hasMessageContaining(log + " is damaged");

@@ -41,8 +41,7 @@ final class SmallVolume implements AutoCloseable {
                 }
               }
             })
-        .isInstanceOf(IOException.class);
-    assertThat(root.toFile().getUsableSpace()).isLessThan(1 << 20);
+        .hasMessageContaining("No space left on device");
   }
 
   void freeSpace() throws IOException {

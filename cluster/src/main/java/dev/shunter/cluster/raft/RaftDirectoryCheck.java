@@ -156,10 +156,10 @@ final class RaftDirectoryCheck {
     if (commitRecord == null) {
       return isTorn;
     }
-    long lastIndex = commitRecord.getIndex();
-    while (reader.readEntry() != null) {
-      lastIndex++;
-    }
+    long lastIndex = commitRecord.getIndex() - 1;
+for (LogEntryProto entry; (entry = reader.readEntry()) != null; ) {
+lastIndex = entry.getIndex();
+}
     return (isTorn && commitRecord.getMetadataEntry().getCommitIndex() < unreadableIndex)
         || (reader.isAtEnd() && lastIndex <= snapshotIndex);
   }

@@ -1,5 +1,7 @@
 package dev.shunter.cluster.transport;
 
+import javax.net.ssl.SSLException;
+import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import dev.shunter.cluster.Member;
 import dev.shunter.cluster.TlsFiles;
 import dev.shunter.cluster.protocol.Message;
@@ -361,6 +363,11 @@ public final class Transport implements AutoCloseable {
 
     @Override
     public void userEventTriggered(ChannelHandlerContext context, Object event) {
+// Netty closes the channel before it reports this as an exception.
+if (event instanceof SslHandshakeCompletionEvent handshake && handshake.cause() instanceof SSLException failure) {
+closeReason = "the TLS handshake failed; check cluster.tls and the dates of its certificates: " + failure.getMessage();
+LOGGER.warn("Closing the peer connection with {}: {}", channel.remoteAddress(), closeReason);
+}
       if (event instanceof IdleStateEvent idle) {
         switch (idle.state()) {
           case WRITER_IDLE -> writeFrame(new byte[0]);

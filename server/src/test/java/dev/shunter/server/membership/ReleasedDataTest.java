@@ -1,5 +1,7 @@
 package dev.shunter.server.membership;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shunter.cluster.ClusterNode;
@@ -20,8 +22,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
- * Opens the directories of three planners of release 0.1.0 that were killed under load. One has a
- * snapshot, and all have Raft entries and untrained observations.
+ * Opens the directories of three planners of an earlier release that were killed under load. One has a snapshot, and all have Raft entries and untrained observations.
  */
 class ReleasedDataTest {
   private final List<ClusterNode<Model>> nodes = new ArrayList<>();
@@ -31,11 +32,12 @@ class ReleasedDataTest {
     nodes.parallelStream().forEach(ClusterNode::close);
   }
 
-  @Test
-  @Timeout(120)
-  void trainsEveryConfirmedObservationAndRaisesTheFormat(@TempDir Path directory) throws Exception {
+  @ParameterizedTest
+@CsvSource({"cluster-0.1.0.zip, 400, 0, 0", "cluster-98c91eca.zip, 69, 6, 19"})
+@Timeout(120)
+void trainsEveryConfirmedObservationAndRaisesTheFormat(String archiveName, int observationCountBound, int viewCount, long confirmedVersion, @TempDir Path directory) throws Exception {
     try (FileSystem archive =
-            FileSystems.newFileSystem(Path.of("src/test/resources/cluster-0.1.0.zip"));
+            FileSystems.newFileSystem(Path.of("src/test/resources", archiveName));
         var paths = Files.walk(archive.getPath(""))) {
       for (Path path : paths.skip(1).toList()) {
         Files.copy(path, directory.resolve(path.toString()));
@@ -54,13 +56,16 @@ class ReleasedDataTest {
     }
 
     List<String> confirmedIds = Files.readAllLines(directory.resolve("confirmed-ids.txt"));
-    assertThat(confirmedIds).hasSizeGreaterThan(400);
+    assertThat(confirmedIds).hasSizeGreaterThan(observationCountBound);
     for (ClusterNode<Model> node : nodes) {
       while (!node.isReady() || node.getWriteFormat() != machine.getNewestFormat()) {
         Thread.sleep(50);
       }
-      assertThat(confirmedIds).allMatch(id -> node.findRecordVersion(id).isPresent());
-      assertThat(node.getHashKey()).isEqualTo(nodes.getFirst().getHashKey());
+assertThat(node.beginStatement().finish().version()).isGreaterThanOrEqualTo(confirmedVersion);
+assertThat(confirmedIds).allMatch(id -> node.findRecordVersion(id).isPresent());
+      
+assertThat(node.getDefinitionStore().getDefinitions().values()).hasSize(viewCount);
+assertThat(node.getHashKey()).isEqualTo(nodes.getFirst().getHashKey());
     }
     for (Member member : members) {
       assertThat(directory.resolve(member.name(), "raft.quarantined")).doesNotExist();

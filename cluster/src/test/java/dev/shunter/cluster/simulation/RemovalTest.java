@@ -1,0 +1,37 @@
+package dev.shunter.cluster.simulation;
+
+import static dev.shunter.cluster.simulation.Scheduler.SECOND;
+
+import dev.shunter.cluster.state.Command.SetMembers;
+import dev.shunter.cluster.state.View;
+import dev.shunter.testing.KnownBug;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class RemovalTest {
+  @Test
+  @KnownBug(id = "KC21", symptom = "only a node that was being added or removed has the latest log")
+  void recoversIfTheLeaderLosesItsDiskWhileOnlyTheRemovedMemberIsCurrent() {
+    Simulation simulation = LongStream.range(0, 100).mapToObj(seed -> new Simulation(seed, PlantedBug.NONE)).filter(candidate -> candidate.nodes.size() == 3).findFirst().orElseThrow();
+    simulation.nodes.values().forEach(simulation::startNode);
+    simulation.runUntilTrue("the first start", simulation::isEveryMemberServing);
+    SimulatedNode leader = simulation.findLeader();
+    List<SimulatedNode> followers = new ArrayList<>(simulation.nodes.values());
+    followers.remove(leader);
+    SimulatedNode removed = followers.getFirst();
+    SimulatedNode lagging = followers.getLast();
+    View view = leader.replica.getStatus().view();
+
+    lagging.isRaftStalled = true;
+    leader.replica.changeMembers(new SetMembers(view.epoch(), view.members().stream().filter(member -> !member.name().equals(removed.name)).toList()));
+    simulation.runUntilTrue("the change of voters", () -> removed.disk.lastEntry.voterGroups().size() == 2);
+    leader.replaceDisk(new SimulatedDisk());
+    simulation.scheduler.runUntil(simulation.scheduler.getNowNanos() + SECOND);
+    lagging.isRaftStalled = false;
+    simulation.startNode(leader);
+
+    simulation.runUntilTrue("recovery", simulation::isEveryMemberServing);
+  }
+}

@@ -1,5 +1,6 @@
 package dev.shunter.cluster;
 
+import java.io.IOException;
 import static dev.shunter.cluster.LocalCluster.TIMEOUT;
 import static dev.shunter.cluster.LocalCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -114,14 +115,27 @@ class SplitBrainTest {
     }
   }
 
-  /** ADM2 */
+  /** The leader refuses until the others' heartbeats have told it that they are ready. */
+private static void removeMember(ClusterAdmin admin, String name) throws InterruptedException {
+waitUntil("the leader accepts the removal", () -> {
+try {
+admin.removeMember(name);
+return true;
+} catch (IOException e) {
+assertThat(e).hasMessageContaining("no majority");
+return false;
+}
+});
+}
+
+/** ADM2 */
   @Test
   void distrustsTheRemovalsOnARestoredDisk() throws Exception {
     try (var cluster = new LocalCluster(directory, 3);
         var admin = cluster.connectAdmin()) {
       cluster.startAndWait(0, 1, 2);
       for (int index = 1; index < 3; index++) {
-        admin.removeMember("node" + index);
+        removeMember(admin, "node" + index);
       }
       cluster.stopNode(0);
       cluster.backUpDisk(0);
@@ -153,8 +167,8 @@ class SplitBrainTest {
         var admin = cluster.connectAdmin()) {
       cluster.startAndWait(0, 1, 2, 3);
       cluster.stopNode(3);
-      admin.removeMember("node3");
-      cluster.commitRecords(0, 5);
+removeMember(admin, "node3");
+cluster.commitRecords(0, 5);
       cluster.close();
 
       cluster.startAndWait(0, 1, 2);

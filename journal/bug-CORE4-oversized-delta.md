@@ -10,8 +10,10 @@
 its first record is trained; so no format changes. A single record whose delta is too large is rejected with an error. No real one is known: records have at most 64 kB.
 A failed append is a warning, unless the leader has changed.
 
+Halving alone was not enough on a busy machine: the trainer copied the round's facts once per observation, so it builds their union in one pass.
+
 **Limit.** If a release that cannot split batches takes over in the middle of a split one, it trains those last records again.
 
 **Cost.** An oversized round is trained once per halving; not measured.
 
-**Tests.** `TrainingProgressTest.splitsARoundWhoseDeltaExceedsARaftEntry` and `continuesAfterARecordWhoseOwnDeltaIsTooLarge`.
+**Tests.** `TrainingProgressTest.splitsARoundWhoseDeltaExceedsARaftEntry` and `continuesAfterARecordWhoseOwnDeltaIsTooLarge`, and `SchemaFactTrainingTest`.

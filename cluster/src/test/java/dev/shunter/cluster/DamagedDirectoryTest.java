@@ -114,8 +114,8 @@ class DamagedDirectoryTest {
   void acceptsDamageInALogThatTheSnapshotCovers() throws Exception {
     createDirectories();
     Path log = findFile("stopped", "log_inprogress.*");
-// A lease that was appended during the stop would follow the snapshot.
-Files.write(log, Files.readAllBytes(findFile("killed", "log_inprogress.*")));
+    // A lease that was appended during the stop would follow the snapshot.
+    Files.write(log, Files.readAllBytes(findFile("killed", "log_inprogress.*")));
     invertBit(log, findOffset(log, "first"));
 
     assertAllDefinitions("stopped");

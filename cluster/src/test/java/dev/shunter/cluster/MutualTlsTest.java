@@ -1,6 +1,5 @@
 package dev.shunter.cluster;
 
-import java.time.Instant;
 import static dev.shunter.cluster.LocalCluster.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -14,6 +13,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -83,21 +83,28 @@ class MutualTlsTest {
   }
 
   /** ADM27 */
-@Test
-void reportsAnExpiredCertificateOfAMember() throws Exception {
-X509Bundle authority = createAuthority("cluster");
-TlsFiles files = issueFiles("a", authority, authority);
-X509Bundle expired = new CertificateBuilder().subject("CN=a").notBefore(Instant.EPOCH).notAfter(Instant.EPOCH.plusSeconds(60)).buildIssuedBy(authority);
-Files.writeString(files.certificateFile(), expired.getCertificatePEM());
-Files.writeString(files.keyFile(), expired.getPrivateKeyPEM());
-List<Member> members = List.of(new Member("a", "127.0.0.1", ReservedPorts.reservePort()));
-try (var _ = startNode("a", members, files);
-var admin = new ClusterAdmin(members, issueFiles("operator", authority, authority), Duration.ofSeconds(15))) {
-assertThatThrownBy(admin::listMembers).hasMessageContaining("validity check failed");
-}
-}
+  @Test
+  void reportsAnExpiredCertificateOfAMember() throws Exception {
+    X509Bundle authority = createAuthority("cluster");
+    TlsFiles files = issueFiles("a", authority, authority);
+    X509Bundle expired =
+        new CertificateBuilder()
+            .subject("CN=a")
+            .notBefore(Instant.EPOCH)
+            .notAfter(Instant.EPOCH.plusSeconds(60))
+            .buildIssuedBy(authority);
+    Files.writeString(files.certificateFile(), expired.getCertificatePEM());
+    Files.writeString(files.keyFile(), expired.getPrivateKeyPEM());
+    List<Member> members = List.of(new Member("a", "127.0.0.1", ReservedPorts.reservePort()));
+    try (var _ = startNode("a", members, files);
+        var admin =
+            new ClusterAdmin(
+                members, issueFiles("operator", authority, authority), Duration.ofSeconds(15))) {
+      assertThatThrownBy(admin::listMembers).hasMessageContaining("validity check failed");
+    }
+  }
 
-@Test
+  @Test
   void refusesToListenBeyondLoopbackWithoutTls() {
     List<Member> members = List.of(new Member("a", "0.0.0.0", 0));
     assertThatThrownBy(() -> startNode("a", members, null))

@@ -1,6 +1,5 @@
 package dev.shunter.cluster;
 
-import java.io.IOException;
 import static dev.shunter.cluster.LocalCluster.TIMEOUT;
 import static dev.shunter.cluster.LocalCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -8,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.shunter.cluster.admin.ClusterAdmin;
 import dev.shunter.testing.ReservedPorts;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -116,19 +116,21 @@ class SplitBrainTest {
   }
 
   /** The leader refuses until the others' heartbeats have told it that they are ready. */
-private static void removeMember(ClusterAdmin admin, String name) throws InterruptedException {
-waitUntil("the leader accepts the removal", () -> {
-try {
-admin.removeMember(name);
-return true;
-} catch (IOException e) {
-assertThat(e).hasMessageContaining("no majority");
-return false;
-}
-});
-}
+  private static void removeMember(ClusterAdmin admin, String name) throws InterruptedException {
+    waitUntil(
+        "the leader accepts the removal",
+        () -> {
+          try {
+            admin.removeMember(name);
+            return true;
+          } catch (IOException e) {
+            assertThat(e).hasMessageContaining("no majority");
+            return false;
+          }
+        });
+  }
 
-/** ADM2 */
+  /** ADM2 */
   @Test
   void distrustsTheRemovalsOnARestoredDisk() throws Exception {
     try (var cluster = new LocalCluster(directory, 3);
@@ -167,8 +169,8 @@ return false;
         var admin = cluster.connectAdmin()) {
       cluster.startAndWait(0, 1, 2, 3);
       cluster.stopNode(3);
-removeMember(admin, "node3");
-cluster.commitRecords(0, 5);
+      removeMember(admin, "node3");
+      cluster.commitRecords(0, 5);
       cluster.close();
 
       cluster.startAndWait(0, 1, 2);

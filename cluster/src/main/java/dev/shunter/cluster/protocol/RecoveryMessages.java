@@ -28,7 +28,9 @@ final class RecoveryMessages {
       return "node %s cannot found the cluster, because cluster.members differs on %s"
           .formatted(name, String.join(", ", witnesses.findDisagreeingNames()));
     }
-    if (!peers.isUnfounded() && (peers.findLeader() == null || !witnesses.isSufficient()) && witnesses.findMissingNames().isEmpty()
+    if (!peers.isUnfounded()
+        && (peers.findLeader() == null || !witnesses.isSufficient())
+        && witnesses.findMissingNames().isEmpty()
         && witnesses.findElectableLog().isEmpty()) {
       String cause =
           witnesses.isSufficient()

@@ -157,9 +157,9 @@ final class RaftDirectoryCheck {
       return isTorn;
     }
     long lastIndex = commitRecord.getIndex() - 1;
-for (LogEntryProto entry; (entry = reader.readEntry()) != null; ) {
-lastIndex = entry.getIndex();
-}
+    for (LogEntryProto entry; (entry = reader.readEntry()) != null; ) {
+      lastIndex = entry.getIndex();
+    }
     return (isTorn && commitRecord.getMetadataEntry().getCommitIndex() < unreadableIndex)
         || (reader.isAtEnd() && lastIndex <= snapshotIndex);
   }

@@ -1,7 +1,5 @@
 package dev.shunter.cluster.transport;
 
-import javax.net.ssl.SSLException;
-import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import dev.shunter.cluster.Member;
 import dev.shunter.cluster.TlsFiles;
 import dev.shunter.cluster.protocol.Message;
@@ -25,6 +23,7 @@ import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
+import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import io.netty.handler.timeout.IdleStateEvent;
 import io.netty.handler.timeout.IdleStateHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
@@ -42,6 +41,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
+import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -363,11 +363,15 @@ public final class Transport implements AutoCloseable {
 
     @Override
     public void userEventTriggered(ChannelHandlerContext context, Object event) {
-// Netty closes the channel before it reports this as an exception.
-if (event instanceof SslHandshakeCompletionEvent handshake && handshake.cause() instanceof SSLException failure) {
-closeReason = "the TLS handshake failed; check cluster.tls and the dates of its certificates: " + failure.getMessage();
-LOGGER.warn("Closing the peer connection with {}: {}", channel.remoteAddress(), closeReason);
-}
+      // Netty closes the channel before it reports this as an exception.
+      if (event instanceof SslHandshakeCompletionEvent handshake
+          && handshake.cause() instanceof SSLException failure) {
+        closeReason =
+            "the TLS handshake failed; check cluster.tls and the dates of its certificates: "
+                + failure.getMessage();
+        LOGGER.warn(
+            "Closing the peer connection with {}: {}", channel.remoteAddress(), closeReason);
+      }
       if (event instanceof IdleStateEvent idle) {
         switch (idle.state()) {
           case WRITER_IDLE -> writeFrame(new byte[0]);

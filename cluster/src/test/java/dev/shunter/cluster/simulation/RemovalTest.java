@@ -14,7 +14,12 @@ class RemovalTest {
   @Test
   @KnownBug(id = "KC21", symptom = "only a node that was being added or removed has the latest log")
   void recoversIfTheLeaderLosesItsDiskWhileOnlyTheRemovedMemberIsCurrent() {
-    Simulation simulation = LongStream.range(0, 100).mapToObj(seed -> new Simulation(seed, PlantedBug.NONE)).filter(candidate -> candidate.nodes.size() == 3).findFirst().orElseThrow();
+    Simulation simulation =
+        LongStream.range(0, 100)
+            .mapToObj(seed -> new Simulation(seed, PlantedBug.NONE))
+            .filter(candidate -> candidate.nodes.size() == 3)
+            .findFirst()
+            .orElseThrow();
     simulation.nodes.values().forEach(simulation::startNode);
     simulation.runUntilTrue("the first start", simulation::isEveryMemberServing);
     SimulatedNode leader = simulation.findLeader();
@@ -25,8 +30,14 @@ class RemovalTest {
     View view = leader.replica.getStatus().view();
 
     lagging.isRaftStalled = true;
-    leader.replica.changeMembers(new SetMembers(view.epoch(), view.members().stream().filter(member -> !member.name().equals(removed.name)).toList()));
-    simulation.runUntilTrue("the change of voters", () -> removed.disk.lastEntry.voterGroups().size() == 2);
+    leader.replica.changeMembers(
+        new SetMembers(
+            view.epoch(),
+            view.members().stream()
+                .filter(member -> !member.name().equals(removed.name))
+                .toList()));
+    simulation.runUntilTrue(
+        "the change of voters", () -> removed.disk.lastEntry.voterGroups().size() == 2);
     leader.replaceDisk(new SimulatedDisk());
     simulation.scheduler.runUntil(simulation.scheduler.getNowNanos() + SECOND);
     lagging.isRaftStalled = false;

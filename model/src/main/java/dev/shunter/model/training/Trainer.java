@@ -8,6 +8,10 @@ import dev.shunter.model.SchemaFacts;
 import dev.shunter.model.TableStatistics;
 import dev.shunter.model.WorkSample;
 import java.util.List;
+import java.util.SortedMap;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
 
 /** Folds one round of observations into a model. A pure function of its arguments. */
 public final class Trainer {
@@ -26,12 +30,7 @@ public final class Trainer {
     Model model = stored.removeInvalidEntries();
     List<Observation> trainable =
         observations.stream().filter(observation -> !observation.isDiagnostic()).toList();
-    SchemaFacts facts =
-        trainable.stream()
-            .map(Observation::schemaFacts)
-            .filter(each -> !each.equals(SchemaFacts.NONE))
-            .reduce(SchemaFacts.NONE, SchemaFacts::merge);
-    ModelDelta delta = ModelDelta.create(facts, formatVersion);
+    ModelDelta delta = ModelDelta.create(collectFacts(trainable), formatVersion);
     CardinalityTrainer cardinalities = new CardinalityTrainer(model, delta.factors(), time);
     for (Observation observation : trainable) {
       long costMillis =
@@ -52,6 +51,19 @@ public final class Trainer {
     new HistoryTrainer(model, delta.histories(), time)
         .addSamples(trainable.stream().flatMap(each -> each.plans().stream()).toList());
     return delta;
+  }
+
+  private static SchemaFacts collectFacts(List<Observation> observations) {
+    SortedMap<String, SortedSet<String>> union = new TreeMap<>();
+    for (Observation observation : observations) {
+      observation
+          .schemaFacts()
+          .factsByBackend()
+          .forEach(
+              (backend, facts) ->
+                  union.computeIfAbsent(backend, _ -> new TreeSet<>()).addAll(facts));
+    }
+    return SchemaFacts.NONE.merge(new SchemaFacts(union));
   }
 
   private static void addProbe(Model model, ModelDelta delta, TableStatistics probe, long time) {

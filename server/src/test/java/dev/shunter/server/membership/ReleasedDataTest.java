@@ -1,7 +1,5 @@
 package dev.shunter.server.membership;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shunter.cluster.ClusterNode;
@@ -17,12 +15,14 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /**
- * Opens the directories of three planners of an earlier release that were killed under load. One has a snapshot, and all have Raft entries and untrained observations.
+ * Opens the directories of three planners of an earlier release that were killed under load. One
+ * has a snapshot, and all have Raft entries and untrained observations.
  */
 class ReleasedDataTest {
   private final List<ClusterNode<Model>> nodes = new ArrayList<>();
@@ -33,9 +33,15 @@ class ReleasedDataTest {
   }
 
   @ParameterizedTest
-@CsvSource({"cluster-0.1.0.zip, 400, 0, 0", "cluster-98c91eca.zip, 69, 6, 19"})
-@Timeout(120)
-void trainsEveryConfirmedObservationAndRaisesTheFormat(String archiveName, int observationCountBound, int viewCount, long confirmedVersion, @TempDir Path directory) throws Exception {
+  @CsvSource({"cluster-0.1.0.zip, 400, 0, 0", "cluster-98c91eca.zip, 69, 6, 19"})
+  @Timeout(120)
+  void trainsEveryConfirmedObservationAndRaisesTheFormat(
+      String archiveName,
+      int observationCountBound,
+      int viewCount,
+      long confirmedVersion,
+      @TempDir Path directory)
+      throws Exception {
     try (FileSystem archive =
             FileSystems.newFileSystem(Path.of("src/test/resources", archiveName));
         var paths = Files.walk(archive.getPath(""))) {
@@ -61,11 +67,11 @@ void trainsEveryConfirmedObservationAndRaisesTheFormat(String archiveName, int o
       while (!node.isReady() || node.getWriteFormat() != machine.getNewestFormat()) {
         Thread.sleep(50);
       }
-assertThat(node.beginStatement().finish().version()).isGreaterThanOrEqualTo(confirmedVersion);
-assertThat(confirmedIds).allMatch(id -> node.findRecordVersion(id).isPresent());
-      
-assertThat(node.getDefinitionStore().getDefinitions().values()).hasSize(viewCount);
-assertThat(node.getHashKey()).isEqualTo(nodes.getFirst().getHashKey());
+      assertThat(node.beginStatement().finish().version()).isGreaterThanOrEqualTo(confirmedVersion);
+      assertThat(confirmedIds).allMatch(id -> node.findRecordVersion(id).isPresent());
+
+      assertThat(node.getDefinitionStore().getDefinitions().values()).hasSize(viewCount);
+      assertThat(node.getHashKey()).isEqualTo(nodes.getFirst().getHashKey());
     }
     for (Member member : members) {
       assertThat(directory.resolve(member.name(), "raft.quarantined")).doesNotExist();

@@ -163,7 +163,8 @@ public final class Planner {
   private static int computeWeight(
       CacheLimit limit, QueryTemplate template, List<PhysicalPlan> plans) {
     return limit.computeWeight(
-        PlanSizes.estimateByteCount(template, plans.stream().map(PhysicalPlan::getRoot).toList()));
+        template.estimateByteCount()
+            + PlanSizes.estimateByteCount(plans.stream().map(PhysicalPlan::getRoot).toList()));
   }
 
   private <K, V> V getOrCompute(Cache<K, V> cache, K key, Supplier<V> supplier) {

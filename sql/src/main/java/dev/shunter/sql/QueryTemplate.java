@@ -5,8 +5,7 @@ import dev.shunter.core.expression.Column;
 import dev.shunter.core.expression.Expression.Parameter;
 import dev.shunter.core.plan.PlanNode;
 import dev.shunter.core.type.Type;
-import dev.shunter.sql.algebra.PlanExpressions;
-import dev.shunter.sql.algebra.Predicates;
+import dev.shunter.sql.algebra.PlanSizes;
 import dev.shunter.sql.parameter.ParameterProgram;
 import dev.shunter.sql.rewrite.LimitPushdown;
 import dev.shunter.sql.rewrite.ScanSharing;
@@ -19,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class QueryTemplate {
   private static final int FIXED_BYTE_COUNT = 1024;
-  private static final int NODE_BYTE_COUNT = 48;
+  private static final int PARAMETER_BYTE_COUNT = 96;
 
   /** What a template has in common with its variant that has a row limit. */
   record Description(
@@ -51,14 +50,12 @@ public final class QueryTemplate {
     this.fingerprint = fingerprint;
     this.parameterCount = parameterCount;
     outputTypes = plan.columns().stream().map(Column::type).toList();
-    long nodeCount =
-        PlanExpressions.getAll(plan).stream()
-            .mapToLong(expression -> Predicates.countNodes(expression, Integer.MAX_VALUE))
-            .sum();
     byteCount =
         FIXED_BYTE_COUNT
             + 2L * description.normalizedText().length()
-            + NODE_BYTE_COUNT * (nodeCount + 2L * (description.columnCount() + parameterCount));
+            + (long) PARAMETER_BYTE_COUNT * parameterCount
+            + PlanSizes.estimateByteCount(
+                perRowPlan == null ? List.of(plan) : List.of(plan, perRowPlan));
   }
 
   /** Returns the normalized plan, whose columns are the output columns in order. */

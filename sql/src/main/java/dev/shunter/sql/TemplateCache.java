@@ -3,7 +3,6 @@ package dev.shunter.sql;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.shunter.core.concurrent.SingleFlight;
-import dev.shunter.sql.algebra.PlanSizes;
 import dev.shunter.sql.lexer.Fingerprint;
 import dev.shunter.sql.parameter.LiteralDependencies;
 import java.util.List;
@@ -75,9 +74,7 @@ final class TemplateCache {
 
   private static int estimateWeight(Variant variant, QueryTemplate template) {
     return Math.clamp(
-        ENTRY_WEIGHT
-            + PlanSizes.estimateByteCount(template, List.of())
-            + variant.observations().toString().length(),
+        template.estimateByteCount() + variant.observations().toString().length(),
         0,
         Integer.MAX_VALUE);
   }

@@ -35,7 +35,8 @@ import org.jspecify.annotations.Nullable;
  * node's memory. Thread-safe.
  */
 public final class TableSamples {
-  private static final long MAXIMUM_BYTE_COUNT = 64 << 20;
+  private static final long MAXIMUM_BYTE_COUNT =
+      Math.min(64 << 20, Runtime.getRuntime().maxMemory() / 64);
   private static final long MAXIMUM_TABLE_BYTE_COUNT = 4 << 20;
   private static final Duration LIFETIME = Duration.ofHours(1);
 

@@ -5,7 +5,6 @@ import dev.shunter.core.expression.Expressions;
 import dev.shunter.core.plan.PlanNode;
 import dev.shunter.core.plan.Plans;
 import dev.shunter.core.vector.ObjectVector;
-import dev.shunter.sql.QueryTemplate;
 import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.Deque;
@@ -23,7 +22,6 @@ public final class PlanSizes {
   /** Covers a statement's estimates, and the connector's state besides the text. */
   private static final int STATEMENT_BYTE_COUNT = 2000;
 
-  /** The plans of one template share their constants. */
   private final Set<Object> countedValues = Collections.newSetFromMap(new IdentityHashMap<>());
 
   private long byteCount;
@@ -31,22 +29,17 @@ public final class PlanSizes {
   private PlanSizes() {}
 
   public static long estimateByteCount(PlanNode plan) {
-    return new PlanSizes().addPlan(plan).byteCount;
+    return estimateByteCount(List.of(plan));
   }
 
-  /** Returns the size of {@code template} together with {@code plans} that derive from it. */
-  public static long estimateByteCount(QueryTemplate template, List<PlanNode> plans) {
-    PlanSizes sizes = new PlanSizes().addPlan(template.getPlan());
-    if (template.getPerRowPlan() instanceof PlanNode plan) {
-      sizes.addPlan(plan);
-    }
+  /** Counts a constant once that several of {@code plans} share. */
+  public static long estimateByteCount(List<PlanNode> plans) {
+    PlanSizes sizes = new PlanSizes();
     plans.forEach(sizes::addPlan);
-    return sizes.byteCount
-        + 2L * template.getNormalizedText().length()
-        + 2L * EXPRESSION_BYTE_COUNT * template.getParameterCount();
+    return sizes.byteCount;
   }
 
-  private PlanSizes addPlan(PlanNode plan) {
+  private void addPlan(PlanNode plan) {
     Deque<PlanNode> nodes = new ArrayDeque<>(List.of(plan));
     while (nodes.pollLast() instanceof PlanNode node) {
       byteCount += NODE_BYTE_COUNT + (long) COLUMN_BYTE_COUNT * node.columns().size();
@@ -57,7 +50,6 @@ public final class PlanSizes {
         nodes.add(remote.fragment());
       }
     }
-    return this;
   }
 
   private void addExpression(Expression expression) {

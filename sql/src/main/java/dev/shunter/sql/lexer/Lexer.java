@@ -20,6 +20,10 @@ public final class Lexer {
   private static final int MAXIMUM_NAME_BYTES = 63;
   private static final int MAXIMUM_RADIX_DIGITS = 1_000;
   static final long TOKEN_STEP_COUNT = 8;
+
+  /** A token and the syntax and template nodes that derive from it, until the analysis ends. */
+  private static final long TOKEN_BYTE_COUNT = 160;
+
   private static final char BYTE_ORDER_MARK = '\uFEFF';
 
   private final String source;
@@ -47,6 +51,7 @@ public final class Lexer {
       token = lexer.readToken();
       tokens.add(token);
       meter.chargeSteps(TOKEN_STEP_COUNT + token.end() - token.start());
+      meter.chargeBytes(TOKEN_BYTE_COUNT + 2L * token.text().length());
     } while (token.kind() != Kind.END);
     return tokens;
   }

@@ -71,6 +71,23 @@ final class SmallHeapTest {
     }
   }
 
+  /** STR5. */
+  @Test
+  void reservesTheMemoryOfAnalysis() {
+    startPlanners(1);
+    String rows = joinItems(30_000, index -> "(" + index + ", 'name" + index + "')");
+    assertThat(
+            collectStates(
+                48,
+                24,
+                index ->
+                    "SELECT count(*) AS column%d FROM sales.orders JOIN (VALUES %s) v (order_id, name) USING (order_id)"
+                        .formatted(index, rows)))
+        .isSubsetOf(SUCCESS, "53200");
+    assertThat(collectStates(1, 1, _ -> "SELECT count(*) FROM sales.orders"))
+        .containsExactly(SUCCESS);
+  }
+
   private void repeatOnPeer(String text, int repeatCount) {
     try (Connection connection = SharedFixtures.openConnection(sandbox, 1)) {
       for (int count = 0; count < repeatCount; count++) {

@@ -1,5 +1,6 @@
 package dev.shunter.sandbox;
 
+import org.apache.commons.io.FileUtils;
 import dev.shunter.sandbox.data.Dataset;
 import dev.shunter.sandbox.data.DatasetValidator;
 import dev.shunter.sandbox.data.FreightGenerator;
@@ -54,7 +55,7 @@ final class SandboxLauncher {
           "start a proxy", layout.selectLocal(layout.getProxies()), ManagedServer::start);
       startPlanners(layout);
       sandbox.writeClusterFile();
-      state.markComplete().writeTo(directory);
+      state.markComplete(directory.toAbsolutePath()).writeTo(directory);
     } catch (RuntimeException exception) {
       sandbox.down();
       throw exception;
@@ -79,6 +80,7 @@ final class SandboxLauncher {
       if (previous.isComplete()
           && previous.dataFingerprint().equals(fingerprint)
           && formatJson(previous.specification()).equals(formatJson(specification))) {
+        requireOriginalDirectory(previous);
         checkPorts(previousLayout);
         return previous;
       }
@@ -93,6 +95,9 @@ final class SandboxLauncher {
         previousPaths.stream()
             .filter(path -> inputs.stream().noneMatch(input -> input.startsWith(path)))
             .toList();
+    if (previous != null) {
+      requireNoForeignData(previous.createLayout(directory), obsoletePaths);
+    }
     for (Path path : layout.getOwnedPaths()) {
       if (Files.exists(path) && !obsoletePaths.contains(path)) {
         throw new SandboxException(
@@ -102,6 +107,7 @@ final class SandboxLauncher {
     SandboxState state =
         new SandboxState(
             SandboxState.FORMAT_VERSION,
+            null,
             chooseFirstPort(layout.getPortCount()),
             fingerprint,
             false,
@@ -118,6 +124,32 @@ final class SandboxLauncher {
     }
     state.writeTo(directory);
     return state;
+  }
+
+  private void requireOriginalDirectory(SandboxState state) {
+    if (state.directory() instanceof String original
+        && !(Files.exists(Path.of(original))
+            && Tasks.callStep("read " + original, () -> Files.isSameFile(Path.of(original), directory)))) {
+      throw new SandboxException(
+          "the sandbox in %s was created in %s, whose paths its configuration files name; move it back, or choose another --dir"
+              .formatted(directory, original));
+    }
+  }
+
+  /** Throws if one of the directories of rows is to be deleted, and has a file of no table. */
+  private static void requireNoForeignData(SandboxLayout layout, List<Path> obsoletePaths) {
+    Dataset dataset = layout.getDataset();
+    for (Path root : List.of(dataset.directory(), layout.getAddedDirectory())) {
+      if (!obsoletePaths.contains(root) || !Files.isDirectory(root)) {
+        continue;
+      }
+      for (File file : FileUtils.listFiles(root.toFile(), null, true)) {
+        if (!dataset.isOwnFile(file.toPath())) {
+          throw new SandboxException(
+              "replacing the sandbox would delete " + file + "; move it, or choose another --dir");
+        }
+      }
+    }
   }
 
   private void createServers(SandboxLayout layout) {

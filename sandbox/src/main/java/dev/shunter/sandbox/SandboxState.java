@@ -1,5 +1,6 @@
 package dev.shunter.sandbox;
 
+import java.util.Objects;
 import dev.shunter.sandbox.support.Json;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -8,11 +9,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * The content of sandbox.json.
  *
+ * @param directory where the sandbox was created, which its configuration files name; null if
+ *     unknown
  * @param dataFingerprint the sizes and modification times of the supplied data files
  * @param isComplete whether the first start finished, so that the backends hold all the data
  */
 record SandboxState(
     int formatVersion,
+    @Nullable String directory,
     int firstPort,
     String dataFingerprint,
     boolean isComplete,
@@ -36,8 +40,8 @@ record SandboxState(
     Json.writeFile(getFile(directory), this);
   }
 
-  SandboxState markComplete() {
-    return new SandboxState(formatVersion, firstPort, dataFingerprint, true, specification);
+  SandboxState markComplete(Path currentDirectory) {
+    return new SandboxState(formatVersion, Objects.requireNonNullElse(directory, currentDirectory.toString()), firstPort, dataFingerprint, true, specification);
   }
 
   SandboxLayout createLayout(Path directory) {

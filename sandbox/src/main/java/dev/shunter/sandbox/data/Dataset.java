@@ -17,6 +17,18 @@ public record Dataset(DatasetSchema schema, Path directory) {
     return directory.resolve(table.getFileName());
   }
 
+  Path getScratchDirectory() {
+    return directory.resolve(".generator");
+  }
+
+  /** Tests whether {@code file} has a table's name, or remains of an interrupted generation. */
+  public boolean isOwnFile(Path file) {
+    return file.startsWith(getScratchDirectory())
+        || getTables().stream()
+            .map(TableDefinition::getFileName)
+            .anyMatch(name -> file.endsWith(name) || file.endsWith("tmp_" + name));
+  }
+
   public Dataset selectBackend(String backend) {
     return new Dataset(schema.selectBackends(List.of(backend)), directory);
   }

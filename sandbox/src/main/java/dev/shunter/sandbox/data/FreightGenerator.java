@@ -29,7 +29,7 @@ public final class FreightGenerator {
   /** Writes the tables of {@code dataset}, which are freight tables in any backends. */
   public static void generate(Dataset dataset, double scale, long seed) {
     checkScale(scale);
-    Path scratchDirectory = dataset.directory().resolve(".generator");
+    Path scratchDirectory = dataset.getScratchDirectory();
     LocalFiles.deleteRecursively(scratchDirectory);
     LocalFiles.createDirectories(scratchDirectory);
     try {

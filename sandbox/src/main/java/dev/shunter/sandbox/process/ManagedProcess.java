@@ -1,5 +1,6 @@
 package dev.shunter.sandbox.process;
 
+import org.jspecify.annotations.Nullable;
 import dev.shunter.sandbox.SandboxException;
 import dev.shunter.sandbox.support.Json;
 import dev.shunter.sandbox.support.LocalFiles;
@@ -31,8 +32,21 @@ public final class ManagedProcess {
   /** JVMs derive a start time from the boot time, which they may round differently. */
   private static final long START_TIME_TOLERANCE_MILLIS = 5000;
 
-  /** The start time distinguishes the process from a later one that reuses its id. */
-  private record Identity(long pid, long startMillis) {}
+  /** The index of {@code starttime} among the fields of /proc/PID/stat that follow the command. */
+  private static final int START_TICKS_FIELD_INDEX = 19;
+
+  /**
+   * The start time distinguishes the process from a later one that reuses its id.
+   *
+   * @param bootRelativeStart unlike {@code startMillis}, independent of the wall clock; null if unknown
+   */
+  private record Identity(long pid, long startMillis, @Nullable String bootRelativeStart) {
+    boolean matchesProcess(ProcessHandle handle) {
+      return bootRelativeStart != null
+          ? bootRelativeStart.equals(readBootRelativeStart(pid))
+          : Math.abs(getStartMillis(handle) - startMillis) <= START_TIME_TOLERANCE_MILLIS;
+    }
+  }
 
   private final String name;
   private final Path directory;
@@ -76,7 +90,7 @@ public final class ManagedProcess {
             .findFirst()
             .orElseThrow();
     long startMillis = ProcessHandle.of(pid).map(ManagedProcess::getStartMillis).orElse(0L);
-    Json.writeFile(getIdentityFile(), new Identity(pid, startMillis));
+    Json.writeFile(getIdentityFile(), new Identity(pid, startMillis, readBootRelativeStart(pid)));
   }
 
   /** Repeats {@code probe} until it returns normally; reports the log if the process exits. */
@@ -152,10 +166,7 @@ public final class ManagedProcess {
             identity ->
                 ProcessHandle.of(identity.pid())
                     .filter(ManagedProcess::isExecuting)
-                    .filter(
-                        handle ->
-                            Math.abs(getStartMillis(handle) - identity.startMillis())
-                                <= START_TIME_TOLERANCE_MILLIS));
+                    .filter(identity::matchesProcess));
   }
 
   private Optional<Identity> readIdentity() {
@@ -200,6 +211,17 @@ public final class ManagedProcess {
       return !status.containsAll(List.of("State:\tZ (zombie)", "Threads:\t1"));
     } catch (IOException _) {
       return false;
+    }
+  }
+
+  /** Returns the id of the boot and the clock ticks from it to the start, or null after the exit. */
+  private static @Nullable String readBootRelativeStart(long pid) {
+    try {
+      String status = Files.readString(Path.of("/proc/" + pid + "/stat"), StandardCharsets.ISO_8859_1);
+      String[] fields = status.substring(status.lastIndexOf(')') + 2).split(" ", -1);
+      return Files.readString(Path.of("/proc/sys/kernel/random/boot_id")).strip() + " " + fields[START_TICKS_FIELD_INDEX];
+    } catch (IOException _) {
+      return null;
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.shunter.systemtest.sandbox;
 
+import java.util.List;
 import static dev.shunter.systemtest.support.Conditions.waitUntil;
 import static dev.shunter.systemtest.support.Queries.readValue;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -91,7 +92,31 @@ final class SandboxCommandTest {
     assertThat(file).hasContent("mine");
   }
 
+  /** ADM18. */
+  @Test
+  void neitherResumesACopyNorDeletesAForeignFile() throws Exception {
+    List<Object> up = List.of("up", "--planners", 1, "--port", 0, "--backends", "lake", "--scale");
+    runCommand(up, "0.001");
+    runCommand("down");
+    Path copy = SharedFixtures.createDirectory("copy").resolve("sandbox");
+    Commands.runCommand(Commands.createCommand("cp", "-a", directory, copy));
+    try {
+      assertThatThrownBy(() -> runCommandIn(copy, up, "0.001"))
+          .hasMessageContaining("was created in " + directory);
+    } finally {
+      Sandbox.attach(copy).down();
+    }
+    Path file = LocalFiles.writeText(directory.resolve("data/mine.parquet"), "mine");
+    assertThatThrownBy(() -> runCommand(up, "0.002")).hasMessageContaining("would delete " + file);
+    Files.delete(file);
+    assertThat(runCommand(up, "0.002")).contains("Replacing");
+  }
+
   private String runCommand(Object... arguments) {
+    return runCommandIn(directory, arguments);
+  }
+
+  private static String runCommandIn(Path directory, Object... arguments) {
     return Commands.runCommand(
         Commands.createCommand(
             LocalFiles.getHomeDirectory().resolve("bin/shunter"),

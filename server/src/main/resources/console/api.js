@@ -15,7 +15,7 @@
  * @typedef {{nodeName: string, productVersion: string, isReady: boolean, reloadError: string?,
  *   backendNames: string[]}} Status
  * @typedef {{node: string, connectionCount: number, traffic: Sample[], backends: Backend[]}} NodeLoad
- * @typedef {{modelVersion: number, loads: NodeLoad[], budgets: Budget[], drift: Drift[]}} Overview
+ * @typedef {{modelVersion: number, loads: NodeLoad[], traffic: Sample[], budgets: Budget[], drift: Drift[]}} Overview
  * @typedef {{node: string, pid: number, userName: string, text: string, startedAt: string,
  *   elapsedMs: number, phase: string, awaitedBackends: string[], completedStatementCount: number,
  *   statementCount: number, receivedRows: number}} RunningQuery
@@ -55,6 +55,7 @@ const STATUS_TIMEOUT_MILLISECONDS = 4000;
 const warnings = new Set();
 
 export class MissingEntryError extends Error {}
+export class AccessError extends Error {}
 
 /** Returns the warnings about missing planners that responses have carried since the last call. */
 export function takeWarnings() {
@@ -73,6 +74,9 @@ export async function fetchResource(path) {
   const warning = response.headers.get("Shunter-Warning");
   if (warning !== null) {
     warnings.add(warning);
+  }
+  if (response.status === 401 || response.status === 403) {
+    throw new AccessError(`The planner refuses this sign-in: ${await response.text()} Reload the page to sign in again.`);
   }
   if (response.status === 404) {
     throw new MissingEntryError("No reachable planner has this entry. It may have expired.");

@@ -127,3 +127,11 @@ export function formatTime(time) {
 export function sumField(rows, field) {
   return rows.reduce((sum, row) => sum + row[field], 0);
 }
+
+/** A planner keeps this many UTF-16 code units of a query, or one less to avoid half a surrogate pair. */
+const QUERY_TEXT_LIMIT = 2048;
+
+/** @param {string} text */
+export function formatQueryText(text) {
+  return text.length < QUERY_TEXT_LIMIT - 1 ? text : `${text} … [at most ${QUERY_TEXT_LIMIT} characters are kept]`;
+}

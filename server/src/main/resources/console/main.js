@@ -1,6 +1,6 @@
 // @ts-check
 /** @import {Status} from "./api.js" */
-import { MissingEntryError, cancelQuery, fetchResource, takeWarnings } from "./api.js";
+import { AccessError, MissingEntryError, cancelQuery, fetchResource, takeWarnings } from "./api.js";
 import { createSection, formatTime, setSiteNames } from "./elements.js";
 import { createCostPage, createTemplateListPage, createTemplatePage } from "./model-pages.js";
 import { createOverviewPage } from "./overview-page.js";
@@ -74,7 +74,8 @@ async function renderPage() {
   } catch (error) {
     if (renderIndex === renderCount) {
       main.classList.add("stale");
-      showErrors([`The planner does not answer (${error}). The data is from ${formatTime(updateTime)}.`]);
+      const reason = error instanceof AccessError ? error.message : `The planner does not answer (${error}).`;
+      showErrors([`${reason} The data is from ${formatTime(updateTime)}.`]);
     }
   }
 }

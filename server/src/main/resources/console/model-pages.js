@@ -5,7 +5,7 @@ import { fetchResource } from "./api.js";
 import { createLineChart, createSparkline } from "./charts.js";
 import {
   applySiteColor, createElement, createLink, createSection, createTable,
-  formatDuration, formatFactor, formatNumber, formatTime, sumField,
+  formatDuration, formatFactor, formatNumber, formatQueryText, formatTime, sumField,
 } from "./elements.js";
 
 /** @param {URLSearchParams} filter */
@@ -17,15 +17,15 @@ export async function createTemplateListPage(filter) {
   groups.sort((first, second) => sumField(second, "totalMs") - sumField(first, "totalMs"));
   return [
     createSection("Templates by total time", createTable(groups, "None.", {
-      "Latest query": ([template]) => createLink(`templates/${template.templateId}`, template.text, "a.sql"),
+      "Latest query": ([template]) => createLink(`templates/${template.templateId}`, formatQueryText(template.text), "a.sql"),
       "Learning curve": ([template]) => createSparkline(createCurve(template)),
       "#Runs": (group) => formatNumber(sumField(group, "runCount")),
       "#First run": ([template]) => formatDuration(createCurve(template).points[0][1]),
       "#Now": ([template]) => formatDuration(createCurve(template).points.at(-1)?.[1]),
       "#Total": (group) => formatDuration(sumField(group, "totalMs")),
-      "#Plan changes": ([template]) => formatNumber(template.changeCount),
+      "#Plan changes": (group) => formatNumber(sumField(group, "changeCount")),
     }, ([template]) => template.templateId),
-    createElement("p.note", `Each planner contributes its first ${limit} matches. A curve is that of the planner with the most runs.`)),
+    createElement("p.note", `Each planner selects its first ${limit} matches, and the sums cover all planners. A curve is that of the planner with the most runs.`)),
   ];
 }
 
@@ -51,7 +51,7 @@ export async function createTemplatePage(templateId) {
   return [
     createSection(
       `Template ${template.templateId}`,
-      createElement("pre", template.text),
+      createElement("pre", formatQueryText(template.text)),
       createElement("p.note", createLink(`queries/${template.latestQueryId}`, "Plan of the latest run")),
     ),
     createSection(`Learning curve on ${node}`, chart, createElement("p.note", "A dashed line marks a change of plan.")),

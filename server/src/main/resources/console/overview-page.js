@@ -10,8 +10,7 @@ import {
 export async function createOverviewPage() {
   /** @type {[Overview, ClusterNode[]]} */
   const [overview, nodes] = await Promise.all([fetchResource("overview"), fetchResource("nodes")]);
-  const { loads } = overview;
-  const traffic = mergeTraffic(loads);
+  const { loads, traffic } = overview;
   const latest = traffic.at(-1);
   const backends = [...Map.groupBy(loads.flatMap((load) => load.backends), (backend) => backend.name).values()];
   const hasLatency = latest !== undefined && latest.queriesPerSecond > 0;
@@ -65,29 +64,6 @@ function createBackendState(rows) {
     : createElement("span.bad", `on ${failures.length} of ${rows.length} planners: ${failures[0].error}`);
 }
 
-/**
- * Aligns the planners' samples by age, which needs no common clock.
- *
- * @param {NodeLoad[]} loads
- * @returns {Sample[]}
- */
-function mergeTraffic(loads) {
-  const longest = loads.reduce((first, second) => (second.traffic.length > first.traffic.length ? second : first)).traffic;
-  return longest.map(({ timeMs }, index) => {
-    const samples = loads.flatMap((load) => load.traffic.at(index - longest.length) ?? []);
-    /** @param {keyof Sample} field */
-    const findMaximum = (field) => Math.max(...samples.map((sample) => sample[field]));
-    return {
-      timeMs,
-      queriesPerSecond: sumField(samples, "queriesPerSecond"),
-      errorsPerSecond: sumField(samples, "errorsPerSecond"),
-      medianMs: findMaximum("medianMs"),
-      p99Ms: findMaximum("p99Ms"),
-      maximumMs: findMaximum("maximumMs"),
-    };
-  });
-}
-
 /** @param {Sample[]} traffic */
 function createTrafficCharts(traffic) {
   const busySamples = traffic.filter((sample) => sample.medianMs > 0);
@@ -136,8 +112,8 @@ function createBudgetSection(budgets) {
     createElement(
       "p.note",
       `Since the leader's election, ${formatNumber(total.observationCount)} queries have run, ` +
-        `${formatNumber(total.grantedCount)} experiments and probes were allowed, and ${formatNumber(total.deniedCount)} were denied. ` +
-        `The budget allows ${Math.max(0, Math.floor(total.queryTokens))} more now, ` +
+        `${formatNumber(total.grantedCount)} experiments were allowed, and ${formatNumber(total.deniedCount)} requests were denied. ` +
+        `The time spent includes probes of tables. The budget allows ${Math.max(0, Math.floor(total.queryTokens))} more experiments now, ` +
         `and grows by ${formatNumber(100 * total.queryShare)} per 100 queries.`,
     ),
   );

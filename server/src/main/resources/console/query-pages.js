@@ -3,7 +3,7 @@
 import { fetchResource } from "./api.js";
 import {
   applySiteColor, createElement, createLink, createSection, createSiteLabel, createTable, createTiles,
-  formatDuration, formatFactor, formatNumber, formatTime,
+  formatDuration, formatFactor, formatNumber, formatQueryText, formatTime,
 } from "./elements.js";
 
 /** An actual value is highlighted if it differs from its prediction by more than this factor. */
@@ -40,7 +40,7 @@ function createRunningTable(queries) {
   return createTable(queries, "None.", {
     Planner: (query) => query.node,
     User: (query) => query.userName,
-    Query: (query) => createElement("span.sql", query.text),
+    Query: (query) => createElement("span.sql", formatQueryText(query.text)),
     State: (query) => (query.awaitedBackends.length === 0 ? query.phase.toLowerCase() : `waiting for ${query.awaitedBackends.join(", ")}`),
     "#Statements done": (query) => `${query.completedStatementCount} of ${query.statementCount}`,
     "#Rows received": (query) => formatNumber(query.receivedRows),
@@ -59,7 +59,7 @@ function createFinishedTable(queries) {
     Time: (query) => formatTime(query.finishedAt),
     Planner: (query) => query.node,
     User: (query) => query.userName,
-    Query: (query) => createLink(`queries/${query.queryId}`, query.text, "a.sql"),
+    Query: (query) => createLink(`queries/${query.queryId}`, formatQueryText(query.text), "a.sql"),
     Result: (query) => createResult(query, "isExploration" in query && query.isExploration),
     "#Elapsed": (query) => formatDuration(query.elapsedMs),
   }, (query) => query.queryId);
@@ -85,7 +85,7 @@ export async function createQueryPage(queryId) {
   return [
     createSection(
       `Query ${summary.queryId} by ${summary.userName} on ${summary.node} at ${formatTime(summary.finishedAt)}`,
-      createElement("pre", summary.text),
+      createElement("pre", formatQueryText(summary.text)),
       createElement("p", createResult(summary, query?.isExploration ?? false), ` after ${formatDuration(summary.elapsedMs)}`),
       createElement("p.note", query ? createLink(`templates/${query.templateId}`, "Learning curve of this template") : "No plan is recorded."),
     ),

@@ -1,5 +1,7 @@
 package dev.shunter.server.console;
 
+import com.google.common.collect.Iterables;
+import java.util.LinkedHashMap;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Strings;
@@ -49,6 +51,7 @@ final class ConsoleApi {
   private record Overview(
       long modelVersion,
       List<NodeLoad> loads,
+      List<TrafficHistory.Sample> traffic,
       List<BudgetRow> budgets,
       List<DriftHistory.Entry> drift) {}
 
@@ -71,6 +74,7 @@ final class ConsoleApi {
   private final NodeMetrics metrics;
   private final ClusterCall<String, NodeLoad> loads;
   private final ClusterCall<String, NodeTemplate> templates;
+  private final ClusterCall<String[], NodeTemplate> templatesById;
 
   ConsoleApi(NodeServices services, NodeMetrics metrics) {
     this.services = services;
@@ -101,6 +105,17 @@ final class ConsoleApi {
                 metrics.getLearning().searchTemplates(search, LIST_LENGTH).stream()
                     .map(template -> new NodeTemplate(nodeName, template))
                     .toList());
+    templatesById =
+        new ClusterCall<>(
+            services.cluster(),
+            nodeName,
+            "console.templates-by-id.1",
+            String[].class,
+            NodeTemplate[].class,
+            ids ->
+                metrics.getLearning().listTemplates(List.of(ids)).stream()
+                    .map(template -> new NodeTemplate(nodeName, template))
+                    .toList());
   }
 
   /** Returns the resource at {@code path}, which is relative to {@code /api/}, or null. */
@@ -116,12 +131,7 @@ final class ConsoleApi {
                   services.cluster().isReady(),
                   services.configuration().getReloadError(),
                   services.backends().listStatuses().stream().map(BackendStatus::name).toList());
-          case "overview" ->
-              new Overview(
-                  services.cluster().getCurrentModel().version(),
-                  loads.gatherRows("", warningListener),
-                  NodeViews.listBudgets(services),
-                  metrics.getDrift().listEntries());
+          case "overview" -> createOverview(warningListener);
           case "nodes" -> NodeViews.listNodes(services);
           case "costs" -> services.engine().listCosts();
           case "queries" ->
@@ -132,8 +142,7 @@ final class ConsoleApi {
               when path.startsWith("queries/")
                   && Longs.tryParse(path.substring("queries/".length())) instanceof Long queryId ->
               services.queries().findQuery(queryId, warningListener).orElse(null);
-          case "templates" ->
-              new TemplateList(LIST_LENGTH, templates.gatherRows(text, warningListener));
+          case "templates" -> listTemplates(text, warningListener);
           case String _ when path.matches("templates/[0-9a-f]{16}") ->
               findTemplate(path.substring("templates/".length()), warningListener);
           default -> null;
@@ -157,7 +166,39 @@ final class ConsoleApi {
         : Response.createText(404, "No planner is running that query.");
   }
 
+  private Overview createOverview(Consumer<String> warningListener) {
+    List<NodeLoad> nodeLoads = loads.gatherRows("", warningListener);
+    return new Overview(
+        services.cluster().getCurrentModel().version(),
+        nodeLoads,
+        TrafficHistory.mergeSamples(nodeLoads.stream().map(NodeLoad::traffic).toList()),
+        NodeViews.listBudgets(services),
+        metrics.getDrift().listEntries());
+  }
+
+  /** A template among the first of one planner also gets its runs on the other planners. */
+  private TemplateList listTemplates(String text, Consumer<String> warningListener) {
+    warnOfUnreachableMembers(warningListener);
+    List<NodeTemplate> matches = templates.gatherRows(text, warningListener);
+    String[] ids =
+        matches.stream().map(match -> match.template().templateId()).distinct().toArray(String[]::new);
+    Map<List<String>, NodeTemplate> histories = new LinkedHashMap<>();
+    for (NodeTemplate history : Iterables.concat(matches, templatesById.gatherRows(ids, warningListener))) {
+      histories.put(List.of(history.node(), history.template().templateId()), history);
+    }
+    return new TemplateList(LIST_LENGTH, List.copyOf(histories.values()));
+  }
+
+  private void warnOfUnreachableMembers(Consumer<String> warningListener) {
+    List<String> reachable = services.cluster().listReachablePeers();
+    services.cluster().getMembers().stream()
+        .map(status -> status.member().name())
+        .filter(name -> !name.equals(services.nodeName()) && !reachable.contains(name))
+        .forEach(name -> warningListener.accept("node " + name + " is unreachable, so its rows are missing"));
+  }
+
   private QueryLists listQueries(QueryFilter filter, Consumer<String> warningListener) {
+    warnOfUnreachableMembers(warningListener);
     ClusterQueries queries = services.queries();
     return new QueryLists(
         LIST_LENGTH,
@@ -173,6 +214,7 @@ final class ConsoleApi {
 
   private @Nullable TemplateDetail findTemplate(
       String templateId, Consumer<String> warningListener) {
+    warnOfUnreachableMembers(warningListener);
     List<NodeTemplate> histories =
         templates.gatherRows(templateId, warningListener).stream()
             .filter(history -> history.template().templateId().equals(templateId))

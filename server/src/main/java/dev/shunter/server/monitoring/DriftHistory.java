@@ -1,5 +1,6 @@
 package dev.shunter.server.monitoring;
 
+import java.time.Instant;
 import com.google.common.collect.EvictingQueue;
 import dev.shunter.model.Hashes;
 import dev.shunter.model.Model;
@@ -33,16 +34,23 @@ public final class DriftHistory {
   private static final int ENTRY_LIMIT = 200;
 
   private final Queue<Entry> entries = EvictingQueue.create(ENTRY_LIMIT);
+  private final Instant startTime;
   private Model previousModel = Model.EMPTY;
+
+  /** An event before {@code startTime} gets no values, since the models around it are unknown. */
+  DriftHistory(Instant startTime) {
+    this.startTime = startTime;
+  }
 
   synchronized void collectEvents(Model model) {
     for (DriftEvent event : ModelViews.listDriftEvents(model, previousModel).reversed()) {
       PlanHistory history = findHistory(model, event);
+      boolean isObserved = event.detectedAt().isAfter(startTime);
       entries.add(
           new Entry(
               event,
-              findValue(previousModel, event),
-              findValue(model, event),
+              isObserved ? findValue(previousModel, event) : null,
+              isObserved ? findValue(model, event) : null,
               history == null ? null : QueryLog.formatId(history.templateId())));
     }
     previousModel = model;

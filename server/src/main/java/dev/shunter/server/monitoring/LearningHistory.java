@@ -1,5 +1,14 @@
 package dev.shunter.server.monitoring;
 
+import dev.shunter.model.Hashes;
+import dev.shunter.model.TableStatistics;
+import dev.shunter.core.plan.Plans;
+import dev.shunter.core.plan.PlanNode;
+import dev.shunter.planner.search.PhysicalPlan;
+import dev.shunter.model.Model;
+import java.util.function.Supplier;
+import java.util.IdentityHashMap;
+import java.util.Map;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.shunter.planner.Policy;
@@ -24,15 +33,41 @@ public final class LearningHistory {
   }
 
   /** Adds the queries since the last call; curves get the successful ones of the learned policy. */
-  synchronized void collectQueries() {
-    for (QueryRecord query : log.createRecords(log.listEntriesAfter(lastQueryId))) {
+  synchronized void collectQueries(Supplier<Model> currentModel) {
+    List<QueryLog.Entry> entries = log.listEntriesAfter(lastQueryId);
+    List<QueryRecord> queries = log.createRecords(entries);
+    Model model = currentModel.get();
+    Map<PhysicalPlan, Long> epochTimes = new IdentityHashMap<>();
+    for (int index = 0; index < queries.size(); index++) {
+      QueryRecord query = queries.get(index);
       lastQueryId = query.queryId();
       if (query.observationId() != null
           && query.errorCode() == null
           && query.policy().equals(Policy.LEARNED.toString())) {
-        templates.get(query.templateId(), _ -> new TemplateHistory(query)).addRun(query);
+        long epochTime =
+            epochTimes.computeIfAbsent(
+                entries.get(index).run().plan(), plan -> findEpochTime(plan.getRoot(), model));
+        templates.get(query.templateId(), _ -> new TemplateHistory(query)).addRun(query, epochTime);
       }
     }
+  }
+
+  /** Returns the start of the latest epoch of the tables below {@code node}, or 0. */
+  private static long findEpochTime(PlanNode node, Model model) {
+    if (node instanceof PlanNode.Scan scan) {
+      TableStatistics table = model.tables().find(Hashes.hashText(scan.table().getQualifiedName()));
+      return table == null ? 0 : table.epochTime();
+    }
+    long time = node instanceof PlanNode.Remote remote ? findEpochTime(remote.fragment(), model) : 0;
+    for (PlanNode child : Plans.getChildren(node)) {
+      time = Math.max(time, findEpochTime(child, model));
+    }
+    return time;
+  }
+
+  /** Returns those of {@code templateIds} that this node has run. */
+  public List<TemplateHistory.Summary> listTemplates(List<String> templateIds) {
+    return templates.getAllPresent(templateIds).values().stream().map(TemplateHistory::summarize).toList();
   }
 
   /** Returns the most time-consuming templates whose id is {@code search} or whose text has it. */

@@ -1,5 +1,6 @@
 package dev.shunter.server.monitoring;
 
+import java.time.Instant;
 import dev.shunter.core.error.SqlState;
 import dev.shunter.server.NodeServices;
 import dev.shunter.server.PeriodicTask;
@@ -42,7 +43,7 @@ public final class NodeMetrics implements AutoCloseable {
   private final PeriodicTask sampler = new PeriodicTask("traffic-sampler");
   private final Timer queryDuration;
   private final Counter resultRows;
-  private final DriftHistory drift = new DriftHistory();
+  private final DriftHistory drift = new DriftHistory(Instant.now());
   private volatile Supplier<Integer> sessionCount = () -> 0;
 
   public NodeMetrics(NodeServices services) {
@@ -83,7 +84,7 @@ public final class NodeMetrics implements AutoCloseable {
     addBackendGauge("connection.limit", "This node's share", BackendStatus::connectionLimit);
     addBackendGauge("queued.requests", "Waits for a connection", BackendStatus::queuedRequests);
     sampler.start(Duration.ofSeconds(1), traffic::finishInterval);
-    sampler.start(Duration.ofSeconds(1), learning::collectQueries);
+    sampler.start(Duration.ofSeconds(1), () -> learning.collectQueries(() -> services.cluster().getCurrentModel().model()));
     sampler.start(
         Duration.ofSeconds(1),
         () -> drift.collectEvents(services.cluster().getCurrentModel().model()));

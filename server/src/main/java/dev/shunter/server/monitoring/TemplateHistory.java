@@ -1,5 +1,7 @@
 package dev.shunter.server.monitoring;
 
+import org.jspecify.annotations.Nullable;
+import java.util.Comparator;
 import com.fasterxml.jackson.annotation.JsonFormat;
 import dev.shunter.server.query.report.QueryRecord;
 import java.time.Instant;
@@ -34,13 +36,15 @@ public final class TemplateHistory {
       List<Point> curve,
       List<PlanChange> changes) {}
 
+  private record ClassState(QueryRecord query, long runIndex, long epochTime) {}
+
   private static final int POINT_LIMIT = 64;
   private static final int CHANGE_LIMIT = 20;
   private static final int CLASS_LIMIT = 64;
 
   private final List<Point> curve = new ArrayList<>();
   private final Deque<PlanChange> changes = new ArrayDeque<>();
-  private final Map<String, QueryRecord> latestByClass = new HashMap<>();
+  private final Map<String, ClassState> latestByClass = new HashMap<>();
   private QueryRecord latest;
   private long runCount;
   private long changeCount;
@@ -49,12 +53,13 @@ public final class TemplateHistory {
     latest = first;
   }
 
-  synchronized void addRun(QueryRecord query) {
+  /** Adds a run, at which the latest epoch of its tables started at {@code epochTime}. */
+  synchronized void addRun(QueryRecord query, long epochTime) {
     latest = query;
     runCount++;
     addPoint(new Point(query.finishedAt().toEpochMilli(), 1, query.elapsedMs()));
     if (query.reason().equals("predicted") || query.reason().equals("best_known")) {
-      trackPlan(query);
+      trackPlan(query, epochTime);
     }
   }
 
@@ -85,11 +90,29 @@ public final class TemplateHistory {
     curve.add(run);
   }
 
-  private void trackPlan(QueryRecord query) {
-    if (latestByClass.size() == CLASS_LIMIT && !latestByClass.containsKey(query.classId())) {
+  /**
+   * A table's new epoch gives all classes new ids. A new class then succeeds an outdated one: one
+   * with its plan, or else the one that ran last.
+   */
+  private @Nullable ClassState removePredecessor(QueryRecord query, long epochTime) {
+    return latestByClass.values().stream()
+        .filter(state -> state.epochTime() < epochTime)
+        .max(
+            Comparator.comparing((ClassState state) -> state.query().planId().equals(query.planId()))
+                .thenComparingLong(ClassState::runIndex))
+        .map(state -> latestByClass.remove(state.query().classId()))
+        .orElse(null);
+  }
+
+  private void trackPlan(QueryRecord query, long epochTime) {
+    ClassState own = latestByClass.get(query.classId());
+    ClassState state = own != null ? own : removePredecessor(query, epochTime);
+    if (state == null && latestByClass.size() == CLASS_LIMIT) {
       return;
     }
-    QueryRecord previous = latestByClass.put(query.classId(), query);
+    latestByClass.put(
+        query.classId(), new ClassState(query, runCount, own != null ? own.epochTime() : epochTime));
+    QueryRecord previous = state == null ? null : state.query();
     if (previous != null && !previous.planId().equals(query.planId())) {
       changeCount++;
       if (changes.size() == CHANGE_LIMIT) {

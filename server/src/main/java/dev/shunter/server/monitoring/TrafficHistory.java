@@ -1,5 +1,6 @@
 package dev.shunter.server.monitoring;
 
+import java.util.ArrayList;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -17,7 +18,11 @@ public final class TrafficHistory {
       double errorsPerSecond,
       double medianMs,
       double p99Ms,
-      double maximumMs) {}
+      double maximumMs) {
+    private Sample merge(Sample other) {
+      return new Sample(timeMs, queriesPerSecond + other.queriesPerSecond, errorsPerSecond + other.errorsPerSecond, Math.max(medianMs, other.medianMs), Math.max(p99Ms, other.p99Ms), Math.max(maximumMs, other.maximumMs));
+    }
+  }
 
   private static final int SAMPLE_LIMIT = 600;
   private static final int SIGNIFICANT_DIGIT_COUNT = 2;
@@ -56,5 +61,21 @@ public final class TrafficHistory {
   /** Returns the samples, oldest first. */
   public synchronized List<Sample> getSamples() {
     return List.copyOf(samples);
+  }
+
+  /**
+   * Sums the rates and takes the highest latencies of several nodes, over the intervals that all of
+   * them have. The samples are aligned by age, which needs no common clock.
+   */
+  public static List<Sample> mergeSamples(List<List<Sample>> histories) {
+    List<Sample> merged = new ArrayList<>();
+    for (int age = histories.stream().mapToInt(List::size).min().orElse(0); age > 0; age--) {
+      int currentAge = age;
+      histories.stream()
+          .map(history -> history.get(history.size() - currentAge))
+          .reduce(Sample::merge)
+          .ifPresent(merged::add);
+    }
+    return merged;
   }
 }

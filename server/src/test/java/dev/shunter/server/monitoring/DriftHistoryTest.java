@@ -1,5 +1,6 @@
 package dev.shunter.server.monitoring;
 
+import java.time.Instant;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
@@ -13,7 +14,7 @@ import org.junit.jupiter.api.Test;
 class DriftHistoryTest {
   @Test
   void keepsEachChangeOnceWithItsOldAndNewValue() {
-    DriftHistory history = new DriftHistory();
+    DriftHistory history = new DriftHistory(Instant.EPOCH);
     for (int epoch : List.of(1, 2, 2, 3)) {
       history.collectEvents(createModel(epoch, 1000L * epoch));
     }
@@ -29,5 +30,16 @@ class DriftHistoryTest {
     ModelDelta delta = ModelDelta.createEmpty();
     delta.tables().put(Hashes.hashText(table.name()), table);
     return Model.EMPTY.applyDelta(delta);
+  }
+
+  /** WEB4. */
+  @Test
+  void hasNoValuesForAnEventBeforeTheStart() {
+    DriftHistory history = new DriftHistory(Instant.ofEpochMilli(10));
+    history.collectEvents(createModel(1, 1000));
+    history.collectEvents(createModel(3, 3000));
+    assertThat(history.listEntries())
+        .extracting(DriftHistory.Entry::oldValue, DriftHistory.Entry::newValue)
+        .containsExactly(tuple(null, null));
   }
 }

@@ -13,7 +13,7 @@ class TemplateHistoryTest {
   @Test
   void keepsEarlyRunsDistinctInABoundedCurve() {
     for (int run = 1; run <= 1_000_000; run++) {
-      history.addRun(createQuery("a", "p", "best_known", run == 1 ? 500 : 1));
+      history.addRun(createQuery("a", "p", "best_known", run == 1 ? 500 : 1), 0);
     }
     TemplateHistory.Summary summary = history.summarize();
     assertThat(summary.curve()).hasSizeLessThanOrEqualTo(64);
@@ -23,12 +23,24 @@ class TemplateHistoryTest {
 
   @Test
   void countsOnlyLastingPlanChangesWithinAClass() {
-    history.addRun(createQuery("hot", "pull", "predicted", 1));
-    history.addRun(createQuery("cold", "bind", "predicted", 1));
-    history.addRun(createQuery("hot", "bind", "trial", 1));
-    history.addRun(createQuery("hot", "push", "best_known", 1));
+    history.addRun(createQuery("hot", "pull", "predicted", 1), 0);
+    history.addRun(createQuery("cold", "bind", "predicted", 1), 0);
+    history.addRun(createQuery("hot", "bind", "trial", 1), 0);
+    history.addRun(createQuery("hot", "push", "best_known", 1), 0);
     assertThat(history.summarize().changes())
         .containsExactly(new TemplateHistory.PlanChange(Instant.EPOCH, 4, "hot", "pull", "push"));
+  }
+
+  /** WEB1. */
+  @Test
+  void countsAPlanChangeAtTheDriftOfATable() {
+    history.addRun(createQuery("cold", "bind", "best_known", 1), 1);
+    history.addRun(createQuery("hot", "pull", "best_known", 1), 1);
+    history.addRun(createQuery("cold2", "bind", "predicted", 1), 2);
+    history.addRun(createQuery("hot2", "push", "predicted", 1), 2);
+    history.addRun(createQuery("rare", "pull", "predicted", 1), 2);
+    assertThat(history.summarize().changes())
+        .containsExactly(new TemplateHistory.PlanChange(Instant.EPOCH, 4, "hot2", "pull", "push"));
   }
 
   private static QueryRecord createQuery(

@@ -10,6 +10,7 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Predicate;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLSocket;
@@ -129,7 +130,7 @@ final class Handshake {
               SqlState.INVALID_AUTHORIZATION_SPECIFICATION, "this server requires TLS")
           .withHint("Connect with sslmode=require, verify-ca or verify-full.");
     }
-    if (server.getFactory().isPasswordRequired() && !verifyPassword(user)) {
+    if (server.getFactory().isPasswordRequired() && !verifyAccount(user)) {
       LOGGER
           .atWarn()
           .addKeyValue("user", user)
@@ -139,6 +140,13 @@ final class Handshake {
           SqlState.INVALID_PASSWORD, "password authentication failed for user \"" + user + "\"");
     }
     writer.begin('R').writeInt32(0).end();
+  }
+
+  /** A client can delay the exchange until its user name belongs to another account. */
+  private boolean verifyAccount(String user) throws IOException {
+    String accountId = server.getFactory().findAccountId(user);
+    return verifyPassword(user)
+        && Objects.equals(accountId, server.getFactory().findAccountId(user));
   }
 
   private boolean verifyPassword(String user) throws IOException {

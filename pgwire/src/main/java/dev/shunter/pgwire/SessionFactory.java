@@ -30,4 +30,9 @@ public interface SessionFactory {
 
   /** Receives a CancelRequest that matches no connection of this server. */
   default void forwardCancelRequest(int processId, int secretKey) {}
+
+  /** Returns a text that changes when the name {@code user} passes to another account. */
+  default @Nullable String findAccountId(String user) {
+    return null;
+  }
 }

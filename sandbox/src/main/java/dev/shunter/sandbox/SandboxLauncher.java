@@ -1,6 +1,5 @@
 package dev.shunter.sandbox;
 
-import org.apache.commons.io.FileUtils;
 import dev.shunter.sandbox.data.Dataset;
 import dev.shunter.sandbox.data.DatasetValidator;
 import dev.shunter.sandbox.data.FreightGenerator;
@@ -19,6 +18,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.stream.Stream;
+import org.apache.commons.io.FileUtils;
 
 /** Creates a sandbox, or resumes a stopped one that has the same specification and data. */
 final class SandboxLauncher {
@@ -129,7 +129,8 @@ final class SandboxLauncher {
   private void requireOriginalDirectory(SandboxState state) {
     if (state.directory() instanceof String original
         && !(Files.exists(Path.of(original))
-            && Tasks.callStep("read " + original, () -> Files.isSameFile(Path.of(original), directory)))) {
+            && Tasks.callStep(
+                "read " + original, () -> Files.isSameFile(Path.of(original), directory)))) {
       throw new SandboxException(
           "the sandbox in %s was created in %s, whose paths its configuration files name; move it back, or choose another --dir"
               .formatted(directory, original));

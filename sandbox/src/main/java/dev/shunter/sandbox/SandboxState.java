@@ -1,9 +1,9 @@
 package dev.shunter.sandbox;
 
-import java.util.Objects;
 import dev.shunter.sandbox.support.Json;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,7 +41,13 @@ record SandboxState(
   }
 
   SandboxState markComplete(Path currentDirectory) {
-    return new SandboxState(formatVersion, Objects.requireNonNullElse(directory, currentDirectory.toString()), firstPort, dataFingerprint, true, specification);
+    return new SandboxState(
+        formatVersion,
+        Objects.requireNonNullElse(directory, currentDirectory.toString()),
+        firstPort,
+        dataFingerprint,
+        true,
+        specification);
   }
 
   SandboxLayout createLayout(Path directory) {

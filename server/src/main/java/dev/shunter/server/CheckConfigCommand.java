@@ -87,7 +87,7 @@ final class CheckConfigCommand implements Callable<Integer> {
     }
     ServerConfiguration.Tls tls = configuration.listen().tls();
     if (tls != null) {
-      runCheck("listen.tls", () -> TlsContexts.createServerContext(tls).getProtocol());
+      runCheck("listen.tls", () -> TlsContexts.verifyServerFiles(tls));
     }
     TlsFiles memberTls = configuration.cluster().tls();
     if (memberTls != null) {

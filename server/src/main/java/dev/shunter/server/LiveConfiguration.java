@@ -5,6 +5,7 @@ import com.google.common.base.Strings;
 import dev.shunter.server.configuration.ConfigurationException;
 import dev.shunter.server.configuration.ConfigurationLoader;
 import dev.shunter.server.configuration.LdapConfiguration;
+import dev.shunter.server.configuration.RecordBinder;
 import dev.shunter.server.configuration.ServerConfiguration;
 import dev.shunter.server.security.LdapUsers;
 import dev.shunter.server.security.UserDirectory;
@@ -13,6 +14,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
@@ -35,6 +37,7 @@ public final class LiveConfiguration implements AutoCloseable {
   private final List<Consumer<ServerConfiguration>> configurationListeners =
       new CopyOnWriteArrayList<>();
   private final List<Runnable> userListeners = new CopyOnWriteArrayList<>();
+  private final Set<Path> userSourceFiles = ConcurrentHashMap.newKeySet();
   private final PeriodicTask groupTask = new PeriodicTask("ldap-groups");
   private final AtomicBoolean isGroupRefreshQueued = new AtomicBoolean();
   private final FileWatcher configurationWatcher;
@@ -51,12 +54,13 @@ public final class LiveConfiguration implements AutoCloseable {
     configurationWatcher =
         new FileWatcher("configuration", loader::getSourceFiles, this::reloadConfiguration);
     Path usersFile = startConfiguration.security().usersFile();
-    usersWatcher =
-        new FileWatcher(
-            "users", () -> usersFile == null ? Set.of() : Set.of(usersFile), this::reloadUsers);
+    if (usersFile != null) {
+      userSourceFiles.add(usersFile);
+    }
+    usersWatcher = new FileWatcher("users", () -> userSourceFiles, this::reloadUsers);
     LdapConfiguration ldap = startConfiguration.security().ldap();
     ldapUsers = ldap == null ? null : new LdapUsers(ldap);
-    users = UserDirectory.load(usersFile, ldapUsers);
+    users = loadUsers();
   }
 
   public ServerConfiguration getConfiguration() {
@@ -65,6 +69,11 @@ public final class LiveConfiguration implements AutoCloseable {
 
   public UserDirectory getUsers() {
     return users;
+  }
+
+  /** Returns null without {@code security.ldap}. */
+  @Nullable LdapUsers getLdapUsers() {
+    return ldapUsers;
   }
 
   /** Returns the problems that the last reload found, or null if there were none. */
@@ -101,9 +110,26 @@ public final class LiveConfiguration implements AutoCloseable {
     return Strings.emptyToNull(Joiner.on('\n').skipNulls().join(first, second));
   }
 
+  private UserDirectory loadUsers() {
+    Path usersFile = startConfiguration.security().usersFile();
+    if (usersFile == null) {
+      return UserDirectory.load(null, null);
+    }
+    RecordBinder binder = new RecordBinder(usersFile);
+    try {
+      return UserDirectory.load(binder, ldapUsers);
+    } finally {
+      userSourceFiles.addAll(binder.getReferencedFiles());
+    }
+  }
+
   private void reloadUsers() {
-    users = UserDirectory.load(startConfiguration.security().usersFile(), ldapUsers);
+    users = loadUsers();
     userListeners.forEach(Runnable::run);
+    requestGroupRefresh();
+  }
+
+  private void requestGroupRefresh() {
     if (!isGroupRefreshQueued.getAndSet(true)) {
       Thread.startVirtualThread(this::refreshGroups);
     }
@@ -121,11 +147,17 @@ public final class LiveConfiguration implements AutoCloseable {
     ServerConfiguration next = loader.loadConfiguration();
     if (!getRestartOnlyValues(next).equals(getRestartOnlyValues(startConfiguration))) {
       LOGGER.warn(
-          "Only backends, views, exploration (except row_cap) and limits.statement_timeout are"
+          "Only backends, views, exploration (except row_cap), limits.statement_timeout and the keys within security.ldap are"
               + " reloaded; the other changes take effect at the next start");
     }
+    LdapConfiguration ldap = next.security().ldap();
+    LdapUsers.Settings ldapSettings = ldap == null ? null : LdapUsers.Settings.load(ldap);
     configurationListeners.forEach(listener -> listener.accept(next));
     configuration = next;
+    if (ldapUsers != null && ldapSettings != null) {
+      ldapUsers.setSettings(ldapSettings);
+      requestGroupRefresh();
+    }
   }
 
   private static List<@Nullable Object> getRestartOnlyValues(ServerConfiguration root) {
@@ -134,7 +166,8 @@ public final class LiveConfiguration implements AutoCloseable {
         root.listen(),
         root.console(),
         root.cluster(),
-        root.security(),
+        root.security().usersFile(),
+        root.security().ldap() == null,
         root.log(),
         root.limits().resultSize(),
         root.limits().spillSize(),

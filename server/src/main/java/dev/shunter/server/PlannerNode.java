@@ -2,6 +2,7 @@ package dev.shunter.server;
 
 import dev.shunter.cluster.ClusterNode;
 import dev.shunter.cluster.ExplorationBudget;
+import dev.shunter.cluster.TlsFiles;
 import dev.shunter.executor.ExecutorOptions;
 import dev.shunter.executor.QueryExecutor;
 import dev.shunter.model.Model;
@@ -24,7 +25,9 @@ import dev.shunter.server.query.QueryEngine;
 import dev.shunter.server.query.report.BackendMetrics;
 import dev.shunter.server.query.report.QueryIds;
 import dev.shunter.server.query.report.QueryLog;
+import dev.shunter.server.security.LdapUsers;
 import dev.shunter.server.security.TlsContexts;
+import dev.shunter.server.security.ViewOwnerGroups;
 import dev.shunter.server.session.SessionManager;
 import dev.shunter.server.session.StatementOutcome;
 import dev.shunter.server.system.SystemConnector;
@@ -36,6 +39,7 @@ import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
 import java.net.BindException;
 import java.net.InetSocketAddress;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
@@ -59,6 +63,8 @@ public final class PlannerNode implements AutoCloseable {
 
   /** How long a starting node delays its SQL port, so that first clients do not see 57P03. */
   private static final Duration READINESS_TIMEOUT = Duration.ofSeconds(5);
+
+  private static final Duration CERTIFICATE_CHECK_INTERVAL = Duration.ofMinutes(10);
 
   @FunctionalInterface
   private interface Listener<T> {
@@ -88,6 +94,16 @@ public final class PlannerNode implements AutoCloseable {
     }
     SessionManager sessions = own(new SessionManager(services, outcomeListener));
     metrics.trackSessions(sessions);
+    services.backends().setCreatedViews(sessions::listCreatedViews);
+    if (live.getLdapUsers() instanceof LdapUsers ldapUsers) {
+      Path file = root.node().dataDirectory().resolve("view-owner-groups.json");
+      own(new ViewOwnerGroups(file, ldapUsers, live::getUsers, sessions::listCreatedViews));
+    }
+    if (root.cluster().tls() instanceof TlsFiles memberTls) {
+      logMemberTlsProblem(memberTls);
+      own(new PeriodicTask("member-certificate"))
+          .start(CERTIFICATE_CHECK_INTERVAL, () -> logMemberTlsProblem(memberTls));
+    }
 
     InetSocketAddress consoleAddress = root.console().getAddress();
     console =
@@ -190,6 +206,14 @@ public final class PlannerNode implements AutoCloseable {
         engine,
         new ClusterQueries(cluster, nodeName, own(new NodeQueries(root, engine))),
         meters);
+  }
+
+  private static void logMemberTlsProblem(TlsFiles files) {
+    try {
+      TlsContexts.verifyMemberCertificate(files);
+    } catch (ConfigurationException exception) {
+      LOGGER.error("cluster.tls: {}", exception.getMessage());
+    }
   }
 
   private static ExplorationBudget createBudget(ServerConfiguration root) {

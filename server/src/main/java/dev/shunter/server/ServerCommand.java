@@ -7,6 +7,7 @@ import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
@@ -29,6 +30,9 @@ final class ServerCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
+    // A reload that is requested during the start runs after it.
+    CompletableFuture<LiveConfiguration> startedConfiguration = new CompletableFuture<>();
+    Signal.handle(new Signal("HUP"), _ -> startedConfiguration.join().reload());
     LiveConfiguration configuration =
         new LiveConfiguration(new ConfigurationLoader(configurationFile));
     Logging.applySettings(configuration.getConfiguration().log());
@@ -43,7 +47,7 @@ final class ServerCommand implements Callable<Integer> {
         Instant.ofEpochMilli(ManagementFactory.getRuntimeMXBean().getStartTime());
     try (PlannerNode node =
         PlannerNode.start(configuration, processStartTime.plusSeconds(warmUpTimeoutSeconds))) {
-      Signal.handle(new Signal("HUP"), _ -> configuration.reload());
+      startedConfiguration.complete(configuration);
       stopRequest.await();
       node.drainConnections();
     }

@@ -23,8 +23,10 @@ import dev.shunter.core.type.Type;
 import dev.shunter.core.vector.BatchSink;
 import dev.shunter.core.vector.BatchWriter;
 import java.math.BigDecimal;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,7 +37,11 @@ public final class MemoryBackend implements ConnectorFactory<MemoryBackend.Keys>
   public static final int ROW_COUNT = 10;
 
   /** The configuration. The password "wrong" fails everything, and "restricted" only queries. */
-  public record Keys(@Nullable String password) {}
+  public record Keys(@Nullable String password, @Nullable Path authorityFile) {
+    public Keys(@Nullable String password) {
+      this(password, null);
+    }
+  }
 
   private record Scan(PlanNode.Scan scan) implements PreparedFragment {
     @Override
@@ -46,6 +52,12 @@ public final class MemoryBackend implements ConnectorFactory<MemoryBackend.Keys>
 
   public final Multiset<String> scannedTableNames = ConcurrentHashMultiset.create();
   public volatile List<String> indexedTableNames = List.of();
+  public final AtomicInteger connectorCount = new AtomicInteger();
+
+  /** Counts the calls for connectors and for sessions. */
+  public final AtomicInteger closeCount = new AtomicInteger();
+
+  public volatile @Nullable Error healthError;
   public volatile boolean isDown;
   public volatile boolean hasAddedColumn;
 
@@ -73,6 +85,7 @@ public final class MemoryBackend implements ConnectorFactory<MemoryBackend.Keys>
 
   @Override
   public Connector createConnector(String backendName, Keys configuration) {
+    connectorCount.incrementAndGet();
     return new MemoryConnector(backendName, configuration);
   }
 
@@ -124,6 +137,9 @@ public final class MemoryBackend implements ConnectorFactory<MemoryBackend.Keys>
 
     @Override
     public void checkHealth() {
+      if (healthError instanceof Error error) {
+        throw error;
+      }
       if ("wrong".equals(keys.password())) {
         throw new BackendUnavailableException(name, "authentication failed", null);
       }
@@ -166,6 +182,8 @@ public final class MemoryBackend implements ConnectorFactory<MemoryBackend.Keys>
     public void cancel() {}
 
     @Override
-    public void close() {}
+    public void close() {
+      closeCount.incrementAndGet();
+    }
   }
 }

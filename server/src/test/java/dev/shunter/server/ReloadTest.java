@@ -73,4 +73,40 @@ class ReloadTest {
     Files.setLastModifiedTime(Files.writeString(usersFile, users), modificationTime);
     waitUntil(() -> assertThat(live.getUsers().findUser("ana")).isNull());
   }
+
+  /** ADM29. */
+  @Test
+  void watchesTheSecretFilesOfTheUsersFile() throws Exception {
+    Path secretFile = Files.writeString(directory.resolve("flag"), "true");
+    Files.writeString(
+        usersFile, BASE_USERS.replace("true", "'${file:flag}'").replace("ana:", "bob:"));
+    waitUntil(() -> assertThat(live.getUsers().findUser("ana")).isNull());
+    // The first poll after a load finds the new file of the set, and loads once more.
+    Thread.sleep(2000);
+    Files.writeString(secretFile, "false");
+    waitUntil(() -> assertThat(live.getUsers().findUser("admin").isAdministrator()).isFalse());
+  }
+
+  @Test
+  void refusesAnIncludeKeyWithoutPatterns() throws Exception {
+    for (String value : List.of("[]", "")) {
+      Files.writeString(
+          configurationFile, BASE_CONFIGURATION + "  hr: {type: memory, include: " + value + "}\n");
+      assertThat(live.reload()).contains("backends.hr.include: lists no pattern");
+    }
+  }
+
+  /** ADM24. */
+  @Test
+  void replacesABackendWhoseAuthorityFileChanges() throws Exception {
+    Path authorityFile = Files.writeString(directory.resolve("authority.crt"), "first");
+    MemoryBackend backend = new MemoryBackend();
+    String configuration =
+        BASE_CONFIGURATION.replace("backend-secret", "a, authority_file: ../authority.crt");
+    try (TestNode _ = new TestNode(directory.resolve("node"), configuration, backend)) {
+      assertThat(backend.connectorCount).hasValue(1);
+      Files.writeString(authorityFile, "second");
+      waitUntil(() -> assertThat(backend.connectorCount).hasValue(2));
+    }
+  }
 }

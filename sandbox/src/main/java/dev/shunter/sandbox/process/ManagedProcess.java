@@ -1,6 +1,5 @@
 package dev.shunter.sandbox.process;
 
-import org.jspecify.annotations.Nullable;
 import dev.shunter.sandbox.SandboxException;
 import dev.shunter.sandbox.support.Json;
 import dev.shunter.sandbox.support.LocalFiles;
@@ -14,6 +13,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import org.apache.commons.io.input.ReversedLinesFileReader;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A detached server process. Its identity and log are kept in a directory, so any later command can
@@ -38,7 +38,8 @@ public final class ManagedProcess {
   /**
    * The start time distinguishes the process from a later one that reuses its id.
    *
-   * @param bootRelativeStart unlike {@code startMillis}, independent of the wall clock; null if unknown
+   * @param bootRelativeStart unlike {@code startMillis}, independent of the wall clock; null if
+   *     unknown
    */
   private record Identity(long pid, long startMillis, @Nullable String bootRelativeStart) {
     boolean matchesProcess(ProcessHandle handle) {
@@ -214,12 +215,17 @@ public final class ManagedProcess {
     }
   }
 
-  /** Returns the id of the boot and the clock ticks from it to the start, or null after the exit. */
+  /**
+   * Returns the id of the boot and the clock ticks from it to the start, or null after the exit.
+   */
   private static @Nullable String readBootRelativeStart(long pid) {
     try {
-      String status = Files.readString(Path.of("/proc/" + pid + "/stat"), StandardCharsets.ISO_8859_1);
+      String status =
+          Files.readString(Path.of("/proc/" + pid + "/stat"), StandardCharsets.ISO_8859_1);
       String[] fields = status.substring(status.lastIndexOf(')') + 2).split(" ", -1);
-      return Files.readString(Path.of("/proc/sys/kernel/random/boot_id")).strip() + " " + fields[START_TICKS_FIELD_INDEX];
+      return Files.readString(Path.of("/proc/sys/kernel/random/boot_id")).strip()
+          + " "
+          + fields[START_TICKS_FIELD_INDEX];
     } catch (IOException _) {
       return null;
     }

@@ -21,6 +21,7 @@ import dev.shunter.server.system.SystemFunctions;
 import dev.shunter.sql.StatementAnalyzer;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -58,6 +59,7 @@ public final class BackendRegistry implements BackendDirectory, AutoCloseable {
   private volatile CatalogSnapshot catalog;
   private @Nullable FragmentDistributor distributor;
   private List<View> views = List.of();
+  private volatile Supplier<Collection<View>> createdViews = List::of;
 
   public BackendRegistry(Connector systemConnector, SchemaFactStore factStore) {
     this.factStore = factStore;
@@ -126,6 +128,18 @@ public final class BackendRegistry implements BackendDirectory, AutoCloseable {
   /** Must precede the first configuration. */
   public void setDistributor(FragmentDistributor newDistributor) {
     distributor = newDistributor;
+  }
+
+  /** Makes later configurations keep the views of {@code source} working. */
+  public void setCreatedViews(Supplier<Collection<View>> source) {
+    createdViews = source;
+  }
+
+  /** Waits for the first discovery of each of {@code names} that is reachable, or its outage. */
+  public void waitForFirstDiscoveries(List<String> names) {
+    names.stream()
+        .flatMap(this::findDiscovery)
+        .forEach(one -> waitInStatement(one.getFirstRunUntilOutage().exceptionally(_ -> null)));
   }
 
   public CatalogSnapshot getCatalog() {
@@ -255,8 +269,22 @@ public final class BackendRegistry implements BackendDirectory, AutoCloseable {
             throw new ReloadRejectedException("backends." + name, failure);
           }
         });
-    CatalogSnapshot currentCatalog = catalog;
-    CatalogSnapshot nextCatalog = createCatalog(next, newViews);
+    Collection<View> created = createdViews.get();
+    CatalogSnapshot currentCatalog = catalog.withCreatedViews(created);
+    CatalogSnapshot nextCatalog = createCatalog(next, newViews).withCreatedViews(created);
+    for (View view : created) {
+      if (view.equals(currentCatalog.findView(view.schema(), view.name()))) {
+        String failure =
+            view.equals(nextCatalog.findView(view.schema(), view.name()))
+                ? findViewFailure(nextCatalog, view)
+                : "a table or a configured view would take its name";
+        if (failure != null && findViewFailure(currentCatalog, view) == null) {
+          throw new ReloadRejectedException(
+              "created view " + view.schema() + "." + view.name(),
+              failure + "; drop or replace the view first");
+        }
+      }
+    }
     for (View view : newViews) {
       if (currentCatalog.findView(view.schema(), view.name()) instanceof View current
           && findViewFailure(nextCatalog, view) instanceof String failure

@@ -54,7 +54,7 @@ final class HealthMonitor implements AutoCloseable {
       try {
         backend.getConnector().checkHealth();
         policy.recordSuccess(startNanos, System.nanoTime());
-      } catch (RuntimeException exception) {
+      } catch (RuntimeException | Error exception) {
         policy.recordFailure(
             ManagedBackend.describeFailure(exception), startNanos, System.nanoTime());
       }

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A configured backend with its background tasks. */
 final class ManagedBackend implements AutoCloseable {
-  private static final Duration RETIREMENT_POLL_INTERVAL = Duration.ofSeconds(5);
+  static final Duration RETIREMENT_POLL_INTERVAL = Duration.ofSeconds(5);
 
   final Backend backend;
   final TableDiscovery discovery;
@@ -42,7 +42,7 @@ final class ManagedBackend implements AutoCloseable {
   }
 
   /** Returns the reason of a connector's failure, without a prefix that names the backend. */
-  static String describeFailure(RuntimeException failure) {
+  static String describeFailure(Throwable failure) {
     return failure instanceof SqlException
         ? String.valueOf(failure.getMessage())
             .replaceFirst("^backend \"\\w+\" is unreachable: ", "")
@@ -52,6 +52,7 @@ final class ManagedBackend implements AutoCloseable {
   /** Tests whether the connector can stay if the configuration becomes {@code other}. */
   boolean canAdopt(BackendConfiguration other) {
     return configuration.connectorKeys().equals(other.connectorKeys())
+        && configuration.authorityTexts().equals(other.authorityTexts())
         && configuration.commonKeys().include().equals(other.commonKeys().include())
         && configuration.commonKeys().exclude().equals(other.commonKeys().exclude());
   }
@@ -108,7 +109,7 @@ final class ManagedBackend implements AutoCloseable {
           try (this) {
             do {
               Thread.sleep(RETIREMENT_POLL_INTERVAL);
-            } while (backend.getActiveCount() + backend.getQueuedCount() > 0);
+            } while (backend.isInUse());
           } catch (InterruptedException _) {
             Thread.currentThread().interrupt();
           }

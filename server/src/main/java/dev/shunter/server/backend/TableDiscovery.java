@@ -82,9 +82,17 @@ final class TableDiscovery implements AutoCloseable {
 
   /** As {@link #requestRun}, but fails with HV00N once the backend is unavailable. */
   CompletableFuture<@Nullable Void> requestRunUntilOutage() {
-    CompletableFuture<@Nullable Void> run = requestRun().copy();
-    backend.failOnOutage(run);
-    return run;
+    return limitToOutage(requestRun());
+  }
+
+  CompletableFuture<@Nullable Void> getFirstRunUntilOutage() {
+    return limitToOutage(firstRun);
+  }
+
+  private CompletableFuture<@Nullable Void> limitToOutage(CompletableFuture<@Nullable Void> run) {
+    CompletableFuture<@Nullable Void> copy = run.copy();
+    backend.failOnOutage(copy);
+    return copy;
   }
 
   /** Returns the completion of a search, which fails with HV00N once the backend is unavailable. */
@@ -163,7 +171,7 @@ final class TableDiscovery implements AutoCloseable {
       if (schemaReplica != null) {
         schemaReplica.storeFacts();
       }
-    } catch (RuntimeException exception) {
+    } catch (RuntimeException | Error exception) {
       String reason = ManagedBackend.describeFailure(exception);
       if (!reason.equals(failureReason) && !isClosed) {
         LOGGER.warn("Cannot read the tables of backend {}: {}", backend.getName(), reason);

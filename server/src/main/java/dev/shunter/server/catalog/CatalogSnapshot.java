@@ -136,8 +136,8 @@ public final class CatalogSnapshot implements Catalog {
     return derived;
   }
 
-  public Set<RelationName> getOwnedViews(String userName) {
-    return viewsByOwner.getOrDefault(userName, Set.of());
+  public Set<RelationName> getOwnedViews(String accountId) {
+    return viewsByOwner.getOrDefault(accountId, Set.of());
   }
 
   /**

@@ -2,6 +2,7 @@ package dev.shunter.server.catalog;
 
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.catalog.View;
+import dev.shunter.server.security.AccountId;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -33,7 +34,9 @@ public record Relation(
 
   /** Returns null unless this is a created view. */
   public @Nullable String findOwner() {
-    return view == null || view.creation() == null ? null : view.creation().owner();
+    return view == null || view.creation() == null
+        ? null
+        : AccountId.getUserName(view.creation().owner());
   }
 
   public boolean hasPrimaryKey() {

@@ -13,9 +13,13 @@ import java.util.List;
  * One entry of {@code backends}. Two configurations are equal if they describe the same backend.
  *
  * @param connectorKeys an instance of the factory's configuration class
+ * @param authorityTexts the content of the files that its {@code authority_file} keys name
  */
 public record BackendConfiguration(
-    CommonKeys commonKeys, ConnectorFactory<?> factory, Object connectorKeys) {
+    CommonKeys commonKeys,
+    ConnectorFactory<?> factory,
+    Object connectorKeys,
+    List<String> authorityTexts) {
   /** The keys that every type of backend has. */
   public record CommonKeys(
       String type,

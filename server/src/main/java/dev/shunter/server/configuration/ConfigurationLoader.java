@@ -43,7 +43,10 @@ public final class ConfigurationLoader {
     connectorFactories.forEach(factory -> factories.put(factory.getType(), factory));
   }
 
-  /** Returns the file, and every secret file that a call of {@link #loadConfiguration} has read. */
+  /**
+   * Returns the file, and every secret or authority file that a call of {@link #loadConfiguration}
+   * has read.
+   */
   public synchronized Set<Path> getSourceFiles() {
     return Set.copyOf(sourceFiles);
   }
@@ -77,6 +80,9 @@ public final class ConfigurationLoader {
       return null;
     }
     CommonKeys commonKeys = (CommonKeys) binder.bindRecord(CommonKeys.class, entries, path);
+    if (commonKeys != null && entries.containsKey("include") && commonKeys.include().isEmpty()) {
+      binder.addProblem(path + ".include", "lists no pattern; omit the key to serve every table");
+    }
     if (!(entries.get("type") instanceof ScalarNode type)) {
       return null;
     }
@@ -93,7 +99,8 @@ public final class ConfigurationLoader {
     Object connectorKeys = binder.bindRecord(factory.getConfigurationClass(), entries, path);
     return commonKeys == null || connectorKeys == null
         ? null
-        : new BackendConfiguration(commonKeys, factory, connectorKeys);
+        : new BackendConfiguration(
+            commonKeys, factory, connectorKeys, binder.readAuthorityFiles(path));
   }
 
   private static void validateAddress(

@@ -1,10 +1,14 @@
 package dev.shunter.server.configuration;
 
+import com.google.common.collect.Sets;
+import java.io.IOException;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -18,6 +22,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.BiFunction;
 import org.apache.commons.text.similarity.LevenshteinDistance;
 import org.jspecify.annotations.Nullable;
@@ -35,12 +40,16 @@ import org.yaml.snakeyaml.nodes.Tag;
 public final class RecordBinder {
   private record Problem(int line, String text) {}
 
+  public static final int FILE_CHARACTER_LIMIT = 16 << 20;
+
   private static final char NO_BREAK_SPACE = '\u00a0';
 
   private final Path file;
   private final ScalarParser scalarParser;
   private final List<Problem> problems = new ArrayList<>();
   private final Map<String, Integer> keyLines = new HashMap<>();
+  private final Map<String, String> referenceTexts = new HashMap<>();
+  private final Map<String, Path> authorityFiles = new TreeMap<>();
   private final Map<Class<?>, BiFunction<Node, String, @Nullable Object>> customBinders =
       new HashMap<>();
 
@@ -92,8 +101,30 @@ public final class RecordBinder {
     }
   }
 
-  Set<Path> getReferencedFiles() {
-    return scalarParser.getReferencedFiles();
+  /** Returns the secret files and the files of {@code authority_file} keys that were bound. */
+  public Set<Path> getReferencedFiles() {
+    return Sets.union(scalarParser.getReferencedFiles(), Set.copyOf(authorityFiles.values()));
+  }
+
+  /** Returns the unexpanded text of each bound value with a {@code ${...}}, by its dotted key. */
+  public Map<String, String> getReferenceTexts() {
+    return referenceTexts;
+  }
+
+  /** Returns the text of each readable {@code authority_file} that was bound below {@code path}. */
+  List<String> readAuthorityFiles(String path) {
+    List<String> texts = new ArrayList<>();
+    authorityFiles.forEach(
+        (keyPath, authorityFile) -> {
+          try {
+            if (keyPath.startsWith(path + ".")) {
+              texts.add(Files.readString(authorityFile, StandardCharsets.ISO_8859_1));
+            }
+          } catch (IOException _) {
+            // The connector reports the failure if it uses the file.
+          }
+        });
+    return texts;
   }
 
   void registerBinder(Class<?> type, BiFunction<Node, String, @Nullable Object> binder) {
@@ -201,6 +232,9 @@ public final class RecordBinder {
       return getDefaultValue(component, path);
     }
     Object value = bindValue(component.getGenericType(), node, path);
+    if (value instanceof Path authorityFile && getKey(component).equals("authority_file")) {
+      authorityFiles.put(path, authorityFile);
+    }
     Range range = component.getAnnotation(Range.class);
     if (range != null
         && value instanceof Number number
@@ -233,6 +267,9 @@ public final class RecordBinder {
     if (!(node instanceof ScalarNode scalar)) {
       addProblem(path, "expected a single value; quote it if it starts with [ or {");
       return null;
+    }
+    if (scalar.getValue().contains("${")) {
+      referenceTexts.put(path, scalar.getValue());
     }
     try {
       return scalarParser.parseValue(type, scalar.getValue());

@@ -33,6 +33,7 @@ final class YamlFile {
   static Node parseNodes(Path file, String text) {
     LoaderOptions options = new LoaderOptions();
     options.setMergeOnCompose(true);
+    options.setCodePointLimit(RecordBinder.FILE_CHARACTER_LIMIT);
     options.setMaxAliasesForCollections(ALIAS_LIMIT);
     try {
       Node root = new Yaml(options).compose(new StringReader(text));

@@ -1,10 +1,9 @@
 package dev.shunter.server.console;
 
-import com.google.common.collect.Iterables;
-import java.util.LinkedHashMap;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Strings;
+import com.google.common.collect.Iterables;
 import com.google.common.primitives.Longs;
 import dev.shunter.server.NodeServices;
 import dev.shunter.server.ProductVersion;
@@ -27,6 +26,7 @@ import dev.shunter.server.query.report.QueryRecord;
 import java.time.Instant;
 import java.time.format.DateTimeParseException;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -181,9 +181,13 @@ final class ConsoleApi {
     warnOfUnreachableMembers(warningListener);
     List<NodeTemplate> matches = templates.gatherRows(text, warningListener);
     String[] ids =
-        matches.stream().map(match -> match.template().templateId()).distinct().toArray(String[]::new);
+        matches.stream()
+            .map(match -> match.template().templateId())
+            .distinct()
+            .toArray(String[]::new);
     Map<List<String>, NodeTemplate> histories = new LinkedHashMap<>();
-    for (NodeTemplate history : Iterables.concat(matches, templatesById.gatherRows(ids, warningListener))) {
+    for (NodeTemplate history :
+        Iterables.concat(matches, templatesById.gatherRows(ids, warningListener))) {
       histories.put(List.of(history.node(), history.template().templateId()), history);
     }
     return new TemplateList(LIST_LENGTH, List.copyOf(histories.values()));
@@ -194,7 +198,10 @@ final class ConsoleApi {
     services.cluster().getMembers().stream()
         .map(status -> status.member().name())
         .filter(name -> !name.equals(services.nodeName()) && !reachable.contains(name))
-        .forEach(name -> warningListener.accept("node " + name + " is unreachable, so its rows are missing"));
+        .forEach(
+            name ->
+                warningListener.accept(
+                    "node " + name + " is unreachable, so its rows are missing"));
   }
 
   private QueryLists listQueries(QueryFilter filter, Consumer<String> warningListener) {

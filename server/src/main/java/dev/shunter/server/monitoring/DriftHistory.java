@@ -1,6 +1,5 @@
 package dev.shunter.server.monitoring;
 
-import java.time.Instant;
 import com.google.common.collect.EvictingQueue;
 import dev.shunter.model.Hashes;
 import dev.shunter.model.Model;
@@ -9,6 +8,7 @@ import dev.shunter.model.TableStatistics;
 import dev.shunter.server.query.report.DriftEvent;
 import dev.shunter.server.query.report.ModelViews;
 import dev.shunter.server.query.report.QueryLog;
+import java.time.Instant;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Queue;

@@ -1,22 +1,22 @@
 package dev.shunter.server.monitoring;
 
-import dev.shunter.model.Hashes;
-import dev.shunter.model.TableStatistics;
-import dev.shunter.core.plan.Plans;
-import dev.shunter.core.plan.PlanNode;
-import dev.shunter.planner.search.PhysicalPlan;
-import dev.shunter.model.Model;
-import java.util.function.Supplier;
-import java.util.IdentityHashMap;
-import java.util.Map;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import dev.shunter.core.plan.PlanNode;
+import dev.shunter.core.plan.Plans;
+import dev.shunter.model.Hashes;
+import dev.shunter.model.Model;
+import dev.shunter.model.TableStatistics;
 import dev.shunter.planner.Policy;
+import dev.shunter.planner.search.PhysicalPlan;
 import dev.shunter.server.query.report.QueryLog;
 import dev.shunter.server.query.report.QueryRecord;
 import java.util.Comparator;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.function.Supplier;
 
 /** The histories of the most frequent templates, collected off the path of queries. */
 public final class LearningHistory {
@@ -58,7 +58,8 @@ public final class LearningHistory {
       TableStatistics table = model.tables().find(Hashes.hashText(scan.table().getQualifiedName()));
       return table == null ? 0 : table.epochTime();
     }
-    long time = node instanceof PlanNode.Remote remote ? findEpochTime(remote.fragment(), model) : 0;
+    long time =
+        node instanceof PlanNode.Remote remote ? findEpochTime(remote.fragment(), model) : 0;
     for (PlanNode child : Plans.getChildren(node)) {
       time = Math.max(time, findEpochTime(child, model));
     }
@@ -67,7 +68,9 @@ public final class LearningHistory {
 
   /** Returns those of {@code templateIds} that this node has run. */
   public List<TemplateHistory.Summary> listTemplates(List<String> templateIds) {
-    return templates.getAllPresent(templateIds).values().stream().map(TemplateHistory::summarize).toList();
+    return templates.getAllPresent(templateIds).values().stream()
+        .map(TemplateHistory::summarize)
+        .toList();
   }
 
   /** Returns the most time-consuming templates whose id is {@code search} or whose text has it. */

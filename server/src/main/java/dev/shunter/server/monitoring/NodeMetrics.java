@@ -1,6 +1,5 @@
 package dev.shunter.server.monitoring;
 
-import java.time.Instant;
 import dev.shunter.core.error.SqlState;
 import dev.shunter.server.NodeServices;
 import dev.shunter.server.PeriodicTask;
@@ -23,6 +22,7 @@ import io.micrometer.core.instrument.binder.system.ProcessorMetrics;
 import io.micrometer.core.instrument.binder.system.UptimeMetrics;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -84,7 +84,9 @@ public final class NodeMetrics implements AutoCloseable {
     addBackendGauge("connection.limit", "This node's share", BackendStatus::connectionLimit);
     addBackendGauge("queued.requests", "Waits for a connection", BackendStatus::queuedRequests);
     sampler.start(Duration.ofSeconds(1), traffic::finishInterval);
-    sampler.start(Duration.ofSeconds(1), () -> learning.collectQueries(() -> services.cluster().getCurrentModel().model()));
+    sampler.start(
+        Duration.ofSeconds(1),
+        () -> learning.collectQueries(() -> services.cluster().getCurrentModel().model()));
     sampler.start(
         Duration.ofSeconds(1),
         () -> drift.collectEvents(services.cluster().getCurrentModel().model()));

@@ -1,16 +1,16 @@
 package dev.shunter.server.monitoring;
 
-import org.jspecify.annotations.Nullable;
-import java.util.Comparator;
 import com.fasterxml.jackson.annotation.JsonFormat;
 import dev.shunter.server.query.report.QueryRecord;
 import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** The latency and the plan changes of one template since this node first ran it. */
 public final class TemplateHistory {
@@ -98,7 +98,8 @@ public final class TemplateHistory {
     return latestByClass.values().stream()
         .filter(state -> state.epochTime() < epochTime)
         .max(
-            Comparator.comparing((ClassState state) -> state.query().planId().equals(query.planId()))
+            Comparator.comparing(
+                    (ClassState state) -> state.query().planId().equals(query.planId()))
                 .thenComparingLong(ClassState::runIndex))
         .map(state -> latestByClass.remove(state.query().classId()))
         .orElse(null);
@@ -111,7 +112,8 @@ public final class TemplateHistory {
       return;
     }
     latestByClass.put(
-        query.classId(), new ClassState(query, runCount, own != null ? own.epochTime() : epochTime));
+        query.classId(),
+        new ClassState(query, runCount, own != null ? own.epochTime() : epochTime));
     QueryRecord previous = state == null ? null : state.query();
     if (previous != null && !previous.planId().equals(query.planId())) {
       changeCount++;

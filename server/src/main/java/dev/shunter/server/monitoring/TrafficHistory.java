@@ -1,7 +1,7 @@
 package dev.shunter.server.monitoring;
 
-import java.util.ArrayList;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -20,7 +20,13 @@ public final class TrafficHistory {
       double p99Ms,
       double maximumMs) {
     private Sample merge(Sample other) {
-      return new Sample(timeMs, queriesPerSecond + other.queriesPerSecond, errorsPerSecond + other.errorsPerSecond, Math.max(medianMs, other.medianMs), Math.max(p99Ms, other.p99Ms), Math.max(maximumMs, other.maximumMs));
+      return new Sample(
+          timeMs,
+          queriesPerSecond + other.queriesPerSecond,
+          errorsPerSecond + other.errorsPerSecond,
+          Math.max(medianMs, other.medianMs),
+          Math.max(p99Ms, other.p99Ms),
+          Math.max(maximumMs, other.maximumMs));
     }
   }
 

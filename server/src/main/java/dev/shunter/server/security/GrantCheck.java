@@ -18,16 +18,16 @@ public final class GrantCheck {
   public static void requireGrants(
       User user, QueryTemplate template, CatalogSnapshot catalog, UserDirectory users) {
     for (RelationUse use : template.getRelationUses()) {
-      String ownerName = use.viewOwner();
-      if (ownerName == null || ownerName.equals(user.name())) {
+      String ownerId = use.viewOwner();
+      if (ownerId == null || ownerId.equals(user.getAccountId())) {
         requireGrant(user, use, catalog, "");
-      } else if (users.findViewOwner(ownerName) instanceof User owner) {
+      } else if (users.findViewOwner(ownerId) instanceof User owner) {
         requireGrant(
-            owner.withOwnedViews(catalog), use, catalog, " to view owner \"" + ownerName + "\"");
+            owner.withOwnedViews(catalog), use, catalog, " to view owner \"" + owner.name() + "\"");
       } else {
         throw new SqlException(
                 SqlState.INSUFFICIENT_PRIVILEGE,
-                "view owner \"" + ownerName + "\" no longer exists")
+                "view owner \"" + AccountId.getUserName(ownerId) + "\" no longer exists")
             .withHint("An administrator can take the view over with CREATE OR REPLACE VIEW.");
       }
     }
@@ -48,8 +48,8 @@ public final class GrantCheck {
       return true;
     }
     for (RelationUse use : template.getRelationUses()) {
-      if (use.viewOwner() instanceof String name
-          && !(users.findUser(name) instanceof User owner
+      if (use.viewOwner() instanceof String ownerId
+          && !(users.findAccount(ownerId) instanceof User owner
               && !readsUngrantedTable(owner, template))) {
         return true;
       }

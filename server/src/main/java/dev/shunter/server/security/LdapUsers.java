@@ -36,13 +36,39 @@ public final class LdapUsers {
   /** What a user's groups give. */
   record Membership(boolean isAdministrator, List<String> roles) {}
 
-  private final LdapConfiguration configuration;
-  private final SSLContext tlsContext;
+  /** The section {@code security.ldap}, with the authorities of its file. */
+  public record Settings(LdapConfiguration keys, SSLContext tlsContext) {
+    /** Reads {@code authority_file}, or throws {@link ConfigurationException}. */
+    public static Settings load(LdapConfiguration keys) {
+      try {
+        return new Settings(keys, TlsTrust.createContext(keys.authorityFile()));
+      } catch (IllegalArgumentException exception) {
+        throw new ConfigurationException("security.ldap: " + exception.getMessage());
+      }
+    }
+  }
+
+  private volatile Settings settings;
+
+  /** From before the start. An entry counts only while the server has not answered for it. */
+  private final Map<String, Membership> storedMemberships = new ConcurrentHashMap<>();
+
   private final Map<String, Membership> memberships = new ConcurrentHashMap<>();
 
   public LdapUsers(LdapConfiguration configuration) {
-    this.configuration = configuration;
-    tlsContext = TlsTrust.createContext(configuration.authorityFile());
+    settings = Settings.load(configuration);
+  }
+
+  public void setSettings(Settings newSettings) {
+    settings = newSettings;
+  }
+
+  void addStoredMemberships(Map<String, Membership> additions) {
+    storedMemberships.putAll(additions);
+  }
+
+  @Nullable Membership findLastKnownMembership(String userName) {
+    return memberships.getOrDefault(userName, storedMemberships.get(userName));
   }
 
   /** Reads the groups of the signed-in users again. They are kept if the server is unreachable. */
@@ -73,12 +99,12 @@ public final class LdapUsers {
   public int verifyGroups() {
     List<String> groups =
         Stream.concat(
-                configuration.roles().values().stream(),
-                Stream.ofNullable(configuration.administratorGroup()))
+                settings.keys().roles().values().stream(),
+                Stream.ofNullable(settings.keys().administratorGroup()))
             .toList();
     try (LDAPConnection connection = openConnection()) {
       for (String group : groups) {
-        if (!DN.isDescendantOf(group, configuration.baseDn(), true)
+        if (!DN.isDescendantOf(group, settings.keys().baseDn(), true)
             || connection.getEntry(group, SearchRequest.NO_ATTRIBUTES) == null) {
           throw new ConfigurationException("there is no group \"" + group + "\" under base_dn");
         }
@@ -125,7 +151,9 @@ public final class LdapUsers {
     try (LDAPConnection connection = openConnection()) {
       storeMembership(userName, searchMembership(connection, searchUser(connection, userName)));
     } catch (LDAPException exception) {
-      throw reportFailure(exception);
+      if (memberships.computeIfAbsent(userName, storedMemberships::get) == null) {
+        throw reportFailure(exception);
+      }
     }
   }
 
@@ -140,17 +168,18 @@ public final class LdapUsers {
   }
 
   private void storeMembership(String userName, @Nullable Membership membership) {
+    storedMemberships.remove(userName);
     memberships.compute(userName, (_, _) -> membership);
   }
 
   /** LDAP ignores case and spaces, but limits and the audit log need one name per user. */
   private @Nullable String searchUser(LDAPConnection connection, String userName)
       throws LDAPException {
-    String attribute = configuration.userAttribute();
+    String attribute = settings.keys().userAttribute();
     List<SearchResultEntry> entries =
         connection
             .search(
-                configuration.baseDn(),
+                settings.keys().baseDn(),
                 SearchScope.SUB,
                 Filter.createEqualityFilter(attribute, userName),
                 attribute)
@@ -168,10 +197,10 @@ public final class LdapUsers {
       return null;
     }
     boolean isAdministrator =
-        configuration.administratorGroup() != null
-            && isMember(connection, userDn, configuration.administratorGroup());
+        settings.keys().administratorGroup() instanceof String group
+            && isMember(connection, userDn, group);
     List<String> roles = new ArrayList<>();
-    for (Map.Entry<String, String> role : configuration.roles().entrySet()) {
+    for (Map.Entry<String, String> role : settings.keys().roles().entrySet()) {
       if (isMember(connection, userDn, role.getValue())) {
         roles.add(role.getKey());
       }
@@ -182,8 +211,8 @@ public final class LdapUsers {
   /** A search for all groups of a user could exceed the server's size limit. */
   private boolean isMember(LDAPConnection connection, String userDn, String groupDn)
       throws LDAPException {
-    Filter hasMember = Filter.createEqualityFilter(configuration.memberAttribute(), userDn);
-    return DN.isDescendantOf(groupDn, configuration.baseDn(), true)
+    Filter hasMember = Filter.createEqualityFilter(settings.keys().memberAttribute(), userDn);
+    return DN.isDescendantOf(groupDn, settings.keys().baseDn(), true)
         && connection.searchForEntry(
                 groupDn, SearchScope.BASE, hasMember, SearchRequest.NO_ATTRIBUTES)
             != null;
@@ -191,6 +220,9 @@ public final class LdapUsers {
 
   /** Passwords leave the machine only over TLS. */
   private LDAPConnection openConnection() throws LDAPException {
+    Settings current = settings;
+    LdapConfiguration configuration = current.keys();
+    SSLContext tlsContext = current.tlsContext();
     LDAPURL url = new LDAPURL(configuration.url().toString());
     boolean isTls = url.getScheme().equals("ldaps");
     LDAPConnectionOptions options = new LDAPConnectionOptions();

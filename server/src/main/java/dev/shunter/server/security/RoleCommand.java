@@ -4,6 +4,7 @@ import dev.shunter.server.configuration.ConfigurationException;
 import dev.shunter.server.configuration.Durations;
 import dev.shunter.server.security.UsersFile.RoleEntry;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -51,10 +52,18 @@ public final class RoleCommand {
               name,
               new RoleEntry(
                   grants.applyTo(role.grants()),
-                  timeout == null ? role.statementTimeout() : Durations.parse(timeout),
+                  timeout == null ? role.statementTimeout() : parseTimeout(timeout),
                   queryCount == null ? role.concurrentQueries() : queryCount,
                   queueShare == null ? role.queueShare() : queueShare));
         });
+  }
+
+  private static Duration parseTimeout(String text) {
+    try {
+      return Durations.parse(text);
+    } catch (IllegalArgumentException exception) {
+      throw new ConfigurationException("--statement-timeout: " + exception.getMessage());
+    }
   }
 
   @Command(name = "remove", description = "Removes a role that no user has.")

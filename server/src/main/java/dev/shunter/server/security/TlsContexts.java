@@ -15,29 +15,28 @@ import java.security.KeyStore;
 import java.security.PrivateKey;
 import java.security.PublicKey;
 import java.security.Signature;
-import java.security.cert.Certificate;
+import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
 import java.security.spec.PKCS8EncodedKeySpec;
 import java.util.Base64;
 import java.util.List;
 import java.util.regex.Pattern;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManagerFactory;
+import javax.net.ssl.X509TrustManager;
 
 /** Loads the node's certificate for the SQL and console ports. */
 public final class TlsContexts {
+  private static final String TLS_13_AUTHENTICATION_TYPE = "UNKNOWN";
+
   private TlsContexts() {}
 
   /** Reads the PEM files, or throws {@link ConfigurationException}. */
   public static SSLContext createServerContext(ServerConfiguration.Tls tls) {
     try {
-      CertificateFactory certificateFactory = CertificateFactory.getInstance("X.509");
-      List<byte[]> blocks = readPemBlocks(tls.certificateFile(), "CERTIFICATE", "");
-      Certificate[] chain = new Certificate[blocks.size()];
-      for (int index = 0; index < chain.length; index++) {
-        chain[index] =
-            certificateFactory.generateCertificate(new ByteArrayInputStream(blocks.get(index)));
-      }
+      X509Certificate[] chain = readCertificates(tls.certificateFile());
       char[] noPassword = {};
       KeyStore keyStore = KeyStore.getInstance(KeyStore.getDefaultType());
       keyStore.load(null, noPassword);
@@ -58,10 +57,67 @@ public final class TlsContexts {
 
   /** Checks that a cluster member's files can be used, and returns the protocol. */
   public static String verifyMemberFiles(TlsFiles files) {
-    readPemBlocks(files.authorityFile(), "CERTIFICATE", "");
-    return createServerContext(
-            new ServerConfiguration.Tls(files.certificateFile(), files.keyFile()))
-        .getProtocol();
+    verifyMemberCertificate(files);
+    return verifyServerFiles(new ServerConfiguration.Tls(files.certificateFile(), files.keyFile()));
+  }
+
+  /** Checks that the files of a port can be used now, and returns the protocol. */
+  public static String verifyServerFiles(ServerConfiguration.Tls tls) {
+    requireCurrentCertificate(tls.certificateFile());
+    return createServerContext(tls).getProtocol();
+  }
+
+  /** Throws {@link ConfigurationException} if a peer with these files would refuse this member. */
+  public static void verifyMemberCertificate(TlsFiles files) {
+    requireCurrentCertificate(files.certificateFile());
+    try {
+      KeyStore authorities = KeyStore.getInstance(KeyStore.getDefaultType());
+      authorities.load(null, null);
+      for (X509Certificate authority : readCertificates(files.authorityFile())) {
+        authorities.setCertificateEntry("authority" + authorities.size(), authority);
+      }
+      TrustManagerFactory factory =
+          TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
+      factory.init(authorities);
+      X509TrustManager trustManager = (X509TrustManager) factory.getTrustManagers()[0];
+      X509Certificate[] chain = readCertificates(files.certificateFile());
+      trustManager.checkClientTrusted(chain, TLS_13_AUTHENTICATION_TYPE);
+      trustManager.checkServerTrusted(chain, TLS_13_AUTHENTICATION_TYPE);
+    } catch (GeneralSecurityException | IOException exception) {
+      throw new ConfigurationException(
+          "%s is not accepted by the authorities of %s: %s"
+              .formatted(files.certificateFile(), files.authorityFile(), exception.getMessage()));
+    }
+  }
+
+  private static void requireCurrentCertificate(Path file) {
+    X509Certificate certificate = readCertificates(file)[0];
+    try {
+      certificate.checkValidity();
+    } catch (CertificateException _) {
+      throw new ConfigurationException(
+          "the certificate %s has expired or is not valid yet: it is valid only from %s to %s"
+              .formatted(
+                  file,
+                  certificate.getNotBefore().toInstant(),
+                  certificate.getNotAfter().toInstant()));
+    }
+  }
+
+  private static X509Certificate[] readCertificates(Path file) {
+    try {
+      CertificateFactory factory = CertificateFactory.getInstance("X.509");
+      List<byte[]> blocks = readPemBlocks(file, "CERTIFICATE", "");
+      X509Certificate[] chain = new X509Certificate[blocks.size()];
+      for (int index = 0; index < chain.length; index++) {
+        chain[index] =
+            (X509Certificate)
+                factory.generateCertificate(new ByteArrayInputStream(blocks.get(index)));
+      }
+      return chain;
+    } catch (CertificateException | IllegalArgumentException exception) {
+      throw new ConfigurationException("cannot use " + file + ": " + exception.getMessage());
+    }
   }
 
   private static PrivateKey readKey(Path file, PublicKey publicKey)

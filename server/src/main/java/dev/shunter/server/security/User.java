@@ -4,6 +4,8 @@ import dev.shunter.core.catalog.View;
 import dev.shunter.pgwire.ScramVerifier;
 import dev.shunter.server.catalog.CatalogSnapshot;
 import dev.shunter.sql.RelationName;
+import java.time.Instant;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -11,12 +13,14 @@ import org.jspecify.annotations.Nullable;
  * A user, with the grants of its roles included.
  *
  * @param verifier null on a node without a users file
+ * @param createdAt when {@code user add} created the account; null for any other account
  * @param grants each is {@code SCHEMA}, {@code SCHEMA.RELATION}, {@code SCHEMA.TABLE(COLUMN)} or
  *     {@code SCHEMA:create}
  */
 public record User(
     String name,
     @Nullable ScramVerifier verifier,
+    @Nullable Instant createdAt,
     boolean isAdministrator,
     Set<String> roles,
     Set<String> grants,
@@ -38,10 +42,35 @@ public record User(
 
   /** Returns this user with the views that it owns in {@code catalog}. */
   public User withOwnedViews(CatalogSnapshot catalog) {
-    Set<RelationName> views = catalog.getOwnedViews(name);
+    Set<RelationName> views = catalog.getOwnedViews(getAccountId());
     return views.isEmpty()
         ? this
-        : new User(name, verifier, isAdministrator, roles, grants, connectionLimit, limits, views);
+        : new User(
+            name,
+            verifier,
+            createdAt,
+            isAdministrator,
+            roles,
+            grants,
+            connectionLimit,
+            limits,
+            views);
+  }
+
+  /** See {@link AccountId}. */
+  public String getAccountId() {
+    return AccountId.formatId(name, createdAt);
+  }
+
+  /** Tests whether {@code other}, which has this name, is a later state of this account. */
+  public boolean isSameAccount(User other) {
+    return Objects.equals(createdAt, other.createdAt)
+        && (verifier == null) == (other.verifier == null);
+  }
+
+  /** Tests whether this user may see a query of its name that ended at {@code finishedAt}. */
+  public boolean canSeeQuery(Instant finishedAt) {
+    return isAdministrator || createdAt == null || finishedAt.isAfter(createdAt);
   }
 
   public boolean canCreateIn(String schema) {

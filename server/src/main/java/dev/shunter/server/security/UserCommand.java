@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.io.InputStreamReader;
 import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -53,6 +54,7 @@ public final class UserCommand {
       Integer limit = connectionLimit != null ? connectionLimit : user.connectionLimit();
       return new UserEntry(
           user.password(),
+          user.createdAt(),
           Objects.requireNonNullElse(isAdministrator, user.administrator()),
           UsersFileEditor.editList(user.roles(), addedRoles, removedRoles),
           grants.applyTo(user.grants()),
@@ -74,7 +76,8 @@ public final class UserCommand {
       throw new ConfigurationException(
           "a user name must have 1 to 63 characters, without colons or control characters");
     }
-    UserEntry user = new UserEntry(readPassword(), false, List.of(), List.of(), null);
+    UserEntry user =
+        new UserEntry(readPassword(), Instant.now(), false, List.of(), List.of(), null);
     editor.updateFile(
         (users, _) -> {
           if (users.putIfAbsent(name, attributes.applyTo(user)) != null) {
@@ -105,6 +108,7 @@ public final class UserCommand {
               name,
               new UserEntry(
                   password,
+                  user.createdAt(),
                   user.administrator(),
                   user.roles(),
                   user.grants(),

@@ -1,8 +1,8 @@
 package dev.shunter.server.security;
 
+import dev.shunter.server.configuration.RecordBinder;
 import dev.shunter.server.security.UsersFile.RoleEntry;
 import dev.shunter.server.security.UsersFile.UserEntry;
-import java.nio.file.Path;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -28,12 +28,12 @@ public final class UserDirectory {
     content.users().forEach((name, entry) -> users.put(name, createUser(name, entry)));
   }
 
-  /** Reads {@code usersFile}, or throws {@code ConfigurationException}. */
-  public static UserDirectory load(@Nullable Path usersFile, @Nullable LdapUsers ldapUsers) {
-    return usersFile == null
+  /** Reads the users file of {@code binder}, or throws {@code ConfigurationException}. */
+  public static UserDirectory load(@Nullable RecordBinder binder, @Nullable LdapUsers ldapUsers) {
+    return binder == null
         ? new UserDirectory(
             false, new UsersFile(UsersFile.FORMAT_VERSION, Map.of(), Map.of()), null)
-        : new UserDirectory(true, UsersFile.read(usersFile), ldapUsers);
+        : new UserDirectory(true, UsersFile.read(binder), ldapUsers);
   }
 
   public boolean isPasswordRequired() {
@@ -45,6 +45,7 @@ public final class UserDirectory {
     if (!isPasswordRequired) {
       return new User(
           name,
+          null,
           null,
           true,
           Set.of(),
@@ -60,6 +61,7 @@ public final class UserDirectory {
       return new User(
           name,
           null,
+          null,
           membership.isAdministrator(),
           Set.copyOf(roleNames),
           collectGrants(List.of(), roleNames),
@@ -70,12 +72,22 @@ public final class UserDirectory {
     return users.get(name);
   }
 
-  /** As {@link #findUser}, but asks LDAP for an owner who has not signed in on this planner. */
-  public @Nullable User findViewOwner(String name) {
-    if (ldapUsers != null && findUser(name) == null) {
-      ldapUsers.loadMembership(name);
+  /** Finds the user with an {@link AccountId}, but not a later account of that name. */
+  @Nullable User findAccount(String accountId) {
+    User user = findUser(AccountId.getUserName(accountId));
+    return user != null && (!isPasswordRequired || user.getAccountId().equals(accountId))
+        ? user
+        : null;
+  }
+
+  /** As {@link #findAccount}, but asks LDAP for an owner who has not signed in on this planner. */
+  public @Nullable User findViewOwner(String accountId) {
+    if (ldapUsers != null
+        && AccountId.getUserName(accountId).equals(accountId)
+        && findUser(accountId) == null) {
+      ldapUsers.loadMembership(accountId);
     }
-    return findUser(name);
+    return findAccount(accountId);
   }
 
   /** Returns the test of a password by LDAP, or null if the users file decides for {@code name}. */
@@ -92,6 +104,7 @@ public final class UserDirectory {
     return new User(
         name,
         entry.password(),
+        entry.createdAt(),
         entry.administrator(),
         Set.copyOf(entry.roles()),
         collectGrants(entry.grants(), entry.roles()),

@@ -1,6 +1,7 @@
 package dev.shunter.server.security;
 
 import dev.shunter.pgwire.ScramVerifier;
+import dev.shunter.server.configuration.ConfigurationException;
 import dev.shunter.server.configuration.Durations;
 import dev.shunter.server.configuration.Range;
 import dev.shunter.server.configuration.RecordBinder;
@@ -15,6 +16,7 @@ import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFileAttributeView;
 import java.nio.file.attribute.PosixFileAttributes;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -30,6 +32,7 @@ public record UsersFile(
   /** One entry of {@code users}. */
   public record UserEntry(
       ScramVerifier password,
+      @Nullable Instant createdAt,
       boolean administrator,
       List<String> roles,
       List<String> grants,
@@ -45,7 +48,10 @@ public record UsersFile(
 
   /** Reads and validates a file, or throws {@code ConfigurationException}. */
   public static UsersFile read(Path file) {
-    RecordBinder binder = new RecordBinder(file);
+    return read(new RecordBinder(file));
+  }
+
+  static UsersFile read(RecordBinder binder) {
     UsersFile content = binder.bindFile(UsersFile.class);
     if (content.formatVersion != FORMAT_VERSION) {
       binder.addProblem("format_version", "this release reads only version " + FORMAT_VERSION);
@@ -72,12 +78,22 @@ public record UsersFile(
     }
   }
 
-  /** Replaces {@code file} atomically, keeping its ownership and mode; a new file has mode 600. */
-  void write(Path file) throws IOException {
+  /**
+   * Replaces {@code file} atomically, keeping its ownership and mode; a new file has mode 600.
+   *
+   * @param references those of {@code previous}, which is the content that is replaced
+   */
+  void write(Path file, UsersFile previous, SecretReferences references) throws IOException {
+    String text = formatYaml(references.restoreReferences("", previous.createTree(), createTree()));
+    if (text.length() > RecordBinder.FILE_CHARACTER_LIMIT) {
+      throw new ConfigurationException(
+          "%s would exceed %d characters; move shared grants to roles"
+              .formatted(file, RecordBinder.FILE_CHARACTER_LIMIT));
+    }
     Path temporaryFile = Files.createTempFile(file.toAbsolutePath().getParent(), ".users", ".tmp");
     try {
       try (FileChannel channel = FileChannel.open(temporaryFile, StandardOpenOption.WRITE)) {
-        ByteBuffer bytes = StandardCharsets.UTF_8.encode(formatYaml());
+        ByteBuffer bytes = StandardCharsets.UTF_8.encode(text);
         while (bytes.hasRemaining()) {
           channel.write(bytes);
         }
@@ -97,7 +113,7 @@ public record UsersFile(
     }
   }
 
-  private String formatYaml() {
+  private Map<String, Object> createTree() {
     Map<String, Object> userMaps = new LinkedHashMap<>();
     users.forEach((name, user) -> userMaps.put(name, convertToMap(user)));
     Map<String, Object> roleMaps = new LinkedHashMap<>();
@@ -106,6 +122,10 @@ public record UsersFile(
     root.put("format_version", formatVersion);
     root.put("users", userMaps);
     root.put("roles", roleMaps);
+    return root;
+  }
+
+  private static String formatYaml(Object root) {
     DumperOptions options = new DumperOptions();
     options.setDefaultFlowStyle(DumperOptions.FlowStyle.BLOCK);
     options.setDereferenceAliases(true);
@@ -115,6 +135,9 @@ public record UsersFile(
   private static Map<String, Object> convertToMap(UserEntry user) {
     Map<String, Object> map = new LinkedHashMap<>();
     map.put("password", user.password.format());
+    if (user.createdAt != null) {
+      map.put("created_at", user.createdAt.toString());
+    }
     map.put("administrator", user.administrator);
     map.put("roles", escapeAll(user.roles));
     map.put("grants", escapeAll(user.grants));

@@ -1,6 +1,7 @@
 package dev.shunter.server.security;
 
 import dev.shunter.server.configuration.ConfigurationException;
+import dev.shunter.server.configuration.RecordBinder;
 import dev.shunter.server.security.UsersFile.RoleEntry;
 import dev.shunter.server.security.UsersFile.UserEntry;
 import java.io.IOException;
@@ -34,13 +35,13 @@ final class UsersFileEditor {
     try (FileChannel channel =
             FileChannel.open(lockFile, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
         FileLock _ = channel.lock()) {
-      Map<String, UserEntry> users = new LinkedHashMap<>();
-      Map<String, RoleEntry> roles = new LinkedHashMap<>();
-      if (Files.exists(target) && Files.size(target) > 0) {
-        UsersFile content = readFile();
-        users.putAll(content.users());
-        roles.putAll(content.roles());
-      }
+      RecordBinder binder = new RecordBinder(file);
+      UsersFile previous =
+          Files.exists(target) && Files.size(target) > 0
+              ? UsersFile.read(binder)
+              : new UsersFile(UsersFile.FORMAT_VERSION, Map.of(), Map.of());
+      Map<String, UserEntry> users = new LinkedHashMap<>(previous.users());
+      Map<String, RoleEntry> roles = new LinkedHashMap<>(previous.roles());
       edit.accept(users, roles);
       users.forEach(
           (name, user) -> {
@@ -52,7 +53,8 @@ final class UsersFileEditor {
               }
             }
           });
-      new UsersFile(UsersFile.FORMAT_VERSION, users, roles).write(target);
+      new UsersFile(UsersFile.FORMAT_VERSION, users, roles)
+          .write(target, previous, new SecretReferences(binder.getReferenceTexts()));
     }
   }
 

@@ -4,6 +4,7 @@ import com.google.common.base.Suppliers;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.catalog.View;
 import dev.shunter.core.concurrent.WorkMeter;
+import dev.shunter.core.connector.BackendUnavailableException;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
 import dev.shunter.pgwire.Session.TransactionStatus;
@@ -91,6 +92,8 @@ final class SessionAnalysis {
         }
         if (STALE_CATALOG_STATES.contains(error.getState())) {
           discoverNames(text, error);
+        } else if (error instanceof BackendUnavailableException) {
+          services.backends().waitForFirstDiscoveries(findMentionedBackends(text));
         }
         if (session.views.getCatalog().getVersion() == catalogVersion) {
           throw error;

@@ -1,5 +1,6 @@
 package dev.shunter.server.session;
 
+import dev.shunter.core.catalog.View;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
 import dev.shunter.executor.queue.ClientLoad;
@@ -17,6 +18,7 @@ import dev.shunter.server.settings.SettingValues;
 import dev.shunter.server.system.ActivityDirectory;
 import dev.shunter.server.view.ViewStore;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
@@ -58,6 +60,10 @@ public final class SessionManager implements SessionFactory, AutoCloseable {
     cancelForwarder.receiveRequests(handler);
   }
 
+  public Collection<View> listCreatedViews() {
+    return viewStore.listViews();
+  }
+
   public int getSessionCount() {
     return sessions.size();
   }
@@ -71,6 +77,12 @@ public final class SessionManager implements SessionFactory, AutoCloseable {
   public @Nullable ScramVerifier findVerifier(String userName) {
     User user = getUsers().findUser(userName);
     return user == null ? null : user.verifier();
+  }
+
+  @Override
+  public @Nullable String findAccountId(String userName) {
+    User user = getUsers().findUser(userName);
+    return user == null || user.verifier() == null ? null : user.getAccountId();
   }
 
   @Override
@@ -170,7 +182,7 @@ public final class SessionManager implements SessionFactory, AutoCloseable {
     for (ClientSession session : sessions.values()) {
       String userName = session.getUser().name();
       User user = getUsers().findUser(userName);
-      if (user == null) {
+      if (user == null || !user.isSameAccount(session.getUser())) {
         session.connection.terminate(createRemovedUserError(userName));
       } else {
         session.setUser(user);

@@ -34,6 +34,7 @@ final class QueryRows {
 
   static Stream<Row> createFinishedRows(User user, List<QueryRecord> queries) {
     return queries.stream()
+        .filter(query -> user.canSeeQuery(query.finishedAt()))
         .filter(
             query ->
                 user.isAdministrator()

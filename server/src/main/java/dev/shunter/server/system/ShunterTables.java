@@ -60,7 +60,11 @@ final class ShunterTables {
             14_022,
             FinishedQuery.class,
             session ->
-                getQueries(session).listArchived(createFilter(session), session::addWarning)),
+                getQueries(session)
+                    .listArchived(createFilter(session), session::addWarning)
+                    .stream()
+                    .filter(query -> session.getUser().canSeeQuery(query.finishedAt()))
+                    .toList()),
         createTable("plans", 14_002, PlanRow.class, node -> node.engine().listPlans()),
         createTable("costs", 14_003, CostRow.class, node -> node.engine().listCosts()),
         createTable("tables", 14_004, TableRow.class, node -> node.engine().listTableStatistics()),

@@ -52,7 +52,7 @@ public final class ViewCommands {
     requireCreatePrivilege(name.schema());
     UserDirectory users = session.getServices().configuration().getUsers();
     GrantCheck.requireGrants(session.getUser(), template, session.getCatalog(), users);
-    String owner = session.getUser().name();
+    String owner = session.getUser().getAccountId();
     List<String> previousNames = List.of();
     List<TableColumn> previousColumns = List.of();
     if (session.getCatalog().findRelation(name.schema(), name.name())
@@ -181,7 +181,7 @@ public final class ViewCommands {
           "view \"" + name + "\" is defined in the configuration file");
     }
     String owner = view.creation().owner();
-    if (!session.getUser().isAdministrator() && !session.getUser().name().equals(owner)) {
+    if (!session.getUser().isAdministrator() && !session.getUser().getAccountId().equals(owner)) {
       throw new SqlException(SqlState.INSUFFICIENT_PRIVILEGE, "must be owner of view " + name);
     }
     return owner;

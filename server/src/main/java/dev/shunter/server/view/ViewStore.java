@@ -10,6 +10,7 @@ import dev.shunter.core.text.Quoting;
 import dev.shunter.server.catalog.CatalogSnapshot;
 import dev.shunter.server.peer.Json;
 import dev.shunter.sql.RelationName;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
@@ -42,6 +43,10 @@ public final class ViewStore {
   /** Returns a number that changes with the views. */
   public long getRevision() {
     return store.getDefinitions().getRevision();
+  }
+
+  public Collection<View> listViews() {
+    return getSnapshot().views().values();
   }
 
   Snapshot getSnapshot() {

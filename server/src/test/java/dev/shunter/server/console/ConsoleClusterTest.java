@@ -66,7 +66,9 @@ class ConsoleClusterTest {
     waitUntil(
         () -> {
           JsonNode histories =
-              new ObjectMapper().readTree(openResource("templates").getInputStream()).get("histories");
+              new ObjectMapper()
+                  .readTree(openResource("templates").getInputStream())
+                  .get("histories");
           assertThat(histories.size()).isGreaterThan(50);
           assertThat(histories)
               .filteredOn(history -> history.at("/template/text").asText().equals(shared))

@@ -1,6 +1,5 @@
 package dev.shunter.server.monitoring;
 
-import java.time.Instant;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
@@ -8,6 +7,7 @@ import dev.shunter.model.Hashes;
 import dev.shunter.model.Model;
 import dev.shunter.model.ModelDelta;
 import dev.shunter.model.TableStatistics;
+import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

@@ -118,6 +118,47 @@ class LdapTest {
     }
   }
 
+  /** ADM31. */
+  @Test
+  void closesASessionWhoseNameEntersTheUsersFile() throws Exception {
+    try (Connection analyst = node.connect("bea")) {
+      node.writeUsers(TestNode.BASE_USERS.replace("admin:", "bea:"));
+      waitUntil(() -> assertThat(analyst.isValid(10)).isFalse());
+    }
+  }
+
+  /** ADM25. */
+  @Test
+  void appliesAChangedBindPassword() throws Exception {
+    String configuration = Files.readString(directory.resolve("shunter.yaml"));
+    node.close();
+    node =
+        new TestNode(
+            directory,
+            configuration.replace("bind_password: secret", "bind_password: old"),
+            new MemoryBackend());
+    assertThat(catchSignInState("bea", PASSWORD)).isEqualTo("57P03");
+    node.writeConfiguration(configuration);
+    waitUntil(() -> assertThat(catchSignInState("bea", PASSWORD)).isNull());
+  }
+
+  /** USER16. */
+  @Test
+  void servesTheViewOfAnLdapUserAfterARestartDuringAnOutage() throws Exception {
+    try (Connection administrator = node.connect("root")) {
+      runSql(administrator, "CREATE VIEW reports.pay AS TABLE sales.salaries");
+    }
+    server.shutDown(true);
+    node.close();
+    node =
+        new TestNode(
+            directory, Files.readString(directory.resolve("shunter.yaml")), new MemoryBackend());
+    try (Connection analyst = node.connect("ana")) {
+      assertThat(runSql(analyst, "TABLE reports.pay")).hasSize(10);
+      assertThat(catchSignInState("root", PASSWORD)).isEqualTo("57P03");
+    }
+  }
+
   /** ADM19. */
   @Test
   void revokesTheRoleOfAUserWithMoreGroupsThanTheSizeLimit() throws Exception {

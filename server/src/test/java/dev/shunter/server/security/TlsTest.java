@@ -5,6 +5,7 @@ import static dev.shunter.server.TestNode.runSql;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.shunter.cluster.TlsFiles;
 import dev.shunter.server.MemoryBackend;
 import dev.shunter.server.TestNode;
 import dev.shunter.server.configuration.ServerConfiguration;
@@ -87,7 +88,33 @@ class TlsTest {
         .hasMessageContaining("the key does not belong to the first certificate");
   }
 
+  /** ADM27. */
+  @Test
+  void refusesAMemberCertificateThatPeersWouldRefuse() throws Exception {
+    createCertificate(directory, "valid");
+    createCertificate(directory, "expired", "-100d");
+    assertThat(verifyMemberFiles("valid", "valid")).isNotEmpty();
+    assertThatThrownBy(() -> verifyMemberFiles("expired", "expired"))
+        .hasMessageContainingAll("expired.crt", "is valid only from");
+    assertThatThrownBy(() -> verifyMemberFiles("valid", "expired"))
+        .hasMessageContainingAll("valid.crt", "is not accepted by");
+  }
+
+  private String verifyMemberFiles(String name, String authorityName) {
+    return TlsContexts.verifyMemberFiles(
+        new TlsFiles(
+            directory.resolve(name + ".crt"),
+            directory.resolve(name + ".key"),
+            directory.resolve(authorityName + ".crt")));
+  }
+
   static void createCertificate(Path directory, String name) throws Exception {
+    createCertificate(directory, name, "+0d");
+  }
+
+  /** The certificate is valid for 90 days from {@code startOffset}. */
+  private static void createCertificate(Path directory, String name, String startOffset)
+      throws Exception {
     Path storeFile = directory.resolve(name + ".p12");
     Process keytool =
         new ProcessBuilder(
@@ -95,6 +122,8 @@ class TlsTest {
                 "-genkeypair",
                 "-alias",
                 name,
+                "-startdate",
+                startOffset,
                 "-keyalg",
                 "EC",
                 "-dname",

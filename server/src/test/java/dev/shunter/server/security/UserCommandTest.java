@@ -4,7 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.shunter.pgwire.ScramVerifier;
 import dev.shunter.server.ServerMain;
+import dev.shunter.server.configuration.RecordBinder;
 import java.io.ByteArrayInputStream;
 import java.io.InputStream;
 import java.io.PrintWriter;
@@ -13,6 +15,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -35,7 +40,7 @@ class UserCommandTest {
     assertThat(runCommand("", "role", "set", "analysts", "--revoke", "sales")).isZero();
     assertThat(runCommand("zwëi\r\n", "user", "password", "no")).isZero();
 
-    User user = UserDirectory.load(getFile(), null).findUser("no");
+    User user = UserDirectory.load(new RecordBinder(getFile()), null).findUser("no");
     assertThat(user.verifier().matchesPassword("zwëi")).isTrue();
     assertThat(user.verifier().matchesPassword("first")).isFalse();
     assertThat(user.canReadRelation("lake", "invoices")).isTrue();
@@ -54,7 +59,11 @@ class UserCommandTest {
     assertThat(output.toString())
         .contains("--queue-share must be between 1 and 1000, but is 0")
         .doesNotContain("Exception");
-    assertThat(UserDirectory.load(getFile(), null).findUser("ana").limits().queueShare())
+    assertThat(
+            UserDirectory.load(new RecordBinder(getFile()), null)
+                .findUser("ana")
+                .limits()
+                .queueShare())
         .isEqualTo(20);
   }
 
@@ -77,13 +86,17 @@ class UserCommandTest {
   }
 
   private int runCommand(String input, String... arguments) {
+    return runCommand(getFile(), output, input, arguments);
+  }
+
+  static int runCommand(Path file, StringWriter output, String input, String... arguments) {
     InputStream standardInput = System.in;
     System.setIn(new ByteArrayInputStream(input.getBytes(UTF_8)));
     try {
       return ServerMain.createCommandLine()
           .setErr(new PrintWriter(output, true))
           .execute(
-              Stream.concat(Stream.of(arguments), Stream.of("--file", getFile().toString()))
+              Stream.concat(Stream.of(arguments), Stream.of("--file", file.toString()))
                   .toArray(String[]::new));
     } finally {
       System.setIn(standardInput);
@@ -109,9 +122,60 @@ class UserCommandTest {
   void acceptsGrantsOnNamesWithPunctuation() {
     String grants = "hr:create,lake.sales (2024) v1.2,lake.prices(net (EUR))";
     assertThat(runCommand("secret\n", "user", "add", "ana", "--grant", grants)).isZero();
-    User user = UserDirectory.load(getFile(), null).findUser("ana");
+    User user = UserDirectory.load(new RecordBinder(getFile()), null).findUser("ana");
     assertThat(user.canCreateIn("hr")).isTrue();
     assertThat(user.canReadRelation("lake", "sales (2024) v1.2")).isTrue();
     assertThat(user.canReadColumn("lake", "prices", "net (EUR)")).isTrue();
+  }
+
+  /** ADM30. */
+  @Test
+  void writesAReadableFileWhenAliasesExpand() throws Exception {
+    String grants =
+        IntStream.range(0, 200)
+            .mapToObj(index -> "warehouse.a_table_with_a_long_name_" + index)
+            .collect(Collectors.joining(", "));
+    StringBuilder text = new StringBuilder("format_version: 1\nroles:\n");
+    text.append("  first: {grants: &tables [").append(grants).append("]}\n");
+    IntStream.range(0, 600).forEach(index -> text.append("  r" + index + ": {grants: *tables}\n"));
+    Files.writeString(getFile(), text);
+    assertThat(runCommand("", "role", "remove", "first")).isZero();
+    assertThat(UsersFile.read(getFile()).roles()).hasSize(600);
+  }
+
+  /** ADM29. */
+  @Test
+  void keepsTheReferencesOfUnchangedValues() throws Exception {
+    Files.writeString(
+        directory.resolve("verifier"), ScramVerifier.createFromPassword("a").format());
+    Files.writeString(directory.resolve("schema"), "sales");
+    Files.writeString(directory.resolve("flag"), "yes");
+    Files.writeString(
+        getFile(),
+        """
+        format_version: 1
+        users:
+          ana: {password: "${file:verifier}", administrator: "${file:flag}", grants: [hr, "${file:schema}.orders"]}
+          bob: {password: "${file:verifier}"}
+        """);
+    assertThat(runCommand("", "user", "alter", "ana", "--revoke", "hr")).isZero();
+    assertThat(runCommand("own\n", "user", "password", "bob")).isZero();
+    Files.writeString(
+        directory.resolve("verifier"), ScramVerifier.createFromPassword("b").format());
+    Files.writeString(directory.resolve("schema"), "lake");
+    Files.writeString(directory.resolve("flag"), "no");
+    Map<String, UsersFile.UserEntry> users = UsersFile.read(getFile()).users();
+    assertThat(users.get("ana").password().matchesPassword("b")).isTrue();
+    assertThat(users.get("ana").administrator()).isFalse();
+    assertThat(users.get("ana").grants()).containsExactly("lake.orders");
+    assertThat(users.get("bob").password().matchesPassword("own")).isTrue();
+  }
+
+  @Test
+  void namesTheOptionOfAnInvalidDuration() {
+    assertThat(runCommand("", "role", "set", "analysts", "--statement-timeout", "5")).isOne();
+    assertThat(output.toString())
+        .contains("--statement-timeout", "expected a duration")
+        .doesNotContain("Exception");
   }
 }

@@ -1,6 +1,5 @@
 package dev.shunter.systemtest.sandbox;
 
-import java.util.List;
 import static dev.shunter.systemtest.support.Conditions.waitUntil;
 import static dev.shunter.systemtest.support.Queries.readValue;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -19,6 +18,7 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 

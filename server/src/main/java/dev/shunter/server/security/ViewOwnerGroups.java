@@ -1,0 +1,116 @@
+package dev.shunter.server.security;
+
+import dev.shunter.cluster.storage.DurableFiles;
+import dev.shunter.core.catalog.View;
+import dev.shunter.core.error.SqlException;
+import dev.shunter.server.PeriodicTask;
+import dev.shunter.server.peer.Json;
+import dev.shunter.server.security.LdapUsers.Membership;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Loads the LDAP groups of all view owners in advance, and stores them, so that their views work
+ * during an LDAP outage, also after a restart.
+ */
+public final class ViewOwnerGroups implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ViewOwnerGroups.class);
+
+  record StoredGroups(Map<String, Membership> memberships) {}
+
+  private final Path file;
+  private final LdapUsers ldapUsers;
+  private final Supplier<UserDirectory> users;
+  private final Supplier<Collection<View>> createdViews;
+  private final PeriodicTask task = new PeriodicTask("view-owner-groups");
+  private final Set<String> ownerNames = new HashSet<>();
+  private final Set<String> loadedNames = new HashSet<>();
+  private Map<String, Membership> storedMemberships = Map.of();
+
+  public ViewOwnerGroups(
+      Path file,
+      LdapUsers ldapUsers,
+      Supplier<UserDirectory> users,
+      Supplier<Collection<View>> createdViews) {
+    this.file = file;
+    this.ldapUsers = ldapUsers;
+    this.users = users;
+    this.createdViews = createdViews;
+    try {
+      if (Files.exists(file)) {
+        storedMemberships =
+            Json.decodeValue(Files.readAllBytes(file), StoredGroups.class).memberships();
+      }
+    } catch (IOException | UncheckedIOException exception) {
+      LOGGER.warn("Cannot read {}: {}", file, exception.getMessage());
+    }
+    ldapUsers.addStoredMemberships(storedMemberships);
+    ownerNames.addAll(storedMemberships.keySet());
+    task.start(Duration.ofSeconds(1), this::updateGroups);
+  }
+
+  private void updateGroups() {
+    storeGroups();
+    for (String name : listLdapOwners()) {
+      try {
+        if (!loadedNames.contains(name)) {
+          users.get().findViewOwner(name);
+          loadedNames.add(name);
+        }
+      } catch (SqlException _) {
+        // LdapUsers has logged the outage, and the next run repeats the search.
+        return;
+      }
+    }
+  }
+
+  private Set<String> listLdapOwners() {
+    Set<String> names = new HashSet<>();
+    for (View view : createdViews.get()) {
+      String owner = Objects.requireNonNull(view.creation()).owner();
+      if (AccountId.getUserName(owner).equals(owner) && users.get().findLdapCheck(owner) != null) {
+        names.add(owner);
+      }
+    }
+    return names;
+  }
+
+  /** Keeps the earlier owners too, because a starting node does not know the views yet. */
+  private synchronized void storeGroups() {
+    ownerNames.addAll(listLdapOwners());
+    Map<String, Membership> memberships = new HashMap<>();
+    for (String name : ownerNames) {
+      if (ldapUsers.findLastKnownMembership(name) instanceof Membership membership) {
+        memberships.put(name, membership);
+      }
+    }
+    if (!memberships.equals(storedMemberships)) {
+      try {
+        DurableFiles.writeFile(
+            file, ByteBuffer.wrap(Json.encodeValue(new StoredGroups(memberships))));
+        storedMemberships = memberships;
+      } catch (IOException exception) {
+        LOGGER.warn("Cannot write {}: {}", file, exception.getMessage());
+      }
+    }
+  }
+
+  @Override
+  public void close() {
+    task.close();
+    storeGroups();
+  }
+}

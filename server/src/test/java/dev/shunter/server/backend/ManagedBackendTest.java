@@ -1,0 +1,80 @@
+package dev.shunter.server.backend;
+
+import static dev.shunter.server.TestNode.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.shunter.server.MemoryBackend;
+import dev.shunter.server.TestNode;
+import dev.shunter.server.configuration.ConfigurationLoader;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The background tasks of one backend. */
+class ManagedBackendTest {
+  private static final class EmptyFactStore implements SchemaFactStore {
+    @Override
+    public boolean isCurrent() {
+      return true;
+    }
+
+    @Override
+    public Set<String> getFacts(String backend) {
+      return Set.of();
+    }
+
+    @Override
+    public void offerFacts(String backend, List<String> facts) {}
+
+    @Override
+    public void offerRemovals(String backend, List<String> facts) {}
+  }
+
+  private final MemoryBackend engine = new MemoryBackend();
+  @TempDir Path directory;
+
+  /** ADM6. */
+  @Test
+  void staysOpenForAnExecutionWithoutASlot() throws Exception {
+    ManagedBackend managed = createBackend();
+    CompletableFuture<Boolean> execution = new CompletableFuture<>();
+    managed.backend.failOnOutage(execution);
+    managed.retire();
+    Thread.sleep(ManagedBackend.RETIREMENT_POLL_INTERVAL.plusSeconds(2));
+    assertThat(engine.closeCount).hasValue(0);
+    execution.complete(true);
+    waitUntil(() -> assertThat(engine.closeCount).hasValue(1));
+  }
+
+  @Test
+  void keepsDiscoveringAndCheckingAfterAnError() throws Exception {
+    engine.healthError = new StackOverflowError();
+    try (ManagedBackend managed = createBackend()) {
+      waitUntil(
+          () -> {
+            managed.health.updateAvailability();
+            assertThat(managed.health.getOutageReason()).contains("StackOverflowError");
+            assertThat(managed.discovery.getFailureReason()).contains("StackOverflowError");
+          });
+      engine.healthError = null;
+      waitUntil(
+          () -> {
+            managed.health.updateAvailability();
+            assertThat(managed.getStatus().isAvailable()).isTrue();
+          });
+    }
+  }
+
+  private ManagedBackend createBackend() throws Exception {
+    Path file = Files.writeString(directory.resolve("shunter.yaml"), TestNode.BASE_CONFIGURATION);
+    return new ManagedBackend(
+        "sales",
+        new ConfigurationLoader(file, List.of(engine)).loadConfiguration().backends().get("sales"),
+        new EmptyFactStore(),
+        _ -> {});
+  }
+}

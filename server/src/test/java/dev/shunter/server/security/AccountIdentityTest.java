@@ -1,0 +1,94 @@
+package dev.shunter.server.security;
+
+import static dev.shunter.server.TestNode.PASSWORD;
+import static dev.shunter.server.TestNode.catchState;
+import static dev.shunter.server.TestNode.runSql;
+import static dev.shunter.server.TestNode.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.shunter.server.TestNode;
+import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.sql.Connection;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Two accounts that have the same name, one after the other. */
+class AccountIdentityTest {
+  private static final String HISTORY_QUERY =
+      "SELECT text FROM shunter.%s WHERE text LIKE '%%confid' || 'ential%%'";
+
+  @TempDir Path directory;
+  private TestNode node;
+  private Connection administrator;
+
+  @BeforeEach
+  void startNode() throws Exception {
+    node = new TestNode(directory);
+    administrator = node.connect("admin");
+    applyCommands("user add max --grant sales.orders,team:create");
+  }
+
+  @AfterEach
+  void stopNode() throws Exception {
+    administrator.close();
+    node.close();
+  }
+
+  /** ADM31. */
+  @Test
+  void closesTheSessionOfAReplacedAccount() throws Exception {
+    try (Connection session = node.connect("max")) {
+      applyCommands("user password max", "user alter max --grant reports");
+      assertThat(runSql(session, "TABLE reports.total_pay")).hasSize(1);
+      applyCommands("user remove max", "user add max --administrator");
+      assertThat(catchState(session, "TABLE sales.salaries")).isNotNull();
+      waitUntil(() -> assertThat(session.isValid(10)).isFalse());
+    }
+  }
+
+  /** ADM17. */
+  @Test
+  void givesANewAccountNeitherViewsNorHistory() throws Exception {
+    try (Connection session = node.connect("max")) {
+      runSql(session, "CREATE VIEW team.sums AS TABLE sales.orders");
+      runSql(session, "SELECT id AS confidential FROM sales.orders");
+      catchState(session, "SELECT 'confidential'::int");
+      applyCommands("user password max");
+      assertThat(runSql(session, "TABLE team.sums")).hasSize(10);
+      assertThat(runSql(session, "SELECT viewowner FROM pg_views WHERE viewname = 'sums'"))
+          .containsExactly("max");
+      for (String view : new String[] {"queries", "local_queries", "query_history"}) {
+        assertThat(runSql(session, HISTORY_QUERY.formatted(view))).as(view).isNotEmpty();
+      }
+    }
+    applyCommands("user remove max", "user add max --grant sales.orders,team:create");
+    try (Connection session = node.connect("max")) {
+      for (String view : new String[] {"queries", "local_queries", "query_history"}) {
+        assertThat(runSql(session, HISTORY_QUERY.formatted(view))).as(view).isEmpty();
+      }
+      assertThat(catchState(session, "TABLE team.sums")).isEqualTo("42501");
+      assertThat(catchState(session, "DROP VIEW team.sums")).isEqualTo("42501");
+      assertThat(catchState(administrator, "TABLE team.sums")).isEqualTo("42501");
+      runSql(administrator, "CREATE OR REPLACE VIEW team.sums AS TABLE sales.orders");
+      assertThat(runSql(administrator, "TABLE team.sums")).hasSize(10);
+      assertThat(catchState(session, "DROP VIEW team.sums")).isEqualTo("42501");
+    }
+  }
+
+  /** Edits a copy of the users file, so that the node sees only the result of all commands. */
+  private void applyCommands(String... commands) throws Exception {
+    Path usersFile = directory.resolve("users.yaml");
+    Path copy = Files.copy(usersFile, directory.resolve("copy.yaml"));
+    for (String command : commands) {
+      assertThat(UserCommandTest.runCommand(copy, new StringWriter(), PASSWORD, command.split(" ")))
+          .isZero();
+    }
+    Files.move(copy, usersFile, StandardCopyOption.ATOMIC_MOVE);
+    runSql(administrator, "SELECT pg_reload_conf()");
+  }
+}

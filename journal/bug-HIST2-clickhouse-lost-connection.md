@@ -6,9 +6,9 @@
 
 **Cause.** A session has no read timeout, and all sessions waited for one token query on such a connection.
 
-**Fix.** A token query is repeated on a new connection after 2 s, with twice the timeout each time. A request on a reused connection has
-`Expect: 100-continue`, without waiting to send its body; if no response starts within 2 s, it is repeated on a new connection.
+**Fix.** A token query is repeated on a new connection after 2 s, with twice the timeout each time. The pool's health check closes the lost connections of other statements.
+`Expect: 100-continue` was tried as an immediate acknowledgment of each request, but ClickHouse closes the connection after such a request.
 
-**Cost.** One more packet per statement. Not measured.
+**Cost.** A token query that takes over 2 s is repeated. Not measured.
 
-**Test.** `ClickHouseRaceTest.repeatsAStatementOfALostConnection`.
+**Test.** `ClickHouseRaceTest.repeatsATokenQueryOfALostConnection`.

@@ -8,7 +8,8 @@
 
 **Fix.** The discovery reads each shard's row of `system.tables`, through a `RIGHT JOIN ... ON 0` with the Distributed table. Unlike `cluster()`, that needs no further grant.
 The failing probe remains only for nested forwarding engines and table functions. A cancelled statement on shards runs until `KILL QUERY`, 200 ms later:
-600 closed connections ended both shards with `cancel_http_readonly_queries_on_client_close`, and none without. Cancellations on a loaded machine still ended a shard.
+600 closed connections ended both shards with `cancel_http_readonly_queries_on_client_close`, and none without. Cancellations on a loaded machine still ended a shard,
+since `KILL QUERY` and a write to the closed connection fail the statement too.
 
 **Cost.** Cancelled statements on shards run for 200 ms longer.
 

@@ -25,14 +25,14 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Changes and faults at a chosen moment between the statements of the ClickHouse connector. */
 final class ClickHouseRaceTest extends ClickHouseFixture {
-  /** HIST2: a connection stops delivering before a request, or before a token query's result. */
+  /** HIST2: a connection stops delivering before a token query, or before its result. */
   @ParameterizedTest
   @ValueSource(strings = {"POST ", "200 OK"})
-  void repeatsAStatementOfALostConnection(String firstLostText) throws Exception {
+  void repeatsATokenQueryOfALostConnection(String firstLostText) throws Exception {
     createDatabase("CREATE TABLE @.t ORDER BY k AS SELECT 1 AS k");
     try (CuttingProxy proxy = createProxy();
         ConnectorHarness own = createHarness(Map.of("port", proxy.getPort()));
-        BackendSession session = own.openSession(firstLostText.equals("200 OK"), 1)) {
+        BackendSession session = own.openSession(true, 1)) {
       AtomicBoolean isLost = new AtomicBoolean();
       proxy.setInterceptor(chunk -> !chunk.contains(firstLostText) || isLost.getAndSet(true));
       // No health check cancels the session here.

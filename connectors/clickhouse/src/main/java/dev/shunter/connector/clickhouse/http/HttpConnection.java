@@ -6,18 +6,15 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.shunter.connector.clickhouse.format.ExternalTable;
 import dev.shunter.connector.sql.network.BackendConnection;
 import dev.shunter.connector.sql.network.Endpoint;
-import dev.shunter.core.connector.Connector;
 import dev.shunter.core.type.ByteOutput;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.ProtocolException;
-import java.net.SocketTimeoutException;
 import java.net.URLEncoder;
 import java.util.UUID;
 import org.apache.hc.core5.http.ClassicHttpRequest;
 import org.apache.hc.core5.http.ClassicHttpResponse;
-import org.apache.hc.core5.http.HeaderElements;
 import org.apache.hc.core5.http.HttpException;
 import org.apache.hc.core5.http.HttpHeaders;
 import org.apache.hc.core5.http.HttpStatus;
@@ -60,8 +57,7 @@ final class HttpConnection extends BackendConnection {
    * @param readTimeoutMillis 0 for no limit
    */
   InputStream sendQuery(Query query, String parameters, int readTimeoutMillis) throws IOException {
-    boolean isReused = isOpened();
-    if (!isReused) {
+    if (!isOpened()) {
       endpoint.connectSocket(
           socket,
           readTimeoutMillis == 0 ? Endpoint.SESSION_CONNECT_TIMEOUT_MILLIS : readTimeoutMillis);
@@ -69,19 +65,11 @@ final class HttpConnection extends BackendConnection {
     }
     socket.setSoTimeout(readTimeoutMillis);
     ClassicHttpRequest request = createRequest(query, parameters);
-    if (isReused) {
-      // The server acknowledges this header at once, however long the statement takes.
-      request.addHeader(HttpHeaders.EXPECT, HeaderElements.CONTINUE);
-    }
     try {
       http.sendRequestHeader(request);
       http.sendRequestEntity(request);
       http.flush();
-      ClassicHttpResponse response =
-          isReused ? receiveAcknowledgment(readTimeoutMillis) : http.receiveResponseHeader();
-      while (response.getCode() == HttpStatus.SC_CONTINUE) {
-        response = http.receiveResponseHeader();
-      }
+      ClassicHttpResponse response = http.receiveResponseHeader();
       // The parser takes the end of the stream for the end of the headers, and then of the body.
       if (!response.containsHeader(HttpHeaders.TRANSFER_ENCODING)
           && !response.containsHeader(HttpHeaders.CONTENT_LENGTH)) {
@@ -102,23 +90,6 @@ final class HttpConnection extends BackendConnection {
       throw error == null ? new ProtocolException("HTTP status " + response.getCode()) : error;
     } catch (HttpException exception) {
       throw new IOException("the server does not speak HTTP", exception);
-    }
-  }
-
-  /** Returns the first response header; a connection without one in time counts as closed. */
-  private ClassicHttpResponse receiveAcknowledgment(int readTimeoutMillis)
-      throws IOException, HttpException {
-    // A second attempt would delay the failure of a health check.
-    if (readTimeoutMillis != 0 && readTimeoutMillis <= Connector.HEALTH_TIMEOUT.toMillis()) {
-      return http.receiveResponseHeader();
-    }
-    socket.setSoTimeout(Endpoint.RESPONSE_TIMEOUT_MILLIS);
-    try {
-      ClassicHttpResponse response = http.receiveResponseHeader();
-      socket.setSoTimeout(readTimeoutMillis);
-      return response;
-    } catch (SocketTimeoutException exception) {
-      throw new IOException("the request on a reused connection was not acknowledged", exception);
     }
   }
 

@@ -190,7 +190,7 @@ public final class QueryRunner {
     }
   }
 
-  /** Returns false if a pooled connection turned out to be lost, before any response. */
+  /** Returns false if a pooled connection turned out to be closed, before any response. */
   private boolean tryQuery(Query query, BatchSink sink, int timeoutMillis) {
     String queryId = client.createQueryId();
     HttpConnection connection = acquireConnection(queryId);

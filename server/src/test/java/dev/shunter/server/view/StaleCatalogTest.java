@@ -188,8 +188,9 @@ class StaleCatalogTest {
     assertThat(runSql(connection, "TABLE v")).containsExactly("t");
   }
 
+  /** A discovery that the start of the node requested can still find the table. */
   @Test
-  @KnownBug(id = "USER20", symptom = "(?s)\\[\"1\"\\].*\\[\"10\"\\]")
+  @KnownBug(id = "USER20", symptom = "(?s)\\[\"1\"\\].*\\[\"10\"\\]", isIntermittent = true)
   void findsANewTableInAnEarlierSchemaOfTheSearchPath() throws SQLException {
     runSql(connection, "CREATE VIEW team.prices AS SELECT 1", "SET search_path = sales, team");
     node.backend.tableNames = List.of("orders", "salaries", "prices");

@@ -8,6 +8,6 @@
 
 **Fix.** The discovery reads each shard's row of `system.tables`, through a `RIGHT JOIN ... ON 0` with the Distributed table. Unlike `cluster()`, that needs no further grant. Statements also disable the setting.
 
-**Cost.** One statement per Distributed table and discovery, or 16 under random load balancing.
+**Cost.** Two statements per Distributed table and discovery, or 17 under random load balancing.
 
 **Test.** `ClickHouseClusterTest.discoversRemoteShardsWithoutAFailingStatement`.

@@ -4,6 +4,7 @@
     <read_only><readonly>1</readonly></read_only>
     <skipping><optimize_skip_unused_shards>1</optimize_skip_unused_shards></skipping>
     <shard><max_rows_to_read>100000</max_rows_to_read><read_overflow_mode>break</read_overflow_mode></shard>
+    <read_only_shard><profile>shard</profile><readonly>1</readonly></read_only_shard>
   </profiles>
   <users>
     <default><password/><profile>default</profile></default>
@@ -13,5 +14,6 @@
     </read_only>
     <skipping><password/><profile>skipping</profile></skipping>
     <shard><password/><profile>shard</profile></shard>
+    <read_only_shard><password/><profile>read_only_shard</profile></read_only_shard>
   </users>
 </clickhouse>

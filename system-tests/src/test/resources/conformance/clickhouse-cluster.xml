@@ -12,6 +12,9 @@
         <replica><host>127.0.0.1</host><port>%5$d</port><user>shard</user></replica>
       </shard>
     </main>
+    <limited>
+      <shard><replica><host>127.0.0.1</host><port>%4$d</port><user>read_only_shard</user></replica></shard>
+    </limited>
     <remote>
       <shard><replica><host>127.0.0.1</host><port>%4$d</port></replica></shard>
       <shard><replica><host>127.0.0.1</host><port>%5$d</port></replica></shard>

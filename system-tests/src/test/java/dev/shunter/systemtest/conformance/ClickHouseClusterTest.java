@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.shunter.core.connector.BackendSession;
 import dev.shunter.core.connector.BackendUnavailableException;
+import dev.shunter.core.connector.RelationFilter;
 import dev.shunter.core.connector.SnapshotChangedException;
 import dev.shunter.sandbox.data.BackendKind;
 import dev.shunter.sandbox.engine.ClickHouseServer;
@@ -143,6 +144,18 @@ final class ClickHouseClusterTest {
     } finally {
       // The error can end a shard's clickhouse-local.
       stopServers();
+    }
+  }
+
+  /** REL2: a shard ignores the settings that its user may not change. */
+  @Test
+  void refusesAShardWhoseProfileForcesPartialResults() throws Exception {
+    executeOn(0, "CREATE TABLE @.limited AS @.d ENGINE = Distributed(limited, @, t)");
+    try (ConnectorHarness own = createHarness("default")) {
+      assertThat(own.getConnector().discoverRelations(RelationFilter.ALL).unservedRelations())
+          .singleElement()
+          .asString()
+          .contains("limited", "read_overflow_mode");
     }
   }
 

@@ -3,9 +3,12 @@ package dev.shunter.connector.clickhouse.catalog;
 import static dev.shunter.connector.clickhouse.format.Quoting.quoteText;
 
 import dev.shunter.connector.clickhouse.http.ClickHouseClient;
+import dev.shunter.connector.clickhouse.http.ServerSettings;
 import dev.shunter.connector.clickhouse.snapshot.Source;
 import dev.shunter.connector.clickhouse.snapshot.Source.Definition.Aspect;
 import dev.shunter.connector.sql.RowCollector.Row;
+import dev.shunter.core.error.SqlException;
+import dev.shunter.core.error.SqlState;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -19,6 +22,7 @@ record ShardTables(List<TableDefinition> definitions, boolean isReplicaChoiceRan
   private static final int RANDOM_READING_COUNT = 16;
 
   static ShardTables readFromShards(ClickHouseClient client, TableDefinition distributed) {
+    requireCompleteResults(client, distributed);
     String query =
         "SELECT _shard.*, %s FROM %s%s"
             .formatted(
@@ -37,6 +41,21 @@ record ShardTables(List<TableDefinition> definitions, boolean isReplicaChoiceRan
         replicaCount * readingCount > rows.size());
   }
 
+  /** A shard silently ignores the settings that its user may not change. */
+  private static void requireCompleteResults(ClickHouseClient client, TableDefinition distributed) {
+    String query =
+        "SELECT _shard.name FROM "
+            + formatShardJoin(distributed, ServerSettings.formatIncompleteResultQuery())
+            + client.getSettings().getOverrideClause();
+    List<Row> rows = client.queryTexts(query, 1);
+    if (!rows.isEmpty()) {
+      throw new SqlException(
+          SqlState.FDW_ERROR,
+          "results could be stale or incomplete, because the profile on a shard of %s fixes %s"
+              .formatted(distributed.name(), rows.getFirst().getString(0)));
+    }
+  }
+
   /** Returns the assumption that the shards' tables keep their engines, keys and indexes. */
   Source.ShardLayouts createSource(TableDefinition distributed) {
     return new Source.ShardLayouts(
@@ -46,19 +65,26 @@ record ShardTables(List<TableDefinition> definitions, boolean isReplicaChoiceRan
             definitions.stream().map(table -> table.createSource(Aspect.LAYOUT).fingerprint())));
   }
 
-  /**
-   * Each shard evaluates the right input of a join without GLOBAL, and reads no row of the left one
-   * under a false condition. The configured server would fold {@code currentDatabase()} itself.
-   */
+  /** The configured server would fold {@code currentDatabase()} itself. */
   private static String formatFromClause(TableDefinition distributed, String selectList) {
     List<String> arguments = distributed.listEngineArguments();
-    return "%s AS _rows RIGHT JOIN (SELECT %s FROM system.tables WHERE name = %s AND %s) AS _shard ON 0 SETTINGS final = 0"
-        .formatted(
-            distributed.name().formatSql(),
-            selectList,
-            quoteText(arguments.get(2)),
-            arguments.get(1).isEmpty()
-                ? "has(currentSchemas(materialize(true)), database)"
-                : "database = " + quoteText(arguments.get(1)));
+    return formatShardJoin(
+        distributed,
+        "SELECT %s FROM system.tables WHERE name = %s AND %s"
+            .formatted(
+                selectList,
+                quoteText(arguments.get(2)),
+                arguments.get(1).isEmpty()
+                    ? "has(currentSchemas(materialize(true)), database)"
+                    : "database = " + quoteText(arguments.get(1))));
+  }
+
+  /**
+   * Each shard evaluates the right input of a join without GLOBAL, and reads no row of the left one
+   * under a false condition.
+   */
+  private static String formatShardJoin(TableDefinition distributed, String query) {
+    return "%s AS _rows RIGHT JOIN (%s) AS _shard ON 0 SETTINGS final = 0"
+        .formatted(distributed.name().formatSql(), query);
   }
 }

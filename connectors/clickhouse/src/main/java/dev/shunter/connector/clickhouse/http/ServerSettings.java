@@ -232,6 +232,15 @@ public final class ServerSettings {
     return overrideClause;
   }
 
+  /** Formats a query of the settings under which a result can be stale or incomplete. */
+  public static String formatIncompleteResultQuery() {
+    return MANDATORY.entrySet().stream()
+        .map(
+            setting ->
+                "(name = '%s' AND value <> '%s')".formatted(setting.getKey(), setting.getValue()))
+        .collect(joining(" OR ", "SELECT name FROM system.settings WHERE ", ""));
+  }
+
   /** Returns the allowed assignments that keep a statement from reading projections. */
   public List<String> listProjectionSettings() {
     return streamAllowedSettings(NO_PROJECTIONS)

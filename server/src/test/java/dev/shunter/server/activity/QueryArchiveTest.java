@@ -1,5 +1,6 @@
 package dev.shunter.server.activity;
 
+import dev.shunter.testing.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shunter.server.query.report.QueryIds;
@@ -69,6 +70,16 @@ class QueryArchiveTest {
         });
     addEntry(summary.finishedAt(), "next");
     assertThat(listTexts()).containsExactly("next", "deep");
+  }
+
+  @Test
+  @KnownBug(id = "KC28", symptom = "the entries after a crash")
+  void keepsAnEntryAcrossACrash() {
+    var summary = new FinishedQuery(1, "planner1", Instant.now(), "ana", "last", 1, 0, null, null);
+    archive.addEntry(summary, () -> new QueryDetail(summary));
+    assertThat(new QueryArchive(directory, Duration.ofDays(1)).searchEntries(ALL).toList())
+        .as("the entries after a crash")
+        .containsExactly(summary);
   }
 
   private void addEntry(Instant time, String text) {

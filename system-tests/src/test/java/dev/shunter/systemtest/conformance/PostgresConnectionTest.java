@@ -1,5 +1,6 @@
 package dev.shunter.systemtest.conformance;
 
+import dev.shunter.testing.KnownBug;
 import static dev.shunter.systemtest.support.Conditions.waitUntil;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -111,6 +112,58 @@ final class PostgresConnectionTest {
       assertThat(readOnce(harness, count)).containsExactly("100");
     } finally {
       sendSignal("CONT", processIds);
+    }
+  }
+
+  /** HIST2. The connection of the health checks keeps working, and so does a slow statement's. */
+  @Test
+  void recoversFromOneDroppedConnection() throws Exception {
+    List<String> processIds = new ArrayList<>();
+    try (ConnectorHarness harness = server.createHarness(Map.of()).discoverTables();
+        BackendSession slowSession = harness.openSession(true, 1)) {
+      harness.getConnector().checkHealth();
+      BoundFragment process = harness.prepareQuery("TABLE process");
+      assertThat(process.readRows(slowSession)).hasSize(1);
+      server.executeStatement("SELECT pg_advisory_lock(1)");
+      FutureTask<List<String>> slow =
+          ConnectorConformance.startTask(
+              () -> harness.prepareQuery("TABLE blocked").readRows(slowSession));
+      processIds.addAll(readOnce(harness, process));
+      waitUntil(
+          "the process is idle",
+          TIMEOUT,
+          () -> countProcesses("state = 'idle' AND wait_event = 'ClientRead' AND pid = " + processIds.getFirst()) == 1);
+      sendSignal("STOP", processIds);
+      FutureTask<List<String>> query =
+          ConnectorConformance.startTask(() -> harness.readRows("SELECT count(*) FROM orders"));
+      try {
+        waitUntil(
+            "the query is repeated",
+            TIMEOUT,
+            () -> {
+              harness.getConnector().checkHealth();
+              return query.isDone();
+            });
+      } finally {
+        server.executeStatement("SELECT pg_advisory_unlock(1)");
+      }
+      assertThat(query.get()).containsExactly("100");
+      assertThat(slow.get()).containsExactly("1");
+    } finally {
+      sendSignal("CONT", processIds);
+    }
+  }
+
+  @Test
+  @KnownBug(id = "KC27", symptom = "the connections of a planner without a share")
+  void countsHealthChecksTowardsTheConnectionLimit() throws Exception {
+    server.executeStatement("CREATE ROLE idle_planner LOGIN");
+    try (ConnectorHarness harness = server.createHarness(Map.of("user", "idle_planner"))) {
+      harness.getConnector().closeIdleConnections(0);
+      harness.getConnector().checkHealth();
+      assertThat(countProcesses("usename = 'idle_planner'"))
+          .as("the connections of a planner without a share")
+          .isZero();
     }
   }
 

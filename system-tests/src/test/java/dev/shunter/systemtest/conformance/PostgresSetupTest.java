@@ -1,5 +1,6 @@
 package dev.shunter.systemtest.conformance;
 
+import dev.shunter.testing.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -44,6 +45,20 @@ final class PostgresSetupTest {
       assertThatThrownBy(() -> harness.readRows(query))
           .isInstanceOf(SnapshotChangedException.class);
       assertThat(harness.discoverTables().readRows(query)).containsExactly("Zoe");
+    }
+  }
+
+  @Test
+  @KnownBug(id = "KA36", symptom = "the first name in the database's collation")
+  void ordersTextByTheDefaultCollation() throws SQLException {
+    server.executeStatement(
+        "CREATE DATABASE english TEMPLATE template0 LOCALE_PROVIDER icu ICU_LOCALE 'en-US'");
+    server.executeIn("english", "CREATE TABLE names AS SELECT unnest(ARRAY['adam', 'Zoe']) AS name");
+    try (ConnectorHarness harness =
+        server.createHarness(Map.of("database", "english")).discoverTables()) {
+      assertThat(harness.readRows("SELECT min(name) FROM names"))
+          .as("the first name in the database's collation")
+          .containsExactly("adam");
     }
   }
 

@@ -1,9 +1,9 @@
 package dev.shunter.server.activity;
 
-import dev.shunter.testing.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shunter.server.query.report.QueryIds;
+import dev.shunter.testing.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

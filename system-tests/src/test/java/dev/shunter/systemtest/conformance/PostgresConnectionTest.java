@@ -1,6 +1,5 @@
 package dev.shunter.systemtest.conformance;
 
-import dev.shunter.testing.KnownBug;
 import static dev.shunter.systemtest.support.Conditions.waitUntil;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -11,6 +10,7 @@ import dev.shunter.core.connector.SnapshotChangedException;
 import dev.shunter.sandbox.data.Sql;
 import dev.shunter.sandbox.process.Commands;
 import dev.shunter.systemtest.conformance.ConnectorHarness.BoundFragment;
+import dev.shunter.testing.KnownBug;
 import java.lang.ref.WeakReference;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -132,7 +132,11 @@ final class PostgresConnectionTest {
       waitUntil(
           "the process is idle",
           TIMEOUT,
-          () -> countProcesses("state = 'idle' AND wait_event = 'ClientRead' AND pid = " + processIds.getFirst()) == 1);
+          () ->
+              countProcesses(
+                      "state = 'idle' AND wait_event = 'ClientRead' AND pid = "
+                          + processIds.getFirst())
+                  == 1);
       sendSignal("STOP", processIds);
       FutureTask<List<String>> query =
           ConnectorConformance.startTask(() -> harness.readRows("SELECT count(*) FROM orders"));

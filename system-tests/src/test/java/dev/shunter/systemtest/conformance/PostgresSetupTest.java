@@ -1,12 +1,12 @@
 package dev.shunter.systemtest.conformance;
 
-import dev.shunter.testing.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.shunter.core.connector.BackendSession;
 import dev.shunter.core.connector.SnapshotChangedException;
 import dev.shunter.systemtest.conformance.ConnectorHarness.BoundFragment;
+import dev.shunter.testing.KnownBug;
 import java.sql.SQLException;
 import java.util.Map;
 import java.util.concurrent.atomic.LongAdder;
@@ -53,7 +53,8 @@ final class PostgresSetupTest {
   void ordersTextByTheDefaultCollation() throws SQLException {
     server.executeStatement(
         "CREATE DATABASE english TEMPLATE template0 LOCALE_PROVIDER icu ICU_LOCALE 'en-US'");
-    server.executeIn("english", "CREATE TABLE names AS SELECT unnest(ARRAY['adam', 'Zoe']) AS name");
+    server.executeIn(
+        "english", "CREATE TABLE names AS SELECT unnest(ARRAY['adam', 'Zoe']) AS name");
     try (ConnectorHarness harness =
         server.createHarness(Map.of("database", "english")).discoverTables()) {
       assertThat(harness.readRows("SELECT min(name) FROM names"))

@@ -50,8 +50,8 @@ final class MessageWriter {
     return writeByte(0);
   }
 
-  boolean isEmpty() {
-    return buffer.size() == 0;
+  int getByteCount() {
+    return buffer.size();
   }
 
   void flushTo(OutputStream output) throws IOException {

@@ -3,20 +3,27 @@ package dev.shunter.connector.postgresql.wire;
 import dev.shunter.connector.postgresql.wire.ResultReader.ResultTypeException;
 import dev.shunter.connector.sql.RowCollector;
 import dev.shunter.connector.sql.network.ConnectionPool;
+import dev.shunter.connector.sql.network.Endpoint;
 import dev.shunter.core.connector.BackendUnavailableException;
 import dev.shunter.core.connector.Connector;
 import dev.shunter.core.connector.SnapshotChangedException;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.SocketTimeoutException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The connections to one server that speaks PostgreSQL's protocol. Thread-safe. */
 public final class WireBackend implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(WireBackend.class);
   private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(60);
   private static final Duration SHARING_SUSPENSION = Duration.ofSeconds(5);
   private static final int CATALOG_TIMEOUT_MILLIS = 30_000;
@@ -29,6 +36,8 @@ public final class WireBackend implements AutoCloseable {
   private final Login login;
   private final WireEngine engine;
   private final ConnectionPool<WireConnection> pool;
+  private final DropDetector dropDetector = new DropDetector();
+  private final Lock dropDetectorLock = new ReentrantLock();
   private volatile long sharingResumeNanos = System.nanoTime();
 
   public WireBackend(String name, Login login, WireEngine engine) {
@@ -37,7 +46,13 @@ public final class WireBackend implements AutoCloseable {
     this.engine = engine;
     pool =
         new ConnectionPool<>(
-            () -> new WireConnection(login, engine, this::releaseServerConnections), IDLE_TIMEOUT);
+            () ->
+                new WireConnection(
+                    login,
+                    engine,
+                    this::releaseServerConnections,
+                    () -> getPool().closeExpiredConnections()),
+            IDLE_TIMEOUT);
   }
 
   public String getName() {
@@ -60,7 +75,32 @@ public final class WireBackend implements AutoCloseable {
 
   /** Throws {@link BackendUnavailableException} unless the server responds. */
   public void checkHealth() {
-    pool.runHealthCheck(this::pingServer);
+    pool.runHealthCheck(
+        () -> {
+          pingServer();
+          detectDroppedConnections();
+        });
+  }
+
+  private void detectDroppedConnections() {
+    if (!dropDetectorLock.tryLock()) {
+      return;
+    }
+    try {
+      dropDetector.closeDroppedConnections(pool.listConnections(), this::queryRowsBriefly);
+    } catch (UncheckedIOException exception) {
+      LOGGER.debug("Could not list the processes of backend {}", name, exception);
+    } finally {
+      dropDetectorLock.unlock();
+    }
+  }
+
+  private List<RowCollector.Row> queryRowsBriefly(WireStatement statement) {
+    try {
+      return queryAll(List.of(statement), Endpoint.RESPONSE_TIMEOUT_MILLIS).getFirst();
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
   }
 
   private void pingServer() {

@@ -7,6 +7,7 @@ import dev.shunter.connector.sql.RowCollector;
 import dev.shunter.connector.sql.SqlText;
 import dev.shunter.connector.sql.network.BackendConnection;
 import dev.shunter.connector.sql.network.Endpoint;
+import dev.shunter.core.concurrent.Timeouts;
 import dev.shunter.core.conversion.BinaryCodec;
 import dev.shunter.core.conversion.TextCodec;
 import dev.shunter.core.type.Type;
@@ -54,7 +55,10 @@ final class WireConnection extends BackendConnection {
   private static final long POOLER_LIFETIME_NANOS = MILLISECONDS.toNanos(1000);
 
   private static final WireStatement PROCESS_ID_QUERY =
-      WireStatement.createPrepared("SELECT pg_catalog.pg_backend_pid()", Type.INTEGER)
+      WireStatement.createPrepared(
+              "SELECT pg_catalog.pg_backend_pid(), " + ServerProcess.SERVER_START,
+              Type.INTEGER,
+              Type.BIGINT)
           .withoutPreparation();
 
   /** A pooler drops a closed client's CancelRequest, but closes its server connection. */
@@ -68,6 +72,7 @@ final class WireConnection extends BackendConnection {
   private final Login login;
   private final WireEngine engine;
   private final Runnable onPoolerWait;
+  private final Runnable onExpiry;
   private final MessageWriter writer = new MessageWriter();
   private final SequencedMap<StatementKey, String> preparedNames =
       new LinkedHashMap<>(16, 0.75f, true);
@@ -90,11 +95,15 @@ final class WireConnection extends BackendConnection {
   private long loginNanos;
   private volatile boolean isPooler;
   private volatile boolean isReady;
+  private volatile @Nullable ServerProcess serverProcess;
+  private volatile int requestByteCount;
 
   /**
-   * {@code onPoolerWait} runs periodically while a pooler has no server connection for this one.
+   * @param onPoolerWait runs periodically while a pooler has no server connection for this one
+   * @param onExpiry runs when the lifetime of a connection to a pooler has ended
    */
-  WireConnection(Login login, WireEngine engine, Runnable onPoolerWait) {
+  WireConnection(Login login, WireEngine engine, Runnable onPoolerWait, Runnable onExpiry) {
+    this.onExpiry = onExpiry;
     this.onPoolerWait = onPoolerWait;
     this.login = login;
     this.engine = engine;
@@ -136,7 +145,9 @@ final class WireConnection extends BackendConnection {
     loginNanos = System.nanoTime();
     isReady = true;
     setReadTimeout(0);
-    if (!isPooler) {
+    if (isPooler) {
+      var _ = Timeouts.scheduleAction(onExpiry, POOLER_LIFETIME_NANOS);
+    } else {
       queueSettings(engine.getSettings());
     }
   }
@@ -148,7 +159,11 @@ final class WireConnection extends BackendConnection {
     sendPipeline();
     waitForServer(waitMillis);
     byte[] key = cancelKey;
-    return key != null && ByteBuffer.wrap(key).getInt() == rows.getRows().getFirst().getLong(0);
+    RowCollector.Row row = rows.getRows().getFirst();
+    if (key != null && ByteBuffer.wrap(key).getInt() == row.getLong(0)) {
+      serverProcess = new ServerProcess(row.getLong(0), row.getLong(1));
+    }
+    return serverProcess != null;
   }
 
   private void waitForServer(int waitMillis) throws IOException {
@@ -167,13 +182,23 @@ final class WireConnection extends BackendConnection {
     }
   }
 
+  /** Returns null behind a pooler, and for another engine than PostgreSQL. */
+  @Nullable ServerProcess findServerProcess() {
+    return serverProcess;
+  }
+
+  /** Returns the size of the latest request. */
+  int getRequestByteCount() {
+    return requestByteCount;
+  }
+
   boolean isPooler() {
     return isPooler;
   }
 
   @Override
   protected boolean isExpired(long nowNanos) {
-    return isPooler && nowNanos - loginNanos > POOLER_LIFETIME_NANOS;
+    return isPooler && nowNanos - loginNanos >= POOLER_LIFETIME_NANOS;
   }
 
   /** A pooler discards its server connection if the client leaves before the last response. */
@@ -332,6 +357,7 @@ final class WireConnection extends BackendConnection {
   /** Sends the queued statements without waiting for their results. */
   void sendPipeline() throws IOException {
     queueSync();
+    requestByteCount = writer.getByteCount();
     writer.flushTo(output);
   }
 
@@ -358,7 +384,7 @@ final class WireConnection extends BackendConnection {
 
   /** Tests whether a request, which may be incomplete, is queued but not sent. */
   boolean hasUnsentRequest() {
-    return !writer.isEmpty();
+    return writer.getByteCount() > 0;
   }
 
   /** Tests whether every queued statement has finished in the server. */

@@ -39,6 +39,11 @@ public abstract class BackendConnection implements AutoCloseable {
     return isDropped;
   }
 
+  /** Returns for how long the connection's user has waited for the next byte, or else 0. */
+  public final long getBlockedNanos() {
+    return monitoredSocket.getBlockedNanos();
+  }
+
   /** Tests whether the pool must close the connection instead of keeping it idle. */
   protected boolean isExpired(long nowNanos) {
     return false;
@@ -88,7 +93,8 @@ public abstract class BackendConnection implements AutoCloseable {
     return monitoredSocket.getLastReceiveNanos() - timeNanos > 0;
   }
 
-  void closeAsDropped() {
+  /** Closes a connection that the network has stopped delivering. */
+  public final void closeAsDropped() {
     isDropped = true;
     close();
   }

@@ -7,6 +7,7 @@ import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.Deque;
 import java.util.Iterator;
+import java.util.List;
 import java.util.Set;
 import java.util.WeakHashMap;
 import java.util.concurrent.Future;
@@ -80,6 +81,11 @@ public final class ConnectionPool<C extends BackendConnection> implements AutoCl
     C connection = connectionFactory.get();
     allConnections.add(connection);
     return connection;
+  }
+
+  /** Returns the open connections, also those that are in use. */
+  public synchronized List<C> listConnections() {
+    return allConnections.stream().filter(connection -> !connection.isClosed()).toList();
   }
 
   /** Takes back a connection that is ready for another statement, or closed. */

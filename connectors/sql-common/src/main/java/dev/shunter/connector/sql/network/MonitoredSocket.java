@@ -8,6 +8,13 @@ import java.net.Socket;
 /** A socket that records when it last received bytes. */
 final class MonitoredSocket extends Socket {
   private volatile long lastReceiveNanos = System.nanoTime();
+  private volatile long readStartNanos;
+  private volatile boolean isReading;
+
+  /** Returns for how long the current read has blocked, or 0 if there is none. */
+  long getBlockedNanos() {
+    return isReading ? System.nanoTime() - readStartNanos : 0;
+  }
 
   /** Returns the time of the last completed read, or else of the socket's creation. */
   long getLastReceiveNanos() {
@@ -19,9 +26,15 @@ final class MonitoredSocket extends Socket {
     return new FilterInputStream(super.getInputStream()) {
       @Override
       public int read(byte[] bytes, int offset, int length) throws IOException {
-        int byteCount = in.read(bytes, offset, length);
-        lastReceiveNanos = System.nanoTime();
-        return byteCount;
+        readStartNanos = System.nanoTime();
+        isReading = true;
+        try {
+          int byteCount = in.read(bytes, offset, length);
+          lastReceiveNanos = System.nanoTime();
+          return byteCount;
+        } finally {
+          isReading = false;
+        }
       }
     };
   }

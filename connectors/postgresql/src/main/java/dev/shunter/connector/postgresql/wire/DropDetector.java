@@ -1,0 +1,73 @@
+package dev.shunter.connector.postgresql.wire;
+
+import dev.shunter.connector.sql.RowCollector.Row;
+import dev.shunter.core.type.Type;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Function;
+
+/**
+ * Closes a connection that waits for its server process, while that process waits for the
+ * connection or has ended. A slow statement is silent too, but its process is busy. Not
+ * thread-safe.
+ */
+final class DropDetector {
+  private static final long INTERVAL_NANOS = Duration.ofSeconds(2).toNanos();
+
+  /** On a slow link, the server can wait for seconds to receive a larger request. */
+  private static final int MAXIMUM_REQUEST_BYTE_COUNT = 64 << 10;
+
+  /** Returns at least the row of the asking process. */
+  private static final WireStatement BUSY_PROCESSES =
+      WireStatement.createPrepared(
+          "SELECT pid, %s FROM pg_catalog.pg_stat_get_activity(NULL) WHERE wait_event_type IS DISTINCT FROM 'Client'"
+              .formatted(ServerProcess.SERVER_START),
+          Type.INTEGER,
+          Type.BIGINT);
+
+  private Set<WireConnection> suspects = Set.of();
+  private long lastQueryNanos = System.nanoTime();
+
+  /**
+   * Closes those of {@code connections} that two consecutive queries found waiting, without a byte
+   * in between; at the first, a response may have been in transit.
+   */
+  void closeDroppedConnections(
+      List<WireConnection> connections, Function<WireStatement, List<Row>> queryRunner) {
+    List<WireConnection> silent = connections.stream().filter(DropDetector::isSilent).toList();
+    if (silent.isEmpty()) {
+      suspects = Set.of();
+    }
+    long previousQueryNanos = lastQueryNanos;
+    if (silent.isEmpty() || System.nanoTime() - previousQueryNanos < INTERVAL_NANOS) {
+      return;
+    }
+    lastQueryNanos = System.nanoTime();
+    Set<WireConnection> previousSuspects = suspects;
+    suspects = new HashSet<>();
+    List<ServerProcess> busyProcesses =
+        queryRunner.apply(BUSY_PROCESSES).stream()
+            .map(row -> new ServerProcess(row.getLong(0), row.getLong(1)))
+            .toList();
+    for (WireConnection connection : silent) {
+      if (connection.findServerProcess() instanceof ServerProcess process
+          && process.serverStart() == busyProcesses.getFirst().serverStart()
+          && !busyProcesses.contains(process)) {
+        if (previousSuspects.contains(connection)
+            && connection.getBlockedNanos() > System.nanoTime() - previousQueryNanos) {
+          connection.closeAsDropped();
+        } else {
+          suspects.add(connection);
+        }
+      }
+    }
+  }
+
+  private static boolean isSilent(WireConnection connection) {
+    return connection.findServerProcess() != null
+        && connection.getRequestByteCount() <= MAXIMUM_REQUEST_BYTE_COUNT
+        && connection.getBlockedNanos() > INTERVAL_NANOS;
+  }
+}

@@ -10,11 +10,7 @@ import com.mongodb.client.MongoCollection;
 import com.mongodb.client.model.Filters;
 import com.mongodb.client.model.Indexes;
 import com.mongodb.client.model.Updates;
-import dev.shunter.sandbox.Engines;
 import dev.shunter.sandbox.Sandbox;
-import dev.shunter.sandbox.SandboxOptions;
-import dev.shunter.sandbox.data.BackendKind;
-import dev.shunter.sandbox.data.DatasetSchema;
 import dev.shunter.sandbox.engine.MongoDbServer;
 import dev.shunter.systemtest.support.Queries;
 import dev.shunter.systemtest.support.SharedFixtures;
@@ -23,7 +19,6 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
@@ -39,7 +34,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Queries of inferred MongoDB collections through a planner. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 final class InferredQueriesTest {
-  private static final String BACKEND = "store";
+  private static final String BACKEND = MongoDeployment.DATABASE;
 
   private Sandbox sandbox;
   private MongoClient client;
@@ -49,10 +44,7 @@ final class InferredQueriesTest {
   void startSandbox() {
     sandbox =
         Sandbox.up(
-            SandboxOptions.createBuilder(SharedFixtures.createDirectory("inferred"))
-                .schema(new DatasetSchema(Map.of(BACKEND, BackendKind.DOCUMENT_STORE), List.of()))
-                .dataDirectory(SharedFixtures.createDirectory("inferred-data"))
-                .engines(Engines.REAL)
+            MongoDeployment.createSandboxOptions()
                 .plannerCount(1)
                 .plannerJavaOptions("-Xmx512m")
                 .build());

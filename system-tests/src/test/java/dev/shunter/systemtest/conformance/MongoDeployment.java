@@ -5,6 +5,10 @@ import static dev.shunter.systemtest.support.Conditions.waitUntil;
 import com.mongodb.client.MongoClient;
 import com.mongodb.client.MongoClients;
 import com.mongodb.client.MongoDatabase;
+import dev.shunter.sandbox.Engines;
+import dev.shunter.sandbox.SandboxOptions;
+import dev.shunter.sandbox.data.BackendKind;
+import dev.shunter.sandbox.data.DatasetSchema;
 import dev.shunter.sandbox.engine.EngineInstaller;
 import dev.shunter.sandbox.process.Commands;
 import dev.shunter.sandbox.process.ManagedProcess;
@@ -75,6 +79,14 @@ final class MongoDeployment implements AutoCloseable {
   static ConnectorHarness createHarness(String uri) {
     return new ConnectorHarness(
         DATABASE, Map.of("type", "mongodb", "uri", uri, "database", DATABASE));
+  }
+
+  /** Describes a sandbox whose only backend is an empty MongoDB. */
+  static SandboxOptions.Builder createSandboxOptions() {
+    return SandboxOptions.createBuilder(SharedFixtures.createDirectory("inferred"))
+        .schema(new DatasetSchema(Map.of(DATABASE, BackendKind.DOCUMENT_STORE), List.of()))
+        .dataDirectory(SharedFixtures.createDirectory("inferred-data"))
+        .engines(Engines.REAL);
   }
 
   Server startServer(String... options) throws IOException {

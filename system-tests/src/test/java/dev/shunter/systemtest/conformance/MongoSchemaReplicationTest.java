@@ -7,19 +7,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.mongodb.client.MongoClient;
 import com.mongodb.client.MongoCollection;
 import com.mongodb.client.MongoDatabase;
-import dev.shunter.sandbox.Engines;
 import dev.shunter.sandbox.Sandbox;
-import dev.shunter.sandbox.SandboxOptions;
-import dev.shunter.sandbox.data.BackendKind;
-import dev.shunter.sandbox.data.DatasetSchema;
 import dev.shunter.sandbox.engine.MongoDbServer;
 import dev.shunter.systemtest.support.SharedFixtures;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.time.Duration;
-import java.util.List;
-import java.util.Map;
 import java.util.stream.IntStream;
 import org.bson.Document;
 import org.junit.jupiter.api.Test;
@@ -106,13 +100,7 @@ final class MongoSchemaReplicationTest {
   }
 
   private static Sandbox startSandbox() {
-    return Sandbox.up(
-        SandboxOptions.createBuilder(SharedFixtures.createDirectory("inferred"))
-            .schema(new DatasetSchema(Map.of("store", BackendKind.DOCUMENT_STORE), List.of()))
-            .dataDirectory(SharedFixtures.createDirectory("inferred-data"))
-            .engines(Engines.REAL)
-            .plannerCount(2)
-            .build());
+    return Sandbox.up(MongoDeployment.createSandboxOptions().plannerCount(2).build());
   }
 
   private static String queryText(Sandbox sandbox, int plannerIndex, String query)

@@ -28,6 +28,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A router and two shards, each of which holds half of the accounts. */
@@ -53,6 +54,12 @@ final class MongoShardedClusterTest {
     router.runAdminCommand("{split: 'store.accounts', middle: {_id: 20000}}");
     router.runAdminCommand("{moveChunk: 'store.accounts', find: {_id: 20000}, to: 'second'}");
     router.insertSeries("accounts", ACCOUNT_COUNT, "{_id: %d, balance: 1}");
+    router.runCommand(
+        "{create: 'late_accounts', viewOn: 'accounts', pipeline: [{$match: {_id: {$gte: 30000}}}]}");
+    router.runCommand("{create: 'readings', timeseries: {timeField: 'at'}}");
+    router.runCommand("{create: 'log', capped: true, size: 10000}");
+    List.of("readings", "log")
+        .forEach(name -> router.insertDocuments(name, "{at: new Date(0), account: 30000}"));
     router.insertDocuments("closed", "{balance: 0}");
     router.runCommand(
         "{create: 'all_accounts', viewOn: 'accounts', pipeline: [{$unionWith: 'closed'}]}");
@@ -126,6 +133,24 @@ final class MongoShardedClusterTest {
       }
     } finally {
       setTransactionLifetime(60);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          SELECT count(*) FROM late_accounts                                   | 10000
+          SELECT count(*) FROM readings r JOIN accounts a ON a._id = r.account | 1
+          SELECT count(*) FROM log l JOIN accounts a ON a._id = l.account      | 1
+          SELECT max(a._id) FROM closed c JOIN accounts a ON a._id = c.balance | 0
+          SELECT account FROM readings                                         | 30000
+          SELECT _id FROM accounts ORDER BY _id DESC LIMIT 1                   | 39999
+          """)
+  void readsEveryKindOfCollection(String query, String expectedRow) {
+    try (ConnectorHarness harness = createHarness(router.getUri()).discoverTables()) {
+      assertThat(harness.readRows(query)).containsExactly(expectedRow);
     }
   }
 

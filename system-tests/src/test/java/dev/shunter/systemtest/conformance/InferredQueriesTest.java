@@ -1,6 +1,6 @@
 package dev.shunter.systemtest.conformance;
 
-import static dev.shunter.systemtest.support.Conditions.waitUntil;
+import static dev.shunter.systemtest.conformance.MongoDeployment.waitUntilServed;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
@@ -84,10 +84,7 @@ final class InferredQueriesTest {
               failure -> assertThat(failure).hasFieldOrPropertyWithValue("SQLState", "HV00N"));
     } finally {
       sandbox.resume(BACKEND);
-      waitUntil(
-          "the backend is available",
-          MongoDeployment.TIMEOUT,
-          () -> catchThrowable(() -> readValue("learned", query)) == null);
+      waitUntilServed(() -> readValue("learned", query));
     }
   }
 
@@ -97,7 +94,7 @@ final class InferredQueriesTest {
     "push, SELECT max(_id) FROM %s WHERE price = 10.5 OR price = 11.5",
     "bind, SELECT max(p._id) FROM %s p JOIN store.quotes q ON q.amount = p.price"
   })
-  void findsAFractionInAnInferredIntegerColumn(String policy, String template) throws SQLException {
+  void findsAFractionInAnInferredIntegerColumn(String policy, String template) throws Exception {
     String name = createPrices(3000);
     getCollection(name).updateOne(Filters.eq(1500), Updates.set("price", 10.5));
 
@@ -137,7 +134,7 @@ final class InferredQueriesTest {
   /** DOC1. */
   @Test
   @KnownBug(id = "DOC1", symptom = "but was: \"30\"")
-  void roundsAFractionThatACastToBigintSelects() throws SQLException {
+  void roundsAFractionThatACastToBigintSelects() throws Exception {
     String name = createPrices(3000);
     getCollection(name).updateOne(Filters.eq(1500), Updates.set("price", 10.4));
 
@@ -148,7 +145,7 @@ final class InferredQueriesTest {
 
   /** STR2. A shape for each of the 6 million paths would exceed the planner's heap. */
   @Test
-  void infersNestedMapsInBoundedMemory() throws SQLException {
+  void infersNestedMapsInBoundedMemory() throws Exception {
     for (int day = 0; day < 1000; day++) {
       Document shipments = new Document();
       for (int shipment = 0; shipment < 1500; shipment++) {
@@ -157,6 +154,7 @@ final class InferredQueriesTest {
       getCollection("stats").insertOne(new Document("days", new Document("d" + day, shipments)));
     }
     try {
+      waitUntilServed(() -> readValue("learned", "SELECT days_d7_7s9_a FROM store.stats LIMIT 1"));
       assertThat(readValue("learned", "SELECT pg_typeof(days)::text FROM store.stats LIMIT 1"))
           .isEqualTo("jsonb");
       assertThat(readValue("learned", "SELECT sum(days_d7_7s9_a) FROM store.stats")).isEqualTo("1");
@@ -166,7 +164,7 @@ final class InferredQueriesTest {
   }
 
   /** Returns the name of a new collection that the planner has sampled, with an indexed price. */
-  private String createPrices(int documentCount) throws SQLException {
+  private String createPrices(int documentCount) throws Exception {
     String name = "prices" + collectionCount++;
     getCollection("staging")
         .insertMany(
@@ -175,7 +173,7 @@ final class InferredQueriesTest {
                 .toList());
     getCollection("staging").createIndex(Indexes.ascending("price"));
     getCollection("staging").renameCollection(new MongoNamespace(BACKEND, name));
-    readValue("learned", "SELECT * FROM " + BACKEND + "." + name + " LIMIT 1");
+    waitUntilServed(() -> readValue("learned", "SELECT * FROM store." + name + " LIMIT 1"));
     return name;
   }
 

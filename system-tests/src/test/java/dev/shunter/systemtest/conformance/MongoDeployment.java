@@ -1,6 +1,7 @@
 package dev.shunter.systemtest.conformance;
 
 import static dev.shunter.systemtest.support.Conditions.waitUntil;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.mongodb.client.MongoClient;
 import com.mongodb.client.MongoClients;
@@ -22,6 +23,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.bson.BsonDocument;
 
 /** MongoDB processes with default query settings, which one test or test class owns. */
@@ -87,6 +89,11 @@ final class MongoDeployment implements AutoCloseable {
         .schema(new DatasetSchema(Map.of(DATABASE, BackendKind.DOCUMENT_STORE), List.of()))
         .dataDirectory(SharedFixtures.createDirectory("inferred-data"))
         .engines(Engines.REAL);
+  }
+
+  /** Repeats {@code query} until it succeeds, since a planner waits only 10 s for a discovery. */
+  static void waitUntilServed(ThrowingCallable query) throws Exception {
+    waitUntil("the query is answered", TIMEOUT, () -> catchThrowable(query) == null);
   }
 
   Server startServer(String... options) throws IOException {

@@ -1,5 +1,7 @@
 package dev.shunter.server;
 
+import java.io.Writer;
+import dev.shunter.testing.KnownBug;
 import static dev.shunter.server.TestNode.BASE_CONFIGURATION;
 import static dev.shunter.server.TestNode.BASE_USERS;
 import static dev.shunter.server.TestNode.waitUntil;
@@ -108,5 +110,19 @@ class ReloadTest {
       Files.writeString(authorityFile, "second");
       waitUntil(() -> assertThat(backend.connectorCount).hasValue(2));
     }
+  }
+
+  @Test
+  @KnownBug(id = "PARTIALFILE", symptom = "truncated grant", isIntermittent = true)
+  void ignoresAFileThatIsStillBeingWritten() throws Exception {
+    try (Writer writer = Files.newBufferedWriter(usersFile)) {
+      writer.write(BASE_USERS.replace("ana: {", "ana: &ana {"));
+      writer.write("  bob:\n    <<: *ana\n    grants:\n    - sales");
+      writer.flush();
+      Thread.sleep(3000);
+      assertThat(live.getUsers().findUser("bob")).as("truncated grant").isNull();
+      writer.write(".orders\n");
+    }
+    waitUntil(() -> assertThat(live.getUsers().findUser("bob")).isNotNull());
   }
 }

@@ -1,5 +1,6 @@
 package dev.shunter.server.security;
 
+import dev.shunter.testing.KnownBug;
 import static dev.shunter.server.TestNode.PASSWORD;
 import static dev.shunter.server.TestNode.catchState;
 import static dev.shunter.server.TestNode.runSql;
@@ -77,6 +78,22 @@ class AccountIdentityTest {
       runSql(administrator, "CREATE OR REPLACE VIEW team.sums AS TABLE sales.orders");
       assertThat(runSql(administrator, "TABLE team.sums")).hasSize(10);
       assertThat(catchState(session, "DROP VIEW team.sums")).isEqualTo("42501");
+    }
+  }
+
+  /** ADM17, for accounts that are written by hand without {@code created_at}. */
+  @Test
+  @KnownBug(id = "ADM17", symptom = "inherited history")
+  void givesAHandWrittenAccountNoHistory() throws Exception {
+    try (Connection session = node.connect("ana")) {
+      catchState(session, "SELECT 'confidential'::int");
+    }
+    for (String name : new String[] {"bob:", "ana:"}) {
+      node.writeUsers(TestNode.BASE_USERS.replace("ana:", name));
+      runSql(administrator, "SELECT pg_reload_conf()");
+    }
+    try (Connection session = node.connect("ana")) {
+      assertThat(runSql(session, HISTORY_QUERY.formatted("query_history"))).as("inherited history").isEmpty();
     }
   }
 

@@ -8,7 +8,8 @@ members.
 **Cause.** `TlsContexts.verifyMemberFiles` checked neither the dates nor the chain.
 
 **Fix.** `check-config` checks the dates of both certificates, and the member's chain in both roles of TLS. A planner
-logs the same problem at its start and every ten minutes. Nothing warns before
+logs the same problem at its start and every ten minutes. The transport logs a failed handshake.
+Nothing warns before
 the expiry. Cost: not measured.
 
 **Test.** `TlsTest.refusesAMemberCertificateThatPeersWouldRefuse`.

@@ -7,8 +7,10 @@ start.
 
 **Cause.** The owner's groups were read inside the query, and kept only in memory.
 
-**Fix.** `ViewOwnerGroups` loads the groups of all owners within a second, and stores them in the data directory. The
-stored groups count only when the server does not answer, and never for a sign-in. A planner that has never reached LDAP
-since the view's creation still gets 57P03. Cost: one new file; not measured.
+**Fix.** `ViewOwnerGroups` loads the groups of all owners within a second, and stores them in the data directory. That
+alone failed when the outage began right after `CREATE VIEW`, so a planner without groups also asks the others, and takes
+what their answers have in common. Such groups count only while the server does not answer, and never for a sign-in.
+Cost: one new file and one new peer call; not measured.
 
-**Test.** `LdapTest.servesTheViewOfAnLdapUserAfterARestartDuringAnOutage`.
+**Test.** `LdapTest.servesTheViewOfAnLdapUserAfterARestartDuringAnOutage` and
+`servesTheViewOfAnLdapUserOnAPlannerThatCannotReachLdap`.

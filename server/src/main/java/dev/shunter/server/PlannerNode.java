@@ -97,7 +97,7 @@ public final class PlannerNode implements AutoCloseable {
     services.backends().setCreatedViews(sessions::listCreatedViews);
     if (live.getLdapUsers() instanceof LdapUsers ldapUsers) {
       Path file = root.node().dataDirectory().resolve("view-owner-groups.json");
-      own(new ViewOwnerGroups(file, ldapUsers, live::getUsers, sessions::listCreatedViews));
+      own(new ViewOwnerGroups(file, ldapUsers, services, sessions::listCreatedViews));
     }
     if (root.cluster().tls() instanceof TlsFiles memberTls) {
       logMemberTlsProblem(memberTls);

@@ -1,13 +1,13 @@
 package dev.shunter.server;
 
-import java.io.Writer;
-import dev.shunter.testing.KnownBug;
 import static dev.shunter.server.TestNode.BASE_CONFIGURATION;
 import static dev.shunter.server.TestNode.BASE_USERS;
 import static dev.shunter.server.TestNode.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shunter.server.configuration.ConfigurationLoader;
+import dev.shunter.testing.KnownBug;
+import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;

@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
@@ -49,6 +50,7 @@ public final class LdapUsers {
   }
 
   private volatile Settings settings;
+  private volatile Function<String, @Nullable Membership> peerSearch = _ -> null;
 
   /** From before the start. An entry counts only while the server has not answered for it. */
   private final Map<String, Membership> storedMemberships = new ConcurrentHashMap<>();
@@ -61,6 +63,11 @@ public final class LdapUsers {
 
   public void setSettings(Settings newSettings) {
     settings = newSettings;
+  }
+
+  /** Sets the last source of a view owner's groups while the server does not answer. */
+  void setPeerSearch(Function<String, @Nullable Membership> search) {
+    peerSearch = search;
   }
 
   void addStoredMemberships(Map<String, Membership> additions) {
@@ -151,9 +158,12 @@ public final class LdapUsers {
     try (LDAPConnection connection = openConnection()) {
       storeMembership(userName, searchMembership(connection, searchUser(connection, userName)));
     } catch (LDAPException exception) {
-      if (memberships.computeIfAbsent(userName, storedMemberships::get) == null) {
+      Membership stored = findLastKnownMembership(userName);
+      Membership lastKnown = stored != null ? stored : peerSearch.apply(userName);
+      if (lastKnown == null) {
         throw reportFailure(exception);
       }
+      memberships.putIfAbsent(userName, lastKnown);
     }
   }
 

@@ -3,7 +3,9 @@ package dev.shunter.server.security;
 import dev.shunter.cluster.storage.DurableFiles;
 import dev.shunter.core.catalog.View;
 import dev.shunter.core.error.SqlException;
+import dev.shunter.server.NodeServices;
 import dev.shunter.server.PeriodicTask;
+import dev.shunter.server.activity.ClusterCall;
 import dev.shunter.server.peer.Json;
 import dev.shunter.server.security.LdapUsers.Membership;
 import java.io.IOException;
@@ -19,12 +21,13 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Loads the LDAP groups of all view owners in advance, and stores them, so that their views work
- * during an LDAP outage, also after a restart.
+ * during an LDAP outage, also after a restart. A planner that has none asks the others.
  */
 public final class ViewOwnerGroups implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(ViewOwnerGroups.class);
@@ -43,11 +46,24 @@ public final class ViewOwnerGroups implements AutoCloseable {
   public ViewOwnerGroups(
       Path file,
       LdapUsers ldapUsers,
-      Supplier<UserDirectory> users,
+      NodeServices services,
       Supplier<Collection<View>> createdViews) {
     this.file = file;
     this.ldapUsers = ldapUsers;
-    this.users = users;
+    users = services.configuration()::getUsers;
+    ClusterCall<String, Membership> call =
+        new ClusterCall<>(
+            services.cluster(),
+            services.nodeName(),
+            "ldap.membership.1",
+            String.class,
+            Membership[].class,
+            name -> Stream.ofNullable(ldapUsers.findLastKnownMembership(name)).toList());
+    ldapUsers.setPeerSearch(
+        name ->
+            call.gatherRows(name, LOGGER::warn).stream()
+                .reduce(ViewOwnerGroups::intersectMemberships)
+                .orElse(null));
     this.createdViews = createdViews;
     try {
       if (Files.exists(file)) {
@@ -60,6 +76,12 @@ public final class ViewOwnerGroups implements AutoCloseable {
     ldapUsers.addStoredMemberships(storedMemberships);
     ownerNames.addAll(storedMemberships.keySet());
     task.start(Duration.ofSeconds(1), this::updateGroups);
+  }
+
+  private static Membership intersectMemberships(Membership first, Membership second) {
+    return new Membership(
+        first.isAdministrator() && second.isAdministrator(),
+        first.roles().stream().filter(second.roles()::contains).toList());
   }
 
   private void updateGroups() {

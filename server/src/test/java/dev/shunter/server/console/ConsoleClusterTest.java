@@ -7,17 +7,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
-import dev.shunter.server.MemoryBackend;
+import dev.shunter.server.TestCluster;
 import dev.shunter.server.TestNode;
-import java.net.ServerSocket;
 import java.net.URI;
 import java.net.URLConnection;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.util.Base64;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
+import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -31,18 +28,10 @@ class ConsoleClusterTest {
 
   @BeforeEach
   void startCluster() throws Exception {
-    String members;
-    try (var first = new ServerSocket(0);
-        var second = new ServerSocket(0)) {
-      members =
-          "[{name: observer, host: 127.0.0.1, port: %d}, {name: worker, host: 127.0.0.1, port: %d}]"
-              .formatted(first.getLocalPort(), second.getLocalPort());
-    }
-    try (ExecutorService threads = Executors.newCachedThreadPool()) {
-      Future<TestNode> start = threads.submit(() -> startNode("observer", members));
-      worker = startNode("worker", members);
-      observer = start.get();
-    }
+    List<TestNode> nodes =
+        TestCluster.startNodes(directory, TestNode.BASE_CONFIGURATION, "observer", "worker");
+    observer = nodes.getFirst();
+    worker = nodes.getLast();
   }
 
   @AfterEach
@@ -85,12 +74,6 @@ class ConsoleClusterTest {
         () ->
             assertThat(openResource("queries").getHeaderFields().values().toString())
                 .contains("node worker is unreachable"));
-  }
-
-  private TestNode startNode(String name, String members) throws Exception {
-    String keys = "node: {name: %s}\ncluster: {members: %s}\n".formatted(name, members);
-    return new TestNode(
-        directory.resolve(name), keys + TestNode.BASE_CONFIGURATION, new MemoryBackend());
   }
 
   private URLConnection openResource(String path) throws Exception {

@@ -1,6 +1,5 @@
 package dev.shunter.server.security;
 
-import dev.shunter.testing.KnownBug;
 import static dev.shunter.server.TestNode.PASSWORD;
 import static dev.shunter.server.TestNode.catchState;
 import static dev.shunter.server.TestNode.runSql;
@@ -8,6 +7,7 @@ import static dev.shunter.server.TestNode.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shunter.server.TestNode;
+import dev.shunter.testing.KnownBug;
 import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -93,7 +93,9 @@ class AccountIdentityTest {
       runSql(administrator, "SELECT pg_reload_conf()");
     }
     try (Connection session = node.connect("ana")) {
-      assertThat(runSql(session, HISTORY_QUERY.formatted("query_history"))).as("inherited history").isEmpty();
+      assertThat(runSql(session, HISTORY_QUERY.formatted("query_history")))
+          .as("inherited history")
+          .isEmpty();
     }
   }
 

@@ -13,6 +13,7 @@ import com.unboundid.ldap.listener.InMemoryListenerConfig;
 import com.unboundid.ldap.sdk.Modification;
 import com.unboundid.ldap.sdk.ModificationType;
 import dev.shunter.server.MemoryBackend;
+import dev.shunter.server.TestCluster;
 import dev.shunter.server.TestNode;
 import dev.shunter.server.configuration.ServerConfiguration;
 import java.net.InetAddress;
@@ -156,6 +157,22 @@ class LdapTest {
     try (Connection analyst = node.connect("ana")) {
       assertThat(runSql(analyst, "TABLE reports.pay")).hasSize(10);
       assertThat(catchSignInState("root", PASSWORD)).isEqualTo("57P03");
+    }
+  }
+
+  /** USER16. */
+  @Test
+  void servesTheViewOfAnLdapUserOnAPlannerThatCannotReachLdap() throws Exception {
+    String configuration =
+        Files.readString(directory.resolve("shunter.yaml")).replace("ldap.crt", "../ldap.crt");
+    List<TestNode> nodes = TestCluster.startNodes(directory, configuration, "first", "second");
+    try (TestNode first = nodes.getFirst();
+        TestNode second = nodes.getLast();
+        Connection owner = first.connect("root");
+        Connection analyst = second.connect("ana")) {
+      server.shutDown(true);
+      runSql(owner, "CREATE VIEW reports.pay AS TABLE sales.salaries");
+      assertThat(runSql(analyst, "TABLE reports.pay")).hasSize(10);
     }
   }
 

@@ -1,0 +1,44 @@
+package dev.shunter.server;
+
+import java.net.ServerSocket;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+
+/** Starts several {@link TestNode}s as one cluster. */
+public final class TestCluster {
+  private TestCluster() {}
+
+  /** Returns the nodes in the order of {@code names}, each in that subdirectory. */
+  public static List<TestNode> startNodes(Path directory, String configuration, String... names)
+      throws Exception {
+    List<String> members = new ArrayList<>();
+    List<ServerSocket> sockets = new ArrayList<>();
+    for (String name : names) {
+      sockets.add(new ServerSocket(0));
+      members.add(
+          "{name: %s, host: 127.0.0.1, port: %d}"
+              .formatted(name, sockets.getLast().getLocalPort()));
+    }
+    for (ServerSocket socket : sockets) {
+      socket.close();
+    }
+    List<Callable<TestNode>> starts = new ArrayList<>();
+    for (String name : names) {
+      String keys = "node: {name: %s}\ncluster: {members: %s}\n".formatted(name, members);
+      starts.add(
+          () -> new TestNode(directory.resolve(name), keys + configuration, new MemoryBackend()));
+    }
+    List<TestNode> nodes = new ArrayList<>();
+    try (ExecutorService threads = Executors.newCachedThreadPool()) {
+      for (Future<TestNode> start : threads.invokeAll(starts)) {
+        nodes.add(start.get());
+      }
+    }
+    return nodes;
+  }
+}

@@ -1,6 +1,7 @@
 package dev.shunter.executor.copy;
 
 import dev.shunter.core.catalog.Table;
+import dev.shunter.core.concurrent.BackgroundMeter;
 import dev.shunter.core.concurrent.Timeouts;
 import dev.shunter.core.connector.BackendSession;
 import dev.shunter.core.connector.Connector;
@@ -66,7 +67,7 @@ final class CopySessions {
       Future<?> timeout = Timeouts.scheduleAction(session::cancel, TIMEOUT.toNanos());
       queue.startStatement(slot, session::cancel);
       try {
-        action.accept(session);
+        BackgroundMeter.runTask(() -> action.accept(session));
       } finally {
         timeout.cancel(false);
         queue.finishStatement(slot, false);

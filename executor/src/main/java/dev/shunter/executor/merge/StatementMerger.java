@@ -1,5 +1,6 @@
 package dev.shunter.executor.merge;
 
+import dev.shunter.core.concurrent.BackgroundMeter;
 import dev.shunter.core.connector.BackendUnavailableException;
 import dev.shunter.core.connector.Connector;
 import dev.shunter.core.connector.SharingPacer;
@@ -148,7 +149,11 @@ public final class StatementMerger {
       gatheringCount.incrementAndGet();
     }
     Thread.startVirtualThread(
-        () -> runStatement(lane, statement, gathering, slotRequest, isHeavy ? splitCount : 1));
+        () ->
+            BackgroundMeter.runTask(
+                () ->
+                    runStatement(
+                        lane, statement, gathering, slotRequest, isHeavy ? splitCount : 1)));
     return true;
   }
 

@@ -1,9 +1,12 @@
 package dev.shunter.core.text;
 
+import dev.shunter.core.concurrent.WorkMeter;
 import java.util.function.IntUnaryOperator;
 
 /** Case conversion under the builtin locale C.UTF-8, which uses Unicode's simple case mappings. */
 public final class UnicodeText {
+  private static final int CHARGE_INTERVAL = 4096;
+
   private UnicodeText() {}
 
   public static String toLowerCase(String text) {
@@ -21,17 +24,20 @@ public final class UnicodeText {
 
   /** Converts the first character of each alphanumeric run to upper case, and the rest to lower. */
   public static String capitalizeWords(String text) {
-    StringBuilder result = new StringBuilder(text.length());
-    boolean isFirst = true;
-    boolean wasAlphanumeric = false;
-    for (int codePoint : text.codePoints().toArray()) {
-      boolean isBoundary = isFirst || isAlphanumeric(codePoint) != wasAlphanumeric;
-      result.appendCodePoint(
-          isBoundary ? Character.toUpperCase(codePoint) : Character.toLowerCase(codePoint));
-      wasAlphanumeric = isAlphanumeric(codePoint);
-      isFirst = false;
-    }
-    return result.toString();
+    return mapCodePoints(
+        text,
+        new IntUnaryOperator() {
+          private boolean isFirst = true;
+          private boolean wasAlphanumeric;
+
+          @Override
+          public int applyAsInt(int codePoint) {
+            boolean isBoundary = isFirst || isAlphanumeric(codePoint) != wasAlphanumeric;
+            wasAlphanumeric = isAlphanumeric(codePoint);
+            isFirst = false;
+            return isBoundary ? Character.toUpperCase(codePoint) : Character.toLowerCase(codePoint);
+          }
+        });
   }
 
   /** Tests for an alphabetic character of any script, or an ASCII digit. */
@@ -57,7 +63,10 @@ public final class UnicodeText {
 
   private static String mapCodePoints(String text, IntUnaryOperator mapping) {
     StringBuilder result = new StringBuilder(text.length());
-    for (int offset = 0; offset < text.length(); ) {
+    for (int offset = 0, count = 1; offset < text.length(); count++) {
+      if (count % CHARGE_INTERVAL == 0) {
+        WorkMeter.chargeLoop(CHARGE_INTERVAL);
+      }
       int codePoint = text.codePointAt(offset);
       result.appendCodePoint(mapping.applyAsInt(codePoint));
       offset += Character.charCount(codePoint);

@@ -13,6 +13,7 @@ import dev.shunter.sandbox.process.PortAllocator;
 import dev.shunter.sandbox.support.LocalFiles;
 import dev.shunter.systemtest.support.Queries;
 import dev.shunter.systemtest.support.SharedFixtures;
+import dev.shunter.testing.KnownBug;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
@@ -26,7 +27,9 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
+import javax.net.ServerSocketFactory;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -155,6 +158,29 @@ final class PostgresPoolerTest {
       for (Future<?> client : clients) {
         client.get();
       }
+    }
+  }
+
+  @Test
+  @KnownBug(id = "HIST2", symptom = "the statement on the dropped connection ends")
+  void recoversFromOneDroppedConnection() throws Exception {
+    server.executeStatement("CREATE VIEW dropped_once AS SELECT 1 AS id");
+    try (CuttingProxy proxy = new CuttingProxy(ServerSocketFactory.getDefault(), poolerPort);
+        ConnectorHarness harness =
+            server.createHarness(Map.of("port", proxy.getPort())).discoverTables();
+        BackendSession session = harness.openSession(false, 1)) {
+      AtomicBoolean isDropped = new AtomicBoolean();
+      proxy.setInterceptor(chunk -> !chunk.contains("dropped_once") || isDropped.getAndSet(true));
+      FutureTask<?> query =
+          ConnectorConformance.startTask(
+              () -> harness.prepareQuery("TABLE dropped_once").readRows(session));
+      waitUntil(
+          "the statement on the dropped connection ends",
+          TIMEOUT,
+          () -> {
+            harness.getConnector().checkHealth();
+            return query.isDone();
+          });
     }
   }
 

@@ -1,0 +1,14 @@
+# KC14 = KA38: timeouts and cancellations came late
+
+**Found by.** Earlier measurements with generated queries, which overran their timeout by up to a second.
+
+**Symptom.** 28 statements with huge numerics, texts, arrays or plans ran again under a timeout of 100 ms, on a
+busy machine. `initcap` of 15 million characters ended after 349 to 665 ms, and `upper` after 296 to 378 ms.
+All others ended within 301 ms, or with another error. The generated queries were not measured again.
+
+**Cause.** The case functions converted a whole value without charging the thread's meter. `initcap` also copied
+it into an array of code points, whose memory was not reserved.
+
+**Fix.** They share one loop, which charges the meter every 4,096 code points. Cost: not measured.
+
+**Test.** `UnicodeTextTest.checksForCancellationWithinALongText`.

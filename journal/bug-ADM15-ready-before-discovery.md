@@ -8,6 +8,6 @@
 
 **Fix.** Such a query waits for the first discovery, until the backend becomes unreachable or `statement_timeout` ends.
 Delaying `/ready` was rejected: one slow backend would take every planner out of service, and clients with a list of
-hosts do not read it. Catalog listings still omit the backend's tables in that period. Cost: those queries wait.
+hosts do not read it. Catalog listings do not wait; USER23 describes their refusal. Cost: those queries wait.
 
 **Test.** `BackendReloadTest.delaysAQueryUntilTheFirstDiscoveryOfAReachableBackend`.

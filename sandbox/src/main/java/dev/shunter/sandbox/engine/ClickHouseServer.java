@@ -30,6 +30,7 @@ public final class ClickHouseServer extends BackendServer {
       """
       <clickhouse>
         <send_crash_reports><enabled>false</enabled></send_crash_reports>
+        <logger><console>true</console><level>fatal</level></logger>
         <timezone>UTC</timezone>
         <listen_backlog>4096</listen_backlog>
         <keep_alive_timeout>600</keep_alive_timeout>

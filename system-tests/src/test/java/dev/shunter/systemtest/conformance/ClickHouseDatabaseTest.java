@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.fail;
 
+import dev.shunter.core.catalog.Table;
 import dev.shunter.core.catalog.UnservedRelation;
 import dev.shunter.core.connector.BackendSession;
 import dev.shunter.core.connector.BackendUnavailableException;
@@ -395,6 +396,23 @@ final class ClickHouseDatabaseTest extends ClickHouseFixture {
       assertThat(own.getConnector().discoverRelations(RelationFilter.ALL).unservedRelations())
           .extracting(UnservedRelation::name)
           .containsExactly("parameterized");
+    }
+  }
+
+  /** QRY26. */
+  @Test
+  void tellsStoredRowsFromComputedOnes() throws Exception {
+    createDatabase(
+        "CREATE TABLE @.t (k Int32) ORDER BY k",
+        "CREATE TABLE @.sharded AS @.t ENGINE = Distributed(local_shards, @, t)",
+        "CREATE TABLE @.aliased (k Int32, r UInt32 ALIAS rand()) ORDER BY k",
+        "CREATE VIEW @.viewed AS SELECT k FROM @.t");
+    try (ConnectorHarness own = createHarness(Map.of())) {
+      assertThat(List.of("t", "sharded", "aliased", "viewed"))
+          .filteredOn(
+              name ->
+                  own.getTable(name).handle() instanceof Table.Stored handle && handle.isStored())
+          .containsExactly("t", "sharded");
     }
   }
 

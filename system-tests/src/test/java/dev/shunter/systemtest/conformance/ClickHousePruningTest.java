@@ -134,7 +134,7 @@ final class ClickHousePruningTest extends ClickHouseFixture {
     createDatabase(("CREATE TABLE @.t " + defect.definition).split(";"));
     executeStatements(
         "CREATE TABLE @.merged AS @.t ENGINE = Merge(@, '^t$')",
-        "CREATE TABLE @.sharded AS @.t ENGINE = Distributed(shards, @, t)",
+        "CREATE TABLE @.sharded AS @.t ENGINE = Distributed(local_shards, @, t)",
         "CREATE VIEW @.viewed AS SELECT %s FROM @.t %s"
             .formatted(
                 defect.definition.contains("MATERIALIZED") ? "gross" : "*",
@@ -168,7 +168,7 @@ final class ClickHousePruningTest extends ClickHouseFixture {
         "INSERT INTO @.t SELECT number, 1, repeat('x', 1000) FROM numbers(1000)",
         "ALTER TABLE @.t UPDATE net = 500 WHERE id = 3 SETTINGS mutations_sync = 1",
         "CREATE VIEW @.viewed AS SELECT gross FROM @.t",
-        "CREATE TABLE @.sharded AS @.t ENGINE = Distributed(shards, @, t)");
+        "CREATE TABLE @.sharded AS @.t ENGINE = Distributed(local_shards, @, t)");
     try (ConnectorHarness own = createHarness(Map.of("user", user))) {
       for (String relation : List.of("t", "viewed", "sharded")) {
         assertThat(own.readRows("SELECT max(gross), (SELECT count(*) FROM t) FROM " + relation))

@@ -201,7 +201,7 @@ final class ClickHouseRaceTest extends ClickHouseFixture {
   void acceptsAMergeOnAShardAfterTheLastStatement() throws Exception {
     createDatabase(
         "CREATE TABLE @.t ORDER BY k AS SELECT 1 AS k",
-        "CREATE TABLE @.sharded AS @.t ENGINE = Distributed(shards, @, t)");
+        "CREATE TABLE @.sharded AS @.t ENGINE = Distributed(local_shards, @, t)");
     try (ConnectorHarness own = createHarness(Map.of());
         BackendSession session = own.openSession(false, 1)) {
       assertThat(own.prepareQuery("SELECT count(*) FROM sharded").readRows(session))

@@ -30,7 +30,7 @@ public record ClickHouseTable(
     List<SourceAccess> sources,
     Source.Definition columnDefinition,
     boolean canListRowPolicies)
-    implements Table.UnenforcedKey, Table.DisjunctivePruning, RangeCopies.Handle {
+    implements Table.UnenforcedKey, Table.DisjunctivePruning, Table.Stored, RangeCopies.Handle {
   /** How the relation's engine combines the rows with one sort key. */
   public enum RowMerging {
     NONE,
@@ -59,6 +59,19 @@ public record ClickHouseTable(
         columnDefinition.uuid(),
         Source.Definition.Aspect.STORED_COLUMNS,
         columnDefinition.fingerprint());
+  }
+
+  /** A default expression or a row policy can be volatile. */
+  @Override
+  public boolean isStored() {
+    return (sqlTable.kind().endsWith("MergeTree") || sources.getFirst().source().isOnShards())
+        && computedColumns.isEmpty()
+        && canListRowPolicies
+        && sources.stream()
+            .noneMatch(
+                access ->
+                    access.source() instanceof Source.RowPolicies policies
+                        && !policies.fingerprint().isEmpty());
   }
 
   public boolean isFinal() {

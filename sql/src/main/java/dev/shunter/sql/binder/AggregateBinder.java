@@ -151,7 +151,8 @@ final class AggregateBinder {
 
     return (filter == null
             || !Constants.hasColumns(argument)
-            || !factory.getLaziness().needsGuard(argument)
+            || !(factory.getLaziness().needsGuard(argument)
+                || new ExpressionMatcher(terms.context, terms.scope).hasPlaceholder(argument))
             || ExpressionProperties.isVolatile(filter))
         ? argument
         : Predicates.createGuarded(factory.repeatExpression(filter), argument);

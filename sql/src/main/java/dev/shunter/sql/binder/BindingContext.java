@@ -205,7 +205,7 @@ public final class BindingContext {
 
   /**
    * Records that this instance of an expression is no node of PostgreSQL's form of the query, as
-   * the comparison in NULLIF. A grouping key does not stand for it.
+   * the comparison in NULLIF. Only a grouping key that is generated too stands for it.
    */
   Expression markGenerated(Expression expression) {
     generatedExpressions.add(expression);

@@ -216,9 +216,12 @@ final class GroupingPlanner {
   /** A key without columns stands only for its own select-list entry, not for equal constants. */
   @SuppressWarnings("ReferenceEquality")
   private Expression translate(Expression expression) {
-    int index = hasSeveralSets && context.isGenerated(expression) ? -1 : findKey(expression);
+    int index = findKey(expression);
     if (index >= 0
-        && (!hasSeveralSets || Constants.hasColumns(expression) || keys.get(index) == expression)) {
+        && (!hasSeveralSets
+            || keys.get(index) == expression
+            || (scope.block().readsColumns(expression)
+                && context.isGenerated(expression) == context.isGenerated(keys.get(index))))) {
       return new ColumnReference(keyOutputs.get(index));
     }
     Field field =

@@ -128,16 +128,21 @@ final class Occurrences {
     return () -> {
       Guard outer = guard.get();
       List<Expression> conjuncts = new ArrayList<>(Expressions.splitConjuncts(outer.condition()));
+      boolean isPartial = outer.isPartial();
       for (Expression operand : earlierOperands) {
-        if (isUnavailable.test(operand)
-            || (outer.isPartial() && !ExpressionProperties.isSafe(operand))) {
+        if (isUnavailable.test(operand)) {
           return new Guard(Expressions.combineConjuncts(conjuncts), true);
         }
-        if (!ExpressionProperties.isVolatile(operand)) {
-          conjuncts.addAll(Expressions.splitConjuncts(test.apply(operand)));
+        for (Expression conjunct : Expressions.splitConjuncts(test.apply(operand))) {
+          if (ExpressionProperties.isVolatile(conjunct)
+              || (isPartial && !ExpressionProperties.isSafe(conjunct))) {
+            isPartial = true;
+          } else {
+            conjuncts.add(conjunct);
+          }
         }
       }
-      return new Guard(Expressions.combineConjuncts(conjuncts), outer.isPartial());
+      return new Guard(Expressions.combineConjuncts(conjuncts), isPartial);
     };
   }
 }

@@ -176,7 +176,19 @@ final class PlanBuilder {
     attachByLevel(generators);
   }
 
-  boolean usesGenerators(Expression expression) {
+  /** Adds the nodes of those parts of {@code expression} that need no set-returning call. */
+  void attachSubqueriesBeforeGenerators(Expression expression) {
+    if (!usesGenerators(expression)) {
+      prepareValue(expression);
+    } else if (expression instanceof ColumnReference(var column)
+        && findUnattached(column) instanceof SetReturningCall(var generator)) {
+      generator.arguments().forEach(this::attachSubqueriesBeforeGenerators);
+    } else {
+      Expressions.getChildren(expression).forEach(this::attachSubqueriesBeforeGenerators);
+    }
+  }
+
+  private boolean usesGenerators(Expression expression) {
     Set<Generator> generators = new HashSet<>();
     collectGenerators(List.of(expression), generators);
     return !generators.isEmpty();

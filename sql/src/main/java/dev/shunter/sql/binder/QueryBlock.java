@@ -1,11 +1,13 @@
 package dev.shunter.sql.binder;
 
 import dev.shunter.core.expression.Column;
+import dev.shunter.core.expression.Expression;
 import dev.shunter.core.expression.Expressions;
 import dev.shunter.core.plan.PlanNode.Filter;
 import dev.shunter.sql.algebra.PlanExpressions;
 import dev.shunter.sql.lexer.SqlLimit;
 import dev.shunter.sql.syntax.WindowDefinition;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -87,6 +89,11 @@ final class QueryBlock {
       }
     }
     return sources;
+  }
+
+  /** Tests whether {@code expression} has a column, not counting an uncorrelated subquery. */
+  boolean readsColumns(Expression expression) {
+    return !expandSubqueries(Expressions.collectColumns(expression), new HashMap<>()).isEmpty();
   }
 
   /** Returns the pending parts of one kind, in the order in which they were bound. */

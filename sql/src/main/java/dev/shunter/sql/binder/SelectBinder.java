@@ -127,6 +127,7 @@ final class SelectBinder {
       builder.setPlan(new Sort(builder.getPlan(), sortKeys));
     }
     addLimit(limit, sortKeys);
+    entries.getNames().forEach(context::recordAlias);
     return new BoundQuery(builder.getPlan(), entries.getNames(), outputs);
   }
 
@@ -139,9 +140,7 @@ final class SelectBinder {
       return;
     }
     for (int index = 0; index < entries.getNames().size(); index++) {
-      if (!builder.usesGenerators(entries.getValue(index))) {
-        builder.prepareValue(entries.getValue(index));
-      }
+      builder.attachSubqueriesBeforeGenerators(entries.getValue(index));
     }
     builder.setPlan(new Sort(builder.getPlan(), input.keys()));
   }

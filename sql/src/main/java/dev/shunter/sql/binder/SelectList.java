@@ -12,7 +12,6 @@ import dev.shunter.core.expression.Expressions;
 import dev.shunter.core.type.Type;
 import dev.shunter.sql.binder.NameResolver.NamedValue;
 import dev.shunter.sql.lexer.SqlLimit;
-import dev.shunter.sql.parameter.Constants;
 import dev.shunter.sql.syntax.Query.SelectItem;
 import dev.shunter.sql.syntax.Term;
 import java.util.ArrayList;
@@ -93,7 +92,7 @@ final class SelectList {
               () ->
                   terms.coercer.requireOrderable(
                       terms.bindInClause(Clause.GROUP_BY, term), "equality"));
-      if (hasSeveralSets && !Constants.hasColumns(key)) {
+      if (hasSeveralSets && !terms.scope.block().readsColumns(key)) {
         terms.scope.block().startMatchingLiterals();
         index = findEquivalentEntry(key);
       }

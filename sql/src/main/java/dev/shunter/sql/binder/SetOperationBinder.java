@@ -78,6 +78,12 @@ final class SetOperationBinder {
     for (BoundQuery operand : operands.subList(1, operands.size())) {
       List<Type> merged = mergeTypes(operation, types, operand);
       if (!merged.equals(types)) {
+        if (converted.size() > 1
+            && !operation.isAll()
+            && types.stream().anyMatch(Types::hasSeveralSpellings)) {
+          // Values that are equal in this step, as in citext, may differ in the next.
+          converted = new ArrayList<>(List.of(combineOperands(operation, converted)));
+        }
         converted.replaceAll(each -> convertOutputs(each, merged));
       }
       converted.add(convertOutputs(operand, merged));

@@ -61,6 +61,92 @@ class QueryLoweringTest {
     reference.close();
   }
 
+  /** QRY20. */
+  @Test
+  void keepsAnUncorrelatedSubqueryInTheSubtotalsOfItsKey() throws SQLException {
+    assertSameOutcomes(
+        "UTC",
+        1,
+        """
+        SELECT (SELECT sum(amount) FROM billing.invoices) AS total, region, sum(quantity) * 100 / (SELECT sum(amount) FROM billing.invoices) FROM sales.orders GROUP BY ROLLUP (1, 2)
+        SELECT (SELECT min(amount) FROM billing.invoices) AS threshold, region, sum(quantity) FROM sales.orders GROUP BY ROLLUP (1, 2) HAVING sum(quantity) > (SELECT min(amount) FROM billing.invoices)
+        SELECT (SELECT min(amount) FROM billing.invoices), count(*) FROM sales.orders GROUP BY ROLLUP ((SELECT min(amount) FROM billing.invoices))
+        SELECT (SELECT max(amount) AS x FROM billing.invoices i WHERE i.order_id = o.order_id), region, (SELECT max(amount) AS y FROM billing.invoices i WHERE i.order_id = o.order_id) + 1 FROM sales.orders o GROUP BY order_id, ROLLUP (1, 2)
+        """);
+  }
+
+  /** QRY21. */
+  @Test
+  void matchesAKeyOfOneElementOrFieldWithItself() throws SQLException {
+    assertSameOutcomes(
+        "UTC",
+        1,
+        """
+        SELECT reference LIKE ANY (ARRAY['1%']), count(*) FROM sales.orders GROUP BY reference, ROLLUP (1)
+        SELECT reference ILIKE ANY (ARRAY['1%']), count(*) FROM sales.orders GROUP BY ROLLUP (reference ILIKE ANY (ARRAY['1%']))
+        SELECT reference LIKE ANY (ARRAY['1%']), reference LIKE '1%', count(*) FROM sales.orders GROUP BY reference, ROLLUP (2)
+        SELECT ROW(region) < ROW(2), count(*) FROM sales.orders GROUP BY ROLLUP (1)
+        SELECT i IS NULL, count(*) FROM sales.orders o LEFT JOIN (SELECT invoice_id FROM billing.invoices WHERE amount > 5) i ON i.invoice_id = o.order_id GROUP BY ROLLUP (1)
+        """);
+  }
+
+  /** QRY22. */
+  @Test
+  void keepsAnOrderThroughTheSubqueriesOfSetReturningCalls() throws SQLException {
+    assertSameOutcomes(
+        "UTC",
+        1,
+        """
+        SELECT order_id, unnest((SELECT array_agg(status) FROM billing.invoices i WHERE i.invoice_id = o.order_id)) FROM (SELECT * FROM sales.orders ORDER BY quantity DESC) o LIMIT 3
+        SELECT order_id, generate_series(1, (SELECT count(*) FROM billing.invoices i WHERE i.order_id <= o.order_id)) FROM (SELECT * FROM sales.orders ORDER BY quantity DESC) o LIMIT 3
+        WITH o AS (SELECT * FROM sales.orders ORDER BY quantity DESC) SELECT order_id, unnest(counts) + (SELECT amount FROM billing.invoices i WHERE i.invoice_id = o.order_id) FROM o LIMIT 3
+        """);
+  }
+
+  /** QRY23. */
+  @Test
+  void filterGuardsASubqueryInTheArgument() throws SQLException {
+    assertSameOutcomes(
+        "UTC",
+        1,
+        """
+        SELECT sum((SELECT amount FROM billing.invoices WHERE invoice_id = o.reference::integer)) FILTER (WHERE reference ~ '^[0-9]+$') FROM sales.orders o
+        SELECT bool_or(reference::integer IN (SELECT amount FROM billing.invoices)) FILTER (WHERE reference ~ '^[0-9]+$') FROM sales.orders o
+        SELECT order_id, sum((SELECT amount / o.quantity FROM billing.invoices WHERE invoice_id = o.order_id)) FILTER (WHERE quantity > 0) OVER () FROM sales.orders o
+        """);
+  }
+
+  /** QRY24. */
+  @Test
+  void volatileConditionProtectsTheLaterOnes() throws SQLException {
+    assertSameOutcomes(
+        "UTC",
+        1,
+        """
+        SELECT order_id, CASE WHEN quantity = 0 OR random() > 2 THEN false WHEN 10 / quantity > 1 THEN order_id + 1 IN (SELECT order_id FROM billing.invoices) END FROM sales.orders
+        SELECT order_id, CASE WHEN quantity = 0 OR random() > 2 THEN 0 WHEN 10 / quantity > 1 THEN nullif(order_id + floor(random()), 3) END FROM sales.orders
+        SELECT order_id, CASE WHEN quantity <> 0 AND random() < 2 THEN 10 / quantity IN (SELECT amount FROM billing.invoices) END FROM sales.orders
+        """);
+  }
+
+  @Test
+  @KnownBug(id = "QRY24", symptom = "0A000")
+  void comparesVolatileRowsInAFullJoin() throws SQLException {
+    assertSameOutcomes(
+        "UTC",
+        1,
+        "SELECT o.order_id, i.invoice_id FROM sales.orders o FULL JOIN billing.invoices i ON i.order_id = o.order_id AND (o.quantity + floor(random()), 1) > (i.amount + floor(random()), 0)");
+  }
+
+  /** QRY25. */
+  @Test
+  void removesTheDuplicatesOfEachStepOfAUnion() throws SQLException {
+    assertSameOutcomes(
+        "UTC",
+        1,
+        "SELECT count(*) FROM (SELECT email FROM sales.users WHERE user_id = 1 UNION SELECT email FROM sales.users WHERE user_id = 2 UNION SELECT reference FROM sales.orders) u");
+  }
+
   /** QRY1. */
   @Test
   void evaluatesARepeatedSubqueryForEveryOccurrence() throws SQLException {

@@ -41,6 +41,14 @@ final class LayoutTest {
     connector = LakeFixture.openDirectory(directory);
   }
 
+  /** QRY26: otherwise a rewrite reads the whole table once, instead of filtered copies. */
+  @Test
+  void declaresItsScansRepeatable() throws Exception {
+    writeFiles("t/a.parquet");
+    assertThat(LakeFixture.createScan(connector, "t").table().handle())
+        .isInstanceOfSatisfying(Table.Stored.class, table -> assertThat(table.isStored()).isTrue());
+  }
+
   @Test
   void selectsDataFilesByContent() throws Exception {
     writeFiles(

@@ -1,5 +1,6 @@
 package dev.shunter.connector.lake.table;
 
+import dev.shunter.core.catalog.Table;
 import dev.shunter.core.type.Type;
 import java.util.Collection;
 import java.util.Map;
@@ -24,12 +25,18 @@ public record TableHandle(
     Map<String, Type> inferredTypes,
     Set<String> listingNames,
     boolean isSplittable,
-    @Nullable TableLog log) {
+    @Nullable TableLog log)
+    implements Table.Stored {
   /** A smaller split would not repay the round trip to another planner. */
   public static final long MINIMUM_SPLIT_BYTE_COUNT = 32 << 20;
 
   static boolean canSplitFiles(Collection<DataFile> files) {
     return files.stream().mapToLong(file -> file.object().size()).sum()
         >= 2 * MINIMUM_SPLIT_BYTE_COUNT;
+  }
+
+  @Override
+  public boolean isStored() {
+    return true;
   }
 }

@@ -1,0 +1,11 @@
+# QRY26: filters did not reach the input of grouping sets
+
+**Found by.** Independent testing of the SQL fixes, by comparison with PostgreSQL 18.6.
+
+**Symptom.** `ROLLUP` with `count(DISTINCT)` under a filter read 20 million lake rows: 1.2 to 4.6 s instead of 0.09 to 0.5 s. The fix of QRY4 caused it.
+
+**Cause.** Only PostgreSQL declared which tables may be scanned twice, so all others were read once and whole.
+
+**Fix.** The other connectors declare their stored tables too. A backend's view is still read whole, since it may be volatile: 0.94 s instead of 0.024 s for 2 million rows.
+
+**Test.** `LayoutTest.declaresItsScansRepeatable`.

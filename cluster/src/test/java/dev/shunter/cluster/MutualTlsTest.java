@@ -37,6 +37,12 @@ class MutualTlsTest {
         Files.writeString(directory.resolve(name + ".authority"), trusted.getCertificatePEM()));
   }
 
+  private static List<Member> createMemberPair() throws IOException {
+    return List.of(
+        new Member("a", "127.0.0.1", ReservedPorts.reservePort()),
+        new Member("b", "127.0.0.1", ReservedPorts.reservePort()));
+  }
+
   private ClusterNode<?> startNode(String name, List<Member> members, TlsFiles tls)
       throws IOException {
     return ClusterNode.start(
@@ -46,10 +52,7 @@ class MutualTlsTest {
   @Test
   void acceptsOnlyCertificatesOfItsAuthority() throws Exception {
     X509Bundle authority = createAuthority("cluster");
-    List<Member> members =
-        List.of(
-            new Member("a", "127.0.0.1", ReservedPorts.reservePort()),
-            new Member("b", "127.0.0.1", ReservedPorts.reservePort()));
+    List<Member> members = createMemberPair();
     try (var first = startNode("a", members, issueFiles("a", authority, authority));
         var _ = startNode("b", members, issueFiles("b", authority, authority));
         var admin =
@@ -70,10 +73,7 @@ class MutualTlsTest {
   @KnownBug(id = "KC22", symptom = "ready with the certificate of another name")
   void refusesAMemberWhoseCertificateNamesAnother() throws Exception {
     X509Bundle authority = createAuthority("cluster");
-    List<Member> members =
-        List.of(
-            new Member("a", "127.0.0.1", ReservedPorts.reservePort()),
-            new Member("b", "127.0.0.1", ReservedPorts.reservePort()));
+    List<Member> members = createMemberPair();
     try (var first = startNode("a", members, issueFiles("a", authority, authority));
         var _ = startNode("b", members, issueFiles("operator", authority, authority))) {
       assertThat(first.waitUntilReady(TIMEOUT))

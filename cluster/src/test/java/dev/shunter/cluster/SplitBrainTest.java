@@ -130,6 +130,17 @@ class SplitBrainTest {
         });
   }
 
+  /** Advances the cluster, stops it, and starts only node 0, from its backup. */
+  private static void assertRestoredNodeRefusesAlone(LocalCluster cluster) throws Exception {
+    cluster.commitRecords(1, 20);
+    cluster.assertRecordsTrainedOnce();
+    cluster.commitRecords(1, 1);
+    cluster.close();
+    cluster.restoreDisk(0);
+    cluster.startNode(0);
+    assertThat(cluster.getNode(0).waitUntilReady(REFUSAL_DURATION)).isFalse();
+  }
+
   /** ADM2 */
   @Test
   void distrustsTheRemovalsOnARestoredDisk() throws Exception {
@@ -147,14 +158,7 @@ class SplitBrainTest {
         cluster.startNode(index);
         admin.addMember(cluster.getMembers().get(index));
       }
-      cluster.commitRecords(1, 20);
-      cluster.assertRecordsTrainedOnce();
-      cluster.commitRecords(1, 1);
-      cluster.close();
-
-      cluster.restoreDisk(0);
-      cluster.startNode(0);
-      assertThat(cluster.getNode(0).waitUntilReady(REFUSAL_DURATION)).isFalse();
+      assertRestoredNodeRefusesAlone(cluster);
       cluster.waitForRefusal(0, "waits for node1, node2");
 
       cluster.startAndWait(1, 2);
@@ -192,14 +196,7 @@ class SplitBrainTest {
         admin.addMember(added.getFirst());
         admin.addMember(added.getLast());
       }
-      cluster.commitRecords(1, 20);
-      cluster.assertRecordsTrainedOnce();
-      cluster.commitRecords(1, 1);
-      cluster.close();
-
-      cluster.restoreDisk(0);
-      cluster.startNode(0);
-      assertThat(cluster.getNode(0).waitUntilReady(REFUSAL_DURATION)).isFalse();
+      assertRestoredNodeRefusesAlone(cluster);
       assertThat(cluster.getNode(0).isLeader()).isFalse();
       cluster.startAndWait(1, 2);
       cluster.commitRecords(0, 1);

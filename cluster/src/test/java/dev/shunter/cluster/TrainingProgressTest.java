@@ -13,6 +13,7 @@ import java.util.SortedMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.IntPredicate;
 import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -52,6 +53,18 @@ class TrainingProgressTest {
     };
   }
 
+  private static CountingMachine createFailingMachine(IntPredicate failsOnRecordCount) {
+    return new CountingMachine() {
+      @Override
+      public byte[] train(SortedMap<Long, Integer> current, List<byte[]> records, int writeFormat) {
+        if (failsOnRecordCount.test(records.size())) {
+          throw new IllegalStateException("training failed on " + records.size() + " records");
+        }
+        return super.train(current, records, writeFormat);
+      }
+    };
+  }
+
   private void assertTrainedOnce(CountingMachine machine, int recordCount, int expectedCount)
       throws Exception {
     try (var cluster = new LocalCluster(directory, 1)) {
@@ -83,36 +96,14 @@ class TrainingProgressTest {
   /** KC23: no single record is at fault. */
   @Test
   void trainsRecordsThatFailOnlyInCombination() throws Exception {
-    var machine =
-        new CountingMachine() {
-          @Override
-          public byte[] train(
-              SortedMap<Long, Integer> current, List<byte[]> records, int writeFormat) {
-            if (records.size() > 4) {
-              throw new IllegalStateException("more than 4 records");
-            }
-            return super.train(current, records, writeFormat);
-          }
-        };
-    assertTrainedOnce(machine, 30, 30);
+    assertTrainedOnce(createFailingMachine(recordCount -> recordCount > 4), 30, 30);
   }
 
   /** KC23 */
   @Test
   void repeatsATrainingThatFailedOnce() throws Exception {
     var isFirstRun = new AtomicBoolean(true);
-    var machine =
-        new CountingMachine() {
-          @Override
-          public byte[] train(
-              SortedMap<Long, Integer> current, List<byte[]> records, int writeFormat) {
-            if (isFirstRun.getAndSet(false)) {
-              throw new IllegalStateException("a temporary failure");
-            }
-            return super.train(current, records, writeFormat);
-          }
-        };
-    assertTrainedOnce(machine, 1, 1);
+    assertTrainedOnce(createFailingMachine(_ -> isFirstRun.getAndSet(false)), 1, 1);
   }
 
   /** CORE5: every round overlaps a change of the definitions. */

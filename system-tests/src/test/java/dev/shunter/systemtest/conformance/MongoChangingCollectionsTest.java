@@ -4,6 +4,7 @@ import static dev.shunter.systemtest.support.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.shunter.core.catalog.Table;
 import dev.shunter.core.catalog.TableColumn;
 import dev.shunter.core.concurrent.WorkMeter;
 import dev.shunter.core.connector.BackendSession;
@@ -186,6 +187,19 @@ final class MongoChangingCollectionsTest {
     }
     assertThat(harness.discoverTables().readRows("SELECT name FROM users WHERE name = 'a'"))
         .containsExactly("a");
+  }
+
+  /** QRY26. */
+  @ParameterizedTest
+  @CsvSource({"items, true", "readings, true", "item_view, false"})
+  void declaresTheRowsOfAllButViewsStored(String table, boolean isStored) {
+    server.insertDocuments("items", "{n: 1}");
+    server.runCommand("{create: 'readings', timeseries: {timeField: 'at'}}");
+    server.runCommand("{create: 'item_view', viewOn: 'items', pipeline: []}");
+
+    assertThat(harness.discoverTables().getTable(table).handle())
+        .isInstanceOfSatisfying(
+            Table.Stored.class, handle -> assertThat(handle.isStored()).isEqualTo(isStored));
   }
 
   /** DOC5. */

@@ -2,6 +2,7 @@ package dev.shunter.systemtest.conformance;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.shunter.core.catalog.Table;
 import dev.shunter.core.catalog.TableColumn;
 import dev.shunter.core.connector.InferredSchema;
 import dev.shunter.core.connector.InferredSchema.ColumnSearch;
@@ -27,6 +28,16 @@ final class Neo4jInferenceTest extends Neo4jFixture {
     assertThat(harness.readRows("SELECT count(element_id), max(element_id_) FROM account"))
         .containsExactly("3|x");
     assertThat(getSearch().isOutdated(harness.getTable("account"))).isFalse();
+  }
+
+  /** QRY26. */
+  @Test
+  void declaresItsRowsStored() {
+    runCypher("CREATE (:depot {id: 1})");
+
+    assertThat(harness.discoverTables().getTable("depot").handle())
+        .isInstanceOfSatisfying(
+            Table.Stored.class, handle -> assertThat(handle.isStored()).isTrue());
   }
 
   /** DOC9. */

@@ -44,7 +44,13 @@ public record CollectionHandle(
     boolean isView,
     @Nullable String timeField,
     boolean supportsSnapshots)
-    implements Table.Indexable, InferredSchema.Handle {
+    implements Table.Indexable, Table.Stored, InferredSchema.Handle {
+
+  @Override
+  public boolean isStored() {
+    return !isView || timeField != null;
+  }
+
   @Override
   public boolean isUntyped(int columnIndex) {
     return fields.get(columnIndex).encoding() == Field.Encoding.UNTYPED;

@@ -18,7 +18,7 @@ public record GraphTable(
     List<StoredColumn> columns,
     @Nullable String schemaKey,
     @Nullable UniqueKey uniqueKey)
-    implements Table.Indexable, InferredSchema.Handle {
+    implements Table.Indexable, Table.Stored, InferredSchema.Handle {
   /**
    * A column's storage.
    *
@@ -47,6 +47,11 @@ public record GraphTable(
 
   public static TableDeclaration getDeclaration(Table table) {
     return ((GraphTable) Objects.requireNonNull(table.handle())).declaration;
+  }
+
+  @Override
+  public boolean isStored() {
+    return true;
   }
 
   @Override

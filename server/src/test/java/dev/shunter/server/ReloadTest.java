@@ -113,7 +113,7 @@ class ReloadTest {
   }
 
   @Test
-  @KnownBug(id = "PARTIALFILE", symptom = "truncated grant", isIntermittent = true)
+  @KnownBug(id = "ADM35", symptom = "truncated grant", isIntermittent = true)
   void ignoresAFileThatIsStillBeingWritten() throws Exception {
     try (Writer writer = Files.newBufferedWriter(usersFile)) {
       writer.write(BASE_USERS.replace("ana: {", "ana: &ana {"));

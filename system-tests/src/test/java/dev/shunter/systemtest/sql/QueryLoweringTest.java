@@ -1,5 +1,7 @@
 package dev.shunter.systemtest.sql;
 
+import static java.util.stream.Collectors.joining;
+import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shunter.bench.workload.Query;
@@ -459,6 +461,27 @@ class QueryLoweringTest {
   @KnownBug(id = "QRY4", symptom = "policy learned: ")
   void showsTheQuerysTimeInABackendView() throws SQLException {
     assertSameOutcomes("UTC", 1, "SELECT count(*) FROM sales.order_ages WHERE read_at = now()");
+  }
+
+  @Test
+  @KnownBug(id = "QRY9", symptom = "42803")
+  void matchesARepeatedSubqueryWithASample() throws SQLException {
+    String subquery =
+        "(SELECT max(amount) FROM billing.invoices i TABLESAMPLE BERNOULLI (100) WHERE i.order_id = o.order_id)";
+    assertSameOutcomes(
+        "UTC", 1, "SELECT %1$s, count(*) FROM sales.orders o GROUP BY %1$s".formatted(subquery));
+  }
+
+  @Test
+  @KnownBug(id = "KA39", symptom = "statement timeout", isIntermittent = true)
+  void plansAHugeDisjunctionWithinASecond() throws SQLException {
+    String condition =
+        IntStream.rangeClosed(1, 150_000).mapToObj(id -> "order_id = " + id).collect(joining(" OR "));
+    try (Connection connection = SharedFixtures.openConnection(sandbox, 0)) {
+      Sql.executeStatement(connection, "SET statement_timeout = '1s'");
+      assertThat(Queries.readValue(connection, "SELECT count(*) FROM sales.orders WHERE " + condition))
+          .isEqualTo("4");
+    }
   }
 
   @Test

@@ -1,4 +1,4 @@
-# PARTIALFILE: a half-written file can be applied
+# ADM35: a half-written file can be applied
 
 **Found by.** A lead from independent testing of the operator's tools.
 

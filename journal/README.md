@@ -142,3 +142,8 @@ A partly superseded entry says which claims no longer hold.
 - [placement-parts](placement-parts.md): What each part of the planner gains. *Partly superseded.*
 - [past-runs](past-runs.md): Interfaces, data size, operators, connectors and large queries, up to commit 1b18e1a.
 - [placement-results](placement-results.md): Placement quality of release 0.1.0. **Superseded** by [first-runs](first-runs.md).
+
+## Bugs
+
+Each `bug-ID-title.md` records who found a bug, how it showed, its cause, the fix with its cost, and the test. Bugs with one cause
+share a file, so search for the id. The [README](../README.md#known-issues) lists the open ones.

@@ -1,7 +1,6 @@
 package dev.shunter.systemtest.sql;
 
 import static java.util.stream.Collectors.joining;
-import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shunter.bench.workload.Query;
@@ -23,6 +22,7 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -476,10 +476,13 @@ class QueryLoweringTest {
   @KnownBug(id = "KA39", symptom = "statement timeout", isIntermittent = true)
   void plansAHugeDisjunctionWithinASecond() throws SQLException {
     String condition =
-        IntStream.rangeClosed(1, 150_000).mapToObj(id -> "order_id = " + id).collect(joining(" OR "));
+        IntStream.rangeClosed(1, 150_000)
+            .mapToObj(id -> "order_id = " + id)
+            .collect(joining(" OR "));
     try (Connection connection = SharedFixtures.openConnection(sandbox, 0)) {
       Sql.executeStatement(connection, "SET statement_timeout = '1s'");
-      assertThat(Queries.readValue(connection, "SELECT count(*) FROM sales.orders WHERE " + condition))
+      assertThat(
+              Queries.readValue(connection, "SELECT count(*) FROM sales.orders WHERE " + condition))
           .isEqualTo("4");
     }
   }

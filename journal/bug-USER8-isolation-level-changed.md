@@ -11,3 +11,6 @@ PostgreSQL, and `EXPLAIN ANALYZE` counts as a read. Cost: none.
 
 **Test.** `TransactionStateTest.keepsTheIsolationLevelOfTheRunningTransaction`,
 `appliesARaisedDefaultLevelToTheNextTransaction`.
+
+**Follow-up.** A level that was set inside a savepoint survived its rollback. As in PostgreSQL, that change gets 25001
+(`TransactionStateTest.refusesAnotherIsolationLevelInsideASavepoint`).

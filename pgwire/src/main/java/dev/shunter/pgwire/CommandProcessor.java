@@ -240,7 +240,7 @@ final class CommandProcessor {
     } else if (kind == 'P') {
       Portal portal = registry.getPortal(name);
       describedPortal = portal;
-      if (portal.findProvisionalColumns() == null) {
+      if (!portal.hasProvisionalColumns()) {
         writePendingDescription();
       }
     } else {
@@ -298,13 +298,11 @@ final class CommandProcessor {
       throws IOException {
     portal.isStarted = true;
     StatementResult result;
-    List<ResultColumn> expectedColumns =
-        describedPortal == null ? null : statement.get().findProvisionalColumns();
     try {
       result = statement.get().execute(portal.parameters, cancellation);
     } catch (SqlException error) {
-      if (expectedColumns != null) {
-        resultWriter.writeRowDescription(expectedColumns, portal.resultFormats);
+      if (describedPortal != null) {
+        resultWriter.writeRowDescription(statement.get().publishColumns(), portal.resultFormats);
       }
       throw error;
     }

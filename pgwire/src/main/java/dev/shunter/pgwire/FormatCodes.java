@@ -27,8 +27,12 @@ final class FormatCodes {
     return binaryFlags.length > 0 && binaryFlags[binaryFlags.length == 1 ? 0 : index];
   }
 
+  boolean hasCodePerValue() {
+    return binaryFlags.length > 1;
+  }
+
   void requireValueCount(int valueCount, String valueKind) {
-    if (binaryFlags.length > 1 && binaryFlags.length != valueCount) {
+    if (hasCodePerValue() && binaryFlags.length != valueCount) {
       throw Message.createViolation(
           "bind message has %s %s formats but the statement has %s %ss"
               .formatted(binaryFlags.length, valueKind, valueCount, valueKind));

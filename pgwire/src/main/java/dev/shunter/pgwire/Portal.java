@@ -34,8 +34,12 @@ final class Portal {
     return statement == null ? null : statement.get().getColumns();
   }
 
-  @Nullable List<ResultColumn> findProvisionalColumns() {
-    return isStarted || statement == null ? null : statement.get().findProvisionalColumns();
+  /** A Bind with one format code per column depends on the expected columns. */
+  boolean hasProvisionalColumns() {
+    return !isStarted
+        && statement != null
+        && !resultFormats.hasCodePerValue()
+        && statement.get().hasProvisionalColumns();
   }
 
   String getText() {

@@ -17,11 +17,16 @@ public interface PreparedStatement {
   @Nullable List<ResultColumn> getColumns();
 
   /**
-   * Returns the expected columns if the next execution may still return others, or else null. Their
-   * description then waits for an Execute that follows it directly.
+   * Tests whether the next execution may return other columns than are expected. Their description
+   * then waits for an Execute that follows it directly.
    */
-  default @Nullable List<ResultColumn> findProvisionalColumns() {
-    return null;
+  default boolean hasProvisionalColumns() {
+    return false;
+  }
+
+  /** Makes the provisional columns final and returns them, without a new analysis. */
+  default @Nullable List<ResultColumn> publishColumns() {
+    return getColumns();
   }
 
   /** Returns the text under which the statement's errors are recorded. */

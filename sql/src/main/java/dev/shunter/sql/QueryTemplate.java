@@ -27,7 +27,8 @@ public final class QueryTemplate {
       ParameterProgram parameters,
       int columnCount,
       List<Table> tables,
-      List<RelationUse> relationUses) {}
+      List<RelationUse> relationUses,
+      int relationHash) {}
 
   private final Description description;
   private final PlanNode plan;
@@ -78,6 +79,11 @@ public final class QueryTemplate {
   /** Returns a hash that identifies this template on every node and across restarts. */
   public long getFingerprint() {
     return fingerprint;
+  }
+
+  /** Returns a hash of the definitions of the query's tables and views. */
+  public int getRelationHash() {
+    return description.relationHash();
   }
 
   public List<String> getOutputNames() {
@@ -135,7 +141,8 @@ public final class QueryTemplate {
             description.parameters(),
             sharing.getColumnCount(),
             description.tables(),
-            description.relationUses());
+            description.relationUses(),
+            getRelationHash());
     return new QueryTemplate(
         extended,
         shared,

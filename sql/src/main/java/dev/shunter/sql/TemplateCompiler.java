@@ -52,6 +52,8 @@ final class TemplateCompiler {
     }
     ParameterProgram program = parameters.createProgram(expressions);
     LiteralDependencies dependencies = parameters.getDependencies();
+    List<?> tableDefinitions =
+        binding.getTables().stream().map(table -> List.of(table, table.columns())).toList();
     QueryTemplate.Description description =
         new QueryTemplate.Description(
             fingerprint.text(),
@@ -59,7 +61,8 @@ final class TemplateCompiler {
             program,
             factory.getColumnCount(),
             binding.getTables(),
-            binding.getRelationUses());
+            binding.getRelationUses(),
+            List.of(tableDefinitions, binding.getViews()).toString().hashCode());
     // The catalog version is local to a node, so the tables' definitions take its place.
     List<Object> identity =
         List.of(
@@ -67,7 +70,7 @@ final class TemplateCompiler {
             dependencies.observeSlots(fingerprint.slots()),
             environment.hasFixedOffset(),
             program.getClientTypes(),
-            binding.getTables().stream().map(table -> List.of(table, table.columns())).toList(),
+            tableDefinitions,
             binding.getViews());
     UUID digest = UUID.nameUUIDFromBytes(identity.toString().getBytes(UTF_8));
     long hash =

@@ -100,7 +100,12 @@ final class ClientSession implements Session, SessionContext {
             ? List.of(new StatementText(text))
             : runAnalysis(_ -> StatementAnalyzer.splitStatements(text));
     for (StatementText statementText : statementTexts) {
-      script.add(() -> createStatement(statementText, List.of()));
+      script.add(
+          () -> {
+            // The previous statement may have ended the transaction whose time literals use.
+            transaction.ensureStarted(activity.markActive());
+            return createStatement(statementText, List.of());
+          });
     }
     return script;
   }

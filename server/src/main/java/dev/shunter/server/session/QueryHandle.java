@@ -34,7 +34,8 @@ final class QueryHandle {
   private final ClientSession session;
   private final String text;
   private final List<Type> declaredTypes;
-  private final EvaluationContext literalContext;
+  private EvaluationContext literalContext;
+  private List<String> searchPath;
   private PreparedQuery query;
   private @Nullable List<ResultColumn> publishedColumns;
 
@@ -44,6 +45,7 @@ final class QueryHandle {
     this.text = text;
     this.declaredTypes = declaredTypes;
     literalContext = session.getEvaluationContext();
+    searchPath = session.getSearchPath();
     requireGrants(query.getTemplate());
   }
 
@@ -59,14 +61,16 @@ final class QueryHandle {
     return query.getTemplate().getClientParameterTypes();
   }
 
-  /** Returns the time zone and the time that the query's literals keep, as in PostgreSQL. */
+  /**
+   * Returns the time zone and the time that the query's literals keep until the search path or a
+   * relation changes, as in PostgreSQL.
+   */
   EvaluationContext getLiteralContext() {
     return literalContext;
   }
 
-  /** Returns the result's columns if they can still change, and otherwise null. */
-  @Nullable List<ResultColumn> findProvisionalColumns() {
-    return publishedColumns == null ? createColumns(query.getTemplate()) : null;
+  boolean hasProvisionalColumns() {
+    return publishedColumns == null;
   }
 
   /** Returns the result's columns, which may no longer change once the client has seen them. */
@@ -280,6 +284,11 @@ final class QueryHandle {
       }
       publishedColumns = expectedColumns;
     }
+    if (template.getRelationHash() != query.getTemplate().getRelationHash()
+        || !searchPath.equals(session.getSearchPath())) {
+      literalContext = session.getEvaluationContext();
+      searchPath = session.getSearchPath();
+    }
     query = current;
   }
 
@@ -342,7 +351,7 @@ final class QueryHandle {
     return session.views.getCatalog().getVersion() != catalogVersion;
   }
 
-  private List<ResultColumn> publishColumns() {
+  List<ResultColumn> publishColumns() {
     if (publishedColumns == null) {
       publishedColumns = createColumns(query.getTemplate());
     }

@@ -87,8 +87,13 @@ final class SessionStatement implements PreparedStatement {
   }
 
   @Override
-  public @Nullable List<ResultColumn> findProvisionalColumns() {
-    return statement instanceof Statement.Query ? getQuery().findProvisionalColumns() : null;
+  public boolean hasProvisionalColumns() {
+    return statement instanceof Statement.Query && getQuery().hasProvisionalColumns();
+  }
+
+  @Override
+  public @Nullable List<ResultColumn> publishColumns() {
+    return getQuery().publishColumns();
   }
 
   @Override

@@ -131,6 +131,11 @@ final class Transaction {
           SqlState.ACTIVE_SQL_TRANSACTION,
           "SET TRANSACTION ISOLATION LEVEL must be called before any query");
     }
+    if (!savepoints.isEmpty() && !level.equals(getIsolationLevel())) {
+      throw new SqlException(
+          SqlState.ACTIVE_SQL_TRANSACTION,
+          "SET TRANSACTION ISOLATION LEVEL must not be called in a subtransaction");
+    }
     isolationLevel = level;
   }
 

@@ -62,6 +62,28 @@ class TransactionStateTest {
     }
   }
 
+  /** USER26. */
+  @ParameterizedTest
+  @ValueSource(strings = {"COMMIT", "ROLLBACK"})
+  void convertsALiteralWithTheTimeOfItsOwnTransaction(String end) throws SQLException {
+    try (Connection client = node.connect("admin", "preferQueryMode=simple")) {
+      runSql(client, "BEGIN", "SELECT pg_sleep(0.01)");
+      runSql(
+          client, end + "; SELECT set_config('my.same', (timestamptz 'now' = now())::text, false)");
+      assertThat(runSql(client, "SHOW my.same")).containsExactly("true");
+    }
+  }
+
+  /** USER8. */
+  @Test
+  void refusesAnotherIsolationLevelInsideASavepoint() throws SQLException {
+    runSql(connection, "BEGIN", "SAVEPOINT s", "SET TRANSACTION ISOLATION LEVEL READ COMMITTED");
+    assertThat(catchState(connection, "SET TRANSACTION ISOLATION LEVEL SERIALIZABLE"))
+        .isEqualTo("25001");
+    assertThat(runSql(connection, "ROLLBACK TO s", "SHOW transaction_isolation"))
+        .containsExactly("read committed");
+  }
+
   /** USER8. */
   @ParameterizedTest
   @ValueSource(

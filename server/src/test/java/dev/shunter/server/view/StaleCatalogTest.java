@@ -11,6 +11,7 @@ import dev.shunter.server.TestNode;
 import dev.shunter.testing.KnownBug;
 import java.nio.file.Path;
 import java.sql.Connection;
+import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -97,6 +98,38 @@ class StaleCatalogTest {
     node.backend.hasAddedColumn = true;
     assertThat(runSql(connection, "SELECT * FROM sales.orders WHERE id = 1"))
         .containsExactly("1|n,1|1.50|1");
+  }
+
+  /** USER24. pgJDBC keeps the description that precedes the error of a named statement. */
+  @Test
+  void keepsTheColumnsThatAFailedExecutionDescribed() throws SQLException {
+    try (Connection client = node.connect("admin", "prepareThreshold=1");
+        PreparedStatement statement =
+            client.prepareStatement("SELECT * FROM sales.orders WHERE id = 1 / ?")) {
+      statement.setInt(1, 0);
+      assertThat(catchState(statement::executeQuery)).isEqualTo("22012");
+      node.backend.hasAddedColumn = true;
+      statement.setInt(1, 1);
+      assertThat(TestNode.readRows(statement.executeQuery())).containsExactly("1|n,1|1.50|1");
+    }
+  }
+
+  /** USER26. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SET search_path = team",
+        "CREATE OR REPLACE VIEW team.one AS SELECT 2 AS n",
+      })
+  void convertsATimeLiteralAgainAfterAChangeOfNames(String change) throws SQLException {
+    runSql(
+        connection,
+        "CREATE VIEW team.one AS SELECT 1 AS n",
+        "SET TimeZone = 'UTC'",
+        "PREPARE p AS SELECT timestamptz '2024-01-01'::text FROM team.one",
+        "SET TimeZone = 'Asia/Tokyo'");
+    assertThat(runSql(connection, "EXECUTE p")).containsExactly("2024-01-01 09:00:00+09");
+    assertThat(runSql(connection, change, "EXECUTE p")).containsExactly("2024-01-01 00:00:00+09");
   }
 
   /** USER5. */

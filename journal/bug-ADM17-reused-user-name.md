@@ -14,4 +14,6 @@ those releases would then refuse exactly the file that revokes access. Limits: a
 its own `created_at`. The history is cut by time, so what the old account ran between `user add` and the file's arrival
 on a planner stays visible to the new one.
 
+USER27 moved the time from a key into the grants, which removed that cost.
+
 **Test.** `AccountIdentityTest.givesANewAccountNeitherViewsNorHistory`.

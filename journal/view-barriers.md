@@ -21,7 +21,7 @@ patterns that fail only on some rows, were pushed to the scans by design.
 
 Two rules win back the speed. Filters and bind keys that consist of comparisons pass the barrier. If the
 query has nothing else outside its final projection, the barrier is removed and the plan is the
-administrator's.
+administrator's. USER1 and USER25 narrowed that to a limit or an aggregation of a single view.
 
 `FailureMode.NEVER` was the first guess for "may pass", and is wrong: `name LIKE 'sec\'` fails in
 PostgreSQL only on rows that start with `sec`. The test is a short list instead. A plain comparison can

@@ -97,9 +97,10 @@ final class Connection implements ClientConnection {
     if (!server.getSessionPermits().tryAcquire()) {
       throw new SqlException(SqlState.TOO_MANY_CONNECTIONS, "sorry, too many clients already");
     }
-    MemoryBudget.Account account =
-        server.getMemoryBudget().openAccount(startupParameters.getOrDefault("user", ""));
-    reader.setAccount(account);
+    String userName = startupParameters.getOrDefault("user", "");
+    MemoryBudget.Account account = server.getMemoryBudget().openAccount(userName);
+    MemoryBudget.Account readAheadAccount = server.getReadAheadBudget().openAccount(userName);
+    reader.setAccounts(account, readAheadAccount);
     registry = new StatementRegistry(account);
     try (Session session = server.getFactory().openSession(this)) {
       synchronized (this) {
@@ -114,6 +115,7 @@ final class Connection implements ClientConnection {
       getRegistry().closeAll();
       reader.close();
       account.close();
+      readAheadAccount.close();
     }
   }
 

@@ -16,6 +16,7 @@ final class MessageReader {
   private static final int DECODED_SIZE_FACTOR = 4;
 
   private MemoryBudget.@Nullable Account account;
+  private MemoryBudget.@Nullable Account readAheadAccount;
   private ClientEncoding encoding = ClientEncoding.UTF8;
   private InputStream input = InputStream.nullInputStream();
   private byte[] buffer = new byte[INITIAL_CAPACITY];
@@ -25,7 +26,8 @@ final class MessageReader {
   private final ReadAheadBuffer readAhead = new ReadAheadBuffer();
 
   /** Charges large messages to {@code newAccount}; those before authentication are all small. */
-  void setAccount(MemoryBudget.Account newAccount) {
+  void setAccounts(MemoryBudget.Account newAccount, MemoryBudget.Account newReadAheadAccount) {
+    readAheadAccount = newReadAheadAccount;
     account = newAccount;
   }
 
@@ -75,8 +77,8 @@ final class MessageReader {
    * doing. A blocking socket offers no other way to notice that the client has disconnected.
    */
   void readAhead(Runnable onDisconnect) {
-    if (account != null) {
-      readAhead.startReading(input, account, onDisconnect);
+    if (readAheadAccount != null) {
+      readAhead.startReading(input, readAheadAccount, onDisconnect);
     }
   }
 

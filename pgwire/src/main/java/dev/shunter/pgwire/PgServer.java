@@ -32,6 +32,7 @@ public final class PgServer implements AutoCloseable {
   private final ServerSocket serverSocket;
   private final Semaphore sessionPermits;
   private final MemoryBudget memoryBudget;
+  private final MemoryBudget readAheadBudget;
   private final SecureRandom random = new SecureRandom();
   private final Map<Integer, Connection> connections = new ConcurrentHashMap<>();
 
@@ -47,6 +48,7 @@ public final class PgServer implements AutoCloseable {
     this.factory = factory;
     sessionPermits = new Semaphore(options.connectionLimit());
     memoryBudget = new MemoryBudget(options.clientMemoryLimit());
+    readAheadBudget = new MemoryBudget(options.clientMemoryLimit() / 8);
     serverSocket = ClientSocket.bindListener(options.address(), ACCEPT_BACKLOG);
   }
 
@@ -106,6 +108,11 @@ public final class PgServer implements AutoCloseable {
 
   MemoryBudget getMemoryBudget() {
     return memoryBudget;
+  }
+
+  /** Reading ahead is optional, so it takes none of the memory that messages need. */
+  MemoryBudget getReadAheadBudget() {
+    return readAheadBudget;
   }
 
   Semaphore getSessionPermits() {

@@ -12,6 +12,7 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -121,6 +122,36 @@ class ProtocolTest {
     client.send(encodeMessage('X'));
     client.close();
     assertThat(cancellation.get()).hasMessage("connection to client lost");
+  }
+
+  /** USER28. The pipeline is larger than the session memory. */
+  @Test
+  void leavesTheSessionMemoryFreeWhileReadingAhead() throws Exception {
+    byte[] query = encodeMessage('Q', "series 1" + " ".repeat(100_000));
+    int queryCount = 100;
+    client.send(encodeMessage('Q', "block"));
+    CompletableFuture<SqlException> completion = server.probe.blockedStatements.take();
+    FutureTask<Boolean> sender =
+        new FutureTask<>(
+            () -> {
+              for (int index = 0; index < queryCount; index++) {
+                client.send(query);
+              }
+              return true;
+            });
+    Thread.startVirtualThread(sender);
+    // Outlasts the delay after which the server reads ahead.
+    Thread.sleep(1000);
+    try (RawClient other = RawClient.startSession(server)) {
+      assertThat(other.exchange(query)).isEqualTo("T D C Z");
+    } finally {
+      completion.complete(null);
+    }
+    assertThat(sender.get()).isTrue();
+    assertThat(client.exchange()).isEqualTo("C Z");
+    for (int index = 0; index < queryCount; index++) {
+      assertThat(client.exchange()).isEqualTo("T D C Z");
+    }
   }
 
   /** USER21. */

@@ -72,7 +72,9 @@ final class CheckConfigCommand implements Callable<Integer> {
             UsersFile content = UsersFile.read(usersFile);
             content
                 .users()
-                .forEach((name, user) -> grantsByGrantee.put("user " + name, user.grants()));
+                .forEach(
+                    (name, user) ->
+                        grantsByGrantee.put("user " + name, user.listEffectiveGrants()));
             content
                 .roles()
                 .forEach((name, role) -> grantsByGrantee.put("role " + name, role.grants()));

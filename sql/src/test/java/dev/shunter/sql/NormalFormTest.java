@@ -127,10 +127,27 @@ class NormalFormTest {
     assertThat(describer.apply("select 1 from visible where id = 3 and quantity * 2 > 1"))
         .isEqualTo(
             "Project(Filter[(quantity * $) > $](Limit(INNER(Filter[id = $](orders[id, customer, quantity]), customers[id]))))");
-    // USER1: the barrier stays, also if nothing above it can fail.
-    assertThat(describer.apply("select sum(quantity) * 2 from visible where id = 3"))
-        .isEqualTo(
-            "Project(Aggregate(Limit(INNER(Filter[id = $](orders[id, customer, quantity]), customers[id]))))");
+    // USER1: the barrier stays below a join, and below whatever can fail.
+    for (String text :
+        List.of(
+            "select count(*) from visible v join customers c on c.id = v.quantity",
+            "select max(quantity * 2) from visible",
+            "select sum(quantity::float8) from visible",
+            "select id from visible order by quantity * 2 limit 1",
+            "select quantity * 2 from visible",
+            "select max(id) from visible where quantity * 2 > 1")) {
+      assertThat(describer.apply(text)).as(text).containsPattern("Limit\\(INNER\\(orders");
+    }
+    // USER25: a leakproof aggregation or top-N has the plan of a reader with all grants.
+    for (String text :
+        List.of(
+            "select sum(quantity) * 2 from visible where id = 3",
+            "select max(id), count(*) from visible",
+            "select quantity * 2 from visible order by id desc limit 10")) {
+      assertThat(describer.apply(text))
+          .as(text)
+          .isEqualTo(describePlan(database.getTemplate(text).getPlan()));
+    }
   }
 
   private static String describePlan(PlanNode node) {

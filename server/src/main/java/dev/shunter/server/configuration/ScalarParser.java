@@ -9,8 +9,6 @@ import java.net.URISyntaxException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.time.Instant;
-import java.time.format.DateTimeParseException;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -64,8 +62,6 @@ final class ScalarParser {
       return parseUri(text);
     } else if (type == Duration.class) {
       return Durations.parse(text);
-    } else if (type == Instant.class) {
-      return parseInstant(text);
     } else if (type == ByteSize.class) {
       return ByteSize.parse(text);
     } else if (type == ScramVerifier.class) {
@@ -126,14 +122,6 @@ final class ScalarParser {
       return parser.apply(text);
     } catch (NumberFormatException _) {
       throw new IllegalArgumentException("expected " + form);
-    }
-  }
-
-  private static Instant parseInstant(String text) {
-    try {
-      return Instant.parse(text.replace(' ', 'T'));
-    } catch (DateTimeParseException _) {
-      throw new IllegalArgumentException("expected a time such as 2026-01-31T12:00:00Z");
     }
   }
 

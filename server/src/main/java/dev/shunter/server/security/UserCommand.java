@@ -54,7 +54,6 @@ public final class UserCommand {
       Integer limit = connectionLimit != null ? connectionLimit : user.connectionLimit();
       return new UserEntry(
           user.password(),
-          user.createdAt(),
           Objects.requireNonNullElse(isAdministrator, user.administrator()),
           UsersFileEditor.editList(user.roles(), addedRoles, removedRoles),
           grants.applyTo(user.grants()),
@@ -77,7 +76,12 @@ public final class UserCommand {
           "a user name must have 1 to 63 characters, without colons or control characters");
     }
     UserEntry user =
-        new UserEntry(readPassword(), Instant.now(), false, List.of(), List.of(), null);
+        new UserEntry(
+            readPassword(),
+            false,
+            List.of(),
+            List.of(UserEntry.CREATION_PREFIX + Instant.now()),
+            null);
     editor.updateFile(
         (users, _) -> {
           if (users.putIfAbsent(name, attributes.applyTo(user)) != null) {
@@ -108,7 +112,6 @@ public final class UserCommand {
               name,
               new UserEntry(
                   password,
-                  user.createdAt(),
                   user.administrator(),
                   user.roles(),
                   user.grants(),
@@ -136,7 +139,7 @@ public final class UserCommand {
                     name,
                     user.administrator(),
                     user.roles(),
-                    user.grants(),
+                    user.listEffectiveGrants(),
                     Objects.toString(user.connectionLimit(), "none")));
     content
         .roles()

@@ -104,10 +104,10 @@ public final class UserDirectory {
     return new User(
         name,
         entry.password(),
-        entry.createdAt(),
+        entry.findCreationTime(),
         entry.administrator(),
         Set.copyOf(entry.roles()),
-        collectGrants(entry.grants(), entry.roles()),
+        collectGrants(entry.listEffectiveGrants(), entry.roles()),
         Objects.requireNonNullElse(entry.connectionLimit(), Integer.MAX_VALUE),
         collectLimits(entry.roles()),
         Set.of());

@@ -17,6 +17,7 @@ import java.nio.file.attribute.PosixFileAttributeView;
 import java.nio.file.attribute.PosixFileAttributes;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.format.DateTimeParseException;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,14 +30,34 @@ public record UsersFile(
     int formatVersion, Map<String, UserEntry> users, Map<String, RoleEntry> roles) {
   static final int FORMAT_VERSION = 1;
 
-  /** One entry of {@code users}. */
+  /**
+   * One entry of {@code users}.
+   *
+   * @param grants may contain {@code created_at=TIME}, which grants nothing. Releases that read
+   *     format 1 refuse an unknown key, but ignore and keep an unknown grant.
+   */
   public record UserEntry(
       ScramVerifier password,
-      @Nullable Instant createdAt,
       boolean administrator,
       List<String> roles,
       List<String> grants,
-      @Range(minimum = 0) @Nullable Integer connectionLimit) {}
+      @Range(minimum = 0) @Nullable Integer connectionLimit) {
+    static final String CREATION_PREFIX = "created_at=";
+
+    /** Returns {@code grants} without the time of creation. */
+    public List<String> listEffectiveGrants() {
+      return grants.stream().filter(grant -> !grant.startsWith(CREATION_PREFIX)).toList();
+    }
+
+    /** Returns the latest time of creation in {@code grants}, or null if there is none. */
+    @Nullable Instant findCreationTime() {
+      return grants.stream()
+          .filter(grant -> grant.startsWith(CREATION_PREFIX))
+          .map(grant -> Instant.parse(grant.substring(CREATION_PREFIX.length())))
+          .max(Instant::compareTo)
+          .orElse(null);
+    }
+  }
 
   /** One entry of {@code roles}. */
   public record RoleEntry(
@@ -64,10 +85,20 @@ public record UsersFile(
                     role ->
                         binder.addProblem(
                             "users." + name + ".roles", "role \"" + role + "\" does not exist")));
-    content.users.forEach((name, user) -> checkGrants(binder, "users." + name, user.grants));
+    content.users.forEach((name, user) -> checkUserGrants(binder, "users." + name, user));
     content.roles.forEach((name, role) -> checkGrants(binder, "roles." + name, role.grants));
     binder.throwIfInvalid();
     return content;
+  }
+
+  private static void checkUserGrants(RecordBinder binder, String path, UserEntry user) {
+    checkGrants(binder, path, user.listEffectiveGrants());
+    try {
+      user.findCreationTime();
+    } catch (DateTimeParseException _) {
+      binder.addProblem(
+          path + ".grants", "expected a time such as created_at=2026-01-31T12:00:00Z");
+    }
   }
 
   private static void checkGrants(RecordBinder binder, String path, List<String> grants) {
@@ -135,9 +166,6 @@ public record UsersFile(
   private static Map<String, Object> convertToMap(UserEntry user) {
     Map<String, Object> map = new LinkedHashMap<>();
     map.put("password", user.password.format());
-    if (user.createdAt != null) {
-      map.put("created_at", user.createdAt.toString());
-    }
     map.put("administrator", user.administrator);
     map.put("roles", escapeAll(user.roles));
     map.put("grants", escapeAll(user.grants));

@@ -8,6 +8,7 @@ import dev.shunter.core.concurrent.CancellationToken;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
 import dev.shunter.core.function.EvaluationContext;
+import dev.shunter.core.plan.PlanNode;
 import dev.shunter.core.type.Type;
 import dev.shunter.core.vector.BatchSource;
 import dev.shunter.pgwire.ClientConnection;
@@ -65,6 +66,7 @@ final class ClientSession implements Session, SessionContext {
   private volatile CancellationToken cancellation = new CancellationToken();
   private volatile String lastObservationId = "";
   private volatile @Nullable StatementRecorder recorder;
+  private volatile @Nullable QueryHandle runningQuery;
   private boolean isErrorRecorded;
   private @Nullable SettingValues reportedValues;
   private long reportedModelVersion = -1;
@@ -110,8 +112,14 @@ final class ClientSession implements Session, SessionContext {
     return script;
   }
 
-  <T> T runCounted(Supplier<T> query) {
-    return manager.runCounted(getUser(), query);
+  <T> T runCounted(QueryHandle query, Supplier<T> action) {
+    runningQuery = query;
+    return manager.runCounted(getUser(), action);
+  }
+
+  @Override
+  public PlanNode getRunningPlan() {
+    return Objects.requireNonNull(runningQuery).getQuery().getTemplate().getPlan();
   }
 
   private <T> T runMetered(CancellationToken token, Supplier<T> action) {

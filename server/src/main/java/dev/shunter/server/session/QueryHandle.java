@@ -149,6 +149,7 @@ final class QueryHandle {
     while (true) {
       QueryResult result =
           session.runCounted(
+              this,
               () ->
                   session
                       .getServices()
@@ -214,6 +215,7 @@ final class QueryHandle {
     }
     QueryResult result =
         session.runCounted(
+            this,
             () ->
                 session
                     .getServices()

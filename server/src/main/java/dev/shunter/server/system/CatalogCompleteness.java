@@ -1,6 +1,8 @@
 package dev.shunter.server.system;
 
 import dev.shunter.core.catalog.Table;
+import dev.shunter.core.catalog.View;
+import dev.shunter.core.plan.PlanNode;
 import dev.shunter.core.type.Type;
 import dev.shunter.server.catalog.CatalogSnapshot;
 import dev.shunter.server.catalog.Relation;
@@ -8,6 +10,7 @@ import dev.shunter.server.configuration.ConfigurationLoader;
 import dev.shunter.server.security.User;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -15,9 +18,9 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Refuses a listing of relations while the tables of a backend have never been read. A scan does
- * not know its query's conditions, so a query that has another schema or an object's OID among its
- * literals and parameters is answered, with a warning.
+ * Refuses a listing of relations while the tables of a backend have never been read. A query that
+ * is limited to the search path, or has another schema or an object's OID among its literals and
+ * parameters, is answered with a warning.
  */
 final class CatalogCompleteness {
   private static final Set<String> COLUMN_LISTINGS = Set.of("pg_attribute", "columns");
@@ -51,9 +54,18 @@ final class CatalogCompleteness {
     if (missingBackends.isEmpty()) {
       return;
     }
-    Set<Object> values =
-        parameters.stream().flatMap(CatalogCompleteness::splitValue).collect(Collectors.toSet());
-    boolean isRestricted = values.stream().anyMatch(value -> namesObject(catalog, value));
+    PlanNode plan = session.getRunningPlan();
+    Set<Object> objectNames = splitValues(CatalogConditions.listValues(plan, parameters, true));
+    objectNames.removeAll(splitValues(CatalogConditions.listValues(plan, parameters, false)));
+    Set<Object> values = splitValues(parameters);
+    values.removeAll(objectNames);
+    boolean requiresVisibility = CatalogConditions.requiresVisibility(plan);
+    if (requiresVisibility) {
+      values.add(View.TEMPORARY_SCHEMA);
+      values.addAll(session.getSearchPath());
+    }
+    boolean isRestricted =
+        requiresVisibility || values.stream().anyMatch(value -> namesObject(catalog, value));
     User user = session.getUser();
     for (String backend : missingBackends) {
       if (user.canUseSchema(backend)
@@ -76,6 +88,12 @@ final class CatalogCompleteness {
     }
   }
 
+  private static Set<Object> splitValues(List<@Nullable Object> values) {
+    return values.stream()
+        .flatMap(CatalogCompleteness::splitValue)
+        .collect(Collectors.toCollection(HashSet::new));
+  }
+
   /** Returns the elements of a list, and a text with its words, which a pattern may contain. */
   private static Stream<Object> splitValue(@Nullable Object value) {
     return switch (value) {
@@ -93,7 +111,8 @@ final class CatalogCompleteness {
       case Long oid ->
           Type.isBackendTypeOid(oid.intValue())
               || (catalog.findOwningRelation(oid) instanceof Relation relation
-                  && namesObject(catalog, relation.schema()))
+                  && (relation.schema().equals(View.TEMPORARY_SCHEMA)
+                      || namesObject(catalog, relation.schema())))
               || ObjectNames.findKey(catalog.getSchemaOids(), oid)
                   .filter(schema -> namesObject(catalog, schema))
                   .isPresent();

@@ -6,6 +6,7 @@ import dev.shunter.core.concurrent.CancellationToken;
 import dev.shunter.core.connector.BackendUnavailableException;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.function.EvaluationContext;
+import dev.shunter.core.plan.PlanNode;
 import dev.shunter.core.type.ObjectNameResolver;
 import dev.shunter.core.type.TypeKind;
 import dev.shunter.pgwire.StatementRegistry;
@@ -50,6 +51,9 @@ public interface SessionContext extends ObjectNameResolver {
   List<String> getSearchPath();
 
   Duration getStatementTimeout();
+
+  /** Returns the logical plan of the running query. */
+  PlanNode getRunningPlan();
 
   /** Returns the token of the running statement. */
   CancellationToken getCancellation();

@@ -61,6 +61,16 @@ class HiddenRowsTest {
     assertThat(runSql(administrator, "SELECT random() FROM reports.probe WHERE id = 5")).isEmpty();
   }
 
+  /** USER1, USER25. The aggregation may pass only the barrier of the temporary view. */
+  @Test
+  void hidesRowsFromATemporaryViewBelowAnAggregation() throws Exception {
+    runSql(
+        analyst,
+        "CREATE TEMP VIEW probe AS SELECT id FROM reports.visible"
+            + " JOIN (VALUES (1), (2)) s(x) ON x = 1 / (id - 5)");
+    assertThat(runSql(analyst, "SELECT count(*) FROM probe WHERE id = 5")).containsExactly("0");
+  }
+
   /** USER2. */
   @Test
   void hidesThePlanOfAFinishedQuery() throws Exception {

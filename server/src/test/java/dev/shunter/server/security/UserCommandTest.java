@@ -23,6 +23,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.yaml.snakeyaml.Yaml;
 
 class UserCommandTest {
   @TempDir Path directory;
@@ -48,6 +49,22 @@ class UserCommandTest {
     assertThat(user.canReadRelation("sales", "orders")).isFalse();
     assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(getFile())))
         .isEqualTo("rw-------");
+  }
+
+  /** USER27. Every release that reads format 1 refuses any other key. */
+  @Test
+  void writesOnlyTheKeysOfFormat1() throws Exception {
+    runCommand("secret\n", "user", "add", "ana", "--grant", "sales", "--connection-limit", "2");
+    Map<String, Map<String, Map<String, Object>>> root =
+        new Yaml().load(Files.readString(getFile()));
+    assertThat(root.get("users").get("ana"))
+        .containsOnlyKeys("password", "administrator", "roles", "grants", "connection_limit");
+    assertThat(UsersFile.read(getFile()).users().get("ana").listEffectiveGrants())
+        .containsExactly("sales");
+    Files.writeString(
+        getFile(), Files.readString(getFile()).replace("created_at=", "created_at=x"));
+    assertThat(runCommand("", "user", "list")).isOne();
+    assertThat(output.toString()).contains("users.ana.grants", "expected a time");
   }
 
   @Test

@@ -46,6 +46,7 @@ class PartialCatalogTest {
         "TABLE information_schema.tables",
         "SELECT 1 FROM pg_tables WHERE schemaname IN ('sales', 'archive')",
         "SELECT 1 FROM pg_tables WHERE schemaname <> 'pg_catalog'",
+        "SELECT 1 FROM pg_tables WHERE schemaname IN ('sales', 'archive') AND tablename = 'archive'",
         "SELECT 1 FROM information_schema.columns WHERE table_name = 'orders'",
         "SELECT 1 FROM information_schema.columns WHERE table_schema = 'team'",
         "SELECT to_regclass('archive.orders')",
@@ -68,6 +69,29 @@ class PartialCatalogTest {
         .hasSize(3);
     try (Connection analyst = node.connect("ana")) {
       assertThat(runSql(analyst, "SELECT tablename FROM pg_tables")).contains("orders");
+    }
+  }
+
+  /** USER29. */
+  @Test
+  void answersWhatIsLimitedToTheSearchPathOrNamesNoMissingSchema() throws SQLException {
+    String listing =
+        "SELECT relname FROM pg_class WHERE relname = '%s' AND %s pg_table_is_visible(oid)";
+    try (Connection client = node.connect("admin")) {
+      runSql(client, "SET search_path = sales", "CREATE TEMP VIEW v AS TABLE orders");
+      assertThat(runSql(client, listing.formatted("orders", ""))).containsExactly("orders");
+      assertThat(runSql(client, listing.formatted("SELECT archive_id FROM t", ""))).isEmpty();
+      assertThat(
+              runSql(
+                  client,
+                  "SELECT 1 FROM information_schema.columns"
+                      + " WHERE table_schema = 'sales' AND table_name ~ '^(archive_log)$'"))
+          .isEmpty();
+      assertThat(runSql(client, "SELECT 1 FROM pg_attribute WHERE attrelid = 'v'::regclass"))
+          .hasSize(3);
+      assertThat(catchState(client, listing.formatted("orders", "NOT"))).isEqualTo("HV00N");
+      runSql(client, "SET search_path = sales, archive");
+      assertThat(catchState(client, listing.formatted("orders", ""))).isEqualTo("HV00N");
     }
   }
 

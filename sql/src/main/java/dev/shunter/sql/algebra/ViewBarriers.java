@@ -7,15 +7,20 @@ import dev.shunter.core.expression.Expression.Cast;
 import dev.shunter.core.expression.Expression.ColumnReference;
 import dev.shunter.core.expression.Expression.Literal;
 import dev.shunter.core.expression.Expressions;
+import dev.shunter.core.plan.AggregateCall;
 import dev.shunter.core.plan.Assignment;
 import dev.shunter.core.plan.PlanNode;
+import dev.shunter.core.plan.PlanNode.Aggregate;
+import dev.shunter.core.plan.PlanNode.Filter;
 import dev.shunter.core.plan.PlanNode.Limit;
 import dev.shunter.core.plan.PlanNode.Project;
 import dev.shunter.core.plan.PlanNode.Scan;
+import dev.shunter.core.plan.PlanNode.Sort;
 import dev.shunter.core.plan.PlanNode.Union;
 import dev.shunter.core.plan.Plans;
 import dev.shunter.core.type.CoercionContext;
 import dev.shunter.core.type.Type;
+import dev.shunter.core.type.TypeKind;
 import dev.shunter.core.type.Types;
 import dev.shunter.sql.parameter.Constants;
 import java.util.HashSet;
@@ -53,6 +58,55 @@ public final class ViewBarriers {
   /** Tests whether {@code node} is a barrier below which {@code filter} may be evaluated. */
   public static boolean admitsFilter(PlanNode node, Expression filter) {
     return isBarrier(node) && isLeakproof(filter, findFallibleColumns(node));
+  }
+
+  /**
+   * Removes the barriers below a limit or an aggregation that have only leakproof operators with
+   * one input above them. Any other operator, also inside a view, keeps all barriers below it.
+   */
+  public static PlanNode removeUnneededBarriers(PlanNode plan) {
+    Set<Column> fallibleColumns = findFallibleColumns(plan);
+    // The final projection sees only the output of that limit or aggregation.
+    return plan instanceof Project
+        ? Plans.mapChildren(plan, input -> removeBarriers(input, fallibleColumns, false))
+        : removeBarriers(plan, fallibleColumns, false);
+  }
+
+  private static PlanNode removeBarriers(
+      PlanNode node, Set<Column> fallibleColumns, boolean hasReductionAbove) {
+    if (isBarrier(node)) {
+      return hasReductionAbove
+          ? removeBarriers(((Limit) node).input(), fallibleColumns, true)
+          : node;
+    }
+    boolean isInfallibleOperator =
+        switch (node) {
+          case Filter _, Project _, Sort _ -> true;
+          case Limit limit ->
+              !Constants.hasColumns(limit.count()) && !Constants.hasColumns(limit.offset());
+          case Aggregate aggregate ->
+              aggregate.calls().stream().noneMatch(ViewBarriers::canAggregateFail);
+          default -> false;
+        };
+    if (!isInfallibleOperator
+        || !PlanExpressions.getOwn(node).stream()
+            .allMatch(each -> isLeakproof(each, fallibleColumns))) {
+      return node;
+    }
+    boolean hasReduction = hasReductionAbove || node instanceof Limit || node instanceof Aggregate;
+    return Plans.mapChildren(node, input -> removeBarriers(input, fallibleColumns, hasReduction));
+  }
+
+  private static boolean canAggregateFail(AggregateCall call) {
+    return switch (call.function().getName()) {
+      case "count", "min", "max", "bool_and", "bool_or", "every" -> false;
+      case "sum", "avg" -> {
+        Type type = call.arguments().getFirst().type();
+        yield !Types.isInteger(type)
+            && !(type.kind() == TypeKind.NUMERIC && type.precision() != Type.UNCONSTRAINED);
+      }
+      default -> true;
+    };
   }
 
   private static boolean hidesRows(PlanNode view) {

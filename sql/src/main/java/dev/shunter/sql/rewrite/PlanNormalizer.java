@@ -6,6 +6,7 @@ import dev.shunter.sql.Laziness;
 import dev.shunter.sql.algebra.LazyEvaluation;
 import dev.shunter.sql.algebra.PlanExpressions;
 import dev.shunter.sql.algebra.PlanFactory;
+import dev.shunter.sql.algebra.ViewBarriers;
 import dev.shunter.sql.lexer.SqlLimit;
 import org.jspecify.annotations.Nullable;
 
@@ -48,6 +49,9 @@ public final class PlanNormalizer {
     }
     plan = liftExpressions(new ColumnPruner(false).pruneColumns(plan), factory);
     checkDepth(plan, 1);
+    if (ViewBarriers.containsBarrier(plan)) {
+      plan = liftExpressions(ViewBarriers.removeUnneededBarriers(plan), factory);
+    }
     // Filters and limits go first, because a domain join copies the left input as it is then.
     plan = FilterPushdown.pushFilters(JoinSimplifier.simplifyJoins(plan));
     plan = ScalarSubqueryLifter.liftSubqueries(JoinSimplifier.createAntiJoins(plan, factory));

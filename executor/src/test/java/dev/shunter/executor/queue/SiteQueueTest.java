@@ -130,6 +130,15 @@ class SiteQueueTest {
     assertThat(site.queries).anyMatch(query -> query.isRefused);
   }
 
+  @Test
+  void recoveryToleratesASteadyBacklogOnlyForAWhile() {
+    site.clients.startRecovery();
+    site.runSeconds(2, () -> site.addArrivals("pool", 0, 200, 80));
+    site.runSeconds(68, () -> site.addArrivals("pool", 0, 102, 80));
+    assertThat(site.queries).noneMatch(query -> query.isRefused && query.arrivalMillis < 40_000);
+    assertThat(site.queries).anyMatch(query -> query.isRefused);
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {1, 3, 100})
   void usersDivideABusySiteByTheirShares(int share) {

@@ -159,7 +159,7 @@ final class SimulatedQuery implements RaceDriver {
             switch (run.getRole()) {
               case INCUMBENT -> "client";
               case EXPERIMENT -> "";
-              case HEDGE -> SlotRequest.HEDGE_USER;
+              case HEDGE -> attempts.isEmpty() ? "client" : SlotRequest.HEDGE_USER;
             },
             result ->
                 scheduleEvent(

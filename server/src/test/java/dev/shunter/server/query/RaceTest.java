@@ -24,7 +24,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * A stalled statement never ends by itself, so an answer proves that a hedge has won. Without an
@@ -76,9 +76,10 @@ class RaceTest {
 
   /** KC2: the hedges wait for the only worker, which a stalled incumbent has. */
   @ParameterizedTest
-  @ValueSource(ints = {1, 8, 30})
-  void aggregatesThatOccupyEveryWorkerYieldToTheirHedges(int clientCount) throws Exception {
-    startNode(1, 32);
+  @CsvSource({"1, 32, 1", "1, 32, 8", "1, 32, 30", "4, 16, 12"})
+  void aggregatesThatOccupyEveryWorkerYieldToTheirHedges(
+      int workerCount, int connectionCount, int clientCount) throws Exception {
+    startNode(workerCount, connectionCount);
     backend.shouldStall = fragment -> containsNode(fragment, PlanNode.Aggregate.class);
     try (ExecutorService clients = Executors.newVirtualThreadPerTaskExecutor()) {
       Callable<List<String>> client = () -> runQuery(AGGREGATE);

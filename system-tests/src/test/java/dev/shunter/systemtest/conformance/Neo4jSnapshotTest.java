@@ -7,10 +7,13 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 import dev.shunter.core.concurrent.ParallelTasks;
 import dev.shunter.core.connector.BackendSession;
 import dev.shunter.core.connector.PushdownRejectedException;
+import dev.shunter.core.connector.RepeatTimeBudget;
 import dev.shunter.core.connector.RetainedSnapshot;
 import dev.shunter.core.connector.SessionOptions;
 import dev.shunter.core.connector.SnapshotChangedException;
+import dev.shunter.core.connector.SpareConnections;
 import dev.shunter.systemtest.conformance.ConnectorHarness.BoundFragment;
+import dev.shunter.systemtest.support.Conditions;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -85,6 +88,27 @@ final class Neo4jSnapshotTest extends Neo4jFixture {
       declared.prepareQuery("SELECT code FROM sku").readRows(session);
 
       assertThatThrownBy(session::verifySnapshot).isInstanceOf(SnapshotChangedException.class);
+    }
+  }
+
+  /** HIST13: the query has spent its time in the queue, behind repeats that succeed. */
+  @Test
+  void repeatsAReadBeyondTheTimeBudgetOnceWritersHaveStopped() throws InterruptedException {
+    RepeatTimeBudget budget = new RepeatTimeBudget();
+    long deadlineNanos = System.nanoTime() + Duration.ofMinutes(1).toNanos();
+    var options =
+        new SessionOptions(true, 1, deadlineNanos, SpareConnections.NONE, List.of(), budget);
+    try (BackendSession session = harness.getConnector().openSession(options)) {
+      readBalance(session, 1);
+      runCypher("CREATE (:other)");
+      readBalance(session, 2);
+      budget.startCharge();
+      Conditions.waitUntil("the budget is exhausted", Duration.ofMinutes(1), budget::isExhausted);
+      harness.getConnector().checkHealth();
+
+      session.verifySnapshot();
+
+      assertThat(session.findSnapshotId()).isNotNull();
     }
   }
 

@@ -17,6 +17,8 @@ final class BookmarkCache {
   /** The assumed time between the commits of a graph that is written. */
   private static final long COMMIT_INTERVAL_NANOS = Duration.ofMillis(20).toNanos();
 
+  private static final long PAUSE_NANOS = Duration.ofSeconds(1).toNanos();
+
   private record Reading(
       String bookmark, String previousBookmark, long readNanos, long changeNanos) {}
 
@@ -41,6 +43,12 @@ final class BookmarkCache {
   boolean hasRecentCommit() {
     Reading reading = latestReading;
     return reading != null && System.nanoTime() - reading.changeNanos < WRITE_ACTIVITY_NANOS;
+  }
+
+  /** Tests whether the latest bookmark was read again over a second after it first appeared. */
+  boolean haveWritersPaused() {
+    Reading reading = latestReading;
+    return reading != null && reading.readNanos - reading.changeNanos > PAUSE_NANOS;
   }
 
   /** Tests whether the usual or the current interval between the observed commits is longer. */

@@ -201,9 +201,11 @@ final class SnapshotProof {
     }
   }
 
-  /** Reads that are too slow for a restarted server fit once it is warm. */
+  /** A read will succeed once a restarted server is warm, or in its turn while writers pause. */
   private boolean hasTimedOut() {
-    return options.repeatBudget().isExhausted() && !runner.getBackend().isWarmingUp();
+    return options.repeatBudget().isExhausted()
+        && !runner.getBackend().isWarmingUp()
+        && !runner.getBackend().getBookmarks().haveWritersPaused();
   }
 
   private State readState(List<StatementRead> reads) {

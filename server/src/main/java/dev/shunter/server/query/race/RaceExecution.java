@@ -207,6 +207,8 @@ final class RaceExecution implements RaceDriver {
     CancellationToken cancellation = new CancellationToken();
     request.cancellation().addListener(cancellation::cancel);
     long deadlineNanos = request.deadlineNanos();
+    // The hedge of a deferred incumbent is the query's only run, and takes its place in the queues.
+    boolean isPrimary = run.getRole() == Role.INCUMBENT || states.isEmpty();
     Attempt.Limits limits =
         run.getRole() == Role.EXPERIMENT
             ? new Attempt.Limits(
@@ -222,7 +224,7 @@ final class RaceExecution implements RaceDriver {
                 cancellation,
                 0,
                 Attempt.Kind.QUERY,
-                run.getRole() == Role.INCUMBENT ? request.user() : SlotRequest.HEDGE_USER,
+                isPrimary ? request.user() : SlotRequest.HEDGE_USER,
                 repeatBudget);
     Attempt attempt =
         new Attempt(
@@ -235,8 +237,7 @@ final class RaceExecution implements RaceDriver {
     attempt.avoidStalls(run.getStalls());
     RunState state = new RunState(attempt, cancellation);
     states.put(run, state);
-    // The hedge of a deferred incumbent is the query's only run.
-    if (run.getRole() == Role.INCUMBENT || states.size() == 1) {
+    if (isPrimary) {
       incumbentListener.accept(attempt);
     }
     services.timer().addRace(race);

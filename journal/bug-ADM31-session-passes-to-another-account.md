@@ -13,3 +13,6 @@ there was rejected, because a new salt for the same password would fail a sign-i
 
 **Test.** `AccountIdentityTest.closesTheSessionOfAReplacedAccount`,
 `LdapTest.closesASessionWhoseNameEntersTheUsersFile`.
+
+**Follow-up.** `is_superuser` kept its value from the sign-in. It follows the session's current user
+(`AccountIdentityTest.reportsAPromotionAndADemotion`).

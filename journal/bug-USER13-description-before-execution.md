@@ -12,3 +12,7 @@ next message. If that is the portal's Execute, the description is that of the re
 described earlier still gets 0A000, as in PostgreSQL. Cost: none.
 
 **Test.** `StaleCatalogTest.describesAnUnpreparedQueryWithTheColumnsOfItsResult`.
+
+**Open.** A Describe of the statement, rather than its portal, is answered from the cached catalog, so its first
+execution after DDL gets 0A000. An exact answer needs a discovery at every such Describe
+(`StaleCatalogTest.describesANewStatementWithTheCurrentColumns`, an expected failure).

@@ -12,3 +12,6 @@ generated. That text depends on the table's definition, so the statement is anal
 execution, and repeated if the text differs. Cost: discovery reads `attgenerated`.
 
 **Test.** `PostgresSessionTest.copiesATableWithoutItsChildrenAndGeneratedColumns`.
+
+**Follow-up.** A generated column in the column list gets 42P10, as in PostgreSQL
+(`PostgresSessionTest.refusesAGeneratedColumnInTheListOfCopy`).

@@ -13,4 +13,5 @@ it. Cost: `check-config` of 98c91eca warns that the entry matches no relation. T
 view's owner, so the releases disagree on the owner of a view that such a new account creates during the upgrade, and
 refuse to read it; replacing it as an administrator repairs it.
 
-**Test.** `UserCommandTest.writesOnlyTheKeysOfFormat1`; `AccountIdentityTest` still covers ADM17 and ADM31.
+**Test.** `UserCommandTest.writesOnlyTheKeysOfFormat1`; `AccountIdentityTest` still covers ADM17 and ADM31,
+and has the view's owner as an expected failure.

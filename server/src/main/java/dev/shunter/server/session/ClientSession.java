@@ -1,6 +1,7 @@
 package dev.shunter.server.session;
 
 import static dev.shunter.server.settings.SettingDefinitions.ISOLATION;
+import static dev.shunter.server.settings.SettingDefinitions.IS_SUPERUSER;
 import static dev.shunter.server.settings.SettingDefinitions.LAST_OBSERVATION_ID;
 import static dev.shunter.server.settings.SettingDefinitions.MODEL_VERSION;
 
@@ -69,6 +70,7 @@ final class ClientSession implements Session, SessionContext {
   private volatile @Nullable QueryHandle runningQuery;
   private boolean isErrorRecorded;
   private @Nullable SettingValues reportedValues;
+  private boolean isReportedAdministrator;
   private long reportedModelVersion = -1;
 
   ClientSession(
@@ -263,11 +265,15 @@ final class ClientSession implements Session, SessionContext {
 
   private void reportSettings() {
     SettingValues values = settings.getValues();
-    if (!values.equals(reportedValues)) {
+    boolean isAdministrator = user.isAdministrator();
+    if (!values.equals(reportedValues) || isAdministrator != isReportedAdministrator) {
       reportedValues = values;
+      isReportedAdministrator = isAdministrator;
       for (Setting setting : SettingDefinitions.getAll()) {
         if (setting.isReported()) {
-          connection.reportParameter(setting.name(), values.getValue(setting.name()));
+          String name = setting.name();
+          connection.reportParameter(
+              name, name.equals(IS_SUPERUSER) ? getSetting(name) : values.getValue(name));
         }
       }
     }
@@ -388,6 +394,7 @@ final class ClientSession implements Session, SessionContext {
     return switch (setting == null ? "" : setting.name()) {
       case MODEL_VERSION -> Long.toString(services.engine().readModelVersion());
       case LAST_OBSERVATION_ID -> lastObservationId;
+      case IS_SUPERUSER -> user.isAdministrator() ? "on" : "off";
       case ISOLATION -> transaction.getIsolationLevel();
       default -> settings.getValues().findValue(name);
     };

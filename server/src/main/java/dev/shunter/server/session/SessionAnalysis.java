@@ -36,6 +36,7 @@ final class SessionAnalysis {
           SqlState.UNDEFINED_OBJECT,
           SqlState.DATATYPE_MISMATCH,
           SqlState.CANNOT_COERCE,
+          SqlState.INVALID_COLUMN_REFERENCE,
           SqlState.INVALID_TEXT_REPRESENTATION);
 
   /** The SQLSTATE classes that no view causes: transactions, resources and interventions. */

@@ -172,7 +172,6 @@ public final class SessionManager implements SessionFactory, AutoCloseable {
     return new SettingValues(
         Map.of(
             SettingDefinitions.SESSION_AUTHORIZATION, user.name(),
-            SettingDefinitions.IS_SUPERUSER, user.isAdministrator() ? "on" : "off",
             SettingDefinitions.NODE, services.nodeName(),
             SettingDefinitions.STATEMENT_TIMEOUT, Durations.format(timeout)));
   }

@@ -17,6 +17,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.postgresql.PGConnection;
 
 /** Two accounts that have the same name, one after the other. */
 class AccountIdentityTest {
@@ -50,6 +51,35 @@ class AccountIdentityTest {
       assertThat(catchState(session, "TABLE sales.salaries")).isNotNull();
       waitUntil(() -> assertThat(session.isValid(10)).isFalse());
     }
+  }
+
+  /** The parameter {@code is_superuser} follows the users file. */
+  @Test
+  void reportsAPromotionAndADemotion() throws Exception {
+    try (Connection session = node.connect("max")) {
+      for (String value : new String[] {"on", "off"}) {
+        applyCommands("user alter max --" + (value.equals("on") ? "" : "no-") + "administrator");
+        assertThat(runSql(session, "SHOW is_superuser")).containsExactly(value);
+        assertThat(session.unwrap(PGConnection.class).getParameterStatus("is_superuser"))
+            .isEqualTo(value);
+      }
+    }
+  }
+
+  /** USER27. A planner of 98c91eca ignores {@code created_at}, and stores a plain name as owner. */
+  @Test
+  @KnownBug(id = "USER27", symptom = "owner")
+  void readsAViewThatAnEarlierReleaseCreatedForANewAccount() throws Exception {
+    Path usersFile = directory.resolve("users.yaml");
+    String content = Files.readString(usersFile);
+    node.writeUsers(content.replaceAll("created_at=[^Z]+Z", "sales.orders"));
+    runSql(administrator, "SELECT pg_reload_conf()");
+    try (Connection session = node.connect("max")) {
+      runSql(session, "CREATE VIEW team.sums AS TABLE sales.orders");
+    }
+    node.writeUsers(content);
+    runSql(administrator, "SELECT pg_reload_conf()");
+    assertThat(runSql(administrator, "TABLE team.sums")).hasSize(10);
   }
 
   /** ADM17. */

@@ -100,6 +100,17 @@ class StaleCatalogTest {
         .containsExactly("1|n,1|1.50|1");
   }
 
+  /** USER13, for a Describe of the statement. An earlier discovery can find the column. */
+  @Test
+  @KnownBug(id = "USER13", symptom = "expected: 4\\s+but was: 3", isIntermittent = true)
+  void describesANewStatementWithTheCurrentColumns() throws SQLException {
+    runSql(connection, "TABLE sales.orders");
+    node.backend.hasAddedColumn = true;
+    try (PreparedStatement statement = connection.prepareStatement("SELECT * FROM sales.orders")) {
+      assertThat(statement.getMetaData().getColumnCount()).isEqualTo(4);
+    }
+  }
+
   /** USER24. pgJDBC keeps the description that precedes the error of a named statement. */
   @Test
   void keepsTheColumnsThatAFailedExecutionDescribed() throws SQLException {

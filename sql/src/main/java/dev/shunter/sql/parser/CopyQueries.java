@@ -1,6 +1,8 @@
 package dev.shunter.sql.parser;
 
 import dev.shunter.core.catalog.Table;
+import dev.shunter.core.error.SqlException;
+import dev.shunter.core.error.SqlState;
 import dev.shunter.core.text.Quoting;
 import dev.shunter.sql.PreparedQuery;
 import dev.shunter.sql.QueryTemplate;
@@ -20,6 +22,9 @@ final class CopyQueries {
     for (Table table : template.getTables()) {
       if (table.handle() instanceof Table.InheritanceMember member && isNamed(table, template)) {
         List<String> generatedNames = member.generatedColumnNames();
+        if (!columnsText.equals("*")) {
+          requireStoredColumns(template.getOutputNames(), generatedNames);
+        }
         String storedColumnsText =
             !columnsText.equals("*") || generatedNames.isEmpty()
                 ? columnsText
@@ -32,6 +37,16 @@ final class CopyQueries {
       }
     }
     return query;
+  }
+
+  private static void requireStoredColumns(List<String> names, List<String> generatedNames) {
+    for (String name : names) {
+      if (generatedNames.contains(name)) {
+        throw new SqlException(
+                SqlState.INVALID_COLUMN_REFERENCE, "column \"" + name + "\" is a generated column")
+            .withHint("Use COPY (SELECT ...) TO STDOUT.");
+      }
+    }
   }
 
   /** Tests whether the query names {@code table} itself, and not a view of it. */

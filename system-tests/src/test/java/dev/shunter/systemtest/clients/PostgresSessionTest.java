@@ -120,6 +120,25 @@ class PostgresSessionTest {
     }
   }
 
+  /** USER14. */
+  @Test
+  void refusesAGeneratedColumnInTheListOfCopy() throws Exception {
+    Sql.executeStatement(
+        backend,
+        """
+        CREATE TABLE store.sizes (id int, twice int GENERATED ALWAYS AS (id * 2) STORED);
+        INSERT INTO store.sizes VALUES (1)""");
+    String command = "COPY store.sizes (id, twice) TO STDOUT";
+    try (Connection connection = DriverManager.getConnection(url)) {
+      for (Connection each : List.of(backend, connection)) {
+        assertThatThrownBy(() -> copyOut(each, command))
+            .hasFieldOrPropertyWithValue("SQLState", "42P10");
+      }
+      Sql.executeStatement(backend, "ALTER TABLE store.sizes ALTER twice DROP EXPRESSION");
+      assertThat(copyOut(connection, command)).isEqualTo("1\t2\n");
+    }
+  }
+
   private static void addLabel(String label) throws SQLException {
     Sql.executeStatement(backend, "ALTER TYPE store.status ADD VALUE '" + label + "'");
     Sql.executeStatement(backend, "INSERT INTO store.bills VALUES (2, '" + label + "')");

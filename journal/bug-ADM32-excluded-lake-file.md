@@ -7,6 +7,11 @@ table `hr`.
 
 **Fix.** Discovery and queries refuse an undeclared directory if `exclude` matches the name that one of its files could have.
 
-**Cost.** `exclude: ["orders_*"]` also hides the table of `orders/data.parquet`, until its path is declared.
+The first version also hid the table of `orders/data.parquet` under `exclude: ["orders_*"]`. `FileExclusions` therefore applies no leading
+or trailing wildcard to a generic file name, unless the planner has seen that file as a table.
 
-**Test.** `LayoutTest.neverServesAnExcludedFileAsAPartOfItsDirectory`.
+**Cost.** `orders_*` hides `orders/refunds.parquet` until its path is declared: it cannot be told from `hr/salaries.parquet` under `hr_*`.
+After a restart, `hr_*` does not hide a remaining `hr/data.parquet`; its exact name does.
+
+**Test.** `LayoutTest.neverServesAnExcludedFileAsAPartOfItsDirectory`, `appliesNoWildcardToAGenericFileName`,
+`keepsAnExcludedTableWithAGenericFileNameHidden`.

@@ -6,7 +6,8 @@
 
 **Fix.** Files with field ids are refused if their name has a UUID, or if they lie in the data path of any Iceberg metadata in the lake.
 Field ids alone would refuse Protobuf's plain files. A writer with other names, whose metadata is outside the lake, cannot be recognized.
+The first version applied the rule on names to declared tables too, which left no way to serve plain files with a UUID. A declaration overrides it.
 
 **Cost.** Where a plain table has field ids, discovery reads one metadata file per Iceberg table; not measured.
 
-**Test.** `IcebergTest.neverServesADataDirectoryAsAPlainTable`.
+**Test.** `IcebergTest.neverServesADataDirectoryAsAPlainTable`, `LayoutTest.servesDeclaredFilesWithFieldIdsAndAUuid`.

@@ -10,3 +10,6 @@ collide. Of keys that are truly equal, the last counts, as the Parquet format sp
 **Cost.** None.
 
 **Test.** `ParquetFormatTest.keepsEveryKeyOfAMap`, `refusesMapKeysThatDifferOnlyInNanoseconds`.
+
+**Follow-up.** The first fix also refused a timestamp or struct key that was merely repeated. The reader compares the stored values of keys with
+one text, and the last value of equal keys counts (`ParquetFormatTest.takesTheLastValueOfARepeatedTimestampKey`).

@@ -12,4 +12,5 @@ one tick can still be missed, as in KA10.
 **Cost.** One more `stat` per listed file, and `chmod` or a new hard link causes a retry. Planners of different releases disagree on
 versions, so they cannot share splits during an upgrade.
 
-**Test.** `SnapshotTest.seesAFileThatIsReplacedInPlaceWithItsModificationTime`. The wait has no test.
+**Test.** `SnapshotTest.seesAFileThatIsReplacedInPlaceWithItsModificationTime`. The wait:
+`ConcurrentWriterTest.returnsNoFooterWithinTheResolutionOfTheChangeTime`.

@@ -6,7 +6,6 @@ import dev.shunter.connector.lake.snapshot.ListedObjects;
 import dev.shunter.connector.lake.snapshot.ListingKey;
 import dev.shunter.connector.lake.snapshot.ListingKey.Directory;
 import dev.shunter.connector.lake.store.ReadScope;
-import dev.shunter.connector.lake.store.StoredObject;
 import dev.shunter.connector.lake.table.DataFile;
 import dev.shunter.connector.lake.table.DataPaths;
 import dev.shunter.connector.lake.table.LogEntry;
@@ -24,7 +23,6 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
 
@@ -108,9 +106,8 @@ final class FileFinder {
       }
       keys = nextKeys;
     }
-    if (!files.isEmpty() && !hasDefiningFiles(unverifiedColumns, snapshot, tableFiles)) {
-      var _ =
-          getEntries(snapshot.pinListings(List.of(wholeKey)).getFirst(), true, tableFiles, scope);
+    if (!files.isEmpty()) {
+      tableFiles.verifyColumns(fragment.getTable(), unverifiedColumns, scope);
     }
     return files;
   }
@@ -125,31 +122,6 @@ final class FileFinder {
           "table " + fragment.getTable() + " has a new column; repeat the query");
     }
     return entries;
-  }
-
-  /**
-   * Tests whether the files that gave {@code columns} their types at the last discovery are
-   * unchanged.
-   */
-  private boolean hasDefiningFiles(
-      Set<TableColumn> columns, LakeSnapshot snapshot, TableFiles tableFiles) {
-    List<StoredObject> objects =
-        columns.stream()
-            .map(
-                column ->
-                    tableFiles
-                        .getSchemaChanges()
-                        .findDefiningFile(fragment.getHandle().prefix(), column))
-            .filter(Objects::nonNull)
-            .distinct()
-            .toList();
-    return objects.isEmpty()
-        || snapshot
-            .pinListings(objects.stream().map(object -> createWholeKey(object.path())).toList())
-            .stream()
-            .flatMap(listing -> listing.getObjects().stream())
-            .toList()
-            .equals(objects);
   }
 
   private static Directory createWholeKey(String prefix) {

@@ -53,7 +53,8 @@ final class LakeConnector implements SplittingConnector {
     TableFiles tableFiles =
         new TableFiles(
             layout,
-            new FileSummaries(footers),
+            store,
+            new FileSummaries(store, footers),
             new UnfinishedFiles(backendName, store, footers),
             new TableVersions(new MetadataFiles(configuration.location(), store, footers)));
     catalog =

@@ -194,6 +194,23 @@ final class DeltaTest extends MockS3Suite {
         .hasMessageContainingAll("Ab", "aB", "both match");
   }
 
+  /** FILE25. */
+  @Test
+  void distinguishesSiblingsThatDifferInCase() throws Exception {
+    Object struct =
+        createStruct(formatField("ab", "long", 5, "ab"), formatField("AB", "long", 6, "AB"));
+    commitActions(
+        createProtocol(),
+        createMetadata(
+            "none",
+            formatField("s", struct, 1, "s"),
+            formatField("S", "long", 3, "S"),
+            formatField("P", "string", 4, "P")),
+        addFile("1.parquet", "SELECT {'AB': 1} AS s, 'stored' AS \"P\"", "x"));
+    assertThat(readRows(connector, createScan(connector, "silver_rates")))
+        .containsExactly("{\"AB\": 1, \"ab\": null}|NULL|stored|x");
+  }
+
   /** FILE3. */
   @Test
   void matchesStructMembersByPhysicalName() throws Exception {

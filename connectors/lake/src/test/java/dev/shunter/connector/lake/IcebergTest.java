@@ -8,6 +8,9 @@ import static dev.shunter.connector.lake.LakeFixture.writeQuery;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.sun.net.httpserver.HttpServer;
 import dev.shunter.connector.lake.iceberg.IcebergCatalog;
 import dev.shunter.core.connector.BackendUnavailableException;
@@ -27,6 +30,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.stream.Stream;
 import org.apache.iceberg.BaseTable;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DataFiles;
@@ -209,27 +213,54 @@ final class IcebergTest {
   /** FILE1. */
   @Test
   void neverServesADeltaLogThatIcebergHasOvertaken() throws Exception {
-    DataFile file = appendRows(1, 2);
-    Path commit =
-        Files.createDirectory(Path.of(table.location(), "_delta_log"))
-            .resolve("%020d.json".formatted(0));
-    Files.writeString(
-        commit,
-        """
-        {"protocol":{"minReaderVersion":1,"minWriterVersion":2}}
-        {"metaData":{"id":"x","format":{"provider":"parquet"},"partitionColumns":[],"configuration":{},"schemaString":"%s"}}
-        {"add":{"path":"data/0.parquet","partitionValues":{},"size":%d,"modificationTime":0,"dataChange":true}}
-        """
-            .formatted(
-                "{'type':'struct','fields':[{'name':'id','type':'integer','nullable':true,'metadata':{}}]}"
-                    .replace("'", "\\\""),
-                file.fileSizeInBytes()));
+    Path commit = writeDeltaCommit(appendRows(1, 2), "");
     Files.setLastModifiedTime(commit, FileTime.fromMillis(0));
     Scan scan = createScan(connector, "silver_rates");
     assertThat(readRows(connector, scan)).containsExactly("1");
     appendRows(2, 3);
     assertThatThrownBy(() -> readRows(connector, scan))
         .hasMessageContaining("newer than its Delta log");
+  }
+
+  /** FILE27. The modification times contradict the order of the commits. */
+  @Test
+  void ordersDeltaAndIcebergByTheTimesInTheirCommits() throws Exception {
+    DataFile file = appendRows(1, 2);
+    appendRows(2, 3);
+    String commitInfo = "{\"commitInfo\":{\"timestamp\":%d}}\n";
+    long laterMillis = System.currentTimeMillis() + 60_000;
+    Path commit = writeDeltaCommit(file, commitInfo.formatted(laterMillis));
+    Files.setLastModifiedTime(commit, FileTime.fromMillis(0));
+    assertThat(readTable()).containsExactly("1");
+    Files.delete(commit);
+    Files.delete(commit.getParent());
+    Files.setLastModifiedTime(
+        writeDeltaCommit(file, commitInfo.formatted(1)), FileTime.fromMillis(laterMillis));
+    assertThat(findReasons(connector).get("silver_rates")).contains("newer than its Delta log");
+  }
+
+  /** FILE28. PyIceberg's summary counts the removed file once, and mentions no duplicate. */
+  @Test
+  void readsATableAfterAnUnreportedRemovalOfDuplicates() throws Exception {
+    DataFile file = appendRows(1, 2);
+    table.newAppend().appendFile(file).commit();
+    appendRows(2, 3);
+    table.newDelete().deleteFile(file).commit();
+    try (Stream<Path> paths = Files.list(Path.of(table.location(), "metadata"))) {
+      for (Path path : paths.filter(path -> path.toString().endsWith(".json")).toList()) {
+        JsonNode metadata = new ObjectMapper().readTree(path.toFile());
+        for (JsonNode summary : metadata.findValues("summary")) {
+          if (summary.has("deleted-data-files")) {
+            ((ObjectNode) summary)
+                .put("deleted-data-files", "1")
+                .put("total-data-files", "2")
+                .remove("deleted-duplicate-files");
+          }
+        }
+        Files.writeString(path, metadata.toString());
+      }
+    }
+    assertThat(readIds()).containsExactly("2");
   }
 
   /** FILE18. */
@@ -409,6 +440,25 @@ final class IcebergTest {
     assertThat(findReasons(connector))
         .containsOnlyKeys("known", "named")
         .allSatisfy((_, reason) -> assertThat(reason).contains("Iceberg"));
+  }
+
+  private Path writeDeltaCommit(DataFile file, String firstLines) throws Exception {
+    Path commit =
+        Files.createDirectory(Path.of(table.location(), "_delta_log"))
+            .resolve("%020d.json".formatted(0));
+    Files.writeString(
+        commit,
+        firstLines
+            + """
+        {"protocol":{"minReaderVersion":1,"minWriterVersion":2}}
+        {"metaData":{"id":"x","format":{"provider":"parquet"},"partitionColumns":[],"configuration":{},"schemaString":"%s"}}
+        {"add":{"path":"data/0.parquet","partitionValues":{},"size":%d,"modificationTime":0,"dataChange":true}}
+        """
+                .formatted(
+                    "{'type':'struct','fields':[{'name':'id','type':'integer','nullable':true,'metadata':{}}]}"
+                        .replace("'", "\\\""),
+                    file.fileSizeInBytes()));
+    return commit;
   }
 
   private void commitEqualityDeletes(String query, String fieldIds, int... keyFieldIds)

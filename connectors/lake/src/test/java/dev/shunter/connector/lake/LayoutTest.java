@@ -25,6 +25,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -282,6 +283,54 @@ final class LayoutTest {
         Plans.createScan(connector.discoverRelations(filter).tables().getFirst(), List.of(0));
     writeQuery(directory.resolve("hr/salaries.parquet"), "SELECT 'Leeds' AS site");
     assertThatThrownBy(() -> readRows(connector, outdatedScan)).hasMessageContaining("excluded");
+    Files.delete(directory.resolve("hr/sites.parquet"));
+    assertThat(connector.discoverRelations(filter).tables()).isEmpty();
+  }
+
+  /** FILE26. */
+  @Test
+  void readsFilesWithADateOrHashSuffixAndReportsOmittedOnes() throws Exception {
+    writeFiles("t/a.parquet", "t/a.parquet.20250101", "t/a.parquet.3fa2b1c9", "t/tmp_a.parquet");
+    assertThat(readTable("t")).containsExactly("0", "1", "2");
+    assertThat(findReasons(connector)).containsOnlyKeys("t/tmp_a.parquet");
+  }
+
+  /** FILE17. */
+  @Test
+  void servesDeclaredFilesWithFieldIdsAndAUuid() throws Exception {
+    writeQuery(
+        directory.resolve("t/data_" + UUID.randomUUID() + ".parquet"),
+        "SELECT 1 AS id",
+        "FIELD_IDS auto");
+    declarePaths(Map.of("t", "t"));
+    assertThat(readTable("t")).containsExactly("1");
+  }
+
+  /** ADM32. */
+  @ParameterizedTest
+  @CsvSource({
+    "orders_.*, data, 1",
+    "orders_.*, orders, 1",
+    ".*_data, data, 1",
+    "orders_data, data, 0",
+    "orders_.*, refunds, 0"
+  })
+  void appliesNoWildcardToAGenericFileName(String pattern, String fileName, int expectedCount)
+      throws Exception {
+    writeFiles("orders/" + fileName + ".parquet");
+    RelationFilter filter =
+        RelationFilter.createDifference(RelationFilter.ALL, (_, name) -> name.matches(pattern));
+    assertThat(connector.discoverRelations(filter).tables()).hasSize(expectedCount);
+  }
+
+  /** ADM32. */
+  @Test
+  void keepsAnExcludedTableWithAGenericFileNameHidden() throws Exception {
+    RelationFilter filter =
+        RelationFilter.createDifference(RelationFilter.ALL, (_, name) -> name.startsWith("hr_"));
+    writeQuery(directory.resolve("hr/data.parquet"), "SELECT 9000 AS pay");
+    writeQuery(directory.resolve("hr/sites.parquet"), "SELECT 'Hull' AS site");
+    assertThat(connector.discoverRelations(filter).tables()).isEmpty();
     Files.delete(directory.resolve("hr/sites.parquet"));
     assertThat(connector.discoverRelations(filter).tables()).isEmpty();
   }

@@ -131,6 +131,26 @@ final class ParquetFormatTest {
         .hasMessageContaining("two keys");
   }
 
+  /** FILE4. */
+  @ParameterizedTest
+  @CsvSource({"MILLIS", "MICROS", "NANOS"})
+  void takesTheLastValueOfARepeatedTimestampKey(String unit) throws Exception {
+    writeRecords(
+        directory.resolve("t.parquet"),
+        "optional group v (MAP) {repeated group key_value {required int64 key (TIMESTAMP(%s,false)); optional int32 value;}}"
+            .formatted(unit),
+        Map.of(),
+        WriterVersion.PARQUET_1_0,
+        1,
+        (row, _) -> {
+          var map = row.addGroup("v");
+          map.addGroup("key_value").append("key", 0L).append("value", 1);
+          map.addGroup("key_value").append("key", 0L).append("value", 2);
+        });
+    assertThat(readRows(connector, createScan(connector, "t")))
+        .containsExactly("{\"1970-01-01T00:00:00\": 2}");
+  }
+
   /** FILE15. */
   @Test
   void widensAnIntegerToDoubleOnlyIfItIsExact() throws Exception {

@@ -34,9 +34,9 @@ import io.delta.kernel.types.StringType;
 import io.delta.kernel.types.StructField;
 import io.delta.kernel.types.StructType;
 import java.time.ZoneOffset;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -49,11 +49,7 @@ final class DeltaEntry implements LogEntry {
   private final DeltaEngine engine;
   private final StructType schema;
   private final ColumnMappingMode mappingMode;
-
-  /** Delta's names are case-insensitive. */
-  private final Map<String, @Nullable String> partitionValues =
-      new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
-
+  private final Map<String, @Nullable String> partitionValues = new HashMap<>();
   private final String statistics;
   private final @Nullable DeletionVectorDescriptor deletionVector;
   private final Map<String, ValueRange> ranges = new ConcurrentHashMap<>();
@@ -88,14 +84,14 @@ final class DeltaEntry implements LogEntry {
 
   @Override
   public @Nullable FieldSchema findStoredField(TableColumn column) {
-    return partitionValues.containsKey(getPhysicalName(column))
+    return findPartitionKey(column) != null
         ? null
-        : convertField(schema.get(column.name()));
+        : convertField(schema.get(column.name()), schema);
   }
 
   @Override
   public @Nullable Object getConstant(TableColumn column) {
-    String text = partitionValues.get(getPhysicalName(column));
+    String text = findPartitionKey(column) instanceof String key ? partitionValues.get(key) : null;
     if (text == null || text.isEmpty()) {
       return null;
     }
@@ -130,7 +126,7 @@ final class DeltaEntry implements LogEntry {
   /** Writers round the bounds of other types than integers and dates, so those are not used. */
   private ValueRange parseRange(TableColumn column) {
     String name = getPhysicalName(column);
-    if (partitionValues.containsKey(name)) {
+    if (findPartitionKey(column) != null) {
       return ValueRange.createConstant(getConstant(column));
     }
     if (!List.of(Type.SMALLINT, Type.INTEGER, Type.BIGINT, Type.DATE).contains(column.type())) {
@@ -150,6 +146,27 @@ final class DeltaEntry implements LogEntry {
     }
   }
 
+  /** Returns the key of {@code column} in {@code partitionValues}, or null. */
+  private @Nullable String findPartitionKey(TableColumn column) {
+    String name = getPhysicalName(column);
+    if (partitionValues.containsKey(name)) {
+      return name;
+    }
+    return partitionValues.keySet().stream()
+        .filter(key -> key.equalsIgnoreCase(name) && canIgnoreCase(name, schema))
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** Delta's names are case-insensitive, but delta-rs writes siblings that differ only in case. */
+  private boolean canIgnoreCase(String physicalName, StructType parent) {
+    return parent.fields().stream()
+            .map(this::getPhysicalName)
+            .filter(physicalName::equalsIgnoreCase)
+            .count()
+        == 1;
+  }
+
   private String getPhysicalName(TableColumn column) {
     return getPhysicalName(schema.get(column.name()));
   }
@@ -160,12 +177,13 @@ final class DeltaEntry implements LogEntry {
         : ColumnMapping.getPhysicalName(field);
   }
 
-  private FieldSchema convertField(StructField field) {
+  private FieldSchema convertField(StructField field, StructType parent) {
+    String storedName = getPhysicalName(field);
     Integer fieldId = mappingMode == ColumnMappingMode.ID ? ColumnMapping.getColumnId(field) : null;
     return convertField(
         field.getName(),
         field.getDataType(),
-        new FieldSchema.Identity(fieldId, List.of(getPhysicalName(field)), true));
+        new FieldSchema.Identity(fieldId, List.of(storedName), canIgnoreCase(storedName, parent)));
   }
 
   /** The elements, keys and values of a field have its {@code name} and {@code identity}. */
@@ -177,7 +195,7 @@ final class DeltaEntry implements LogEntry {
               Shape.STRUCT,
               Type.JSONB,
               identity,
-              struct.fields().stream().map(this::convertField).toList(),
+              struct.fields().stream().map(member -> convertField(member, struct)).toList(),
               null);
       case ArrayType array ->
           new FieldSchema(

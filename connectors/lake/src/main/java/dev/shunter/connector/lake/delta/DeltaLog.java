@@ -1,5 +1,8 @@
 package dev.shunter.connector.lake.delta;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.MappingIterator;
+import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.shunter.connector.lake.store.ObjectStore;
 import dev.shunter.connector.lake.store.StoredObject;
 import dev.shunter.connector.lake.table.DataFile;
@@ -23,10 +26,13 @@ import io.delta.kernel.utils.CloseableIterator;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 
 /** The log of the Delta Lake table in the directory {@code prefix}, replayed by Delta Kernel. */
 public record DeltaLog(String prefix) implements TableLog {
+  private static final ObjectMapper JSON = new ObjectMapper();
+
   @Override
   public List<StoredObject> listObjects(ObjectStore store) {
     return TableLog.listLogFiles(
@@ -54,6 +60,32 @@ public record DeltaLog(String prefix) implements TableLog {
       throw new UncheckedIOException(e);
     }
     return new TableVersion(columns, snapshot.getPartitionColumnNames(), dataFiles);
+  }
+
+  /**
+   * Returns the time of the last commit among {@code objects}. A copy resets the modification time,
+   * so that counts only for a commit without the optional {@code commitInfo}.
+   */
+  public long readLastCommitMillis(List<StoredObject> objects, MetadataFiles files) {
+    StoredObject commit =
+        objects.stream()
+            .filter(object -> object.getFileName().matches("\\d+\\.json"))
+            .max(Comparator.comparing(StoredObject::path))
+            .orElseGet(objects::getLast);
+    if (commit.path().endsWith(".json")) {
+      try (MappingIterator<JsonNode> actions =
+          JSON.readerFor(JsonNode.class).readValues(files.readBytes(commit))) {
+        while (actions.hasNextValue()) {
+          JsonNode timestamp = actions.nextValue().path("commitInfo").path("timestamp");
+          if (timestamp.isNumber()) {
+            return timestamp.longValue();
+          }
+        }
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
+    return commit.modifiedMillis();
   }
 
   static Type convertType(DataType type) {

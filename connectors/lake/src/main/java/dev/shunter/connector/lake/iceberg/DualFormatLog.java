@@ -1,5 +1,6 @@
 package dev.shunter.connector.lake.iceberg;
 
+import dev.shunter.connector.lake.delta.DeltaLog;
 import dev.shunter.connector.lake.store.ObjectStore;
 import dev.shunter.connector.lake.store.StoredObject;
 import dev.shunter.connector.lake.table.MetadataFiles;
@@ -13,7 +14,7 @@ import java.util.stream.Stream;
 import org.apache.iceberg.TableMetadata;
 
 /** A Delta table whose directory also has Iceberg metadata. It is refused once Iceberg is ahead. */
-public record DualFormatLog(TableLog deltaLog, IcebergLog icebergLog) implements TableLog {
+public record DualFormatLog(DeltaLog deltaLog, IcebergLog icebergLog) implements TableLog {
   /**
    * The properties by which UniForm and XTable mark the Iceberg metadata that they derive from
    * Delta's.
@@ -36,13 +37,22 @@ public record DualFormatLog(TableLog deltaLog, IcebergLog icebergLog) implements
     List<StoredObject> deltaObjects =
         objects.stream().filter(object -> !icebergObjects.contains(object)).toList();
     TableVersion version = deltaLog.readVersion(deltaObjects, files);
-    if (findLastWriteMillis(icebergObjects) > findLastWriteMillis(deltaObjects)) {
-      TableMetadata metadata = icebergLog.readNewestMetadata(icebergObjects, files);
-      if (MIRROR_PROPERTIES.stream().noneMatch(metadata.properties()::containsKey)
-          && !hasSameRows(version, metadata, files)) {
-        throw new UnservedTableException(
-            "its Iceberg metadata is newer than its Delta log, and has other rows; remove the log of the format that is not written");
+    TableMetadata metadata;
+    try {
+      metadata = icebergLog.readNewestMetadata(icebergObjects, files);
+    } catch (RuntimeException e) {
+      // Only the modification times can show that unreadable metadata is a leftover.
+      if (MetadataFiles.translateFailure(e) instanceof UnservedTableException
+          && findLastWriteMillis(icebergObjects) <= findLastWriteMillis(deltaObjects)) {
+        return version;
       }
+      throw e;
+    }
+    if (MIRROR_PROPERTIES.stream().noneMatch(metadata.properties()::containsKey)
+        && metadata.lastUpdatedMillis() > deltaLog.readLastCommitMillis(deltaObjects, files)
+        && !hasSameRows(version, metadata, files)) {
+      throw new UnservedTableException(
+          "its Iceberg metadata is newer than its Delta log, and has other rows; remove the log of the format that is not written");
     }
     return version;
   }

@@ -59,10 +59,26 @@ final class ManifestLists {
   /** Removing a file that was appended twice leaves the totals of all later summaries too high. */
   private static boolean isNewDeficit(TableMetadata metadata, long missingCount, FileIO io) {
     Snapshot snapshot = metadata.currentSnapshot();
+    long unexplainedCount = missingCount - countRemovedDuplicates(snapshot, io);
     return !snapshot.summary().containsKey(SnapshotSummary.DELETED_DUPLICATE_FILES)
+        && unexplainedCount > 0
         && (snapshot.parentId() == null
             || (metadata.snapshot(snapshot.parentId()) instanceof Snapshot parent
-                && missingCount > countMissingFiles(parent, io)));
+                && unexplainedCount > countMissingFiles(parent, io)));
+  }
+
+  /** Returns how many more entries {@code snapshot} has deleted than its summary counts. */
+  private static long countRemovedDuplicates(Snapshot snapshot, FileIO io) {
+    long entryCount =
+        snapshot.dataManifests(io).stream()
+            .filter(manifest -> Objects.equals(manifest.snapshotId(), snapshot.snapshotId()))
+            .mapToLong(manifest -> Objects.requireNonNullElse(manifest.deletedFilesCount(), 0))
+            .sum();
+    return Math.max(
+        0,
+        entryCount
+            - Long.parseLong(
+                snapshot.summary().getOrDefault(SnapshotSummary.DELETED_FILES_PROP, "0")));
   }
 
   /** Returns 0 if the summary or the manifest list omits its optional counts. */

@@ -32,9 +32,20 @@ public final class FooterCache {
   public ParquetFile getFile(StoredObject object, ReadScope scope) {
     ParquetFile file = files.getIfPresent(object);
     if (file == null) {
+      store.awaitStableVersion(object, scope);
       file = new ParquetFile(backendName, store, object, scope);
       files.put(object, file);
     }
     return file;
+  }
+
+  /**
+   * As {@link #getFile}, but does not wait for a stable version, which a growing file never has.
+   * The result is not valid for reading rows.
+   */
+  public ParquetFile probeFile(StoredObject object, ReadScope scope) {
+    return store.hasStableVersion(object)
+        ? getFile(object, scope)
+        : new ParquetFile(backendName, store, object, scope);
   }
 }

@@ -17,9 +17,11 @@ import dev.shunter.core.type.TypeKind;
 import dev.shunter.core.vector.Vector;
 import dev.shunter.core.vector.VectorBuilder;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.EnumSet;
+import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -56,6 +58,10 @@ final class NestedReader implements ColumnReader {
   private static final class Leaf {
     private final PageCursor cursor;
     private final ValueDecoder decoder;
+
+    /** One list for each map key that contains this leaf, which receives the stored values. */
+    private final List<List<@Nullable Object>> keyRecorders = new ArrayList<>();
+
     private int valueIndex;
 
     Leaf(PageCursor cursor, ValueDecoder decoder) {
@@ -77,7 +83,17 @@ final class NestedReader implements ColumnReader {
 
     @Nullable Object takeValue() {
       Page page = cursor.seekValue(valueIndex);
-      return decoder.decodeValue(page, valueIndex++ - cursor.getPageStart());
+      int index = valueIndex++ - cursor.getPageStart();
+      Object value = decoder.decodeValue(page, index);
+      for (List<@Nullable Object> recorder : keyRecorders) {
+        recorder.add(
+            switch (page) {
+              case Page.LongPage longs -> longs.get(index);
+              case Page.ByteArrayPage bytes -> ByteBuffer.wrap(bytes.get(index));
+              default -> value;
+            });
+      }
+      return value;
     }
   }
 
@@ -206,13 +222,22 @@ final class NestedReader implements ColumnReader {
     boolean canKeysCollide =
         keyNode instanceof GroupNode
             || TRUNCATED_KINDS.contains(getLeaves(keyNode).getFirst().decoder.type().kind());
+    List<@Nullable Object> storedKey = new ArrayList<>();
+    if (canKeysCollide) {
+      getLeaves(keyNode).forEach(leaf -> leaf.keyRecorders.add(storedKey));
+    }
     return () -> {
       Map<String, @Nullable Object> members = new LinkedHashMap<>();
+      Map<String, List<@Nullable Object>> storedKeysByText = new HashMap<>();
       readRepetitions(
           entry,
           () -> {
+            storedKey.clear();
             String key = formatKey(keyReader.readValue());
-            if (canKeysCollide && members.containsKey(key)) {
+            if (canKeysCollide
+                && !storedKeysByText
+                    .computeIfAbsent(key, _ -> new ArrayList<>(storedKey))
+                    .equals(storedKey)) {
               throw column.createTypeFailure("two keys of a map have the text " + key, null);
             }
             members.put(key, valueReader.readValue());

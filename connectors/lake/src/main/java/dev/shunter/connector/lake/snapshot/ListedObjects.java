@@ -22,7 +22,7 @@ public final class ListedObjects {
   public TableEntries getEntries(
       Table table, boolean isWholeTable, TableFiles tableFiles, ReadScope scope) {
     Interpretation known = interpretation;
-    if (known == null || !known.table().equals(table) || known.entries().hasDeniedFile()) {
+    if (known == null || !known.table().equals(table) || known.entries().isProvisional()) {
       known =
           new Interpretation(table, tableFiles.selectEntries(table, objects, isWholeTable, scope));
       interpretation = known;

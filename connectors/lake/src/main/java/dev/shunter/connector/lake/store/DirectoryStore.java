@@ -25,7 +25,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.LockSupport;
 
 /**
  * The files under a local directory. A version is a file's inode, modification time and change
@@ -129,9 +128,6 @@ public final class DirectoryStore implements ObjectStore {
     Path file = root.resolve(object.path());
     ByteBuffer buffer = ByteBuffer.allocate(range.length());
     try (FileChannel channel = FileChannel.open(file)) {
-      if (!object.isImmutable()) {
-        awaitNextFileTime(file, scope);
-      }
       int readCount = 0;
       while (buffer.position() < range.length() && readCount >= 0) {
         buffer.limit(
@@ -194,17 +190,16 @@ public final class DirectoryStore implements ObjectStore {
     calls.close();
   }
 
-  /**
-   * Waits until a further write would change the version, so that no copy of older content keeps
-   * it.
-   */
-  private static void awaitNextFileTime(Path file, ReadScope scope) throws IOException {
-    Instant changeTime = readChangeTime(file);
-    Duration resolution = changeTime.getNano() == 0 ? COARSE_TIME_RESOLUTION : TIME_RESOLUTION;
-    while (Duration.between(changeTime, Instant.now()).abs().compareTo(resolution) < 0) {
-      LockSupport.parkNanos(TIME_RESOLUTION.toNanos() / 4);
-      scope.throwIfAborted();
+  @Override
+  public boolean hasStableVersion(StoredObject object) {
+    if (object.isImmutable() || object.size() < 0) {
+      return true;
     }
+    String version = object.version();
+    Instant changeTime =
+        Instant.EPOCH.plusNanos(Long.parseLong(version.substring(version.lastIndexOf('@') + 1)));
+    Duration resolution = changeTime.getNano() == 0 ? COARSE_TIME_RESOLUTION : TIME_RESOLUTION;
+    return Duration.between(changeTime, Instant.now()).abs().compareTo(resolution) >= 0;
   }
 
   /**

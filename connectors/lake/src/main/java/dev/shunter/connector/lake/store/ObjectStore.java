@@ -1,6 +1,8 @@
 package dev.shunter.connector.lake.store;
 
+import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.locks.LockSupport;
 
 /** Read access to files. Every method reports an unreachable store as HV00N. Thread-safe. */
 public interface ObjectStore extends AutoCloseable {
@@ -29,4 +31,17 @@ public interface ObjectStore extends AutoCloseable {
 
   @Override
   void close();
+
+  /** Tests whether every further write to the file would change the version of {@code object}. */
+  default boolean hasStableVersion(StoredObject object) {
+    return true;
+  }
+
+  /** Waits until {@link #hasStableVersion}. Only content that is read afterwards may be cached. */
+  default void awaitStableVersion(StoredObject object, ReadScope scope) {
+    while (!hasStableVersion(object)) {
+      LockSupport.parkNanos(Duration.ofMillis(5).toNanos());
+      scope.throwIfAborted();
+    }
+  }
 }

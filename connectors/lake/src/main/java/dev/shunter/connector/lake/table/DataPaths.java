@@ -17,10 +17,13 @@ public final class DataPaths {
       Pattern.compile(
           "(^|/)(\\.|_[^/=]*(/|$)|lost\\+found(/|$))|\\.(tmp|temp|crc|partial|inprogress|_COPYING_)$");
 
-  /** What DuckDB and download tools add to the name of a file while they write its successor. */
+  /**
+   * What DuckDB and download tools add to the name of a file while they write its successor. The
+   * AWS tools add random hexadecimal digits in both cases, which no date, number or hash has.
+   */
   private static final Pattern REPLACEMENT_AFFIX =
       Pattern.compile(
-          "(?<![^/])tmp_(?=[^/]+$)|(?<=\\.parquet)\\.(\\p{XDigit}{8}|part|filepart|crdownload)$");
+          "(?<![^/])tmp_(?=[^/]+$)|(?<=\\.parquet)\\.((?=.*[a-f])(?=.*[A-F])\\p{XDigit}{8}|part|filepart|crdownload)$");
 
   private static final Pattern DATA_NAME =
       Pattern.compile("part-\\d.*|.*\\.(orc|avro)|(?![A-Z]+$)[^.]*");

@@ -9,6 +9,7 @@ import com.google.common.collect.Interners;
 import dev.shunter.connector.lake.parquet.FooterCache;
 import dev.shunter.connector.lake.parquet.ParquetFile;
 import dev.shunter.connector.lake.parquet.ValueRange;
+import dev.shunter.connector.lake.store.ObjectStore;
 import dev.shunter.connector.lake.store.ReadScope;
 import dev.shunter.connector.lake.store.StoredObject;
 import dev.shunter.core.catalog.TableColumn;
@@ -40,6 +41,7 @@ public final class FileSummaries {
    * The schema of a file.
    *
    * @param independentNames the stored columns that may differ from the directory of their name
+   * @param hasIcebergName whether the name and the field ids suggest an Iceberg data file
    * @param format the table format that the footer reveals
    * @param failure why the footer cannot be read
    */
@@ -47,6 +49,7 @@ public final class FileSummaries {
       List<TableColumn> columns,
       Set<String> independentNames,
       boolean hasFieldIds,
+      boolean hasIcebergName,
       @Nullable TableFormat format,
       @Nullable SqlException failure) {
     boolean lacksColumn(String name) {
@@ -58,12 +61,14 @@ public final class FileSummaries {
     }
   }
 
+  private final ObjectStore store;
   private final FooterCache footers;
   private final Interner<Summary> interner = Interners.newWeakInterner();
   private final Cache<StoredObject, Summary> summaries =
       Caffeine.newBuilder().maximumSize(MAXIMUM_FILE_COUNT).executor(Runnable::run).build();
 
-  public FileSummaries(FooterCache footers) {
+  public FileSummaries(ObjectStore store, FooterCache footers) {
+    this.store = store;
     this.footers = footers;
   }
 
@@ -86,9 +91,10 @@ public final class FileSummaries {
   }
 
   private Summary loadSummary(DataFile file, ReadScope scope) {
+    boolean isStable = store.hasStableVersion(file.object());
     Summary summary;
     try {
-      summary = interner.intern(createSummary(file, footers.getFile(file.object(), scope)));
+      summary = interner.intern(createSummary(file, footers.probeFile(file.object(), scope)));
     } catch (BackendUnavailableException | BackendOverloadedException e) {
       throw e;
     } catch (SqlException e) {
@@ -96,10 +102,11 @@ public final class FileSummaries {
       if (e.getState() == SqlState.OUT_OF_MEMORY) {
         throw e;
       }
-      summary = new Summary(List.of(), Set.of(), false, null, e);
+      summary = new Summary(List.of(), Set.of(), false, false, null, e);
     }
     // Rights can change without a new version.
-    if (!summary.hasFailed(SqlState.INSUFFICIENT_PRIVILEGE)
+    if (isStable
+        && !summary.hasFailed(SqlState.INSUFFICIENT_PRIVILEGE)
         && !summary.hasFailed(SqlState.SERIALIZATION_FAILURE)) {
       summaries.put(file.object(), summary);
     }
@@ -118,12 +125,18 @@ public final class FileSummaries {
             .map(TableColumn::name)
             .collect(Collectors.toUnmodifiableSet());
     TableFormat format = null;
-    if (footer.hasProperty("iceberg.schema") || hasIcebergName(file, footer)) {
+    if (footer.hasProperty("iceberg.schema")) {
       format = TableFormat.ICEBERG;
     } else if (footer.hasProperty("hoodie_min_record_key")) {
       format = TableFormat.HUDI;
     }
-    return new Summary(List.copyOf(columns), independentNames, footer.hasFieldIds(), format, null);
+    return new Summary(
+        List.copyOf(columns),
+        independentNames,
+        footer.hasFieldIds(),
+        hasIcebergName(file, footer),
+        format,
+        null);
   }
 
   /**

@@ -83,9 +83,9 @@ public final class MetadataFiles {
   public byte[] readBytes(StoredObject object) {
     byte[] content = object.size() == 0 ? new byte[0] : contents.getIfPresent(object);
     if (content == null) {
-      content =
-          store.readRange(
-              object, new ByteRange(0, object.size()), ReadScope.createWithoutDeadline());
+      ReadScope scope = ReadScope.createWithoutDeadline();
+      store.awaitStableVersion(object, scope);
+      content = store.readRange(object, new ByteRange(0, object.size()), scope);
       contents.put(object, content);
     }
     return content;

@@ -2,6 +2,7 @@ package dev.shunter.connector.lake.table;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Sets;
 import dev.shunter.connector.lake.store.ObjectStore;
 import dev.shunter.connector.lake.store.ReadScope;
 import dev.shunter.connector.lake.store.StoredObject;
@@ -224,11 +225,11 @@ public final class TableDiscovery {
   }
 
   private void addParquetTable(String name, String prefix) {
-    List<StoredObject> covered =
-        DataPaths.removePendingReplacements(
-            objects.tailMap(prefix).values().stream()
-                .takeWhile(object -> DataPaths.isCovered(object.path(), prefix))
-                .toList());
+    List<StoredObject> listed =
+        objects.tailMap(prefix).values().stream()
+            .takeWhile(object -> DataPaths.isCovered(object.path(), prefix))
+            .toList();
+    List<StoredObject> covered = DataPaths.removePendingReplacements(listed);
     Set<StoredObject> unusedObjects =
         covered.stream()
             .filter(
@@ -267,8 +268,16 @@ public final class TableDiscovery {
       files.keySet().forEach(file -> addStoredRelation(file.object().path()));
     }
     tableFiles.rejectSeparateTables(prefix, files);
-    tableFiles.getSchemaChanges().recordDiscovery(prefix, files);
-    tables.add(schemas.createTable(name, prefix, files));
+    for (StoredObject object : Sets.difference(new LinkedHashSet<>(listed), Set.copyOf(covered))) {
+      addUnserved(
+          object.path(),
+          "it has the temporary name of another file's replacement, so it is no part of table "
+              + name);
+    }
+    SchemaChanges schemaChanges = tableFiles.getSchemaChanges();
+    Map<DataFile, Summary> restoredFiles = schemaChanges.restoreSummaries(prefix, covered, files);
+    schemaChanges.recordDiscovery(prefix, restoredFiles);
+    tables.add(schemas.createTable(name, prefix, restoredFiles));
   }
 
   private void addUnserved(String name, String reason) {

@@ -11,12 +11,12 @@ import java.util.Set;
  *     order
  * @param storedColumns the columns of the table that a listed plain file stores with exactly their
  *     type
- * @param hasDeniedFile whether a footer was not readable for lack of rights, which can change
- *     without the listing
+ * @param isProvisional whether the entries can change without the listing, because a footer was not
+ *     readable for lack of rights, or a version was not stable
  */
 public record TableEntries(
     List<DataFile> files,
     List<DataFile> directories,
     boolean hasNewColumn,
     Set<TableColumn> storedColumns,
-    boolean hasDeniedFile) {}
+    boolean isProvisional) {}

@@ -3,6 +3,7 @@ package dev.shunter.connector.lake.table;
 import static java.util.Objects.requireNonNull;
 
 import dev.shunter.connector.lake.parquet.ParquetFile;
+import dev.shunter.connector.lake.store.ObjectStore;
 import dev.shunter.connector.lake.store.ReadScope;
 import dev.shunter.connector.lake.store.StoredObject;
 import dev.shunter.connector.lake.table.FileSummaries.Summary;
@@ -32,23 +33,24 @@ public final class TableFiles {
   private static final Pattern COMMIT_MARKER = Pattern.compile("(.*/|)_(started|committed)_(\\d+)");
 
   private final LakeLayout layout;
+  private final ObjectStore store;
   private final FileSummaries summaries;
   private final TableVersions versions;
   private final UnfinishedFiles unfinishedFiles;
-  private final SchemaChanges schemaChanges = new SchemaChanges();
-
-  /**
-   * Tests a table name against the backend's {@code exclude}, as the last discovery received it.
-   */
-  private volatile Predicate<String> exclusionTest = _ -> false;
+  private final SchemaChanges schemaChanges;
+  private final FileExclusions exclusions;
 
   public TableFiles(
       LakeLayout layout,
+      ObjectStore store,
       FileSummaries summaries,
       UnfinishedFiles unfinishedFiles,
       TableVersions versions) {
     this.versions = versions;
     this.layout = layout;
+    this.store = store;
+    schemaChanges = new SchemaChanges(store, summaries, unfinishedFiles);
+    exclusions = new FileExclusions(layout);
     this.summaries = summaries;
     this.unfinishedFiles = unfinishedFiles;
   }
@@ -87,17 +89,43 @@ public final class TableFiles {
       }
       return new TableEntries(version.files(), List.of(), false, Set.of(), false);
     } catch (UnservedTableException e) {
-      throw new SqlException(
-          SqlState.FDW_ERROR, "cannot read table " + table + ": " + e.getMessage(), e);
+      throw createFailure(table, e);
     }
   }
 
-  public SchemaChanges getSchemaChanges() {
+  /**
+   * Throws HV000 if one of {@code columns}, which no file in a query's listings stores with exactly
+   * its type, has vanished or narrowed. Reads no rows, so it needs no snapshot and awaits no
+   * writer.
+   */
+  public void verifyColumns(Table table, Set<TableColumn> columns, ReadScope scope) {
+    String prefix = ((TableHandle) requireNonNull(table.handle())).prefix();
+    if (schemaChanges.hasDefiningFiles(prefix, columns, scope)) {
+      return;
+    }
+    try {
+      List<StoredObject> objects =
+          DataPaths.removePendingReplacements(store.listObjects(prefix, true));
+      Map<DataFile, Summary> files =
+          schemaChanges.restoreSummaries(prefix, objects, selectFiles(prefix, objects, scope));
+      SchemaChanges.rejectChangedColumns(table, TableSchemas.deriveColumns(files));
+      schemaChanges.updateDefiningFiles(prefix, files);
+    } catch (UnservedTableException e) {
+      throw createFailure(table, e);
+    }
+  }
+
+  private static SqlException createFailure(Table table, UnservedTableException cause) {
+    return new SqlException(
+        SqlState.FDW_ERROR, "cannot read table " + table + ": " + cause.getMessage(), cause);
+  }
+
+  SchemaChanges getSchemaChanges() {
     return schemaChanges;
   }
 
   void setExclusionTest(Predicate<String> test) {
-    exclusionTest = test;
+    exclusions.setTest(test);
   }
 
   TableVersions getVersions() {
@@ -110,6 +138,8 @@ public final class TableFiles {
       List<StoredObject> objects,
       boolean isWholeTable,
       ReadScope scope) {
+    boolean isStable =
+        objects.stream().allMatch(object -> object.isDirectory() || store.hasStableVersion(object));
     Map<DataFile, Summary> files = selectFiles(handle.prefix(), objects, scope);
     rejectSeparateTables(handle.prefix(), files);
     for (StoredObject object : objects) {
@@ -124,6 +154,9 @@ public final class TableFiles {
     files.forEach(
         (file, summary) -> {
           if (summary.failure() instanceof SnapshotChangedException change) {
+            if (unfinishedFiles.canHaveWriter(file.object())) {
+              unfinishedFiles.awaitWriter(file.object(), scope);
+            }
             throw change;
           } else if (summary.hasFailed(ParquetFile.INCOMPLETE_STATE)) {
             unfinishedFiles.awaitWriter(file.object(), scope);
@@ -169,8 +202,9 @@ public final class TableFiles {
         directories,
         hasNewColumn,
         Set.copyOf(SchemaChanges.findDefiningFiles(files).keySet()),
-        files.values().stream()
-            .anyMatch(summary -> summary.hasFailed(SqlState.INSUFFICIENT_PRIVILEGE)));
+        !isStable
+            || files.values().stream()
+                .anyMatch(summary -> summary.hasFailed(SqlState.INSUFFICIENT_PRIVILEGE)));
   }
 
   private static boolean fitsPartitionTypes(DataFile file, Table table) {
@@ -228,6 +262,11 @@ public final class TableFiles {
             throw new UnservedTableException(summary.format().describeRefusal());
           }
           if (!layout.isDeclared(prefix)) {
+            if (summary.hasIcebergName()) {
+              throw new UnservedTableException(
+                  "\"%s\" has field ids and a UUID in its name, like the data files of Iceberg, which include deleted rows; set iceberg_catalog, or declare the path under tables if it is plain Parquet"
+                      .formatted(file.object().path()));
+            }
             rejectNamedDirectory(prefix, file.object().path());
           }
         });
@@ -255,6 +294,7 @@ public final class TableFiles {
 
   void rejectSeparateTables(String prefix, Map<DataFile, Summary> files) {
     if (hasFilePerTable(prefix, files)) {
+      files.keySet().forEach(file -> exclusions.recordSeparateTable(file.object()));
       throw new UnservedTableException(
           "the files in \"%s\" have different columns, so each is a table; to read them as one, declare that path under tables"
               .formatted(prefix));
@@ -262,9 +302,7 @@ public final class TableFiles {
     // The other files decide whether a file is a table, but must not decide whether it is hidden.
     if (files.keySet().stream()
         .anyMatch(
-            file ->
-                canBeTable(file, prefix)
-                    && exclusionTest.test(layout.getTableName(file.object().path())))) {
+            file -> canBeTable(file, prefix) && exclusions.isExcluded(file.object(), prefix))) {
       throw new UnservedTableException(
           "\"%s\" holds a file whose own table name is excluded; declare the paths that are tables under tables"
               .formatted(prefix));

@@ -37,9 +37,7 @@ public final class UnfinishedFiles {
   void awaitWriter(StoredObject object, ReadScope scope) {
     long deadlineNanos = System.nanoTime() + WRITE_TIMEOUT.toNanos();
     List<StoredObject> current = List.of(object);
-    while (store.hasPartialWrites()
-        && !current.isEmpty()
-        && isBeingWritten(current.getFirst(), scope)) {
+    while (!current.isEmpty() && isBeingWritten(current.getFirst(), scope)) {
       if (System.nanoTime() - deadlineNanos > 0) {
         throw SnapshotChangedException.createNonRetryable(
             backendName,
@@ -55,12 +53,19 @@ public final class UnfinishedFiles {
     }
   }
 
+  /** Tests whether {@code object} was modified so recently that it can have a writer. */
+  boolean canHaveWriter(StoredObject object) {
+    return store.hasPartialWrites()
+        && Math.abs(System.currentTimeMillis() - object.modifiedMillis())
+            <= IDLE_TIMEOUT.toMillis();
+  }
+
   private boolean isBeingWritten(StoredObject object, ReadScope scope) {
-    if (Math.abs(System.currentTimeMillis() - object.modifiedMillis()) > IDLE_TIMEOUT.toMillis()) {
+    if (!canHaveWriter(object)) {
       return false;
     }
     try {
-      footers.getFile(object, scope);
+      footers.probeFile(object, scope);
       return false;
     } catch (SqlException e) {
       return e instanceof SnapshotChangedException || e.getState() == ParquetFile.INCOMPLETE_STATE;

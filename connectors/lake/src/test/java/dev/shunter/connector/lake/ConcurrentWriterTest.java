@@ -1,0 +1,142 @@
+package dev.shunter.connector.lake;
+
+import static dev.shunter.connector.lake.LakeFixture.compareColumn;
+import static dev.shunter.connector.lake.LakeFixture.createScan;
+import static dev.shunter.connector.lake.LakeFixture.readRows;
+import static dev.shunter.connector.lake.LakeFixture.writeQuery;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.shunter.connector.lake.parquet.FooterCache;
+import dev.shunter.connector.lake.store.DirectoryStore;
+import dev.shunter.connector.lake.store.ReadScope;
+import dev.shunter.core.connector.Connector;
+import dev.shunter.core.error.SqlException;
+import dev.shunter.core.expression.ComparisonOperator;
+import dev.shunter.core.plan.PlanNode.Filter;
+import dev.shunter.core.plan.PlanNode.Scan;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.FileTime;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Plain tables in a directory, while a program writes one of their files. */
+final class ConcurrentWriterTest {
+  @TempDir Path directory;
+  private Connector connector;
+  private Path definingFile;
+  private Scan scan;
+
+  /** Only {@code definingFile} stores {@code extra}, and {@code v} as a double. */
+  @BeforeEach
+  void createTable() throws Exception {
+    writeQuery(
+        directory.resolve("t"), "SELECT 1 AS v, range AS p FROM range(20)", "PARTITION_BY p");
+    definingFile = directory.resolve("t/p=20/a.parquet");
+    writeQuery(definingFile, "SELECT 0.5::DOUBLE AS v, 1 AS extra");
+    connector = LakeFixture.openDirectory(directory);
+    scan = createScan(connector, "t");
+  }
+
+  @AfterEach
+  void closeConnector() {
+    connector.close();
+  }
+
+  /** FILE29. */
+  @Test
+  void keepsTheColumnsOfAFileWhileItsFooterIsUnreadable() throws Exception {
+    Files.writeString(definingFile, "PAR1 and the first row group");
+    assertThat(createScan(connector, "t").columns()).isEqualTo(scan.columns());
+    assertThat(createScan(connector, "t").columns()).isEqualTo(scan.columns());
+    writeQuery(definingFile, "SELECT 2 AS v");
+    assertThatThrownBy(this::readOldPartition).hasMessageContaining("schema has changed");
+    assertThat(createScan(connector, "t").columns()).hasSize(2);
+  }
+
+  /** FILE30. The second query finds the columns in another file. */
+  @Test
+  void waitsForNoWriterOfAnotherPartition() throws Exception {
+    Path copy = Files.copy(definingFile, definingFile.resolveSibling("_b.parquet"));
+    Path growingFile = directory.resolve("t/p=5/data_0.parquet");
+    AtomicBoolean isStopped = new AtomicBoolean();
+    Future<?> writer = startAppending(definingFile, isStopped::get);
+    try {
+      assertThat(readOldPartition()).containsExactly("1|NULL|3");
+      isStopped.set(true);
+      writer.get();
+      Files.move(copy, copy.resolveSibling("b.parquet"));
+      Files.delete(definingFile);
+      isStopped.set(false);
+      writer = startAppending(growingFile, isStopped::get);
+      assertThat(readOldPartition()).containsExactly("1|NULL|3");
+    } finally {
+      isStopped.set(true);
+      writer.get();
+    }
+  }
+
+  /** FILE24. The writer ends before the timeout of the search for a consistent listing. */
+  @Test
+  void waitsForAFileThatGrowsEveryFewMilliseconds() throws Exception {
+    Path file = directory.resolve("t/p=3/data_0.parquet");
+    byte[] content = Files.readAllBytes(file);
+    Instant endTime = Instant.now().plusSeconds(1);
+    Future<?> writer = startAppending(file, () -> Instant.now().isAfter(endTime));
+    try {
+      assertThatThrownBy(this::readOldPartition).isInstanceOf(SqlException.class);
+      assertThat(Instant.now()).isAfter(endTime);
+    } finally {
+      writer.get();
+    }
+    Files.write(file, content);
+    assertThat(readOldPartition()).containsExactly("1|NULL|3");
+  }
+
+  /** KA12. A write within the resolution of the change time would keep the version. */
+  @Test
+  void returnsNoFooterWithinTheResolutionOfTheChangeTime() throws Exception {
+    try (DirectoryStore store = new DirectoryStore("lake", directory)) {
+      Files.write(definingFile, Files.readAllBytes(definingFile));
+      new FooterCache("lake", store)
+          .getFile(
+              store.listObjects("t/p=20/a.parquet", false).getFirst(),
+              ReadScope.createWithoutDeadline());
+      Instant changeTime = ((FileTime) Files.getAttribute(definingFile, "unix:ctime")).toInstant();
+      assertThat(Instant.now()).isAfter(changeTime.plus(Duration.ofMillis(10)));
+    }
+  }
+
+  private List<String> readOldPartition() {
+    return readRows(
+        connector, new Filter(scan, compareColumn(scan, "p", ComparisonOperator.EQUAL, 3L)));
+  }
+
+  /** Overwrites {@code file} with content that has no footer, and appends to it every 2 ms. */
+  private static Future<?> startAppending(Path file, BooleanSupplier stopCondition)
+      throws Exception {
+    Files.writeString(file, "PAR1 and the first row group");
+    FutureTask<Boolean> task =
+        new FutureTask<>(
+            () -> {
+              while (!stopCondition.getAsBoolean()) {
+                Files.writeString(file, "row group", StandardOpenOption.APPEND);
+                Thread.sleep(2);
+              }
+              return true;
+            });
+    Thread.ofPlatform().start(task);
+    return task;
+  }
+}

@@ -2,7 +2,6 @@ package dev.shunter.server.catalog;
 
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.catalog.View;
-import dev.shunter.server.security.AccountId;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -2,6 +2,7 @@ package dev.shunter.server.security;
 
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
+import dev.shunter.server.catalog.AccountId;
 import dev.shunter.server.catalog.CatalogSnapshot;
 import dev.shunter.sql.QueryTemplate;
 import dev.shunter.sql.RelationName;

@@ -35,7 +35,7 @@ public final class LdapUsers {
   private static final int TIMEOUT_MILLIS = 5000;
 
   /** What a user's groups give. */
-  record Membership(boolean isAdministrator, List<String> roles) {}
+  public record Membership(boolean isAdministrator, List<String> roles) {}
 
   /** The section {@code security.ldap}, with the authorities of its file. */
   public record Settings(LdapConfiguration keys, SSLContext tlsContext) {
@@ -66,15 +66,15 @@ public final class LdapUsers {
   }
 
   /** Sets the last source of a view owner's groups while the server does not answer. */
-  void setPeerSearch(Function<String, @Nullable Membership> search) {
+  public void setPeerSearch(Function<String, @Nullable Membership> search) {
     peerSearch = search;
   }
 
-  void addStoredMemberships(Map<String, Membership> additions) {
+  public void addStoredMemberships(Map<String, Membership> additions) {
     storedMemberships.putAll(additions);
   }
 
-  @Nullable Membership findLastKnownMembership(String userName) {
+  public @Nullable Membership findLastKnownMembership(String userName) {
     return memberships.getOrDefault(userName, storedMemberships.get(userName));
   }
 

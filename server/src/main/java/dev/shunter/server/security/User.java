@@ -2,6 +2,7 @@ package dev.shunter.server.security;
 
 import dev.shunter.core.catalog.View;
 import dev.shunter.pgwire.ScramVerifier;
+import dev.shunter.server.catalog.AccountId;
 import dev.shunter.server.catalog.CatalogSnapshot;
 import dev.shunter.sql.RelationName;
 import java.time.Instant;

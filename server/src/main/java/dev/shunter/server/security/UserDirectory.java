@@ -1,5 +1,6 @@
 package dev.shunter.server.security;
 
+import dev.shunter.server.catalog.AccountId;
 import dev.shunter.server.configuration.RecordBinder;
 import dev.shunter.server.security.UsersFile.RoleEntry;
 import dev.shunter.server.security.UsersFile.UserEntry;

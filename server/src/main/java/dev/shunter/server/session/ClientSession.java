@@ -24,6 +24,7 @@ import dev.shunter.server.NodeServices;
 import dev.shunter.server.activity.ActiveStatement;
 import dev.shunter.server.activity.NodeQueries;
 import dev.shunter.server.catalog.CatalogSnapshot;
+import dev.shunter.server.query.QueryEngine;
 import dev.shunter.server.query.QueryResult;
 import dev.shunter.server.query.execution.SessionProfile;
 import dev.shunter.server.security.GrantCheck;
@@ -114,9 +115,9 @@ final class ClientSession implements Session, SessionContext {
     return script;
   }
 
-  <T> T runCounted(QueryHandle query, Supplier<T> action) {
+  <T> T runCounted(QueryHandle query, Function<QueryEngine, T> action) {
     runningQuery = query;
-    return manager.runCounted(getUser(), action);
+    return manager.runCounted(getUser(), () -> action.apply(services.engine()));
   }
 
   @Override

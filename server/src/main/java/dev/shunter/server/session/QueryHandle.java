@@ -150,11 +150,7 @@ final class QueryHandle {
       QueryResult result =
           session.runCounted(
               this,
-              () ->
-                  session
-                      .getServices()
-                      .engine()
-                      .execute(new QueryRetries(session, this, parameters, cancellation)));
+              engine -> engine.execute(new QueryRetries(session, this, parameters, cancellation)));
       if (!discardIfWidened(result, cancellation)) {
         return result;
       }
@@ -216,14 +212,9 @@ final class QueryHandle {
     QueryResult result =
         session.runCounted(
             this,
-            () ->
-                session
-                    .getServices()
-                    .engine()
-                    .explain(
-                        new QueryRetries(session, this, parameters, cancellation),
-                        isAnalyze,
-                        isJson));
+            engine ->
+                engine.explain(
+                    new QueryRetries(session, this, parameters, cancellation), isAnalyze, isJson));
     session.recordResult(result);
     return new StatementResult.Rows("EXPLAIN", getExplainColumns(isJson), result.rows());
   }

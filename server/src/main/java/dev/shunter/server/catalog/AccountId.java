@@ -1,4 +1,4 @@
-package dev.shunter.server.security;
+package dev.shunter.server.catalog;
 
 import java.time.Instant;
 import java.util.regex.Pattern;
@@ -13,7 +13,7 @@ public final class AccountId {
 
   private AccountId() {}
 
-  static String formatId(String userName, @Nullable Instant createdAt) {
+  public static String formatId(String userName, @Nullable Instant createdAt) {
     return createdAt == null ? userName : userName + ":" + createdAt;
   }
 

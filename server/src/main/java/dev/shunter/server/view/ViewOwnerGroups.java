@@ -1,4 +1,4 @@
-package dev.shunter.server.security;
+package dev.shunter.server.view;
 
 import dev.shunter.cluster.storage.DurableFiles;
 import dev.shunter.core.catalog.View;
@@ -6,8 +6,11 @@ import dev.shunter.core.error.SqlException;
 import dev.shunter.server.NodeServices;
 import dev.shunter.server.PeriodicTask;
 import dev.shunter.server.activity.ClusterCall;
+import dev.shunter.server.catalog.AccountId;
 import dev.shunter.server.peer.Json;
+import dev.shunter.server.security.LdapUsers;
 import dev.shunter.server.security.LdapUsers.Membership;
+import dev.shunter.server.security.UserDirectory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;

@@ -48,7 +48,11 @@ final class TestDatabase implements Catalog {
   }
 
   void defineView(String name, String definition) {
-    views.put(name, new View("sales", name, definition));
+    defineView(new View("sales", name, definition));
+  }
+
+  void defineView(View view) {
+    views.put(view.name(), view);
     version++;
   }
 

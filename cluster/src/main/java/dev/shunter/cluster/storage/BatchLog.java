@@ -108,6 +108,7 @@ public final class BatchLog implements Closeable {
     var content = new SegmentContent(new ArrayList<>(), new ArrayList<>());
     int gapOffset = -1;
     for (ByteBuffer input = ByteBuffer.wrap(bytes); input.position() < dataEnd; ) {
+      int frameOffset = input.position();
       byte[] frame = Frames.readFrame(input);
       if (frame == null) {
         gapOffset = gapOffset < 0 ? input.position() : gapOffset;
@@ -115,10 +116,11 @@ public final class BatchLog implements Closeable {
         continue;
       }
       content.batches().add(CODEC.decode(frame));
-      if (gapOffset >= 0) {
+      // One write holds several frames, and its sectors reach the disk in any order.
+      if (gapOffset >= 0 && !TornWrites.lacksSector(bytes, gapOffset, frameOffset)) {
         content.gaps().add(new Gap(file, gapOffset, content.batches().getLast().id()));
-        gapOffset = -1;
       }
+      gapOffset = -1;
     }
     if (gapOffset >= 0 && Frames.isTorn(bytes, gapOffset)) {
       LOGGER.warn("Ignoring an unfinished write at offset {} of {}", gapOffset, file);

@@ -13,9 +13,13 @@ public final class TornWrites {
    * leave unwritten: its end, or its share of a disk sector.
    */
   public static boolean isIncomplete(byte[] content, int start, long end) {
-    if (end > content.length || isZero(content, (int) end - 1, content.length)) {
-      return true;
-    }
+    return end > content.length
+        || isZero(content, (int) end - 1, content.length)
+        || lacksSector(content, start, (int) end);
+  }
+
+  /** Returns whether a disk sector from {@code start} to {@code end} was never written. */
+  static boolean lacksSector(byte[] content, int start, int end) {
     for (int offset = start; offset < end; ) {
       int sectorEnd = Math.min(content.length, (offset / SECTOR_SIZE + 1) * SECTOR_SIZE);
       if (isZero(content, offset, sectorEnd)) {

@@ -13,6 +13,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -75,6 +76,21 @@ class BatchLogTest {
     }
     openLog().close();
     assertThat(readSequences).containsExactly(0L, 2L);
+  }
+
+  /** CORE17: the disk wrote a group's later sectors, and not its first. */
+  @Test
+  void reportsNoDamageForAGroupThatLacksItsFirstSector() throws IOException {
+    try (BatchLog log = openLog()) {
+      log.appendBatches(List.of(createBatch(0, 1000), createBatch(1, 1000)));
+    }
+    byte[] content = Files.readAllBytes(getFirstSegment());
+    Arrays.fill(content, 0, 512, (byte) 0);
+    Files.write(getFirstSegment(), content);
+
+    try (BatchLog log = openLog()) {
+      assertThat(log.listGaps()).isEmpty();
+    }
   }
 
   /** CORE2 */

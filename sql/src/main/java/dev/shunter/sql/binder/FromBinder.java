@@ -19,6 +19,7 @@ import dev.shunter.core.plan.JoinKind;
 import dev.shunter.core.plan.PlanNode;
 import dev.shunter.core.plan.PlanNode.Join;
 import dev.shunter.core.plan.PlanNode.Scan;
+import dev.shunter.core.text.Texts;
 import dev.shunter.core.type.Type;
 import dev.shunter.sql.RelationName;
 import dev.shunter.sql.algebra.CommonTables;
@@ -31,6 +32,7 @@ import dev.shunter.sql.syntax.FromItem.NamedRelation;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -207,6 +209,15 @@ final class FromBinder {
           SqlState.DUPLICATE_COLUMN,
           "view " + quote(dependency.name()) + " has several columns with one name");
     }
+    // Release 98c91eca stored inferred names of over 63 bytes, which the catalog truncates.
+    dependency.columnNames().stream()
+        .collect(Collectors.groupingBy(Texts::truncateName))
+        .forEach(
+            (truncatedName, names) -> {
+              if (names.size() == 1 && columnsByName.get(truncatedName) instanceof Column column) {
+                columnsByName.putIfAbsent(names.getFirst(), column);
+              }
+            });
     List<Column> columns =
         dependency.columnNames().stream()
             .map(name -> columnsByName.computeIfAbsent(name, context::createDroppedColumn))

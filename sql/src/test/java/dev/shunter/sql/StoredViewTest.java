@@ -1,0 +1,36 @@
+package dev.shunter.sql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.shunter.core.catalog.View;
+import dev.shunter.core.error.SqlState;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** CORE18: 98c91eca stored inferred column names of over 63 bytes in created views. */
+class StoredViewTest {
+  private static final String TRUNCATED_NAME = "x".repeat(63);
+
+  private final TestDatabase database = new TestDatabase();
+
+  @Test
+  void findsAColumnByItsTruncatedName() {
+    defineViews(List.of("id", TRUNCATED_NAME + "a"));
+    assertThat(database.getTemplate("TABLE stored").getOutputNames())
+        .containsExactly("id", TRUNCATED_NAME + "a");
+  }
+
+  @Test
+  void refusesTwoColumnsWithOneTruncatedName() {
+    defineViews(List.of(TRUNCATED_NAME + "a", TRUNCATED_NAME + "b"));
+    assertThat(database.catchError("TABLE stored").getState()).isEqualTo(SqlState.UNDEFINED_COLUMN);
+  }
+
+  private void defineViews(List<String> storedNames) {
+    database.defineView("source", "SELECT id, note AS " + TRUNCATED_NAME + " FROM sales.orders");
+    var dependency = new View.Dependency("sales", "source", storedNames);
+    var creation =
+        new View.Creation("owner", storedNames, List.of("sales"), List.of(dependency), "UTC", 0);
+    database.defineView(new View("sales", "stored", "SELECT * FROM sales.source", creation));
+  }
+}

@@ -108,6 +108,11 @@ public interface Connector extends AutoCloseable {
    */
   void checkHealth();
 
+  /** As {@link #checkHealth}, but also fails if the backend serves only its open connections. */
+  default void checkNewConnection() {
+    checkHealth();
+  }
+
   /**
    * Returns the work that the connector asks to do, without I/O. The server runs it under the
    * exploration budget, one task at a time; a connector starts no such work by itself.

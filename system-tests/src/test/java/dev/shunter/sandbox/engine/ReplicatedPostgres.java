@@ -56,11 +56,16 @@ public final class ReplicatedPostgres implements AutoCloseable {
 
   public ReplicatedPostgres(Path directory) {
     primary = new Server(directory.resolve("primary"));
-    standby = new Server(directory.resolve("standby"));
     Commands.runCommand(
         primary.createCommand(
             "initdb", "-U", "postgres", "--auth=trust", "--locale=C", "-E", "UTF8", "-N"));
     primary.start();
+    standby = startStandby(directory.resolve("standby"));
+  }
+
+  /** Starts a standby of {@link #primary}. The caller must stop any other than {@link #standby}. */
+  public Server startStandby(Path directory) {
+    Server standby = new Server(directory);
     Commands.runCommand(
         standby.createCommand(
             "pg_basebackup",
@@ -75,6 +80,7 @@ public final class ReplicatedPostgres implements AutoCloseable {
             "fast"));
     Commands.runCommand(Commands.createCommand("chmod", "700", standby.dataDirectory + "/"));
     standby.start();
+    return standby;
   }
 
   @Override

@@ -16,6 +16,9 @@ import dev.shunter.testing.KnownBug;
 import java.io.IOException;
 import java.time.ZoneOffset;
 import java.util.List;
+import java.util.Collections;
+import java.nio.charset.StandardCharsets;
+import com.mongodb.internal.connection.PowerOfTwoBufferPool;
 import java.util.concurrent.CompletableFuture;
 import org.bson.Document;
 import org.junit.jupiter.api.AfterAll;
@@ -117,6 +120,24 @@ final class MongoChangingCollectionsTest {
 
     assertThat(new PeakMeter().measureScan(scan)).isGreaterThan(16 << 20);
     assertThat(new PeakMeter().measureScan(scan)).isBetween(1L << 20, 8L << 20);
+  }
+
+  /** STR15. The server builds the value, so that only the connector's client transfers it. */
+  @Test
+  void leavesNoLargeReplyInTheDriversBufferPool() {
+    server.insertSeries("pages", 1, "{n: %d, body: 'pooled'}");
+    server
+        .getDatabase()
+        .getCollection("pages")
+        .updateMany(
+            new Document(),
+            Collections.nCopies(21, Document.parse("{$set: {body: {$concat: ['$body', '$body']}}}")));
+
+    assertThat(harness.discoverTables().readRows("SELECT body FROM pages")).hasSize(1);
+
+    byte[] pooledBytes = PowerOfTwoBufferPool.DEFAULT.getByteBuffer(16 << 20).array();
+    assertThat(new String(pooledBytes, 1 << 20, 16, StandardCharsets.ISO_8859_1))
+        .doesNotContain("pooled");
   }
 
   private final class PeakMeter extends WorkMeter {

@@ -17,6 +17,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import javax.net.ServerSocketFactory;
 import java.util.Map;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.AfterAll;
@@ -155,6 +157,33 @@ final class PostgresConnectionTest {
       assertThat(slow.get()).containsExactly("1");
     } finally {
       sendSignal("CONT", processIds);
+    }
+  }
+
+  /** HIST14. The request exceeds 64 kB. */
+  @Test
+  void recoversFromADroppedLargeRequest() throws Exception {
+    server.executeStatement("CREATE TABLE labels AS SELECT text 'a' AS label");
+    try (CuttingProxy proxy = new CuttingProxy(ServerSocketFactory.getDefault(), server.getPort());
+        ConnectorHarness harness =
+            server.createHarness(Map.of("port", proxy.getPort())).discoverTables()) {
+      AtomicBoolean isDropped = new AtomicBoolean();
+      proxy.setInterceptor(chunk -> !chunk.contains("xxxxxxxx") || isDropped.getAndSet(true));
+      BoundFragment count =
+          harness.prepareQuery(
+              "SELECT count(*) FROM labels WHERE label <> '" + "x".repeat(70_000) + "'");
+      FutureTask<List<String>> query =
+          ConnectorConformance.startTask(() -> readOnce(harness, count));
+      waitUntil(
+          "the query is repeated",
+          Duration.ofSeconds(30),
+          () -> {
+            harness.getConnector().checkHealth();
+            return query.isDone();
+          });
+      assertThat(isDropped).isTrue();
+      assertThatThrownBy(query::get).hasCauseInstanceOf(SnapshotChangedException.class);
+      assertThat(readOnce(harness, count)).containsExactly("1");
     }
   }
 

@@ -185,6 +185,20 @@ final class PostgresPoolerTest {
   }
 
   @Test
+  @KnownBug(id = "HIST12", symptom = "Read timed out")
+  void staysHealthyWhileAllServerConnectionsAreBusy() throws Exception {
+    try (ConnectorHarness harness =
+            server.createHarness(Map.of("port", poolerPort)).discoverTables();
+        Connection first = connectToPooler();
+        Connection second = connectToPooler()) {
+      harness.getConnector().checkHealth();
+      Sql.executeStatement(first, "BEGIN");
+      Sql.executeStatement(second, "BEGIN");
+      harness.getConnector().checkHealth();
+    }
+  }
+
+  @Test
   void endsACancelledStatement() throws Exception {
     try (ConnectorHarness harness =
             server.createHarness(Map.of("port", poolerPort)).discoverTables();

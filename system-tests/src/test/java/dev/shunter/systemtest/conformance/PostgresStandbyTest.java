@@ -6,6 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.shunter.core.connector.BackendUnavailableException;
+import dev.shunter.core.connector.SnapshotChangedException;
+import dev.shunter.sandbox.process.Commands;
+import java.util.concurrent.FutureTask;
 import dev.shunter.sandbox.data.Sql;
 import dev.shunter.sandbox.engine.ReplicatedPostgres;
 import dev.shunter.sandbox.engine.ReplicatedPostgres.Server;
@@ -79,6 +82,75 @@ final class PostgresStandbyTest {
     }
   }
 
+  /** HIST11. The former primary has more WAL than the standby, but of a diverged history. */
+  @Test
+  void keepsAStandbyOfAnotherPrimary() throws Exception {
+    Server promoted = servers.startStandby(SharedFixtures.createDirectory("promoted"));
+    try (ConnectorHarness harness = createHarness(servers.primary, servers.standby)) {
+      servers.primary.stop();
+      waitForFailover(harness);
+      executeOn(promoted, "SELECT pg_promote()");
+      executeOn(
+          servers.standby,
+          "ALTER SYSTEM SET primary_conninfo = 'host=127.0.0.1 user=postgres port=%d'"
+              .formatted(promoted.getPort()));
+      executeOn(servers.standby, "SELECT pg_reload_conf()");
+      executeOn(promoted, "UPDATE balances SET amount = 3");
+      waitForStandby("balances WHERE amount = 3");
+      servers.primary.start();
+      executeOn(servers.primary, "SELECT pg_switch_wal(); CREATE TABLE diverged ()");
+      for (int count = 0; count < 12; count++) {
+        harness.getConnector().checkHealth();
+        assertThat(harness.readRows(BALANCE)).containsExactly("3");
+        Thread.sleep(500);
+      }
+    } finally {
+      promoted.stop();
+    }
+  }
+
+  /** HIST10. In a smart shutdown, the connection of the health checks keeps working. */
+  @Test
+  void failsOverFromAPrimaryThatRefusesNewConnections() throws Exception {
+    try (ConnectorHarness harness = createHarness(servers.primary, servers.standby);
+        Connection _ = servers.primary.openConnection()) {
+      harness.getConnector().checkHealth();
+      harness.getConnector().closeIdleConnections(0);
+      sendSignal("TERM", readPostmasterId());
+      waitUntil(
+          "the primary refuses connections",
+          TIMEOUT,
+          () -> catchThrowable(() -> executeOn(servers.primary, "SELECT 1")) != null);
+      assertThat(catchThrowable(() -> harness.readRows(BALANCE)))
+          .isInstanceOf(SnapshotChangedException.class);
+      assertThat(harness.readRows(BALANCE)).containsExactly("1");
+    }
+  }
+
+  /** HIST10. The failover must not wait for the 30 s of the query's connection attempt. */
+  @Test
+  void failsOverFromAPrimaryThatIgnoresNewConnections() throws Exception {
+    String postmasterId = readPostmasterId();
+    try (ConnectorHarness harness = createHarness(servers.primary, servers.standby)) {
+      harness.getConnector().checkHealth();
+      harness.getConnector().closeIdleConnections(0);
+      sendSignal("STOP", postmasterId);
+      FutureTask<Throwable> query =
+          ConnectorConformance.startTask(() -> catchThrowable(() -> harness.readRows(BALANCE)));
+      waitUntil(
+          "the query restarts",
+          Duration.ofSeconds(20),
+          () -> {
+            harness.getConnector().checkHealth();
+            return query.isDone();
+          });
+      assertThat(query.get()).isInstanceOf(SnapshotChangedException.class);
+      assertThat(harness.readRows(BALANCE)).containsExactly("1");
+    } finally {
+      sendSignal("CONT", postmasterId);
+    }
+  }
+
   @Test
   @KnownBug(id = "KA24", symptom = "the balance after the failover")
   void neverAnswersWithOlderDataAfterAFailover() throws Exception {
@@ -115,6 +187,18 @@ final class PostgresStandbyTest {
     executeOn(servers.primary, "UPDATE balances SET amount = 2");
     assertThat(harness.readRows(BALANCE)).containsExactly("2");
     servers.primary.stop();
+  }
+
+  private String readPostmasterId() throws SQLException {
+    try (Connection connection = servers.primary.openConnection()) {
+      return Long.toString(
+          Sql.queryLong(
+              connection, "SELECT split_part(pg_read_file('postmaster.pid'), chr(10), 1)::int8"));
+    }
+  }
+
+  private static void sendSignal(String name, String processId) {
+    Commands.runCommand(Commands.createCommand("bash", "-c", "kill -" + name + " " + processId));
   }
 
   private static void waitForFailover(ConnectorHarness harness) throws InterruptedException {

@@ -99,6 +99,11 @@ final class ClickHouseConnector implements Connector {
   }
 
   @Override
+  public void checkNewConnection() {
+    client.checkNewConnection();
+  }
+
+  @Override
   public @Nullable MaintenanceTask findMaintenanceTask() {
     return zoneMaps.findPendingBuild();
   }

@@ -3,7 +3,6 @@ package dev.shunter.connector.mongodb;
 import com.mongodb.MongoClientSettings;
 import com.mongodb.MongoTimeoutException;
 import com.mongodb.client.MongoClient;
-import com.mongodb.client.MongoClients;
 import com.mongodb.client.MongoDatabase;
 import dev.shunter.core.connector.SnapshotChangedException;
 import java.time.Duration;
@@ -42,7 +41,7 @@ final class ReplaceableClient implements AutoCloseable {
     this.settings = settings;
     this.databaseName = databaseName;
     lostStatements = new LostStatements(backend);
-    client = MongoClients.create(settings);
+    client = SocketTransport.createClient(settings);
   }
 
   MongoClient getClient() {
@@ -84,7 +83,7 @@ final class ReplaceableClient implements AutoCloseable {
       lostStatements.startSearch(current, clientsByStatement.keySet());
       return;
     }
-    MongoClient candidate = MongoClients.create(settings);
+    MongoClient candidate = SocketTransport.createClient(settings);
     try {
       CompletableFuture<?> candidateResponse = Futures.startTask(() -> probe.apply(candidate));
       CompletableFuture.anyOf(response, candidateResponse).exceptionally(_ -> false).join();

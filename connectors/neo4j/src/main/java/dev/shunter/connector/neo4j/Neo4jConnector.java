@@ -100,6 +100,11 @@ final class Neo4jConnector implements Connector {
     backend.getPool().runHealthCheck(this::pingServer);
   }
 
+  @Override
+  public void checkNewConnection() {
+    backend.getPool().runOnNewConnection(this::pingServer);
+  }
+
   private void pingServer() {
     try {
       new StatementRunner(backend, System.nanoTime() + HEALTH_TIMEOUT.toNanos()).readBookmark();

@@ -3,13 +3,11 @@ package dev.shunter.connector.postgresql;
 import dev.shunter.connector.postgresql.wire.Login;
 import dev.shunter.connector.postgresql.wire.WireBackend;
 import dev.shunter.connector.postgresql.wire.WireConnector;
-import dev.shunter.connector.postgresql.wire.WireStatement;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.connector.Discovery;
 import dev.shunter.core.connector.PreparedFragment;
 import dev.shunter.core.connector.RelationFilter;
 import dev.shunter.core.plan.PlanNode;
-import dev.shunter.core.type.Type;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
@@ -32,12 +30,8 @@ final class PostgresConnector extends WireConnector {
     this.profile = profile;
   }
 
-  boolean isStandby() {
-    return backend
-        .queryRows(
-            WireStatement.createPrepared("SELECT pg_catalog.pg_is_in_recovery()", Type.BOOLEAN))
-        .getFirst()
-        .getBoolean(0);
+  ReplicationState readReplicationState() {
+    return ReplicationState.readState(backend);
   }
 
   @Override

@@ -26,6 +26,6 @@ public final class PostgresConnectorFactory implements ConnectorFactory<Postgres
         endpoint ->
             new PostgresConnector(
                 backendName, configuration.createLogin(endpoint), configuration.schema(), profile),
-        connector -> ((PostgresConnector) connector).isStandby());
+        new PostgresFailbackPolicy());
   }
 }

@@ -99,6 +99,10 @@ public final class ClickHouseClient implements AutoCloseable {
     pool.runHealthCheck(this::pingServer);
   }
 
+  public void checkNewConnection() {
+    pool.runOnNewConnection(this::pingServer);
+  }
+
   private void pingServer() {
     try {
       QueryRunner.createAdministrative(this, (int) Connector.HEALTH_TIMEOUT.toMillis(), "")

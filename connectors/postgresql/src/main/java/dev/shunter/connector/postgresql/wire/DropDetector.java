@@ -16,8 +16,8 @@ import java.util.function.Function;
 final class DropDetector {
   private static final long INTERVAL_NANOS = Duration.ofSeconds(2).toNanos();
 
-  /** On a slow link, the server can wait for seconds to receive a larger request. */
-  private static final int MAXIMUM_REQUEST_BYTE_COUNT = 64 << 10;
+  /** On a slow link, the server waits one more interval for each such part of a request. */
+  private static final int REQUEST_BYTES_PER_INTERVAL = 64 << 10;
 
   /** Returns at least the row of the asking process. */
   private static final WireStatement BUSY_PROCESSES =
@@ -66,8 +66,8 @@ final class DropDetector {
   }
 
   private static boolean isSilent(WireConnection connection) {
+    int intervalCount = 1 + connection.getRequestByteCount() / REQUEST_BYTES_PER_INTERVAL;
     return connection.findServerProcess() != null
-        && connection.getRequestByteCount() <= MAXIMUM_REQUEST_BYTE_COUNT
-        && connection.getBlockedNanos() > INTERVAL_NANOS;
+        && connection.getBlockedNanos() > intervalCount * INTERVAL_NANOS;
   }
 }

@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import org.slf4j.Logger;
@@ -75,6 +76,33 @@ public final class WireBackend implements AutoCloseable {
 
   /** Throws {@link BackendUnavailableException} unless the server responds. */
   public void checkHealth() {
+    checkReservedConnection();
+    if (pool.listConnections().stream().anyMatch(WireConnection::isLoginStalled)) {
+      checkNewConnection();
+    }
+  }
+
+  /** Throws {@link BackendUnavailableException} unless the server responds to a new connection. */
+  public void checkNewConnection() {
+    AtomicBoolean isQueued = new AtomicBoolean();
+    pool.runOnNewConnection(
+        () -> {
+          try {
+            pingServer();
+          } catch (BackendUnavailableException failure) {
+            if (!(failure.getCause() instanceof WireConnection.QueueTimeoutException)) {
+              throw failure;
+            }
+            isQueued.set(true);
+          }
+        });
+    // Only the reserved connection tells a full pooler from a silent server.
+    if (isQueued.get()) {
+      checkReservedConnection();
+    }
+  }
+
+  private void checkReservedConnection() {
     pool.runHealthCheck(
         () -> {
           pingServer();

@@ -47,6 +47,7 @@ final class WireConnection extends BackendConnection {
   private static final int MAXIMUM_PREPARED_COUNT = 256;
   private static final int MAXIMUM_PREPARED_TEXT_LENGTH = 512 << 10;
   private static final int POOLER_POLL_MILLIS = 50;
+  private static final long STALLED_LOGIN_NANOS = MILLISECONDS.toNanos(1000);
 
   /**
    * In session mode, a connection occupies one of the pooler's server connections until it closes.
@@ -65,6 +66,15 @@ final class WireConnection extends BackendConnection {
   private static final WireStatement DETECT_DISCONNECTION =
       WireStatement.createPrepared(
           "SELECT pg_catalog.set_config('client_connection_check_interval', '250', true) WHERE pg_catalog.version() LIKE '%linux%'");
+
+  /** The login succeeded, but no server answered: a pooler may have no free server connection. */
+  static final class QueueTimeoutException extends SocketTimeoutException {
+    private static final long serialVersionUID = 1;
+
+    private QueueTimeoutException(SocketTimeoutException timeout) {
+      super(timeout.getMessage());
+    }
+  }
 
   private record StatementKey(
       String text, List<Type> parameterTypes, Map<Type, Integer> typeOids) {}
@@ -175,7 +185,7 @@ final class WireConnection extends BackendConnection {
         return;
       } catch (SocketTimeoutException timeout) {
         if (System.nanoTime() - deadlineNanos > 0) {
-          throw timeout;
+          throw new QueueTimeoutException(timeout);
         }
         onPoolerWait.run();
       }
@@ -185,6 +195,11 @@ final class WireConnection extends BackendConnection {
   /** Returns null behind a pooler, and for another engine than PostgreSQL. */
   @Nullable ServerProcess findServerProcess() {
     return serverProcess;
+  }
+
+  /** Tests whether the server has left the connection's first request unanswered for a second. */
+  boolean isLoginStalled() {
+    return !hasReceivedSince(getCreationNanos()) && getBlockedNanos() > STALLED_LOGIN_NANOS;
   }
 
   /** Returns the size of the latest request. */

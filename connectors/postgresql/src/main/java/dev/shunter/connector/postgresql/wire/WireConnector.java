@@ -23,6 +23,11 @@ public abstract class WireConnector implements Connector {
   }
 
   @Override
+  public final void checkNewConnection() {
+    backend.checkNewConnection();
+  }
+
+  @Override
   public final void closeIdleConnections(int retainedCount) {
     backend.getPool().closeIdleConnections(retainedCount);
   }

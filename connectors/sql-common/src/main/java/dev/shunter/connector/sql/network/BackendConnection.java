@@ -89,7 +89,7 @@ public abstract class BackendConnection implements AutoCloseable {
     }
   }
 
-  boolean hasReceivedSince(long timeNanos) {
+  protected final boolean hasReceivedSince(long timeNanos) {
     return monitoredSocket.getLastReceiveNanos() - timeNanos > 0;
   }
 

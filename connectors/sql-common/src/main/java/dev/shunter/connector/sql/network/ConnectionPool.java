@@ -127,6 +127,31 @@ public final class ConnectionPool<C extends BackendConnection> implements AutoCl
     }
   }
 
+  /**
+   * Runs {@code check} on a new connection. If it fails, the idle connections are closed, since a
+   * server that shuts down waits for them.
+   *
+   * @param check as in {@link #runHealthCheck}
+   */
+  public void runOnNewConnection(Runnable check) {
+    synchronized (this) {
+      probeThreads.add(Thread.currentThread());
+    }
+    try {
+      check.run();
+    } catch (SqlException failure) {
+      synchronized (this) {
+        closeIdleConnections();
+        closeHealthConnection();
+      }
+      throw failure;
+    } finally {
+      synchronized (this) {
+        probeThreads.remove(Thread.currentThread());
+      }
+    }
+  }
+
   public synchronized void closeExpiredConnections() {
     long nowNanos = System.nanoTime();
     closeIdleConnections(

@@ -33,7 +33,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
-import java.util.function.Predicate;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -50,6 +50,13 @@ public final class FailoverConnector implements Connector {
   private static final Duration SLOW_CHECK_DURATION = Duration.ofSeconds(1);
   private static final Duration FAILBACK_INTERVAL = Duration.ofSeconds(2);
 
+  /** Decides whether a connector returns to its first host. */
+  @FunctionalInterface
+  public interface FailbackPolicy {
+    /** Tests whether {@code current} replays the data of {@code first}, and so may lag. */
+    boolean allowsFailback(Connector current, Connector first, List<Connector> others);
+  }
+
   private record Host(Endpoint endpoint, Connector connector, AtomicLong lastResponseNanos) {}
 
   private final String backendName;
@@ -57,13 +64,13 @@ public final class FailoverConnector implements Connector {
   private final Set<PinnedSession> sessions = ConcurrentHashMap.newKeySet();
   private final AtomicReference<Host> currentHost;
 
-  private final Predicate<Connector> isStandby;
+  private final FailbackPolicy failbackPolicy;
   private CompletableFuture<?> latestCheck = CompletableFuture.completedFuture(null);
   private CompletableFuture<?> latestFailback = CompletableFuture.completedFuture(null);
   private boolean hasPreviousCheckFailed;
 
-  private FailoverConnector(String backendName, List<Host> hosts, Predicate<Connector> isStandby) {
-    this.isStandby = isStandby;
+  private FailoverConnector(String backendName, List<Host> hosts, FailbackPolicy failbackPolicy) {
+    this.failbackPolicy = failbackPolicy;
     this.backendName = backendName;
     this.hosts = hosts;
     currentHost = new AtomicReference<>(hosts.getFirst());
@@ -83,19 +90,17 @@ public final class FailoverConnector implements Connector {
       String backendName,
       List<Endpoint> endpoints,
       Function<Endpoint, Connector> connectorFactory) {
-    return createConnector(backendName, endpoints, connectorFactory, _ -> false);
+    return createConnector(backendName, endpoints, connectorFactory, (_, _, _) -> false);
   }
 
   /**
-   * Creates a connector that also returns from a standby to the first host, if that is no standby.
-   *
-   * @param isStandby asks a host whether it replays the data of another, and so may lag
+   * Creates a connector that also returns to the first host, if {@code failbackPolicy} allows that.
    */
   public static Connector createConnector(
       String backendName,
       List<Endpoint> endpoints,
       Function<Endpoint, Connector> connectorFactory,
-      Predicate<Connector> isStandby) {
+      FailbackPolicy failbackPolicy) {
     List<Host> hosts =
         endpoints.stream()
             .map(
@@ -107,7 +112,7 @@ public final class FailoverConnector implements Connector {
             .toList();
     return hosts.size() == 1
         ? hosts.getFirst().connector()
-        : new FailoverConnector(backendName, hosts, isStandby);
+        : new FailoverConnector(backendName, hosts, failbackPolicy);
   }
 
   @Override
@@ -115,7 +120,7 @@ public final class FailoverConnector implements Connector {
     try {
       return getConnector().discoverRelations(filter);
     } catch (BackendUnavailableException _) {
-      replaceHostIfDown();
+      checkNewConnection();
       return getConnector().discoverRelations(filter);
     }
   }
@@ -185,7 +190,7 @@ public final class FailoverConnector implements Connector {
       if (latestCheck.isDone()) {
         hasPreviousCheckFailed = latestCheck.isCompletedExceptionally();
         latestCheck =
-            CompletableFuture.runAsync(this::replaceHostIfDown, Thread::startVirtualThread);
+            CompletableFuture.runAsync(() -> replaceHostIfDown(Connector::checkHealth), Thread::startVirtualThread);
       }
       if (latestFailback.isDone() && !getHost().equals(hosts.getFirst())) {
         latestFailback =
@@ -210,6 +215,11 @@ public final class FailoverConnector implements Connector {
     }
   }
 
+  @Override
+  public void checkNewConnection() {
+    replaceHostIfDown(Connector::checkNewConnection);
+  }
+
   private static Executor createExecutor(Duration delay) {
     return CompletableFuture.delayedExecutor(
         delay.toNanos(), TimeUnit.NANOSECONDS, Thread::startVirtualThread);
@@ -227,25 +237,24 @@ public final class FailoverConnector implements Connector {
     }
   }
 
-  /** A promoted standby stays, since the first host then lacks its commits. */
   private void returnToPrimary() {
     Host host = getHost();
     Host primary = hosts.getFirst();
-    if (!host.equals(primary) && isStandby.test(host.connector())) {
-      primary.connector().checkHealth();
-      if (!isStandby.test(primary.connector())) {
-        prepareHost(primary.connector());
-        replaceHost(host, primary, "the primary responds again");
-      }
+    List<Connector> others =
+        hosts.stream().skip(1).filter(other -> !other.equals(host)).map(Host::connector).toList();
+    if (!host.equals(primary)
+        && failbackPolicy.allowsFailback(host.connector(), primary.connector(), others)) {
+      prepareHost(primary.connector());
+      replaceHost(host, primary, "the primary responds again");
     }
   }
 
   /** A host that answers queries during the check, or reports its overload, is busy and stays. */
-  private void replaceHostIfDown() {
+  private void replaceHostIfDown(Consumer<Connector> check) {
     Host host = getHost();
     long startNanos = System.nanoTime();
     try {
-      host.connector().checkHealth();
+      check.accept(host.connector());
     } catch (BackendUnavailableException failure) {
       if (isBusy(host, startNanos, failure)) {
         throw failure;
@@ -317,7 +326,7 @@ public final class FailoverConnector implements Connector {
 
   /** A connector learns its server's settings in a discovery. */
   private static void prepareHost(Connector connector) {
-    connector.checkHealth();
+    connector.checkNewConnection();
     connector.discoverRelations((_, _) -> false);
   }
 
@@ -381,7 +390,7 @@ public final class FailoverConnector implements Connector {
       try {
         operation.run();
       } catch (BackendUnavailableException failure) {
-        replaceHostIfDown();
+        checkNewConnection();
         throw host.equals(getHost()) ? failure : new SnapshotChangedException(backendName);
       } catch (SqlException failure) {
         throw isAbandoned ? new SnapshotChangedException(backendName) : failure;

@@ -86,7 +86,7 @@ final class FailoverConnectorTest {
     if (isFirst && method.getName().equals("discoverRelations")) {
       throw new BackendUnavailableException("shop", "timed out", null);
     }
-    if (isFirst && method.getName().equals("checkHealth")) {
+    if (isFirst && method.getName().startsWith("check")) {
       firstHostCheck.execute();
     }
     return null;

@@ -1,0 +1,53 @@
+package dev.shunter.connector.postgresql;
+
+import dev.shunter.connector.postgresql.wire.WireBackend;
+import dev.shunter.connector.postgresql.wire.WireStatement;
+import dev.shunter.connector.sql.RowCollector.Row;
+import dev.shunter.core.type.Type;
+
+/**
+ * A server's position in physical replication, as far as an unprivileged role can read it.
+ *
+ * @param timeline on a standby, a lower bound, which follows a switch at the next restartpoint
+ * @param walPosition the end of the WAL that the server has written, received or replayed
+ * @param isStreaming whether a standby receives WAL, or a primary sends it
+ */
+record ReplicationState(boolean isStandby, long timeline, long walPosition, boolean isStreaming) {
+  private static final WireStatement QUERY =
+      WireStatement.createPrepared(
+          """
+          SELECT standby,
+            CASE WHEN standby
+              THEN greatest((pg_catalog.pg_control_checkpoint()).timeline_id,
+                (pg_catalog.pg_control_recovery()).min_recovery_end_timeline)
+              ELSE ('x' || pg_catalog.left(pg_catalog.pg_walfile_name(pg_catalog.pg_current_wal_lsn()), 8))::bit(32)::int4
+            END::int8,
+            pg_catalog.pg_wal_lsn_diff(CASE WHEN standby
+              THEN greatest(pg_catalog.pg_last_wal_receive_lsn(), pg_catalog.pg_last_wal_replay_lsn())
+              ELSE pg_catalog.pg_current_wal_lsn()
+            END, '0/0')::int8,
+            CASE WHEN standby
+              THEN EXISTS (SELECT FROM pg_catalog.pg_stat_wal_receiver)
+              ELSE EXISTS (SELECT FROM pg_catalog.pg_stat_replication)
+            END
+          FROM pg_catalog.pg_is_in_recovery() AS standby
+          """,
+          Type.BOOLEAN,
+          Type.BIGINT,
+          Type.BIGINT,
+          Type.BOOLEAN);
+
+  static ReplicationState readState(WireBackend backend) {
+    Row row = backend.queryRows(QUERY).getFirst();
+    return new ReplicationState(
+        row.getBoolean(0), row.getLong(1), row.getLong(2), row.getBoolean(3));
+  }
+
+  /** Tests whether this server can be the source of {@code standby}, which was read earlier. */
+  boolean canBePrimaryOf(ReplicationState standby) {
+    return !isStandby
+        && timeline >= standby.timeline
+        && walPosition >= standby.walPosition
+        && (isStreaming || !standby.isStreaming);
+  }
+}

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.shunter.sandbox.Engines;
 import dev.shunter.sandbox.data.BackendKind;
 import dev.shunter.sandbox.engine.ClickHouseServer;
+import dev.shunter.testing.KnownBug;
 import java.io.IOException;
 import java.time.ZoneId;
 import java.util.Set;
@@ -58,6 +59,12 @@ final class ClickHouseConformanceTest extends ConnectorConformance {
                     "SELECT id FROM samples WHERE " + condition, ZoneId.of("America/New_York"))
                 .shortfall())
         .isNull();
+  }
+
+  @Test
+  @KnownBug(id = "HIST14", symptom = "the statement on the dropped connection ends")
+  void recoversFromOneDroppedConnection() throws Exception {
+    assertRecoveryFromOneDroppedConnection();
   }
 
   @Test

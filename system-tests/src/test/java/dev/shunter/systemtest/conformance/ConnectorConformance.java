@@ -29,6 +29,7 @@ import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import javax.net.ServerSocketFactory;
 import org.junit.jupiter.api.Test;
@@ -272,6 +273,26 @@ public abstract class ConnectorConformance extends SemanticsConformance {
       waitUntilAnswering(late);
     }
     waitUntilAnswering(harness);
+  }
+
+  /** Discards one statement's request, while all other connections work. */
+  protected final void assertRecoveryFromOneDroppedConnection() throws Exception {
+    int port = getServer().getAddress().port();
+    try (CuttingProxy proxy = new CuttingProxy(ServerSocketFactory.getDefault(), port);
+        ConnectorHarness proxied =
+            new ConnectorHarness(BACKEND, replacePort(port, proxy.getPort())).discoverTables();
+        BackendSession session = proxied.openSession(false, 1)) {
+      BoundFragment lookUp =
+          proxied.prepareQuery("SELECT id FROM numbers WHERE padding = 'marker'");
+      AtomicBoolean isDropped = new AtomicBoolean();
+      proxy.setInterceptor(chunk -> !chunk.contains("marker") || isDropped.getAndSet(true));
+      FutureTask<?> query = startTask(() -> lookUp.readRows(session));
+      waitUntil("the request is discarded", START_TIMEOUT, isDropped::get);
+      waitUntil(
+          "the statement on the dropped connection ends",
+          Duration.ofSeconds(10),
+          () -> checkHealth(proxied) == null && query.isDone());
+    }
   }
 
   protected static <T> FutureTask<T> startTask(Callable<T> callable) {

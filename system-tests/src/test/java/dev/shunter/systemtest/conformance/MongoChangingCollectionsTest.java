@@ -4,6 +4,7 @@ import static dev.shunter.systemtest.support.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.mongodb.internal.connection.PowerOfTwoBufferPool;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.catalog.TableColumn;
 import dev.shunter.core.concurrent.WorkMeter;
@@ -14,11 +15,10 @@ import dev.shunter.core.type.Type;
 import dev.shunter.systemtest.conformance.MongoDeployment.Server;
 import dev.shunter.testing.KnownBug;
 import java.io.IOException;
-import java.time.ZoneOffset;
-import java.util.List;
-import java.util.Collections;
 import java.nio.charset.StandardCharsets;
-import com.mongodb.internal.connection.PowerOfTwoBufferPool;
+import java.time.ZoneOffset;
+import java.util.Collections;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.bson.Document;
 import org.junit.jupiter.api.AfterAll;
@@ -131,7 +131,8 @@ final class MongoChangingCollectionsTest {
         .getCollection("pages")
         .updateMany(
             new Document(),
-            Collections.nCopies(21, Document.parse("{$set: {body: {$concat: ['$body', '$body']}}}")));
+            Collections.nCopies(
+                21, Document.parse("{$set: {body: {$concat: ['$body', '$body']}}}")));
 
     assertThat(harness.discoverTables().readRows("SELECT body FROM pages")).hasSize(1);
 

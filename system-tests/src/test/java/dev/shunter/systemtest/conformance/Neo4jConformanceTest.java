@@ -11,6 +11,7 @@ import dev.shunter.sandbox.SandboxSecrets;
 import dev.shunter.sandbox.data.BackendKind;
 import dev.shunter.sandbox.engine.Neo4jServer;
 import dev.shunter.systemtest.conformance.ConnectorHarness.PushedRun;
+import dev.shunter.testing.KnownBug;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -82,6 +83,12 @@ final class Neo4jConformanceTest extends ConnectorConformance {
   @Override
   protected void insertEntry(long entryId) {
     runCypher("CREATE (:entries {entry_id: %1$d, amount: %1$d})".formatted(entryId));
+  }
+
+  @Test
+  @KnownBug(id = "HIST14", symptom = "the statement on the dropped connection ends")
+  void recoversFromOneDroppedConnection() throws Exception {
+    assertRecoveryFromOneDroppedConnection();
   }
 
   @Test

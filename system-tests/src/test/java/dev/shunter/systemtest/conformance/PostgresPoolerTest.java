@@ -162,7 +162,7 @@ final class PostgresPoolerTest {
   }
 
   @Test
-  @KnownBug(id = "HIST2", symptom = "the statement on the dropped connection ends")
+  @KnownBug(id = "HIST14", symptom = "the statement on the dropped connection ends")
   void recoversFromOneDroppedConnection() throws Exception {
     server.executeStatement("CREATE VIEW dropped_once AS SELECT 1 AS id");
     try (CuttingProxy proxy = new CuttingProxy(ServerSocketFactory.getDefault(), poolerPort);

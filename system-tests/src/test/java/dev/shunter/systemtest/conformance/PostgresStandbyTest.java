@@ -7,11 +7,10 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.shunter.core.connector.BackendUnavailableException;
 import dev.shunter.core.connector.SnapshotChangedException;
-import dev.shunter.sandbox.process.Commands;
-import java.util.concurrent.FutureTask;
 import dev.shunter.sandbox.data.Sql;
 import dev.shunter.sandbox.engine.ReplicatedPostgres;
 import dev.shunter.sandbox.engine.ReplicatedPostgres.Server;
+import dev.shunter.sandbox.process.Commands;
 import dev.shunter.systemtest.support.SharedFixtures;
 import dev.shunter.testing.KnownBug;
 import java.sql.Connection;
@@ -19,6 +18,7 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -36,6 +36,7 @@ final class PostgresStandbyTest {
     executeOn(
         servers.primary,
         """
+        CREATE ROLE reader LOGIN IN ROLE pg_read_all_data;
         CREATE TABLE balances AS SELECT 1 AS amount;
         CREATE TABLE events (year int) PARTITION BY LIST (year);
         CREATE TABLE old_events PARTITION OF events FOR VALUES IN (1);
@@ -87,6 +88,16 @@ final class PostgresStandbyTest {
   void keepsAStandbyOfAnotherPrimary() throws Exception {
     Server promoted = servers.startStandby(SharedFixtures.createDirectory("promoted"));
     try (ConnectorHarness harness = createHarness(servers.primary, servers.standby)) {
+      try (Connection connection = servers.primary.openConnection()) {
+        waitUntil(
+            "both standbys stream, and so will receive the shutdown checkpoint",
+            TIMEOUT,
+            () ->
+                Sql.queryLong(
+                        connection,
+                        "SELECT count(*) FROM pg_stat_replication WHERE state = 'streaming'")
+                    == 2);
+      }
       servers.primary.stop();
       waitForFailover(harness);
       executeOn(promoted, "SELECT pg_promote()");
@@ -222,7 +233,7 @@ final class PostgresStandbyTest {
                 "host", "127.0.0.1",
                 "port", first.getPort(),
                 "database", "postgres",
-                "user", "postgres",
+                "user", "reader",
                 "failover_hosts", List.of(Map.of("host", "127.0.0.1", "port", second.getPort()))))
         .discoverTables();
   }

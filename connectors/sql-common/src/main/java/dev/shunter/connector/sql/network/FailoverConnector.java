@@ -32,8 +32,8 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.Function;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -190,7 +190,8 @@ public final class FailoverConnector implements Connector {
       if (latestCheck.isDone()) {
         hasPreviousCheckFailed = latestCheck.isCompletedExceptionally();
         latestCheck =
-            CompletableFuture.runAsync(() -> replaceHostIfDown(Connector::checkHealth), Thread::startVirtualThread);
+            CompletableFuture.runAsync(
+                () -> replaceHostIfDown(Connector::checkHealth), Thread::startVirtualThread);
       }
       if (latestFailback.isDone() && !getHost().equals(hosts.getFirst())) {
         latestFailback =

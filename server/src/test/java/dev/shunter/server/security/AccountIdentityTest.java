@@ -66,7 +66,10 @@ class AccountIdentityTest {
     }
   }
 
-  /** USER27. A planner of 98c91eca ignores {@code created_at}, and stores a plain name as owner. */
+  /**
+   * USER27, ADM39. A planner of 98c91eca, or one without a users file, stores a plain name as
+   * owner.
+   */
   @Test
   @KnownBug(id = "USER27", symptom = "owner")
   void readsAViewThatAnEarlierReleaseCreatedForANewAccount() throws Exception {

@@ -6,23 +6,31 @@ import static dev.shunter.server.TestNode.catchState;
 import static dev.shunter.server.TestNode.runSql;
 import static dev.shunter.server.TestNode.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.unboundid.ldap.listener.InMemoryDirectoryServer;
 import com.unboundid.ldap.listener.InMemoryDirectoryServerConfig;
 import com.unboundid.ldap.listener.InMemoryListenerConfig;
+import com.unboundid.ldap.listener.interceptor.InMemoryInterceptedSearchRequest;
+import com.unboundid.ldap.listener.interceptor.InMemoryOperationInterceptor;
 import com.unboundid.ldap.sdk.Modification;
 import com.unboundid.ldap.sdk.ModificationType;
 import dev.shunter.server.MemoryBackend;
 import dev.shunter.server.TestCluster;
 import dev.shunter.server.TestNode;
+import dev.shunter.server.configuration.LdapConfiguration;
 import dev.shunter.server.configuration.ServerConfiguration;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import javax.net.ssl.SSLContext;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -33,8 +41,10 @@ import org.junit.jupiter.api.io.TempDir;
 class LdapTest {
   private static final int SIZE_LIMIT = 5;
   private static final String ANALYSTS = "cn=analysts,dc=example";
+  private static final String GROUP_CLASS = "objectClass: groupOfNames";
 
   @TempDir Path directory;
+  private final AtomicInteger searchCount = new AtomicInteger();
   private InMemoryDirectoryServer server;
   private TestNode node;
 
@@ -52,14 +62,21 @@ class LdapTest {
     options.setListenerConfigs(
         InMemoryListenerConfig.createLDAPConfig(
             "ldap", InetAddress.getLoopbackAddress(), 0, context.getSocketFactory()));
+    options.addInMemoryOperationInterceptor(
+        new InMemoryOperationInterceptor() {
+          @Override
+          public void processSearchRequest(InMemoryInterceptedSearchRequest request) {
+            searchCount.incrementAndGet();
+          }
+        });
     server = new InMemoryDirectoryServer(options);
     server.add("dn: dc=example", "dc: example");
     for (String name : List.of("bea", "root", "outsider", "ana")) {
       server.add("dn: uid=" + name + ",dc=example", "uid: " + name, "userPassword: " + PASSWORD);
     }
-    server.add("dn: " + ANALYSTS, "member: uid=bea,dc=example");
+    server.add("dn: " + ANALYSTS, GROUP_CLASS, "member: uid=bea,dc=example");
     server.add(
-        "dn: cn=admins,dc=example", "member: uid=root,dc=example", "member: uid=ana,dc=example");
+        "dn: cn=admins,dc=example", GROUP_CLASS, "member: uid=root,dc=example", "member: uid=ana,dc=example");
     server.startListening();
     String security =
         "users.yaml, ldap: {url: 'ldap://127.0.0.1:%d', authority_file: ldap.crt, base_dn: dc=example, bind_dn: cn=search, bind_password: secret, roles: {analysts: 'CN=Analysts, DC=example'}, administrator_group: 'cn=admins,dc=example'}"
@@ -205,6 +222,113 @@ class LdapTest {
         assertThat(runSql(administrator, "SELECT pg_reload_conf()")).containsExactly("t");
         assertThat(fileUser.isValid(10)).isFalse();
         assertThat(catchSignInState("bea", PASSWORD)).isEqualTo("57P03");
+      }
+    }
+  }
+
+  /** ADM36. */
+  @Test
+  void keepsSessionsAndViewsWhileTheServerHasNoData() throws Exception {
+    try (Connection owner = node.connect("root");
+        Connection analyst = node.connect("ana")) {
+      runSql(owner, "CREATE VIEW reports.pay AS TABLE sales.salaries");
+      server.clear();
+      assertThat(runSql(owner, "SELECT pg_reload_conf()")).containsExactly("t");
+      assertThat(runSql(owner, "TABLE sales.salaries")).hasSize(10);
+      assertThat(runSql(analyst, "TABLE reports.pay")).hasSize(10);
+    }
+  }
+
+  /** ADM36. */
+  @Test
+  void rejectsAReloadWithMistypedSettings() throws Exception {
+    String configuration = Files.readString(directory.resolve("shunter.yaml"));
+    Map<String, String> replacements =
+        Map.of(
+            "base_dn: dc=example", "base_dn: dc=exmaple",
+            "bind_password: secret", "bind_password: wrong",
+            "CN=Analysts", "CN=Analyst",
+            "bind_dn:", "user_attribute: iud, bind_dn:",
+            "roles:", "member_attribute: members, roles:",
+            "ldap://", "ldaps://");
+    try (Connection analyst = node.connect("bea");
+        Connection administrator = node.connect("admin")) {
+      for (Map.Entry<String, String> replacement : replacements.entrySet()) {
+        node.writeConfiguration(
+            configuration.replace(replacement.getKey(), replacement.getValue()));
+        assertThatThrownBy(() -> runSql(administrator, "SELECT pg_reload_conf()"))
+            .as(replacement.getValue())
+            .hasMessageContaining("security.ldap");
+        assertThat(runSql(analyst, "TABLE sales.orders")).hasSize(10);
+        assertThat(catchSignInState("bea", PASSWORD)).isNull();
+      }
+      // A group that is missing with the current settings too does not prevent a change.
+      server.delete("cn=admins,dc=example");
+      server.add("dn: cn=others,dc=example", GROUP_CLASS, "member: uid=outsider,dc=example");
+      node.writeConfiguration(configuration.replace("CN=Analysts", "CN=Others"));
+      assertThat(runSql(administrator, "SELECT pg_reload_conf()")).containsExactly("t");
+      assertThat(catchSignInState("outsider", PASSWORD)).isNull();
+    }
+  }
+
+  /** ADM37. */
+  @Test
+  void refreshesAUserWithTwoSearchesForAnyNumberOfRoles() {
+    Map<String, String> roles = new HashMap<>(Map.of("analysts", ANALYSTS));
+    for (int index = 0; index < 30; index++) {
+      roles.put("team" + index, "cn=team" + index + ",dc=example");
+    }
+    URI url = URI.create("ldap://127.0.0.1:" + server.getListenPort());
+    LdapUsers users =
+        new LdapUsers(
+            new LdapConfiguration(
+                url, null, null, null, "dc=example", "uid", "member", roles, null));
+    assertThat(users.signIn("bea", PASSWORD)).isTrue();
+    searchCount.set(0);
+    users.refreshMemberships();
+    assertThat(searchCount).hasValue(2);
+  }
+
+  /** ADM19, ADM37. */
+  @Test
+  void admitsAUserWithMoreGroupsThanTheSizeLimit() throws Exception {
+    for (int index = 0; index <= SIZE_LIMIT; index++) {
+      server.add("dn: cn=team" + index + ",dc=example", "member: uid=bea,dc=example");
+    }
+    try (Connection analyst = node.connect("bea")) {
+      assertThat(runSql(analyst, "TABLE sales.orders")).hasSize(10);
+      assertThat(catchState(analyst, "TABLE sales.salaries")).isEqualTo("42501");
+    }
+  }
+
+  /** ADM38. */
+  @Test
+  void keepsAViewOwnerRevokedWhenAnOutdatedPlannerStartsDuringAnOutage() throws Exception {
+    String configuration =
+        Files.readString(directory.resolve("shunter.yaml")).replace("ldap.crt", "../ldap.crt");
+    List<TestNode> nodes =
+        TestCluster.startNodes(directory, configuration, "first", "second", "third");
+    try (TestNode first = nodes.get(0);
+        TestNode second = nodes.get(1);
+        Connection administrator = first.connect("admin");
+        Connection analyst = first.connect("ana")) {
+      try (TestNode third = nodes.get(2);
+          Connection owner = third.connect("root")) {
+        runSql(owner, "CREATE VIEW reports.pay AS TABLE sales.salaries");
+        assertThat(runSql(analyst, "TABLE reports.pay")).hasSize(10);
+      }
+      server.modify("cn=admins,dc=example", new Modification(ModificationType.DELETE, "member"));
+      runSql(administrator, "SELECT pg_reload_conf()");
+      server.shutDown(true);
+      Path thirdDirectory = directory.resolve("third");
+      String thirdConfiguration = Files.readString(thirdDirectory.resolve("shunter.yaml"));
+      try (TestNode third = new TestNode(thirdDirectory, thirdConfiguration, new MemoryBackend());
+          Connection secondAnalyst = second.connect("ana");
+          Connection thirdAnalyst = third.connect("ana")) {
+        for (Connection reader : List.of(thirdAnalyst, secondAnalyst)) {
+          waitUntil(() -> assertThat(catchState(reader, "TABLE reports.pay")).isEqualTo("42501"));
+        }
+        assertThat(catchState(analyst, "TABLE reports.pay")).isEqualTo("42501");
       }
     }
   }

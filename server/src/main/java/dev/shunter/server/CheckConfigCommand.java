@@ -16,7 +16,7 @@ import dev.shunter.server.configuration.ConfigurationLoader;
 import dev.shunter.server.configuration.LdapConfiguration;
 import dev.shunter.server.configuration.RelationPatterns;
 import dev.shunter.server.configuration.ServerConfiguration;
-import dev.shunter.server.security.LdapUsers;
+import dev.shunter.server.security.LdapSettings;
 import dev.shunter.server.security.TlsContexts;
 import dev.shunter.server.security.User;
 import dev.shunter.server.security.UsersFile;
@@ -82,7 +82,7 @@ final class CheckConfigCommand implements Callable<Integer> {
           });
     }
     if (configuration.security().ldap() instanceof LdapConfiguration ldap) {
-      runCheck("security.ldap", () -> new LdapUsers(ldap).verifyGroups() + " groups");
+      runCheck("security.ldap", () -> LdapSettings.load(ldap).verifyGroups() + " groups");
       ldap.roles().keySet().stream()
           .filter(role -> !grantsByGrantee.containsKey("role " + role))
           .forEach(role -> warnings.add("security.ldap: the users file has no role " + role));

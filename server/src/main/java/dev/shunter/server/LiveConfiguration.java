@@ -7,6 +7,7 @@ import dev.shunter.server.configuration.ConfigurationLoader;
 import dev.shunter.server.configuration.LdapConfiguration;
 import dev.shunter.server.configuration.RecordBinder;
 import dev.shunter.server.configuration.ServerConfiguration;
+import dev.shunter.server.security.LdapSettings;
 import dev.shunter.server.security.LdapUsers;
 import dev.shunter.server.security.UserDirectory;
 import java.nio.file.Path;
@@ -151,7 +152,10 @@ public final class LiveConfiguration implements AutoCloseable {
               + " reloaded; the other changes take effect at the next start");
     }
     LdapConfiguration ldap = next.security().ldap();
-    LdapUsers.Settings ldapSettings = ldap == null ? null : LdapUsers.Settings.load(ldap);
+    LdapSettings ldapSettings = ldap == null ? null : LdapSettings.load(ldap);
+    if (ldapUsers != null && ldapSettings != null) {
+      ldapUsers.getSettings().verifyReplacement(ldapSettings);
+    }
     configurationListeners.forEach(listener -> listener.accept(next));
     configuration = next;
     if (ldapUsers != null && ldapSettings != null) {

@@ -3,6 +3,7 @@ package dev.shunter.server.configuration;
 import com.unboundid.ldap.sdk.DN;
 import java.net.URI;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +42,11 @@ public record LdapConfiguration(
         throw new IllegalArgumentException("\"" + name + "\" is not a distinguished name");
       }
     }
+  }
+
+  /** Returns the distinguished names of the groups of all roles and of the administrators. */
+  public List<String> listGroups() {
+    return Stream.concat(roles.values().stream(), Stream.ofNullable(administratorGroup)).toList();
   }
 
   /** Omits the password. */

@@ -30,7 +30,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Loads the LDAP groups of all view owners in advance, and stores them, so that their views work
- * during an LDAP outage, also after a restart. A planner that has none asks the others.
+ * during an LDAP outage, also after a restart. Until the server answers, a planner uses the groups
+ * that its own and its peers' records have in common.
  */
 public final class ViewOwnerGroups implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(ViewOwnerGroups.class);
@@ -44,6 +45,8 @@ public final class ViewOwnerGroups implements AutoCloseable {
   private final PeriodicTask task = new PeriodicTask("view-owner-groups");
   private final Set<String> ownerNames = new HashSet<>();
   private final Set<String> loadedNames = new HashSet<>();
+  private final Supplier<Set<String>> reachablePeers;
+  private Set<String> queriedPeers = Set.of();
   private Map<String, Membership> storedMemberships = Map.of();
 
   public ViewOwnerGroups(
@@ -54,6 +57,7 @@ public final class ViewOwnerGroups implements AutoCloseable {
     this.file = file;
     this.ldapUsers = ldapUsers;
     users = services.configuration()::getUsers;
+    reachablePeers = () -> Set.copyOf(services.cluster().listReachablePeers());
     ClusterCall<String, Membership> call =
         new ClusterCall<>(
             services.cluster(),
@@ -88,6 +92,11 @@ public final class ViewOwnerGroups implements AutoCloseable {
   }
 
   private void updateGroups() {
+    Set<String> peers = reachablePeers.get();
+    if (!queriedPeers.containsAll(peers)) {
+      ldapUsers.restrictStoredMemberships();
+    }
+    queriedPeers = peers;
     storeGroups();
     for (String name : listLdapOwners()) {
       try {

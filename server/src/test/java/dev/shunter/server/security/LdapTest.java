@@ -76,7 +76,10 @@ class LdapTest {
     }
     server.add("dn: " + ANALYSTS, GROUP_CLASS, "member: uid=bea,dc=example");
     server.add(
-        "dn: cn=admins,dc=example", GROUP_CLASS, "member: uid=root,dc=example", "member: uid=ana,dc=example");
+        "dn: cn=admins,dc=example",
+        GROUP_CLASS,
+        "member: uid=root,dc=example",
+        "member: uid=ana,dc=example");
     server.startListening();
     String security =
         "users.yaml, ldap: {url: 'ldap://127.0.0.1:%d', authority_file: ldap.crt, base_dn: dc=example, bind_dn: cn=search, bind_password: secret, roles: {analysts: 'CN=Analysts, DC=example'}, administrator_group: 'cn=admins,dc=example'}"
@@ -310,7 +313,6 @@ class LdapTest {
         TestCluster.startNodes(directory, configuration, "first", "second", "third");
     try (TestNode first = nodes.get(0);
         TestNode second = nodes.get(1);
-        Connection administrator = first.connect("admin");
         Connection analyst = first.connect("ana")) {
       try (TestNode third = nodes.get(2);
           Connection owner = third.connect("root")) {
@@ -318,7 +320,11 @@ class LdapTest {
         assertThat(runSql(analyst, "TABLE reports.pay")).hasSize(10);
       }
       server.modify("cn=admins,dc=example", new Modification(ModificationType.DELETE, "member"));
-      runSql(administrator, "SELECT pg_reload_conf()");
+      for (TestNode member : List.of(first, second)) {
+        try (Connection administrator = member.connect("admin")) {
+          runSql(administrator, "SELECT pg_reload_conf()");
+        }
+      }
       server.shutDown(true);
       Path thirdDirectory = directory.resolve("third");
       String thirdConfiguration = Files.readString(thirdDirectory.resolve("shunter.yaml"));

@@ -13,7 +13,6 @@ import com.mongodb.client.model.Filters;
 import com.mongodb.client.model.Updates;
 import dev.shunter.core.connector.BackendSession;
 import dev.shunter.core.connector.BackendUnavailableException;
-import dev.shunter.core.connector.SnapshotChangedException;
 import dev.shunter.sandbox.process.PortAllocator;
 import dev.shunter.systemtest.conformance.MongoDeployment.Server;
 import java.time.Duration;
@@ -76,6 +75,7 @@ final class MongoShardedClusterTest {
       strings = {
         "SELECT sum(balance) FROM accounts",
         "SELECT sum(balance) OVER () FROM accounts LIMIT 1",
+        "SELECT sum(balance) FROM accounts WHERE _id >= 0",
         "SELECT sum(balance) FROM all_accounts",
         "SELECT sum(balance) FROM (SELECT balance FROM accounts UNION ALL SELECT balance FROM closed) u"
       })
@@ -110,30 +110,68 @@ final class MongoShardedClusterTest {
     }
   }
 
-  /** DOC14. */
-  @Test
-  void repeatsAReadThatOutlastsItsTransactionWithoutOne() throws Exception {
-    try (ConnectorHarness harness = createHarness(router.getUri()).discoverTables()) {
-      ConnectorHarness.BoundFragment scan = harness.prepareQuery("SELECT balance FROM accounts");
-      setTransactionLifetime(1);
-      try (BackendSession session = harness.openSession(false, 1)) {
-        assertThatThrownBy(() -> scan.executeIn(session, 1, _ -> waitUntilNoTransactionIsOpen()))
-            .isInstanceOf(SnapshotChangedException.class);
-      }
-      try (BackendSession session = harness.openSession(false, 1)) {
-        List<Integer> rowCounts = new ArrayList<>();
-        scan.executeIn(
-            session,
-            1,
-            batch -> {
-              waitUntilNoTransactionIsOpen();
-              rowCounts.add(batch.rowCount());
-            });
-        assertThat(rowCounts.stream().mapToInt(count -> count).sum()).isEqualTo(ACCOUNT_COUNT);
-      }
-    } finally {
-      setTransactionLifetime(60);
+  /** DOC14 and DOC20. An index build needs an exclusive lock, which a transaction would block. */
+  @ParameterizedTest
+  @ValueSource(ints = {10, ACCOUNT_COUNT})
+  void holdsNoTransactionWhileRowsAreConsumed(int rowCount) {
+    try (ConnectorHarness harness = createHarness(router.getUri()).discoverTables();
+        BackendSession session = harness.openSession(false, 1)) {
+      List<Integer> rowCounts = new ArrayList<>();
+      harness
+          .prepareQuery("SELECT balance FROM accounts WHERE _id < " + rowCount)
+          .executeIn(
+              session,
+              1,
+              batch -> {
+                if (rowCounts.isEmpty()) {
+                  createAndDropIndex();
+                }
+                waitUntilNoTransactionIsOpen();
+                rowCounts.add(batch.rowCount());
+              });
+
+      assertThat(rowCounts.stream().mapToInt(count -> count).sum()).isEqualTo(rowCount);
     }
+  }
+
+  /** DOC20. The fail point makes the command slow, inside a transaction and outside. */
+  @Test
+  void holdsNoTransactionDuringASlowCommand() {
+    String failPoint = "{configureFailPoint: 'waitAfterPinningCursorBeforeGetMoreBatch', mode: %s}";
+    Server shard = shards.getFirst();
+    try (ConnectorHarness harness = createHarness(router.getUri()).discoverTables()) {
+      long entryCount =
+          shard
+              .runAdminCommand(
+                  failPoint.formatted(
+                      "'alwaysOn', data: {shouldCheckForInterrupt: true, nss: 'store.accounts'}"))
+              .getNumber("count")
+              .longValue();
+      CompletableFuture<List<String>> rows =
+          CompletableFuture.supplyAsync(
+              () -> harness.readRows("SELECT sum(balance) FROM accounts"),
+              Thread::startVirtualThread);
+      try {
+        shard.runAdminCommand(
+            """
+            {waitForFailPoint: 'waitAfterPinningCursorBeforeGetMoreBatch',
+             timesEntered: %d, maxTimeMS: 60000}
+            """
+                .formatted(entryCount + 1));
+        createAndDropIndex();
+      } finally {
+        shard.runAdminCommand(failPoint.formatted("'off'"));
+      }
+
+      assertThat(rows.join()).containsExactly(Integer.toString(ACCOUNT_COUNT));
+    }
+  }
+
+  /** The timeout is below the lifetime of a transaction, 60 s. */
+  private void createAndDropIndex() {
+    router.runCommand(
+        "{createIndexes: 'accounts', indexes: [{key: {other: 1}, name: 'other'}], maxTimeMS: 30000}");
+    router.runCommand("{dropIndexes: 'accounts', index: 'other'}");
   }
 
   @ParameterizedTest
@@ -184,13 +222,6 @@ final class MongoShardedClusterTest {
     shards
         .getLast()
         .runAdminCommand("{configureFailPoint: 'hangBeforeCommitingTxn', mode: '" + mode + "'}");
-  }
-
-  private void setTransactionLifetime(int seconds) {
-    shards.forEach(
-        shard ->
-            shard.runAdminCommand(
-                "{setParameter: 1, transactionLifetimeLimitSeconds: " + seconds + "}"));
   }
 
   private void waitUntilNoTransactionIsOpen() {

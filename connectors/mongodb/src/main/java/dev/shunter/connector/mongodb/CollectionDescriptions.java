@@ -4,6 +4,7 @@ import com.mongodb.MongoCommandException;
 import com.mongodb.client.MongoDatabase;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import org.bson.BsonArray;
 import org.bson.BsonBoolean;
 import org.bson.BsonDocument;
@@ -13,6 +14,10 @@ import org.bson.BsonValue;
 /** Reads MongoDB's descriptions of collections and of their indexes. */
 final class CollectionDescriptions {
   private static final int NAMESPACE_NOT_FOUND_CODE = 26;
+
+  /** The stages whose output for a document depends on no other input document. */
+  private static final Set<String> PER_DOCUMENT_STAGES =
+      Set.of("$addFields", "$graphLookup", "$lookup", "$match", "$project", "$redact", "$replaceRoot", "$replaceWith", "$set", "$unset", "$unwind");
 
   private CollectionDescriptions() {}
 
@@ -37,10 +42,28 @@ final class CollectionDescriptions {
     BsonDocument identity = new BsonDocument("type", description.get("type"));
     identity.putAll(description.getDocument("info", new BsonDocument()));
     identity.keySet().retainAll(List.of("type", "uuid"));
-    for (String name : List.of("viewOn", "pipeline", "collation")) {
+    for (String name : List.of("viewOn", "pipeline", "collation", "capped")) {
       identity.put(name, options.get(name, new BsonArray()));
     }
     return identity;
+  }
+
+  /**
+   * Tests whether a backward scan only reverses the documents. MongoDB applies a view's hint to the
+   * scan below its pipeline, and refuses one beside {@code $text}.
+   */
+  static boolean isReversible(BsonDocument description) {
+    if (!description.getString("type").getValue().equals("view")) {
+      return true;
+    }
+    return description.getDocument("options", new BsonDocument()).get("pipeline")
+            instanceof BsonArray stages
+        && stages.stream()
+            .map(BsonValue::asDocument)
+            .allMatch(
+                stage ->
+                    PER_DOCUMENT_STAGES.contains(stage.getFirstKey())
+                        && !stage.toJson().contains("\"$text\""));
   }
 
   /** Omits the indexes that are being built. A user who may not list indexes gets none. */

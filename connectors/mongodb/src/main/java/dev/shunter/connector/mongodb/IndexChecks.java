@@ -2,10 +2,13 @@ package dev.shunter.connector.mongodb;
 
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
+import com.google.common.collect.Maps;
 import com.mongodb.ReadPreference;
 import com.mongodb.client.MongoDatabase;
 import dev.shunter.connector.mongodb.codec.MismatchException;
+import dev.shunter.connector.mongodb.schema.CollectionHandle;
 import dev.shunter.connector.mongodb.schema.CollectionIndexes;
+import dev.shunter.connector.mongodb.schema.CollectionSampler;
 import dev.shunter.connector.mongodb.schema.IndexAssumption;
 import dev.shunter.connector.mongodb.schema.IndexAssumption.SearchedField;
 import dev.shunter.connector.mongodb.schema.IndexAssumption.SourceIdentities;
@@ -15,7 +18,10 @@ import dev.shunter.core.connector.SnapshotChangedException;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.bson.BsonArray;
 import org.bson.BsonDocument;
 import org.bson.BsonString;
@@ -26,7 +32,11 @@ import org.bson.BsonValue;
  * Thread-safe.
  */
 final class IndexChecks {
+  /** A discovered table, whose sources have other UUIDs in {@code identities}. */
+  private record Replacement(CollectionHandle collection, Map<String, BsonValue> identities) {}
+
   private final String backend;
+  private final LoadingCache<Replacement, Boolean> hasEqualFields;
   private final ReplaceableClient client;
   private final LoadingCache<IndexAssumption, SharedCheck> checks =
       Caffeine.newBuilder()
@@ -34,7 +44,12 @@ final class IndexChecks {
           .expireAfterWrite(Duration.ofHours(1))
           .build(_ -> new SharedCheck());
 
-  IndexChecks(String backend, ReplaceableClient client) {
+  IndexChecks(String backend, ReplaceableClient client, CollectionSampler sampler) {
+    hasEqualFields =
+        Caffeine.newBuilder()
+            .executor(Runnable::run)
+            .expireAfterWrite(Duration.ofMinutes(1))
+            .build(one -> sampler.inferFieldsAnew(one.collection()).equals(one.collection().fields()));
     this.backend = backend;
     this.client = client;
   }
@@ -48,27 +63,50 @@ final class IndexChecks {
     if (sharedCheck.isCovered(reading)) {
       return CompletableFuture.completedFuture(true);
     }
-    Runnable check =
-        () ->
-            BoundedRead.runAttempts(
-                backend, "a collection's definition", () -> {}, () -> verifyAssumption(assumption));
+    Runnable check = () -> verifyAssumption(assumption);
     return CompletableFuture.runAsync(
         () -> sharedCheck.runUnlessCovered(reading, () -> {}, check), Thread::startVirtualThread);
   }
 
-  private IndexAssumption verifyAssumption(IndexAssumption assumption) {
-    MongoDatabase database =
-        client.getDatabase(BoundedRead.TIMEOUT).withReadPreference(ReadPreference.primary());
+  private void verifyAssumption(IndexAssumption assumption) {
     switch (assumption) {
-      case SourceIdentities sources -> verifyIdentities(database, sources.identitiesByName());
-      case UniqueKey key -> verifyUniqueIndex(database, key);
-      case SearchedField field -> verifyTypes(database, field);
+      case SourceIdentities sources -> verifyIdentities(sources.collection());
+      case UniqueKey key -> verifyUniqueIndex(key);
+      case SearchedField field -> verifyTypes(field);
     }
-    return assumption;
   }
 
-  private void verifyIdentities(MongoDatabase database, Map<String, BsonValue> expected) {
-    BsonArray names = new BsonArray(expected.keySet().stream().map(BsonString::new).toList());
+  private <T> T readPrimary(Function<MongoDatabase, T> reader) {
+    return BoundedRead.runAttempts(
+        backend,
+        "a collection's definition",
+        () -> {},
+        () ->
+            reader.apply(
+                client.getDatabase(BoundedRead.TIMEOUT).withReadPreference(ReadPreference.primary())));
+  }
+
+  /** A replacement with the same options and columns, as by {@code $out}, needs no discovery. */
+  private void verifyIdentities(CollectionHandle collection) {
+    Map<String, BsonValue> expected = collection.identities();
+    Map<String, BsonValue> actual = readPrimary(database -> readIdentities(database, expected.keySet()));
+    boolean isEquivalent =
+        actual.equals(expected)
+            || (removeUuids(actual).equals(removeUuids(expected))
+                && (collection.schemaKey() == null
+                    || hasEqualFields.get(new Replacement(collection, actual))));
+    if (!isEquivalent) {
+      throw new SnapshotChangedException(backend);
+    }
+  }
+
+  private static Map<String, Map<String, BsonValue>> removeUuids(Map<String, BsonValue> identities) {
+    return Maps.transformValues(
+        identities, identity -> Maps.filterKeys(identity.asDocument(), key -> !key.equals("uuid")));
+  }
+
+  private static Map<String, BsonValue> readIdentities(MongoDatabase database, Set<String> sourceNames) {
+    BsonArray names = new BsonArray(sourceNames.stream().map(BsonString::new).toList());
     BsonValue condition = names.size() == 1 ? names.getFirst() : new BsonDocument("$in", names);
     Map<String, BsonValue> actual = new HashMap<>();
     for (BsonDocument description :
@@ -77,30 +115,33 @@ final class IndexChecks {
           description.getString("name").getValue(),
           CollectionDescriptions.getIdentity(description));
     }
-    if (!actual.equals(expected)) {
-      throw new SnapshotChangedException(backend);
-    }
+    return actual;
   }
 
-  private void verifyUniqueIndex(MongoDatabase database, UniqueKey key) {
+  private void verifyUniqueIndex(UniqueKey key) {
     CollectionIndexes indexes =
-        new CollectionIndexes(
-            database.getCollection(key.collection(), BsonDocument.class),
-            CollectionDescriptions.listIndexes(database, key.collection()));
+        readPrimary(
+            database ->
+                new CollectionIndexes(
+                    database.getCollection(key.collection(), BsonDocument.class),
+                    CollectionDescriptions.listIndexes(database, key.collection())));
     if (!indexes.enforcesUniqueness(key.paths())) {
       throw new SnapshotChangedException(backend);
     }
   }
 
   /** The error starts a discovery, after which the query itself tests the field's type. */
-  private void verifyTypes(MongoDatabase database, SearchedField searched) {
-    String typeName =
-        CollectionIndexes.findWrongType(
-            database.getCollection(searched.collection(), BsonDocument.class),
-            searched.indexName(),
-            searched.field());
-    if (typeName != null) {
-      throw new MismatchException(backend, searched.field(), typeName, null);
+  private void verifyTypes(SearchedField searched) {
+    Optional<String> typeName =
+        readPrimary(
+            database ->
+                Optional.ofNullable(
+                    CollectionIndexes.findWrongType(
+                        database.getCollection(searched.collection(), BsonDocument.class),
+                        searched.indexName(),
+                        searched.field())));
+    if (typeName.isPresent()) {
+      throw new MismatchException(backend, searched.field(), typeName.get(), null);
     }
   }
 }

@@ -1,13 +1,8 @@
 package dev.shunter.connector.mongodb;
 
 import dev.shunter.connector.mongodb.schema.CollectionSampler;
-import java.util.Set;
 
-/**
- * What the sessions of one backend share.
- *
- * @param slowFragmentTexts the fragments that have recently exceeded the lifetime of a transaction
- */
+/** What the sessions of one backend share. */
 record MongoBackend(
     String name,
     ReplaceableClient client,
@@ -15,5 +10,4 @@ record MongoBackend(
     IndexChecks indexChecks,
     ClusterClock clock,
     RangeLimiter rangeLimiter,
-    Set<String> slowFragmentTexts,
     boolean allowsTornReads) {}

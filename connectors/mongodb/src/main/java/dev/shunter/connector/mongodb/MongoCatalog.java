@@ -9,7 +9,6 @@ import dev.shunter.connector.mongodb.schema.CollectionHandle;
 import dev.shunter.connector.mongodb.schema.CollectionIndexes;
 import dev.shunter.connector.mongodb.schema.CollectionSampler;
 import dev.shunter.connector.mongodb.schema.Field;
-import dev.shunter.connector.mongodb.schema.IndexAssumption.SourceIdentities;
 import dev.shunter.connector.mongodb.schema.InferredFields;
 import dev.shunter.connector.mongodb.schema.TableDeclaration;
 import dev.shunter.core.catalog.Table;
@@ -142,7 +141,7 @@ final class MongoCatalog {
       boolean isSampled =
           isView(description)
               ? sampler.sampleView(
-                  collectionName, schemaKey, findTimeField(description), readsNewDocuments)
+                  collectionName, schemaKey, findTimeField(description), isReversible(collectionName), readsNewDocuments)
               : sampler.sampleCollection(collectionName, schemaKey, readsNewDocuments);
       InferredFields fields = new InferredFields(sampler.getSchema(), schemaKey);
       if (isSampled || !fields.isEmpty()) {
@@ -199,10 +198,9 @@ final class MongoCatalog {
             inferred == null ? null : inferred.getSchemaKey(),
             findStoredNames(collectionName),
             isSharded ? findTransactionalNames(collectionName) : Set.of(),
-            new SourceIdentities(
-                Map.copyOf(
-                    Maps.transformValues(
-                        findSources(collectionName), CollectionDescriptions::getIdentity))),
+            Map.copyOf(
+                Maps.transformValues(
+                    findSources(collectionName), CollectionDescriptions::getIdentity)),
             fields,
             indexes.listPaths(),
             uniquePaths,
@@ -211,6 +209,7 @@ final class MongoCatalog {
             options == null || options.containsKey("collation"),
             isView(description),
             findTimeField(description),
+            isReversible(collectionName),
             supportsSnapshots);
     // Only a read of a field verifies that it is not null, so the optimizer must not assume it.
     List<TableColumn> columns =
@@ -222,6 +221,10 @@ final class MongoCatalog {
   /** Tests whether distinct stored values are distinct SQL values. */
   private static boolean isKeyField(Field field) {
     return !field.isNullable() && (field.isComparable() || field.type().equals(Type.UUID));
+  }
+
+  private boolean isReversible(String name) {
+    return findSources(name).values().stream().allMatch(CollectionDescriptions::isReversible);
   }
 
   private static @Nullable String findTimeField(BsonDocument description) {

@@ -1,6 +1,5 @@
 package dev.shunter.connector.mongodb;
 
-import com.github.benmanes.caffeine.cache.Caffeine;
 import com.mongodb.MongoClientSettings;
 import com.mongodb.MongoException;
 import dev.shunter.connector.mongodb.pipeline.PlanTranslator;
@@ -19,7 +18,6 @@ import dev.shunter.core.connector.RelationFilter;
 import dev.shunter.core.connector.SessionOptions;
 import dev.shunter.core.plan.PlanNode;
 import java.time.Duration;
-import java.util.Collections;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -52,14 +50,9 @@ final class MongoConnector implements Connector {
             backend,
             client,
             sampler,
-            new IndexChecks(backend, client),
+            new IndexChecks(backend, client, sampler),
             clock,
             new RangeLimiter(System::nanoTime),
-            Collections.newSetFromMap(
-                Caffeine.newBuilder()
-                    .expireAfterWrite(Duration.ofHours(1))
-                    .<String, Boolean>build()
-                    .asMap()),
             Boolean.TRUE.equals(configuration.allowTornReads()));
   }
 

@@ -26,16 +26,14 @@ import org.jspecify.annotations.Nullable;
 final class MongoErrors {
   static final int UNAUTHORIZED_CODE = 13;
 
-  /** OperationNotSupportedInTransaction. */
-  static final int UNSUPPORTED_IN_TRANSACTION_CODE = 263;
-
   /** QueryPlanKilled, SnapshotTooOld, SnapshotUnavailable and StaleChunkHistory. */
   private static final Set<Integer> SNAPSHOT_CODES = Set.of(175, 239, 246, 250);
 
   /**
-   * CursorNotFound, CursorKilled, NoSuchTransaction and TransactionExceededLifetimeLimitSeconds.
+   * CursorNotFound, CursorKilled, NoSuchTransaction, OperationNotSupportedInTransaction and
+   * TransactionExceededLifetimeLimitSeconds.
    */
-  private static final Set<Integer> ABORT_CODES = Set.of(43, 237, 251, 290);
+  private static final Set<Integer> TRANSACTION_CODES = Set.of(43, 237, 251, 263, 290);
 
   /** Unauthorized, CursorKilled and Interrupted, which a smaller fragment would not avoid. */
   private static final Set<Integer> FINAL_CODES = Set.of(UNAUTHORIZED_CODE, 237, 11601);
@@ -62,8 +60,7 @@ final class MongoErrors {
     if (!(exception instanceof MongoCommandException error) || isUnreachable(error)) {
       return new BackendUnavailableException(backend, describe(exception), exception);
     }
-    if (SNAPSHOT_CODES.contains(error.getErrorCode())
-        || error.hasErrorLabel(MongoException.TRANSIENT_TRANSACTION_ERROR_LABEL)) {
+    if (SNAPSHOT_CODES.contains(error.getErrorCode())) {
       return new SnapshotChangedException(backend);
     }
     MismatchException mismatch =
@@ -77,9 +74,10 @@ final class MongoErrors {
         : new PushdownRejectedException(backend, describe(error));
   }
 
-  /** Tests whether the server has aborted a transaction, as it does at the end of its lifetime. */
-  static boolean isTransactionAborted(MongoCommandException error) {
-    return ABORT_CODES.contains(error.getErrorCode());
+  /** Tests whether the command may succeed outside a transaction, as after a lock timeout. */
+  static boolean isTransactionFailure(MongoCommandException error) {
+    return TRANSACTION_CODES.contains(error.getErrorCode())
+        || error.hasErrorLabel(MongoException.TRANSIENT_TRANSACTION_ERROR_LABEL);
   }
 
   static boolean isUnreachable(MongoCommandException error) {

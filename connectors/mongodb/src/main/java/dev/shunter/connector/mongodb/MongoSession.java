@@ -2,6 +2,7 @@ package dev.shunter.connector.mongodb;
 
 import com.mongodb.MongoCommandException;
 import com.mongodb.MongoException;
+import com.mongodb.MongoExecutionTimeoutException;
 import dev.shunter.connector.mongodb.codec.MismatchException;
 import dev.shunter.connector.mongodb.pipeline.Command;
 import dev.shunter.connector.mongodb.pipeline.CommandRunner;
@@ -16,7 +17,6 @@ import dev.shunter.core.connector.PushdownRejectedException;
 import dev.shunter.core.connector.RowEstimates;
 import dev.shunter.core.connector.SessionOptions;
 import dev.shunter.core.connector.SharedCheck;
-import dev.shunter.core.connector.SnapshotChangedException;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.vector.BatchSink;
 import java.time.Duration;
@@ -42,7 +42,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>On a sharded cluster, a {@code getMore} outside a transaction does not wait for a prepared
  * transaction that commits before the snapshot's time, and misses its writes on that shard. Each
- * command therefore runs in a transaction, or after a scan that has waited for all such writes.
+ * command therefore runs in a short transaction, or after a scan that has waited for such writes.
  */
 final class MongoSession implements BackendSession {
 
@@ -203,7 +203,7 @@ final class MongoSession implements BackendSession {
                 .distinct()
                 .toList();
         if (sourceNames.isEmpty() || !tryTransaction(fragment, command, observer, consumer)) {
-          sourceNames.forEach(name -> waitForPreparedWrites(fragment, name, observer));
+          sourceNames.forEach(name -> waitForPreparedWrites(fragment, command, name, observer));
           runCommand(fragment, command, false, observer, consumer);
         }
       } finally {
@@ -212,37 +212,47 @@ final class MongoSession implements BackendSession {
     };
   }
 
-  /** Returns false, before any document, if {@code command} cannot run in a transaction. */
+  /** Returns false, before any document, if {@code command} cannot finish in a transaction. */
   private boolean tryTransaction(
       MongoFragment fragment,
       Command command,
       Consumer<MongoStatement> observer,
       Consumer<RawBsonDocument> consumer) {
-    Set<String> slowTexts = backend.slowFragmentTexts();
-    if (!slowTexts.isEmpty() && slowTexts.contains(fragment.getNativeText())) {
-      return false;
-    }
-    try {
-      runCommand(fragment, command, true, observer, consumer);
-      return true;
-    } catch (MongoCommandException exception) {
-      if (exception.getErrorCode() == MongoErrors.UNSUPPORTED_IN_TRANSACTION_CODE) {
+    try (DocumentBuffer buffer = new DocumentBuffer(MongoStatement.TRANSACTION_TIMEOUT)) {
+      try {
+        runCommand(fragment, command, true, observer, buffer::addDocument);
+      } catch (MongoExecutionTimeoutException | DocumentBuffer.LimitExceededException _) {
         return false;
+      } catch (MongoCommandException exception) {
+        if (MongoErrors.isTransactionFailure(exception)) {
+          return false;
+        }
+        throw exception;
       }
-      if (MongoErrors.isTransactionAborted(exception)) {
-        slowTexts.add(fragment.getNativeText());
-        throw new SnapshotChangedException(backend.name());
-      }
-      throw exception;
+      buffer.emitDocuments(consumer);
+      return true;
     }
   }
 
-  /** A find command without a result needs no {@code getMore}, so it waits for each such write. */
+  /**
+   * A find command without a result needs no {@code getMore}, so it waits for each such write. It
+   * fetches all documents of {@code collection} that {@code command} can read.
+   */
   private void waitForPreparedWrites(
-      MongoFragment fragment, String collection, Consumer<MongoStatement> observer) {
+      MongoFragment fragment,
+      Command command,
+      String collection,
+      Consumer<MongoStatement> observer) {
+    List<CollectionHandle> collections = fragment.getCollections();
+    BsonDocument filter =
+        collections.size() == 1 && !collections.getFirst().isView()
+            ? command.getSourceFilter()
+            : new BsonDocument();
     Command scan = new Command.Find(collection, SCAN_FILTER, new BsonDocument(), null, 0, 0);
-    runCommand(fragment, scan, false, observer, _ -> {});
-    scannedCollections.add(collection);
+    runCommand(fragment, scan.withQuery(filter), false, observer, _ -> {});
+    if (filter.isEmpty()) {
+      scannedCollections.add(collection);
+    }
   }
 
   private void runCommand(

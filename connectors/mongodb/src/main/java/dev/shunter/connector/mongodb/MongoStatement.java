@@ -57,6 +57,12 @@ final class MongoStatement implements AutoCloseable {
           .writeConcern(WriteConcern.W1)
           .build();
 
+  /**
+   * A transaction never yields its locks, and all writers queue behind a DDL command that waits for
+   * them. A chunk migration waits for 500 ms.
+   */
+  static final Duration TRANSACTION_TIMEOUT = Duration.ofMillis(400);
+
   private static final int KILL_TIMEOUT_SECONDS = 10;
   private static final Collation BYTEWISE = Collation.builder().locale("simple").build();
 
@@ -139,7 +145,9 @@ final class MongoStatement implements AutoCloseable {
     if (remainingNanos <= 0) {
       throw MongoErrors.createTimeout();
     }
-    long timeout = Math.min(Integer.MAX_VALUE, TimeUnit.NANOSECONDS.toMillis(remainingNanos) + 1);
+    long maximumMillis =
+        mode.usesTransaction() ? TRANSACTION_TIMEOUT.toMillis() : Integer.MAX_VALUE;
+    long timeout = Math.min(maximumMillis, TimeUnit.NANOSECONDS.toMillis(remainingNanos) + 1);
     Collation collation = overridesCollation ? BYTEWISE : null;
     cursor =
         callInterruptibly(

@@ -11,6 +11,9 @@ public sealed interface Command {
   /** Returns this command over only the documents of its collection that match {@code query}. */
   Command withQuery(BsonDocument query);
 
+  /** Returns a query that matches at least the documents that it reads from its collection. */
+  BsonDocument getSourceFilter();
+
   /**
    * A find command.
    *
@@ -29,6 +32,11 @@ public sealed interface Command {
       BsonDocument conjunction = new BsonDocument("$and", new BsonArray(List.of(query, filter)));
       return new Find(collection, conjunction, projection, sort, skip, limit);
     }
+
+    @Override
+    public BsonDocument getSourceFilter() {
+      return filter;
+    }
   }
 
   /** An aggregate command; without a collection, its first stage generates the documents. */
@@ -38,6 +46,18 @@ public sealed interface Command {
       return new Aggregation(
           collection,
           Stream.concat(Stream.of(new BsonDocument("$match", query)), stages.stream()).toList());
+    }
+
+    @Override
+    public BsonDocument getSourceFilter() {
+      List<BsonDocument> queries =
+          stages.stream()
+              .takeWhile(stage -> stage.containsKey("$match"))
+              .map(stage -> stage.getDocument("$match"))
+              .toList();
+      return queries.isEmpty()
+          ? new BsonDocument()
+          : new BsonDocument("$and", new BsonArray(queries));
     }
   }
 }

@@ -46,7 +46,7 @@ final class SourceFilter {
   SourceFilter(CollectionHandle collection, List<Field> scannedFields) {
     this.collection = collection;
     this.scannedFields = scannedFields;
-    indexAssumptions.add(collection.identities());
+    indexAssumptions.add(new IndexAssumption.SourceIdentities(collection));
     if (!collection.uniquePaths().isEmpty()) {
       indexAssumptions.add(new UniqueKey(collection.name(), collection.uniquePaths()));
     }

@@ -9,6 +9,7 @@ import org.bson.BsonArray;
 import org.bson.BsonDocument;
 import org.bson.BsonInt32;
 import org.bson.BsonString;
+import org.bson.BsonValue;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  * @param hasCollation whether the collection's default collation must be overridden
  * @param isView whether it is a view or a time series, whose collation cannot be overridden
  * @param timeField null unless it is a time series
+ * @param isReversible whether a backward scan returns the same documents
  * @param supportsSnapshots whether the server is a replica set or a sharded cluster
  */
 public record CollectionHandle(
@@ -34,7 +36,7 @@ public record CollectionHandle(
     @Nullable String schemaKey,
     Set<String> sourceNames,
     Set<String> transactionalSourceNames,
-    IndexAssumption.SourceIdentities identities,
+    Map<String, BsonValue> identities,
     List<Field> fields,
     List<List<String>> indexes,
     Set<String> uniquePaths,
@@ -43,6 +45,7 @@ public record CollectionHandle(
     boolean hasCollation,
     boolean isView,
     @Nullable String timeField,
+    boolean isReversible,
     boolean supportsSnapshots)
     implements Table.Indexable, Table.Stored, InferredSchema.Handle {
 

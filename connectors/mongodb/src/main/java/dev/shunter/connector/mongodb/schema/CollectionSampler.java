@@ -4,6 +4,7 @@ import static dev.shunter.connector.mongodb.schema.NewDocumentSampler.NEWEST_FIR
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import com.mongodb.MongoCommandException;
 import com.mongodb.MongoException;
 import com.mongodb.client.FindIterable;
 import com.mongodb.client.MongoIterable;
@@ -16,6 +17,7 @@ import dev.shunter.core.error.SqlException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -72,9 +74,10 @@ public final class CollectionSampler implements InferredSchema.ColumnSearch {
    * Returns false if the view did not return its first documents within the timeout.
    *
    * @param timeField null unless the view is a time series
+   * @param isReversible whether the view returns the same documents in a backward scan
    */
   public boolean sampleView(
-      String name, String schemaKey, @Nullable String timeField, boolean readsNewDocuments) {
+      String name, String schemaKey, @Nullable String timeField, boolean isReversible, boolean readsNewDocuments) {
     if (slowViews.getIfPresent(schemaKey) instanceof Boolean wasComplete) {
       return wasComplete;
     }
@@ -85,18 +88,49 @@ public final class CollectionSampler implements InferredSchema.ColumnSearch {
     if (System.nanoTime() - startNanos > SLOW_SAMPLE_DURATION.toNanos()) {
       slowViews.put(schemaKey, isComplete);
     } else if (readsNewDocuments) {
-      sampleNewViewDocuments(name, schemaKey, timeField, sample);
+      sampleNewViewDocuments(name, schemaKey, timeField, isReversible, sample);
     }
     fields.addSample(sample);
     return isComplete;
   }
 
+  /** A document on which the view fails ends this read, and only fails queries that reach it. */
   private void sampleNewViewDocuments(
-      String name, String schemaKey, @Nullable String timeField, Shape sample) {
-    if (slowViews.getIfPresent(schemaKey) == null
-        && !newDocuments.readNewDocuments(name, schemaKey, timeField, 0, sample)) {
-      slowViews.put(schemaKey, true);
+      String name, String schemaKey, @Nullable String timeField, boolean isReversible, Shape sample) {
+    if (slowViews.getIfPresent(schemaKey) != null) {
+      return;
     }
+    try {
+      boolean isInTime =
+          isReversible
+              ? newDocuments.readNewDocuments(name, schemaKey, timeField, 0, sample)
+              : newDocuments.readForwards(name, sample);
+      if (!isInTime) {
+        slowViews.put(schemaKey, true);
+      }
+    } catch (MongoCommandException exception) {
+      if (errorTranslator.apply(exception) instanceof BackendUnavailableException) {
+        throw exception;
+      }
+      LOGGER.debug("Cannot read the new documents of view {}", name, exception);
+    }
+  }
+
+  /** Returns the columns of {@code handle} by its current documents alone, and adds no fact. */
+  public List<Field> inferFieldsAnew(CollectionHandle handle) {
+    CollectionSampler sampler = new CollectionSampler(reader, sampleSize, errorTranslator);
+    String schemaKey = Objects.requireNonNull(handle.schemaKey());
+    try {
+      if (handle.isView()) {
+        sampler.sampleView(
+            handle.name(), schemaKey, handle.timeField(), handle.isReversible(), true);
+      } else {
+        sampler.sampleCollection(handle.name(), schemaKey, true);
+      }
+    } catch (MongoException exception) {
+      throw errorTranslator.apply(exception);
+    }
+    return sampler.getFields(handle).listFields(handle.fields().getFirst().table(), handle.isView());
   }
 
   /**
@@ -150,10 +184,10 @@ public final class CollectionSampler implements InferredSchema.ColumnSearch {
     try {
       if (handle.isView()) {
         if (fields.isEmpty() || !fields.findUntypedPaths().isEmpty()) {
-          sampleView(handle.name(), schemaKey, handle.timeField(), true);
+          sampleView(handle.name(), schemaKey, handle.timeField(), handle.isReversible(), true);
           return;
         }
-        sampleNewViewDocuments(handle.name(), schemaKey, handle.timeField(), sample);
+        sampleNewViewDocuments(handle.name(), schemaKey, handle.timeField(), handle.isReversible(), sample);
       } else if (fields.isEmpty()) {
         sampleCollection(handle.name(), schemaKey, true);
       } else {
@@ -183,16 +217,21 @@ public final class CollectionSampler implements InferredSchema.ColumnSearch {
     fields.addValue(field.path(), value);
   }
 
-  /** Types the untyped columns that updates have given values. */
+  /**
+   * Types the untyped columns that updates have given values. The matches of one column can fill a
+   * sample, so the search repeats for the others, each time with {@code timeout}.
+   */
   private void searchFirstValues(String name, InferredFields fields, Duration timeout) {
-    List<Bson> tests =
-        fields.findUntypedPaths().stream()
-            .map(path -> Filters.nin(path, BsonNull.VALUE, new BsonArray()))
-            .toList();
-    if (!tests.isEmpty()) {
+    Set<String> paths = new HashSet<>(fields.findUntypedPaths());
+    while (!paths.isEmpty()) {
+      List<Bson> tests =
+          paths.stream().map(path -> Filters.nin(path, BsonNull.VALUE, new BsonArray())).toList();
       Shape sample = fields.createSample(List.of());
       readMatches(name, Filters.or(tests), timeout, sample);
       fields.addSample(sample);
+      if (!paths.retainAll(fields.findUntypedPaths())) {
+        break;
+      }
     }
   }
 

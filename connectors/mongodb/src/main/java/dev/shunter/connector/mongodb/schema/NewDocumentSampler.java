@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Reads a collection or view backwards, up to the documents that were the newest at its previous
- * read. A count cannot tell which are new, since others may have been deleted. Thread-safe.
+ * read. A count cannot tell which are new, since others may have been deleted. A view
+ * that cannot be read backwards is read forwards. Thread-safe.
  */
 final class NewDocumentSampler {
   static final BsonDocument NEWEST_FIRST = new BsonDocument("$natural", new BsonInt32(-1));
@@ -85,6 +86,13 @@ final class NewDocumentSampler {
       newestHashesByKey.put(schemaKey, Set.copyOf(newestHashes));
     }
     return outcome != Outcome.TIMEOUT || !newestHashes.isEmpty();
+  }
+
+  /** Reads a view from its start. Returns false if the timeout passed before its end. */
+  boolean readForwards(String name, Shape sample) {
+    return reader.readDocuments(
+            reader.openCollection(name, TIMEOUT).find().limit(MAXIMUM_COUNT), sample::addDocument)
+        != Outcome.TIMEOUT;
   }
 
   private static int hashIdentity(RawBsonDocument document) {

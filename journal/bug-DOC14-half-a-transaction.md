@@ -12,4 +12,4 @@ a result first scans each source, which waits for every prepared write. Time ser
 Cost: two more commands per statement, or that scan; not measured.
 
 **Test.** `MongoShardedClusterTest.waitsForATransactionThatOneShardHasNotCommitted`,
-`MongoShardedClusterTest.repeatsAReadThatOutlastsItsTransactionWithoutOne`.
+`MongoShardedClusterTest.holdsNoTransactionWhileRowsAreConsumed`. DOC20 shortened the transactions.

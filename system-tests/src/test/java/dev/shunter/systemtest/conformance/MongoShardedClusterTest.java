@@ -13,6 +13,8 @@ import com.mongodb.client.model.Filters;
 import com.mongodb.client.model.Updates;
 import dev.shunter.core.connector.BackendSession;
 import dev.shunter.core.connector.BackendUnavailableException;
+import dev.shunter.core.connector.SnapshotChangedException;
+import dev.shunter.testing.KnownBug;
 import dev.shunter.sandbox.process.PortAllocator;
 import dev.shunter.systemtest.conformance.MongoDeployment.Server;
 import java.time.Duration;
@@ -164,6 +166,52 @@ final class MongoShardedClusterTest {
       }
 
       assertThat(rows.join()).containsExactly(Integer.toString(ACCOUNT_COUNT));
+    }
+  }
+
+  /** The fail point drops the end of the transaction, as the death of a planner does. */
+  @Test
+  @KnownBug(id = "DOC20", symptom = "MongoExecutionTimeoutException")
+  void holdsNoLockAfterItsPlannerIsLost() {
+    router.insertDocuments("orphaned", "{n: 1}");
+    try (ConnectorHarness harness = createHarness(router.getUri()).discoverTables()) {
+      router.runAdminCommand(
+          """
+          {configureFailPoint: 'failCommand', mode: 'alwaysOn',
+           data: {failCommands: ['abortTransaction'], errorCode: 8}}
+          """);
+      // On a busy machine, the timeout of a command can end its transaction.
+      for (int index = 0; index < 20; index++) {
+        harness.readRows("SELECT n FROM orphaned WHERE n = " + index);
+      }
+
+      router.runCommand(
+          "{createIndexes: 'orphaned', indexes: [{key: {n: 1}, name: 'n'}], maxTimeMS: 3000}");
+    } finally {
+      router.runAdminCommand("{configureFailPoint: 'failCommand', mode: 'off'}");
+      shards.forEach(shard -> shard.runAdminCommand("{killAllSessions: []}"));
+    }
+  }
+
+  /** DOC23 and DOC7. */
+  @Test
+  void acceptsAnEquivalentReplacementUnlessTheSnapshotLacksTheCollection() {
+    String rename = "{renameCollection: 'store.%s', to: 'store.%s'}";
+    router.insertDocuments("totals", "{n: 1}");
+    router.insertDocuments("new_totals", "{n: 2}");
+    try (ConnectorHarness harness = createHarness(router.getUri()).discoverTables();
+        BackendSession session = harness.openSession(true, 1)) {
+      router.runAdminCommand(rename.formatted("totals", "old_totals"));
+      harness.prepareQuery("SELECT balance FROM closed").readRows(session);
+      router.runAdminCommand(rename.formatted("new_totals", "totals"));
+
+      assertThat(harness.readRows("SELECT n FROM totals")).containsExactly("2");
+      assertThatThrownBy(
+              () -> {
+                harness.prepareQuery("SELECT n FROM totals").readRows(session);
+                session.verifySnapshot();
+              })
+          .isInstanceOf(SnapshotChangedException.class);
     }
   }
 

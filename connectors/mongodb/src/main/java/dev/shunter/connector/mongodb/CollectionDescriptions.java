@@ -85,7 +85,7 @@ final class CollectionDescriptions {
     }
   }
 
-  private static List<BsonDocument> readFirstBatch(MongoDatabase database, BsonDocument command) {
+  static List<BsonDocument> readFirstBatch(MongoDatabase database, BsonDocument command) {
     return database
         .runCommand(command, BsonDocument.class)
         .getDocument("cursor")

@@ -1,8 +1,10 @@
 package dev.shunter.connector.mongodb;
 
+import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import com.google.common.collect.Maps;
+import com.mongodb.ReadConcern;
 import com.mongodb.ReadPreference;
 import com.mongodb.client.MongoDatabase;
 import dev.shunter.connector.mongodb.codec.MismatchException;
@@ -17,6 +19,7 @@ import dev.shunter.core.connector.SharedCheck;
 import dev.shunter.core.connector.SnapshotChangedException;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -25,7 +28,9 @@ import java.util.function.Function;
 import org.bson.BsonArray;
 import org.bson.BsonDocument;
 import org.bson.BsonString;
+import org.bson.BsonTimestamp;
 import org.bson.BsonValue;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Verifies what fragments assume about collections and indexes, at most once per snapshot time.
@@ -37,6 +42,8 @@ final class IndexChecks {
 
   private final String backend;
   private final LoadingCache<Replacement, Boolean> hasEqualFields;
+  private final Cache<IndexAssumption, List<String>> replacedNames =
+      Caffeine.newBuilder().executor(Runnable::run).expireAfterAccess(Duration.ofHours(1)).build();
   private final ReplaceableClient client;
   private final LoadingCache<IndexAssumption, SharedCheck> checks =
       Caffeine.newBuilder()
@@ -58,19 +65,40 @@ final class IndexChecks {
    * Lets the check run beside the session's command, unless another one covers it. It is not
    * cancelled with its session, since a cancelled session is verified too.
    */
-  CompletableFuture<?> startVerification(IndexAssumption assumption, SharedCheck.Reading reading) {
+  CompletableFuture<?> startVerification(
+      IndexAssumption assumption, @Nullable BsonTimestamp snapshotTime) {
+    SharedCheck.Reading reading = new SharedCheck.Reading(snapshotTime, System.nanoTime());
     SharedCheck sharedCheck = checks.get(assumption);
-    if (sharedCheck.isCovered(reading)) {
+    if (sharedCheck.isCovered(reading) && replacedNames.getIfPresent(assumption) == null) {
       return CompletableFuture.completedFuture(true);
     }
-    Runnable check = () -> verifyAssumption(assumption);
     return CompletableFuture.runAsync(
-        () -> sharedCheck.runUnlessCovered(reading, () -> {}, check), Thread::startVirtualThread);
+        () -> {
+          sharedCheck.runUnlessCovered(reading, () -> {}, () -> verifyAssumption(assumption));
+          List<String> names = replacedNames.getIfPresent(assumption);
+          if (snapshotTime != null && names != null) {
+            names.forEach(name -> verifyExistence(name, snapshotTime));
+          }
+        },
+        Thread::startVirtualThread);
+  }
+
+  /** A snapshot between the two renames of a replacement reads the collection as empty. */
+  private void verifyExistence(String name, BsonTimestamp snapshotTime) {
+    BsonDocument command =
+        new BsonDocument("find", new BsonString(name))
+            .append(
+                "readConcern",
+                ReadConcern.SNAPSHOT.asDocument().append("atClusterTime", snapshotTime));
+    command.putAll(BsonDocument.parse("{limit: 1, singleBatch: true, projection: {_id: 1}}"));
+    if (readPrimary(database -> CollectionDescriptions.readFirstBatch(database, command)).isEmpty()) {
+      throw new SnapshotChangedException(backend);
+    }
   }
 
   private void verifyAssumption(IndexAssumption assumption) {
     switch (assumption) {
-      case SourceIdentities sources -> verifyIdentities(sources.collection());
+      case SourceIdentities sources -> verifyIdentities(sources);
       case UniqueKey key -> verifyUniqueIndex(key);
       case SearchedField field -> verifyTypes(field);
     }
@@ -87,17 +115,20 @@ final class IndexChecks {
   }
 
   /** A replacement with the same options and columns, as by {@code $out}, needs no discovery. */
-  private void verifyIdentities(CollectionHandle collection) {
+  private void verifyIdentities(SourceIdentities sources) {
+    CollectionHandle collection = sources.collection();
     Map<String, BsonValue> expected = collection.identities();
     Map<String, BsonValue> actual = readPrimary(database -> readIdentities(database, expected.keySet()));
-    boolean isEquivalent =
-        actual.equals(expected)
-            || (removeUuids(actual).equals(removeUuids(expected))
-                && (collection.schemaKey() == null
-                    || hasEqualFields.get(new Replacement(collection, actual))));
-    if (!isEquivalent) {
+    if (actual.equals(expected)) {
+      return;
+    }
+    if (!removeUuids(actual).equals(removeUuids(expected))
+        || (collection.schemaKey() != null
+            && !hasEqualFields.get(new Replacement(collection, actual)))) {
       throw new SnapshotChangedException(backend);
     }
+    replacedNames.put(
+        sources, List.copyOf(Maps.difference(expected, actual).entriesDiffering().keySet()));
   }
 
   private static Map<String, Map<String, BsonValue>> removeUuids(Map<String, BsonValue> identities) {

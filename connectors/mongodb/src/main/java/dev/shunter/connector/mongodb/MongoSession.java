@@ -16,7 +16,6 @@ import dev.shunter.core.connector.PreparedFragment;
 import dev.shunter.core.connector.PushdownRejectedException;
 import dev.shunter.core.connector.RowEstimates;
 import dev.shunter.core.connector.SessionOptions;
-import dev.shunter.core.connector.SharedCheck;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.vector.BatchSink;
 import java.time.Duration;
@@ -186,10 +185,9 @@ final class MongoSession implements BackendSession {
   }
 
   private void addAssumption(IndexAssumption assumption) {
-    SharedCheck.Reading reading = new SharedCheck.Reading(snapshotTime, System.nanoTime());
     var _ =
         verifications.computeIfAbsent(
-            assumption, _ -> backend.indexChecks().startVerification(assumption, reading));
+            assumption, _ -> backend.indexChecks().startVerification(assumption, snapshotTime));
   }
 
   private CommandRunner createRunner(MongoFragment fragment, Consumer<MongoStatement> observer) {

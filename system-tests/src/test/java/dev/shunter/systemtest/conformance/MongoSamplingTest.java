@@ -132,6 +132,7 @@ final class MongoSamplingTest {
   }
 
   private void createView(String name, String source, String stage) {
-    server.runCommand("{create: '%s', viewOn: '%s', pipeline: [%s]}".formatted(name, source, stage));
+    server.runCommand(
+        "{create: '%s', viewOn: '%s', pipeline: [%s]}".formatted(name, source, stage));
   }
 }

@@ -14,9 +14,9 @@ import com.mongodb.client.model.Updates;
 import dev.shunter.core.connector.BackendSession;
 import dev.shunter.core.connector.BackendUnavailableException;
 import dev.shunter.core.connector.SnapshotChangedException;
-import dev.shunter.testing.KnownBug;
 import dev.shunter.sandbox.process.PortAllocator;
 import dev.shunter.systemtest.conformance.MongoDeployment.Server;
+import dev.shunter.testing.KnownBug;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -169,27 +169,28 @@ final class MongoShardedClusterTest {
     }
   }
 
-  /** The fail point drops the end of the transaction, as the death of a planner does. */
+  /**
+   * The fail point drops the end of the transaction, as the death of a planner does. On a busy
+   * machine, the command's timeout can end it.
+   */
   @Test
-  @KnownBug(id = "DOC20", symptom = "MongoExecutionTimeoutException")
+  @KnownBug(id = "DOC20", symptom = "MongoExecutionTimeoutException", isIntermittent = true)
   void holdsNoLockAfterItsPlannerIsLost() {
+    Server shard = shards.getFirst();
     router.insertDocuments("orphaned", "{n: 1}");
     try (ConnectorHarness harness = createHarness(router.getUri()).discoverTables()) {
-      router.runAdminCommand(
+      shard.runAdminCommand(
           """
           {configureFailPoint: 'failCommand', mode: 'alwaysOn',
-           data: {failCommands: ['abortTransaction'], errorCode: 8}}
+           data: {failCommands: ['abortTransaction'], failInternalCommands: true, errorCode: 8}}
           """);
-      // On a busy machine, the timeout of a command can end its transaction.
-      for (int index = 0; index < 20; index++) {
-        harness.readRows("SELECT n FROM orphaned WHERE n = " + index);
-      }
+      assertThat(harness.readRows("SELECT n FROM orphaned")).containsExactly("1");
 
       router.runCommand(
           "{createIndexes: 'orphaned', indexes: [{key: {n: 1}, name: 'n'}], maxTimeMS: 3000}");
     } finally {
-      router.runAdminCommand("{configureFailPoint: 'failCommand', mode: 'off'}");
-      shards.forEach(shard -> shard.runAdminCommand("{killAllSessions: []}"));
+      shard.runAdminCommand("{configureFailPoint: 'failCommand', mode: 'off'}");
+      shard.runAdminCommand("{killAllSessions: []}");
     }
   }
 

@@ -17,7 +17,18 @@ final class CollectionDescriptions {
 
   /** The stages whose output for a document depends on no other input document. */
   private static final Set<String> PER_DOCUMENT_STAGES =
-      Set.of("$addFields", "$graphLookup", "$lookup", "$match", "$project", "$redact", "$replaceRoot", "$replaceWith", "$set", "$unset", "$unwind");
+      Set.of(
+          "$addFields",
+          "$graphLookup",
+          "$lookup",
+          "$match",
+          "$project",
+          "$redact",
+          "$replaceRoot",
+          "$replaceWith",
+          "$set",
+          "$unset",
+          "$unwind");
 
   private CollectionDescriptions() {}
 

@@ -56,7 +56,8 @@ final class IndexChecks {
         Caffeine.newBuilder()
             .executor(Runnable::run)
             .expireAfterWrite(Duration.ofMinutes(1))
-            .build(one -> sampler.inferFieldsAnew(one.collection()).equals(one.collection().fields()));
+            .build(
+                one -> sampler.inferFieldsAnew(one.collection()).equals(one.collection().fields()));
     this.backend = backend;
     this.client = client;
   }
@@ -91,7 +92,8 @@ final class IndexChecks {
                 "readConcern",
                 ReadConcern.SNAPSHOT.asDocument().append("atClusterTime", snapshotTime));
     command.putAll(BsonDocument.parse("{limit: 1, singleBatch: true, projection: {_id: 1}}"));
-    if (readPrimary(database -> CollectionDescriptions.readFirstBatch(database, command)).isEmpty()) {
+    if (readPrimary(database -> CollectionDescriptions.readFirstBatch(database, command))
+        .isEmpty()) {
       throw new SnapshotChangedException(backend);
     }
   }
@@ -111,14 +113,17 @@ final class IndexChecks {
         () -> {},
         () ->
             reader.apply(
-                client.getDatabase(BoundedRead.TIMEOUT).withReadPreference(ReadPreference.primary())));
+                client
+                    .getDatabase(BoundedRead.TIMEOUT)
+                    .withReadPreference(ReadPreference.primary())));
   }
 
   /** A replacement with the same options and columns, as by {@code $out}, needs no discovery. */
   private void verifyIdentities(SourceIdentities sources) {
     CollectionHandle collection = sources.collection();
     Map<String, BsonValue> expected = collection.identities();
-    Map<String, BsonValue> actual = readPrimary(database -> readIdentities(database, expected.keySet()));
+    Map<String, BsonValue> actual =
+        readPrimary(database -> readIdentities(database, expected.keySet()));
     if (actual.equals(expected)) {
       return;
     }
@@ -131,12 +136,14 @@ final class IndexChecks {
         sources, List.copyOf(Maps.difference(expected, actual).entriesDiffering().keySet()));
   }
 
-  private static Map<String, Map<String, BsonValue>> removeUuids(Map<String, BsonValue> identities) {
+  private static Map<String, Map<String, BsonValue>> removeUuids(
+      Map<String, BsonValue> identities) {
     return Maps.transformValues(
         identities, identity -> Maps.filterKeys(identity.asDocument(), key -> !key.equals("uuid")));
   }
 
-  private static Map<String, BsonValue> readIdentities(MongoDatabase database, Set<String> sourceNames) {
+  private static Map<String, BsonValue> readIdentities(
+      MongoDatabase database, Set<String> sourceNames) {
     BsonArray names = new BsonArray(sourceNames.stream().map(BsonString::new).toList());
     BsonValue condition = names.size() == 1 ? names.getFirst() : new BsonDocument("$in", names);
     Map<String, BsonValue> actual = new HashMap<>();

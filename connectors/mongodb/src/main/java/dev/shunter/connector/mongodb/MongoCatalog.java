@@ -141,7 +141,11 @@ final class MongoCatalog {
       boolean isSampled =
           isView(description)
               ? sampler.sampleView(
-                  collectionName, schemaKey, findTimeField(description), isReversible(collectionName), readsNewDocuments)
+                  collectionName,
+                  schemaKey,
+                  findTimeField(description),
+                  isReversible(collectionName),
+                  readsNewDocuments)
               : sampler.sampleCollection(collectionName, schemaKey, readsNewDocuments);
       InferredFields fields = new InferredFields(sampler.getSchema(), schemaKey);
       if (isSampled || !fields.isEmpty()) {

@@ -77,7 +77,11 @@ public final class CollectionSampler implements InferredSchema.ColumnSearch {
    * @param isReversible whether the view returns the same documents in a backward scan
    */
   public boolean sampleView(
-      String name, String schemaKey, @Nullable String timeField, boolean isReversible, boolean readsNewDocuments) {
+      String name,
+      String schemaKey,
+      @Nullable String timeField,
+      boolean isReversible,
+      boolean readsNewDocuments) {
     if (slowViews.getIfPresent(schemaKey) instanceof Boolean wasComplete) {
       return wasComplete;
     }
@@ -96,7 +100,11 @@ public final class CollectionSampler implements InferredSchema.ColumnSearch {
 
   /** A document on which the view fails ends this read, and only fails queries that reach it. */
   private void sampleNewViewDocuments(
-      String name, String schemaKey, @Nullable String timeField, boolean isReversible, Shape sample) {
+      String name,
+      String schemaKey,
+      @Nullable String timeField,
+      boolean isReversible,
+      Shape sample) {
     if (slowViews.getIfPresent(schemaKey) != null) {
       return;
     }
@@ -130,7 +138,9 @@ public final class CollectionSampler implements InferredSchema.ColumnSearch {
     } catch (MongoException exception) {
       throw errorTranslator.apply(exception);
     }
-    return sampler.getFields(handle).listFields(handle.fields().getFirst().table(), handle.isView());
+    return sampler
+        .getFields(handle)
+        .listFields(handle.fields().getFirst().table(), handle.isView());
   }
 
   /**
@@ -187,7 +197,8 @@ public final class CollectionSampler implements InferredSchema.ColumnSearch {
           sampleView(handle.name(), schemaKey, handle.timeField(), handle.isReversible(), true);
           return;
         }
-        sampleNewViewDocuments(handle.name(), schemaKey, handle.timeField(), handle.isReversible(), sample);
+        sampleNewViewDocuments(
+            handle.name(), schemaKey, handle.timeField(), handle.isReversible(), sample);
       } else if (fields.isEmpty()) {
         sampleCollection(handle.name(), schemaKey, true);
       } else {

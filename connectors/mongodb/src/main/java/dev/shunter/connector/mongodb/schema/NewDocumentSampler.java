@@ -17,8 +17,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Reads a collection or view backwards, up to the documents that were the newest at its previous
- * read. A count cannot tell which are new, since others may have been deleted. A view
- * that cannot be read backwards is read forwards. Thread-safe.
+ * read. A count cannot tell which are new, since others may have been deleted. A view that cannot
+ * be read backwards is read forwards. Thread-safe.
  */
 final class NewDocumentSampler {
   static final BsonDocument NEWEST_FIRST = new BsonDocument("$natural", new BsonInt32(-1));

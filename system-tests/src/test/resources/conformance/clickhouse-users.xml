@@ -22,6 +22,8 @@
     <quoting><compatibility>25.3</compatibility><date_time_output_format>iso</date_time_output_format></quoting>
     <read_only_quoting><output_format_json_quote_64bit_integers>1</output_format_json_quote_64bit_integers><readonly>1</readonly></read_only_quoting>
     <ordered><optimize_aggregation_in_order>1</optimize_aggregation_in_order></ordered>
+    <merge_join><join_algorithm>full_sorting_merge</join_algorithm></merge_join>
+    <read_only_merge_join><profile>merge_join</profile><readonly>1</readonly></read_only_merge_join>
   </profiles>
   <users>
     <default><password/><profile>default</profile></default>
@@ -62,5 +64,16 @@
       <grants><query>GRANT SELECT ON tenants.*</query></grants>
       <databases><tenants><t><filter>tenant = 'west'</filter></t></tenants></databases>
     </tenant>
+    <merge_join><password/><profile>merge_join</profile></merge_join>
+    <read_only_merge_join><password/><profile>read_only_merge_join</profile></read_only_merge_join>
+    <searching>
+      <password/><profile>default</profile>
+      <databases><searched><notes><filter>NOT hasAllTokens(body, 'late')</filter></notes></searched></databases>
+    </searching>
+    <unlisted_searching>
+      <password/><profile>default</profile>
+      <grants><query>GRANT SELECT ON searched.*</query></grants>
+      <databases><searched><notes><filter>NOT hasAllTokens(body, 'late')</filter></notes></searched></databases>
+    </unlisted_searching>
   </users>
 </clickhouse>

@@ -159,6 +159,35 @@ final class ClickHouseClusterTest {
     }
   }
 
+  /** REL20. */
+  @Test
+  void failsIfAViewWouldSkipAnUnreachableShard() throws Exception {
+    executeOn(
+        0,
+        "CREATE VIEW @.skipping (k Int32) AS SELECT k FROM cluster(main, @, t) SETTINGS skip_unavailable_shards = 1");
+    servers.get(1).getProcess().kill();
+    servers.get(2).getProcess().kill();
+    try (ConnectorHarness own = createHarness("default")) {
+      assertThatThrownBy(() -> own.readRows("SELECT count(*) FROM skipping"))
+          .isInstanceOf(BackendUnavailableException.class);
+    }
+  }
+
+  /** REL23: the catalog's timeout is 30 seconds. */
+  @Test
+  void discoversLocalChangesWhileAShardIsFrozen() throws Exception {
+    try (ConnectorHarness own = createHarness("default")) {
+      servers.get(1).getProcess().signalTree("STOP");
+      servers.get(2).getProcess().signalTree("STOP");
+      executeOn(0, "CREATE TABLE @.added (k Int32) ORDER BY k AS SELECT 1");
+      assertThat(CompletableFuture.supplyAsync(own::discoverTables))
+          .succeedsWithin(20, TimeUnit.SECONDS);
+      assertThat(own.readRows("SELECT k FROM added")).containsExactly("1");
+    } finally {
+      stopServers();
+    }
+  }
+
   /** REL3. */
   @ParameterizedTest
   @ValueSource(strings = {"default", "read_only"})

@@ -1,0 +1,135 @@
+package dev.shunter.systemtest.conformance;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Views, Merge tables and Distributed tables, whose shards the server reads in-process. */
+final class ClickHouseDerivedRelationTest extends ClickHouseFixture {
+  private static final String NOTES =
+      """
+       (id Int32, body String, INDEX words body TYPE text(tokenizer = splitByNonAlpha, preprocessor = lower(body)))
+      ORDER BY id AS SELECT * FROM values((1, 'Late truck'), (2, 'late truck'), (3, 'LATE'), (4, 'on time'))
+      """;
+
+  /** REL21. */
+  @ParameterizedTest
+  @ValueSource(strings = {"default", "read_only"})
+  void readsAnAliasColumnOfADistributedTable(String user) throws Exception {
+    createDatabase(
+        "CREATE TABLE @.t (id Int32, net Int32, gross Int64 ALIAS net * 2) ORDER BY id",
+        "INSERT INTO @.t VALUES (1, 10)",
+        "CREATE TABLE @.d AS @.t ENGINE = Distributed(local_shards, @, t)",
+        "CREATE TABLE @.indexed AS @.t",
+        "ALTER TABLE @.indexed ADD INDEX by_net net TYPE minmax",
+        "INSERT INTO @.indexed VALUES (1, 10)",
+        "CREATE TABLE @.d2 AS @.t ENGINE = Distributed(local_shards, @, indexed)");
+    try (ConnectorHarness own = createHarness(Map.of("user", user))) {
+      for (String table : List.of("d", "d2")) {
+        assertThat(own.readRows("SELECT * FROM " + table)).containsExactly("1|10|20", "1|10|20");
+        assertThat(own.readRows("SELECT sum(gross) FROM " + table + " WHERE gross > 10"))
+            .containsExactly("40");
+      }
+    }
+  }
+
+  /** REL17. */
+  @ParameterizedTest
+  @ValueSource(strings = {"default", "unprivileged", "read_only"})
+  void searchesWithTheTokenizerAndPreprocessorOfATextIndex(String user) throws Exception {
+    createDatabase(
+        "CREATE TABLE @.notes" + NOTES,
+        "CREATE VIEW @.late AS SELECT id FROM @.notes WHERE hasAllTokens(body, 'late')",
+        "CREATE VIEW @.nested AS SELECT id FROM @.late",
+        "CREATE VIEW @.listed AS SELECT id FROM @.notes WHERE id IN @.late",
+        "CREATE TABLE @.loads (id Int32, tags String, INDEX by_tag tags TYPE text(tokenizer = splitByString([';']))) ORDER BY id",
+        "INSERT INTO @.loads VALUES (1, 'a-b;c'), (2, 'a-b'), (3, 'c;a-b'), (4, 'c')",
+        "CREATE VIEW @.tagged AS SELECT id FROM @.loads WHERE hasAnyTokens(tags, ['a-b'])",
+        "CREATE TABLE @.d (id Int32) ENGINE = Distributed(local_shards, @, late)");
+    try (ConnectorHarness own = createHarness(Map.of("user", user))) {
+      for (String view : List.of("late", "nested", "listed", "tagged")) {
+        assertThat(own.readRows("SELECT id FROM " + view + " ORDER BY id"))
+            .as(view)
+            .containsExactly("1", "2", "3");
+        assertThat(own.readRows("SELECT count(*) FROM " + view + " WHERE id > 1"))
+            .as(view)
+            .containsExactly("2");
+      }
+      assertThat(own.readRows("SELECT count(*) FROM d")).containsExactly("6");
+    }
+  }
+
+  /** REL17. */
+  @ParameterizedTest
+  @ValueSource(strings = {"searching", "unlisted_searching"})
+  void appliesARowPolicyThatSearchesATextIndex(String user) throws Exception {
+    executeStatements(
+        "CREATE DATABASE IF NOT EXISTS searched ENGINE = Atomic",
+        "CREATE OR REPLACE TABLE searched.notes" + NOTES);
+    try (ConnectorHarness own = createHarness(Map.of("user", user, "database", "searched"))) {
+      assertThat(own.readRows("SELECT id FROM notes")).containsExactly("4");
+    }
+  }
+
+  /** REL22. */
+  @ParameterizedTest
+  @ValueSource(strings = {"merge_join", "read_only_merge_join"})
+  void servesADistributedTableWithoutHashJoinsInTheProfile(String user) throws Exception {
+    createDatabase(
+        "CREATE TABLE @.t (id Int32) ORDER BY id AS SELECT 1",
+        "CREATE TABLE @.d AS @.t ENGINE = Distributed(local_shards, @, t)");
+    try (ConnectorHarness own = createHarness(Map.of("user", user))) {
+      assertThat(own.readRows("SELECT count(*) FROM d")).containsExactly("2");
+    }
+  }
+
+  /** REL18. */
+  @ParameterizedTest
+  @ValueSource(strings = {"^t_[[:digit:]]+$", "^t_(?P<year>[0-9]+)$"})
+  void matchesThePatternOfAMergeTableAsClickHouseDoes(String pattern) throws Exception {
+    createDatabase(
+        "CREATE TABLE @.t_1 (id Int32) ORDER BY id AS SELECT 1",
+        "CREATE TABLE @.t_2 (id Int32) ORDER BY id AS SELECT 2",
+        "CREATE TABLE @.t_d (id Int32) ORDER BY id AS SELECT 4",
+        "CREATE TABLE @.merged AS @.t_1 ENGINE = Merge(@, '" + pattern + "')");
+    try (ConnectorHarness own = createHarness(Map.of())) {
+      assertThat(own.readRows("SELECT sum(id) FROM merged")).containsExactly("3");
+    }
+  }
+
+  /** REL19: an ALIAS of the Merge table also overrides a stored column. */
+  @ParameterizedTest
+  @ValueSource(strings = {"default", "read_only"})
+  void computesTheAliasColumnsOfAMergeTableWithSeparateScans(String user) throws Exception {
+    createDatabase(
+        "CREATE TABLE @.t (id Int32, net Int32) ORDER BY id AS SELECT 1, 10",
+        "CREATE TABLE @.orders_old AS @.t ENGINE = Distributed(local_shards, @, t)",
+        "CREATE TABLE @.orders_new (id Int32, net Int32, gross Int32) ENGINE = ReplacingMergeTree ORDER BY id",
+        "INSERT INTO @.orders_new VALUES (2, 20, 7)",
+        "CREATE TABLE @.merged (id Int32, net Int32, gross Int32 ALIAS net * 2, total Int32 ALIAS gross + id) ENGINE = Merge(@, '^orders_')");
+    try (ConnectorHarness own = createHarness(Map.of("user", user))) {
+      assertThat(own.readRows("SELECT * FROM merged ORDER BY id"))
+          .containsExactly("1|10|20|21", "1|10|20|21", "2|20|40|42");
+    }
+  }
+
+  /** REL19. */
+  @Test
+  void keepsARowWithOnlyAMaterializedSumInSeparateScans() throws Exception {
+    createDatabase(
+        "CREATE TABLE @.t (id Int32, net Int32) ORDER BY id",
+        "CREATE TABLE @.sums_old AS @.t ENGINE = Distributed(local_shards, @, t)",
+        "CREATE TABLE @.sums_new (id Int32, net Int32, n UInt32 MATERIALIZED 1) ENGINE = SummingMergeTree ORDER BY id",
+        "SYSTEM STOP MERGES @.sums_new",
+        "INSERT INTO @.sums_new VALUES (1, 5), (2, 3)",
+        "INSERT INTO @.sums_new VALUES (1, -5)",
+        "CREATE TABLE @.merged (id Int32, net Int32, n UInt32) ENGINE = Merge(@, '^sums_')");
+    try (ConnectorHarness own = createHarness(Map.of())) {
+      assertThat(own.readRows("SELECT count(*) FROM merged")).containsExactly("2");
+    }
+  }
+}

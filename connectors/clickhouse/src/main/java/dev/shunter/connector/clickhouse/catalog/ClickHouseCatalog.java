@@ -9,6 +9,7 @@ import dev.shunter.connector.clickhouse.catalog.ClickHouseTable.RowMerging;
 import dev.shunter.connector.clickhouse.format.NativeType;
 import dev.shunter.connector.clickhouse.http.ClickHouseClient;
 import dev.shunter.connector.clickhouse.snapshot.Source.Definition.Aspect;
+import dev.shunter.connector.clickhouse.snapshot.SourceAccess;
 import dev.shunter.connector.sql.RowCollector.Row;
 import dev.shunter.connector.sql.TableBuilder;
 import dev.shunter.core.catalog.Table;
@@ -33,7 +34,7 @@ public final class ClickHouseCatalog {
   /** An ephemeral column cannot be selected, and an aggregation state has no value. */
   private static final String COLUMN_QUERY =
       """
-      SELECT table, name, type, default_kind FROM system.columns
+      SELECT table, name, type, default_kind, default_expression FROM system.columns
       WHERE database = %s AND default_kind <> 'EPHEMERAL' AND NOT match(type, '\\\\bAggregateFunction\\\\(')
       ORDER BY table, position
       """;
@@ -47,15 +48,12 @@ public final class ClickHouseCatalog {
   private final ClickHouseClient client;
   private final Declarations declarations;
   private final LoadingCache<String, QueryReferences> referencesByQuery;
-  private final Map<String, ShardTables> shardTables =
-      Caffeine.newBuilder()
-          .maximumSize(MAXIMUM_PARSED_QUERY_COUNT)
-          .<String, ShardTables>build()
-          .asMap();
+  private final ShardTableReader shardReader;
 
   public ClickHouseCatalog(ClickHouseClient client, Declarations declarations) {
     this.client = client;
     this.declarations = declarations;
+    shardReader = new ShardTableReader(client);
     referencesByQuery =
         Caffeine.newBuilder()
             .maximumSize(MAXIMUM_PARSED_QUERY_COUNT)
@@ -65,7 +63,7 @@ public final class ClickHouseCatalog {
   public Discovery readRelations(RelationFilter filter) {
     String schema = client.getBackendName();
     String database = declarations.database();
-    TableResolver resolver = new TableResolver(client, referencesByQuery::get, shardTables);
+    TableResolver resolver = new TableResolver(client, referencesByQuery::get, shardReader);
     SourceResolver sources = new SourceResolver(client, declarations, resolver);
     if (!resolver.hasDatabase(database)) {
       throw new SqlException(
@@ -74,7 +72,7 @@ public final class ClickHouseCatalog {
     }
     Collection<TableDefinition> definitions = resolver.readDefinitions(database).values();
     Map<String, List<Row>> columnsByTable =
-        groupByTable(client.queryTexts(COLUMN_QUERY.formatted(quoteText(database)), 4));
+        groupByTable(client.queryTexts(COLUMN_QUERY.formatted(quoteText(database)), 5));
     List<Table> tables = new ArrayList<>();
     List<UnservedRelation> unservedRelations = new ArrayList<>();
     for (TableDefinition definition : definitions) {
@@ -143,18 +141,19 @@ public final class ClickHouseCatalog {
     addAccessPath(table, definition.sortKey());
     addAccessPath(table, definition.partitionKey());
     table.declarePrimaryKey(declarations.primaryKeys().getOrDefault(name, List.of()));
+    List<SourceAccess> accesses = sources.findSources(definition);
     return table.buildTable(
         sqlTable ->
             new ClickHouseTable(
                 sqlTable,
                 hasSeparateScans ? RowMerging.NONE : resolver.findRowMerging(definition),
                 inexactKeyColumns.isEmpty(),
-                TablePruning.analyzeRelation(types, resolver.listDependencies(definition)),
+                TablePruning.analyzeRelation(types, resolver.listDependencies(definition), sources.needsTextIndexes(definition, accesses)),
                 columns.stream()
                     .filter(row -> !row.getString(3).isEmpty())
                     .map(row -> row.getString(1))
                     .collect(Collectors.toSet()),
-                sources.findSources(definition),
+                accesses,
                 definition.createSource(Aspect.COLUMNS),
                 sources.canListRowPolicies()));
   }
@@ -168,17 +167,23 @@ public final class ClickHouseCatalog {
       for (Row column : columns) {
         String name = quoteName(column.getString(1));
         String type = quoteText(column.getString(2));
-        String value =
-            table.hasColumn(column.getString(1))
-                ? "CAST(_merged." + name + ", " + type + ")"
-                : "defaultValueOfTypeName(" + type + ")";
+        String value;
+        // A Merge table evaluates its ALIAS columns, and no other default expression.
+        if (column.getString(3).equals("ALIAS")) {
+          value = "CAST((" + column.getString(4) + "), " + type + ")";
+        } else if (table.hasColumn(column.getString(1))) {
+          value = "CAST(_merged." + name + ", " + type + ")";
+        } else {
+          value = "defaultValueOfTypeName(" + type + ")";
+        }
         items.add(value + " AS " + name);
       }
       String modifier =
           switch (resolver.findRowMerging(table)) {
             case NONE -> "";
             case FINAL -> " FINAL";
-            case FINAL_WITH_ALL_COLUMNS -> " FINAL WHERE NOT ignore(_merged.*)";
+            // Unlike the asterisk, a pattern matches MATERIALIZED columns.
+            case FINAL_WITH_ALL_COLUMNS -> " FINAL WHERE NOT ignore(_merged.COLUMNS('.*'))";
           };
       union.add(
           "SELECT %s FROM %s AS _merged%s".formatted(items, table.name().formatSql(), modifier));

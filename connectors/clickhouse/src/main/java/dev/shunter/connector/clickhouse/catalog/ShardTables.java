@@ -27,7 +27,7 @@ record ShardTables(List<TableDefinition> definitions, boolean isReplicaChoiceRan
         "SELECT _shard.*, %s FROM %s%s"
             .formatted(
                 Source.ScannedParts.REPLICA,
-                formatFromClause(distributed, TableDefinition.SELECT_LIST),
+                formatFromClause(distributed, TableDefinition.SELECT_LIST, client.getSettings()),
                 client.getSettings().getOverrideClause());
     int readingCount = client.getSettings().isReplicaChoiceStable() ? 1 : RANDOM_READING_COUNT;
     List<Row> rows = new ArrayList<>();
@@ -45,7 +45,7 @@ record ShardTables(List<TableDefinition> definitions, boolean isReplicaChoiceRan
   private static void requireCompleteResults(ClickHouseClient client, TableDefinition distributed) {
     String query =
         "SELECT _shard.name FROM "
-            + formatShardJoin(distributed, ServerSettings.formatIncompleteResultQuery())
+            + formatShardJoin(distributed, ServerSettings.formatIncompleteResultQuery(), client.getSettings())
             + client.getSettings().getOverrideClause();
     List<Row> rows = client.queryTexts(query, 1);
     if (!rows.isEmpty()) {
@@ -57,16 +57,16 @@ record ShardTables(List<TableDefinition> definitions, boolean isReplicaChoiceRan
   }
 
   /** Returns the assumption that the shards' tables keep their engines, keys and indexes. */
-  Source.ShardLayouts createSource(TableDefinition distributed) {
+  Source.ShardLayouts createSource(TableDefinition distributed, ServerSettings settings) {
     return new Source.ShardLayouts(
         distributed.name(),
-        formatFromClause(distributed, Aspect.LAYOUT.getExpression() + " AS _layout"),
+        formatFromClause(distributed, "name, " + Aspect.LAYOUT.getExpression() + " AS _layout", settings),
         Source.Assumption.createFingerprint(
             definitions.stream().map(table -> table.createSource(Aspect.LAYOUT).fingerprint())));
   }
 
   /** The configured server would fold {@code currentDatabase()} itself. */
-  private static String formatFromClause(TableDefinition distributed, String selectList) {
+  private static String formatFromClause(TableDefinition distributed, String selectList, ServerSettings settings) {
     List<String> arguments = distributed.listEngineArguments();
     return formatShardJoin(
         distributed,
@@ -76,15 +76,24 @@ record ShardTables(List<TableDefinition> definitions, boolean isReplicaChoiceRan
                 quoteText(arguments.get(2)),
                 arguments.get(1).isEmpty()
                     ? "has(currentSchemas(materialize(true)), database)"
-                    : "database = " + quoteText(arguments.get(1))));
+                    : "database = " + quoteText(arguments.get(1))), settings);
   }
 
   /**
    * Each shard evaluates the right input of a join without GLOBAL, and reads no row of the left one
-   * under a false condition.
+   * under a false condition. Every algorithm but the hash join also needs a key.
+   *
+   * @param query must return a column {@code name}
    */
-  private static String formatShardJoin(TableDefinition distributed, String query) {
-    return "%s AS _rows RIGHT JOIN (%s) AS _shard ON 0 SETTINGS final = 0"
-        .formatted(distributed.name().formatSql(), query);
+  private static String formatShardJoin(
+      TableDefinition distributed, String query, ServerSettings settings) {
+    return "%s AS _rows RIGHT JOIN (%s) AS _shard ON %s SETTINGS final = 0%s"
+        .formatted(
+            distributed.name().formatSql(),
+            query,
+            settings.canChooseJoinAlgorithm() || settings.hasHashJoin()
+                ? "0"
+                : "_rows._table = _shard.name AND _rows._table IN ()",
+            settings.canChooseJoinAlgorithm() ? ", join_algorithm = 'hash'" : "");
   }
 }

@@ -11,6 +11,8 @@ import dev.shunter.connector.clickhouse.snapshot.SourceAccess.Route;
 import dev.shunter.connector.clickhouse.snapshot.TableName;
 import dev.shunter.connector.clickhouse.snapshot.UnlistedPolicies;
 import dev.shunter.connector.sql.RowCollector.Row;
+import dev.shunter.core.error.SqlException;
+import dev.shunter.core.error.SqlState;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -19,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +32,11 @@ final class SourceResolver {
   private static final Pattern UNTRACKED_ENGINE =
       Pattern.compile(
           ".*MergeTree|Distributed|Merge|Buffer|Join|EmbeddedRocksDB|KeeperMap|Alias|.*View");
+
+  private static final Pattern TEXT_SEARCH =
+      Pattern.compile("(?i)\\b(has(All|Any)?Token\\w*|(has|match)Phrase)\\(");
+  private static final Pattern SHARD_SKIPPING =
+      Pattern.compile("\\bskip_unavailable_shards = (?!'?(0|false)\\b)");
 
   private final ClickHouseClient client;
   private final Declarations declarations;
@@ -57,6 +65,36 @@ final class SourceResolver {
     traversal.addRelation(relation.name(), Route.DIRECT);
     traversal.addLayouts(relation);
     return List.copyOf(traversal.sources);
+  }
+
+  /** Tests whether a view or a row policy of {@code relation} may search a text index. */
+  boolean needsTextIndexes(TableDefinition relation, List<SourceAccess> sources) {
+    List<TableDefinition> dependencies = tables.listDependencies(relation);
+    if (dependencies == null) {
+      return true;
+    }
+    Set<TableDefinition> inputs = new HashSet<>(dependencies);
+    for (SourceAccess access : sources) {
+      if (tables.findDefinition(access.source().name()) instanceof TableDefinition input) {
+        inputs.add(input);
+      }
+    }
+    // A view's condition can also search through an ALIAS column of its table.
+    boolean hasView = inputs.stream().anyMatch(input -> input.engine().equals("View"));
+    return inputs.stream()
+        .anyMatch(
+            input ->
+                (hasView && TEXT_SEARCH.matcher(input.createStatement()).find())
+                    || mayHaveSearchingPolicy(input));
+  }
+
+  private boolean mayHaveSearchingPolicy(TableDefinition table) {
+    if (!canListRowPolicies()) {
+      return table.createStatement().contains(" TYPE text(");
+    }
+    return Stream.of(table.name(), new TableName(table.name().database(), ""))
+        .flatMap(target -> policiesByTable.getOrDefault(target, List.of()).stream())
+        .anyMatch(TEXT_SEARCH.asPredicate());
   }
 
   private boolean isGranted(String systemTable) {
@@ -252,7 +290,7 @@ final class SourceResolver {
         return;
       }
       if (relation.engine().equals("Distributed")) {
-        addSource(tables.readShardTables(relation).createSource(relation), route);
+        addSource(tables.readShardTables(relation).createSource(relation, client.getSettings()), route);
         return;
       }
       if (relation.engine().equals("Merge")) {
@@ -279,6 +317,14 @@ final class SourceResolver {
 
     private void addQuery(String query, Route route) {
       QueryReferences references = tables.parseQuery(query);
+      // No token query reaches the shards of a table function.
+      if ((references.readsUnnamedTable() || references.readsOtherSystem())
+          && SHARD_SKIPPING.matcher(query).find()
+          && !client.getSettings().canForbidSkippedShards()) {
+        throw new SqlException(
+            SqlState.FDW_ERROR,
+            "results could be incomplete, because its query enables skip_unavailable_shards, and the ClickHouse user cannot set max_skip_unavailable_shards_ratio");
+      }
       references.fromTables().forEach(name -> addRelation(name, route));
       references.identifiers().stream()
           .filter(name -> tables.findDefinition(name) != null)

@@ -14,9 +14,10 @@ import org.jspecify.annotations.Nullable;
  * @param inexactColumns those on which no condition may reach a sort key or a partition key
  * @param nonKeyColumns those on which a condition may reach column statistics that can be stale
  * @param hasIndexes whether the relation may read a table with a skipping index or a projection
+ * @param needsTextIndexes whether the relation's rows may depend on the tokenizer of a text index
  */
 public record TablePruning(
-    Set<String> inexactColumns, Set<String> nonKeyColumns, boolean hasIndexes) {
+    Set<String> inexactColumns, Set<String> nonKeyColumns, boolean hasIndexes, boolean needsTextIndexes) {
   private static final String COLUMN = "(?:\\w+|`[^`]*`)";
 
   /** These keep the order of dates and times, at least from 1971 to 2105. */
@@ -43,9 +44,9 @@ public record TablePruning(
    * @param dependencies the relation and all tables and views below it; null if one is unknown
    */
   static TablePruning analyzeRelation(
-      Map<String, NativeType> columns, @Nullable List<TableDefinition> dependencies) {
+      Map<String, NativeType> columns, @Nullable List<TableDefinition> dependencies, boolean needsTextIndexes) {
     if (dependencies == null) {
-      return new TablePruning(Set.copyOf(columns.keySet()), Set.of(), true);
+      return new TablePruning(Set.copyOf(columns.keySet()), Set.of(), true, needsTextIndexes);
     }
     List<TableDefinition> tables =
         dependencies.stream().filter(TableDefinition::isMergeTree).toList();
@@ -66,7 +67,7 @@ public record TablePruning(
           }
         });
     return new TablePruning(
-        inexactColumns, nonKeyColumns, tables.stream().anyMatch(TableDefinition::hasIndexes));
+        inexactColumns, nonKeyColumns, tables.stream().anyMatch(TableDefinition::hasIndexes), needsTextIndexes);
   }
 
   private static boolean hasExactKeys(TableDefinition table, String column, NativeType type) {

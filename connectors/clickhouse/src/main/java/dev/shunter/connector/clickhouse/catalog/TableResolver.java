@@ -15,7 +15,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -39,22 +38,19 @@ final class TableResolver {
 
   private final ClickHouseClient client;
   private final Function<String, QueryReferences> parser;
-  private final Map<String, ShardTables> earlierShardTables;
+  private final ShardTableReader shardReader;
   private final Set<String> databases;
   private final Map<String, Map<String, TableDefinition>> definitionsByDatabase = new HashMap<>();
   private final Map<TableName, ShardTables> shardTablesByName = new HashMap<>();
-  private final Map<String, BackendUnavailableException> failuresByCluster = new HashMap<>();
+  private final Map<String, List<TableName>> mergedNamesByCondition = new HashMap<>();
 
-  /**
-   * @param earlierShardTables by engine clause; updated here, and used while a shard is unreachable
-   */
   TableResolver(
       ClickHouseClient client,
       Function<String, QueryReferences> parser,
-      Map<String, ShardTables> earlierShardTables) {
+      ShardTableReader shardReader) {
     this.client = client;
     this.parser = parser;
-    this.earlierShardTables = earlierShardTables;
+    this.shardReader = shardReader;
     databases =
         client.queryTexts("SELECT name FROM system.databases", 1).stream()
             .map(row -> row.getString(0))
@@ -87,25 +83,18 @@ final class TableResolver {
   /** Every query verifies the definitions, so an outdated one causes no wrong answer. */
   private ShardTables readOrRecallShardTables(TableDefinition distributed) {
     List<String> arguments = distributed.listEngineArguments();
-    BackendUnavailableException failure = failuresByCluster.get(arguments.getFirst());
-    if (failure == null) {
-      try {
-        ShardTables tables = ShardTables.readFromShards(client, distributed);
-        earlierShardTables.put(distributed.engineClause(), tables);
+    try {
+      return shardReader.readShardTables(distributed);
+    } catch (BackendUnavailableException exception) {
+      if (shardReader.findEarlierTables(distributed) instanceof ShardTables tables) {
         return tables;
-      } catch (BackendUnavailableException exception) {
-        failuresByCluster.put(arguments.getFirst(), exception);
-        failure = exception;
       }
+      if (findDefinition(new TableName(arguments.get(1), arguments.get(2)))
+          instanceof TableDefinition localShard) {
+        return new ShardTables(List.of(localShard), !client.getSettings().isReplicaChoiceStable());
+      }
+      throw exception;
     }
-    if (earlierShardTables.get(distributed.engineClause()) instanceof ShardTables tables) {
-      return tables;
-    }
-    if (findDefinition(new TableName(arguments.get(1), arguments.get(2)))
-        instanceof TableDefinition localShard) {
-      return new ShardTables(List.of(localShard), !client.getSettings().isReplicaChoiceStable());
-    }
-    throw failure;
   }
 
   /** Returns the tables that a forwarding engine reads; none if they are unknown. */
@@ -132,35 +121,40 @@ final class TableResolver {
     return Stream.ofNullable(findDefinition(name)).toList();
   }
 
+  /** The patterns have the syntax of RE2, so ClickHouse must evaluate them. */
   private List<TableDefinition> listMergedTables(TableDefinition table) {
-    List<String> arguments = table.listEngineArguments();
-    Predicate<String> isMergedDatabase =
-        hasDatabasePattern(table)
-            ? Pattern.compile(arguments.getFirst()).asPredicate()
-            : arguments.getFirst()::equals;
-    Predicate<String> isMergedTable = Pattern.compile(arguments.getLast()).asPredicate();
-    return databases.stream()
-        .filter(isMergedDatabase)
-        .sorted()
-        .flatMap(database -> readDefinitions(database).values().stream())
-        .filter(merged -> !merged.equals(table) && isMergedTable.test(merged.name().table()))
+    return mergedNamesByCondition
+        .computeIfAbsent(formatMergeCondition(table), this::readTableNames)
+        .stream()
+        .flatMap(name -> listDefinitions(name).stream())
         .toList();
+  }
+
+  private List<TableName> readTableNames(String condition) {
+    String query =
+        "SELECT database, name FROM system.tables WHERE " + condition + " ORDER BY database, name";
+    return client.queryTexts(query, 2).stream()
+        .map(row -> new TableName(row.getString(0), row.getString(1)))
+        .toList();
+  }
+
+  /** Formats the condition on {@code system.tables} that selects the inputs of a Merge table. */
+  private static String formatMergeCondition(TableDefinition table) {
+    List<String> arguments = table.listEngineArguments();
+    return (hasDatabasePattern(table) ? "match(database, %s)" : "database = %s")
+            .formatted(quoteText(arguments.getFirst()))
+        + " AND match(name, %s) AND (database, name) <> (%s, %s)"
+            .formatted(
+                quoteText(arguments.getLast()),
+                quoteText(table.name().database()),
+                quoteText(table.name().table()));
   }
 
   /** Returns the assumption that a Merge table reads the same tables as in this discovery. */
   Source.MergedTables createMergedTablesSource(TableDefinition table) {
-    List<String> arguments = table.listEngineArguments();
-    String condition =
-        (hasDatabasePattern(table) ? "match(database, %s)" : "database = %s")
-                .formatted(quoteText(arguments.getFirst()))
-            + " AND match(name, %s) AND (database, name) <> (%s, %s)"
-                .formatted(
-                    quoteText(arguments.getLast()),
-                    quoteText(table.name().database()),
-                    quoteText(table.name().table()));
     return new Source.MergedTables(
         table.name(),
-        condition,
+        formatMergeCondition(table),
         Source.Assumption.createFingerprint(
             listMergedTables(table).stream().map(merged -> merged.name().toString())));
   }

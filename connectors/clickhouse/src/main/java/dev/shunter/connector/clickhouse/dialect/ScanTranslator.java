@@ -105,8 +105,8 @@ public final class ScanTranslator {
    * from skipping indexes and projections. A sample need not be exact.
    */
   private boolean needsBarrier(Scan scan) {
-    return getHandle(scan.table()).pruning().hasIndexes()
-        && !settings.canDisableIndexes()
+    TablePruning pruning = getHandle(scan.table()).pruning();
+    return ((pruning.hasIndexes() && !settings.canDisableIndexes()) || pruning.needsTextIndexes())
         && sampleCondition == null;
   }
 
@@ -148,7 +148,7 @@ public final class ScanTranslator {
     ClickHouseTable table = getHandle(scan.table());
     String item = table.sqlTable().sqlName() + " AS " + alias + (table.isFinal() ? " FINAL" : "");
     boolean isStored = STORING_ENGINE.matcher(table.sqlTable().kind()).matches();
-    String restored = settings.formatRestoredSettings(!isStored);
+    String restored = settings.formatRestoredSettings(!isStored, table.pruning().needsTextIndexes());
     requireExactJson(scan);
     List<String> conditions = listConditions(scan, alias);
     Pin pin = collectPins(table, conditions);
@@ -186,34 +186,44 @@ public final class ScanTranslator {
         conditions.add(pin.formatCondition());
       }
     }
-    StringJoiner columns = new StringJoiner(", ").setEmptyValue("1");
-    scan.columnIndexes().stream()
-        .distinct()
-        .forEach(index -> columns.add(formatSelectItem(scan, index, alias)));
-    String condition = conditions.isEmpty() ? "TRUE" : String.join(" AND ", conditions);
-    String settingsClause = restored.isEmpty() ? "" : " SETTINGS " + restored;
-    if (needsBarrier(scan) && !table.isFinal()) {
-      // Even a condition on parts can select a projection, unless the scan has FINAL.
-      return "(SELECT * FROM (SELECT %s, %s AS _is_selected FROM %s%s%s) WHERE _is_selected) AS %s"
-          .formatted(columns, condition, item, BARRIER, settingsClause, alias);
-    }
-    return "(SELECT %s FROM %s%s%s%s) AS %s"
-        .formatted(
-            columns,
-            item,
-            conditions.isEmpty() ? "" : " WHERE " + condition,
-            needsBarrier(scan) ? BARRIER : "",
-            settingsClause,
-            alias);
+    return formatSubquery(scan, alias, item, conditions, restored) + " AS " + alias;
   }
 
-  private String formatSelectItem(Scan scan, int columnIndex, String alias) {
-    String column = formatColumn(scan, columnIndex, alias);
-    return isPrunable(scan, columnIndex)
-        ? column
-        : ClickHouseValues.hideFromPruning(column)
-            + " AS "
-            + quoteName(scan.table().columns().get(columnIndex).name());
+  private String formatSubquery(
+      Scan scan, String alias, String item, List<String> conditions, String restoredSettings) {
+    StringJoiner columns = new StringJoiner(", ").setEmptyValue("1");
+    StringJoiner outerColumns = new StringJoiner(", ").setEmptyValue("1");
+    boolean hasHiddenColumn = false;
+    for (int index : new LinkedHashSet<>(scan.columnIndexes())) {
+      String column = formatColumn(scan, index, alias);
+      String name = quoteName(scan.table().columns().get(index).name());
+      if (isPrunable(scan, index)) {
+        columns.add(column);
+        outerColumns.add(name);
+      } else {
+        // For shards, ClickHouse expands an ALIAS column to "expression AS name", so that no other
+        // expression of the same SELECT may have that name.
+        columns.add(ClickHouseValues.hideFromPruning(column) + " AS _hidden_" + index);
+        outerColumns.add("_hidden_" + index + " AS " + name);
+        hasHiddenColumn = true;
+      }
+    }
+    String condition = conditions.isEmpty() ? "TRUE" : String.join(" AND ", conditions);
+    String settingsClause = restoredSettings.isEmpty() ? "" : " SETTINGS " + restoredSettings;
+    if (needsBarrier(scan) && !getHandle(scan.table()).isFinal()) {
+      // Even a condition on parts can select a projection, unless the scan has FINAL.
+      return "(SELECT %s FROM (SELECT %s, %s AS _is_selected FROM %s%s%s) WHERE _is_selected)"
+          .formatted(outerColumns, columns, condition, item, BARRIER, settingsClause);
+    }
+    String subquery =
+        "(SELECT %s FROM %s%s%s%s)"
+            .formatted(
+                columns,
+                item,
+                conditions.isEmpty() ? "" : " WHERE " + condition,
+                needsBarrier(scan) ? BARRIER : "",
+                settingsClause);
+    return hasHiddenColumn ? "(SELECT %s FROM %s)".formatted(outerColumns, subquery) : subquery;
   }
 
   private void requireExactJson(Scan scan) {

@@ -18,8 +18,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The settings that statements override, given a user's profile. A setting also applies inside
- * views and row policies, so the generated SQL is exact under ClickHouse's defaults, and a default
- * profile gets no override that changes the meaning of a query.
+ * views and row policies, so the generated SQL is exact under ClickHouse's defaults, and a
+ * scan restores each setting that changes the meaning of its relation.
  */
 public final class ServerSettings {
 
@@ -34,6 +34,7 @@ public final class ServerSettings {
       "SELECT name, value, toString(readonly), ifNull(min, ''), ifNull(max, '') FROM system.settings";
 
   private static final String SHARED_SNAPSHOT = "enable_shared_storage_snapshot_in_query";
+  private static final String JOIN_ALGORITHM = "join_algorithm";
   private static final String TABLE_FILTERS = "additional_table_filters";
 
   /** This rewrite drops the rows of {@code sum(if(c, NULL, x))} on which c is NULL. */
@@ -77,6 +78,13 @@ public final class ServerSettings {
       parseSettings(
           "use_skip_indexes=0 use_skip_indexes_for_top_k=0 query_plan_direct_read_from_text_index=0");
 
+  /** A text search takes its tokenizer and preprocessor from an index only if indexes are used. */
+  private static final Map<String, String> NO_TEXT_INDEXES = parseSettings("use_skip_indexes=0");
+
+  /** Takes effect in a view whose own SETTINGS clause enables {@code skip_unavailable_shards}. */
+  private static final Map<String, String> NO_SKIPPED_SHARDS =
+      Map.of("max_skip_unavailable_shards_ratio", "0.000001");
+
   /** Projections can be stale. Not for token queries, which need the implicit projection. */
   private static final Map<String, String> NO_PROJECTIONS =
       parseSettings("optimize_use_projections=0 optimize_use_projection_filtering=0");
@@ -107,6 +115,7 @@ public final class ServerSettings {
   private static final List<Map<String, String>> OVERRIDES =
       List.of(
           MANDATORY,
+          NO_SKIPPED_SHARDS,
           EXACT_EVALUATION,
           NO_SKIPPING_INDEXES,
           NO_STATISTICS,
@@ -218,6 +227,22 @@ public final class ServerSettings {
         && (setting.isChangeable || setting.value.matches("in_order|first_or_random"));
   }
 
+  /** Tests whether a statement fails instead of skipping a shard, whatever a view's settings. */
+  public boolean canForbidSkippedShards() {
+    return NO_SKIPPED_SHARDS.keySet().stream().allMatch(this::isChangeable);
+  }
+
+  /** Tests whether a statement may assign {@code join_algorithm}. */
+  public boolean canChooseJoinAlgorithm() {
+    return isChangeable(JOIN_ALGORITHM);
+  }
+
+  /** Tests whether the profile allows the only algorithm that joins on a constant. */
+  public boolean hasHashJoin() {
+    return profile.get(JOIN_ALGORITHM) instanceof Setting setting
+        && setting.value.matches(".*\\b(hash|default)\\b.*");
+  }
+
   /** Lists the settings of {@code toJSONString} that the profile fixes at another value. */
   public List<String> listFixedJsonSettings() {
     return listDeviations(JSON_OUTPUT).stream().filter(name -> !isChangeable(name)).toList();
@@ -306,10 +331,12 @@ public final class ServerSettings {
    * Returns the assignments that give the scan of a table or a view the profile's semantics; empty
    * if it has them.
    */
-  public String formatRestoredSettings(boolean isView) {
-    return Stream.concat(
-            restoredNames.stream(),
-            isView ? listDeviations(Map.of("final", "1")).stream() : Stream.empty())
+  public String formatRestoredSettings(boolean isView, boolean needsTextIndexes) {
+    return Stream.of(
+            restoredNames,
+            listDeviations(isView ? Map.of("final", "1") : Map.of()),
+            listDeviations(needsTextIndexes ? NO_TEXT_INDEXES : Map.of()))
+        .flatMap(List::stream)
         .filter(this::isChangeable)
         .map(name -> name + " = " + quoteText(requireNonNull(profile.get(name)).value))
         .collect(joining(", "));

@@ -1,4 +1,4 @@
-# KA9: statements could end a shard (partly fixed)
+# KA9, REL24: statements could end a shard (partly fixed)
 
 **Found by** a failing test of the discovery.
 
@@ -10,6 +10,9 @@
 The failing probe remains only for nested forwarding engines and table functions. A cancelled statement on shards runs until `KILL QUERY`, 200 ms later:
 600 closed connections ended both shards with `cancel_http_readonly_queries_on_client_close`, and none without. Cancellations on a loaded machine still ended a shard,
 since `KILL QUERY` and a write to the closed connection fail the statement too.
+
+**REL24** is probably the same defect, and is open. Independent testing of the ClickHouse fixes read two views or Merge tables over Distributed tables beside inserts, and a shard aborted within 48 seconds in 5 of 5 runs.
+By reading, the assertion that fails a statement after an insert resets its connections to shards. That was not isolated, and it has no test of its own.
 
 **Cost.** Cancelled statements on shards run for 200 ms longer.
 

@@ -68,12 +68,7 @@
     <read_only_merge_join><password/><profile>read_only_merge_join</profile></read_only_merge_join>
     <searching>
       <password/><profile>default</profile>
-      <databases><searched><notes><filter>NOT hasAllTokens(body, 'late')</filter></notes></searched></databases>
+      <databases><searched><t><filter>id NOT IN (SELECT id FROM searched.notes WHERE hasAllTokens(body, 'late'))</filter></t></searched></databases>
     </searching>
-    <unlisted_searching>
-      <password/><profile>default</profile>
-      <grants><query>GRANT SELECT ON searched.*</query></grants>
-      <databases><searched><notes><filter>NOT hasAllTokens(body, 'late')</filter></notes></searched></databases>
-    </unlisted_searching>
   </users>
 </clickhouse>

@@ -2,6 +2,7 @@ package dev.shunter.systemtest.conformance;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.shunter.core.connector.RelationFilter;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -64,14 +65,32 @@ final class ClickHouseDerivedRelationTest extends ClickHouseFixture {
   }
 
   /** REL17. */
-  @ParameterizedTest
-  @ValueSource(strings = {"searching", "unlisted_searching"})
-  void appliesARowPolicyThatSearchesATextIndex(String user) throws Exception {
+  @Test
+  void appliesARowPolicyThatSearchesATextIndex() throws Exception {
     executeStatements(
-        "CREATE DATABASE IF NOT EXISTS searched ENGINE = Atomic",
-        "CREATE OR REPLACE TABLE searched.notes" + NOTES);
-    try (ConnectorHarness own = createHarness(Map.of("user", user, "database", "searched"))) {
-      assertThat(own.readRows("SELECT id FROM notes")).containsExactly("4");
+        "CREATE DATABASE searched ENGINE = Atomic",
+        "CREATE TABLE searched.notes" + NOTES,
+        "CREATE TABLE searched.t (id Int32) ORDER BY id AS SELECT id FROM searched.notes");
+    try (ConnectorHarness own =
+        createHarness(Map.of("user", "searching", "database", "searched"))) {
+      assertThat(own.readRows("SELECT id FROM t")).containsExactly("4");
+    }
+  }
+
+  /** REL20. */
+  @Test
+  void refusesAViewThatCanSkipShardsForAReadOnlyUser() throws Exception {
+    String query =
+        " AS SELECT id FROM cluster(local_shards, @, t) SETTINGS skip_unavailable_shards = ";
+    createDatabase(
+        "CREATE TABLE @.t (id Int32) ORDER BY id",
+        "CREATE VIEW @.complete" + query + "0",
+        "CREATE VIEW @.skipping" + query + "1");
+    try (ConnectorHarness own = createHarness(Map.of("user", "read_only"))) {
+      assertThat(own.getConnector().discoverRelations(RelationFilter.ALL).unservedRelations())
+          .singleElement()
+          .asString()
+          .contains("skipping", "skip_unavailable_shards");
     }
   }
 

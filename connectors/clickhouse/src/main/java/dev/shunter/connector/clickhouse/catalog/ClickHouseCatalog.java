@@ -148,7 +148,10 @@ public final class ClickHouseCatalog {
                 sqlTable,
                 hasSeparateScans ? RowMerging.NONE : resolver.findRowMerging(definition),
                 inexactKeyColumns.isEmpty(),
-                TablePruning.analyzeRelation(types, resolver.listDependencies(definition), sources.needsTextIndexes(definition, accesses)),
+                TablePruning.analyzeRelation(
+                    types,
+                    resolver.listDependencies(definition),
+                    sources.needsTextIndexes(definition, accesses)),
                 columns.stream()
                     .filter(row -> !row.getString(3).isEmpty())
                     .map(row -> row.getString(1))

@@ -45,7 +45,8 @@ record ShardTables(List<TableDefinition> definitions, boolean isReplicaChoiceRan
   private static void requireCompleteResults(ClickHouseClient client, TableDefinition distributed) {
     String query =
         "SELECT _shard.name FROM "
-            + formatShardJoin(distributed, ServerSettings.formatIncompleteResultQuery(), client.getSettings())
+            + formatShardJoin(
+                distributed, ServerSettings.formatIncompleteResultQuery(), client.getSettings())
             + client.getSettings().getOverrideClause();
     List<Row> rows = client.queryTexts(query, 1);
     if (!rows.isEmpty()) {
@@ -60,13 +61,15 @@ record ShardTables(List<TableDefinition> definitions, boolean isReplicaChoiceRan
   Source.ShardLayouts createSource(TableDefinition distributed, ServerSettings settings) {
     return new Source.ShardLayouts(
         distributed.name(),
-        formatFromClause(distributed, "name, " + Aspect.LAYOUT.getExpression() + " AS _layout", settings),
+        formatFromClause(
+            distributed, "name, " + Aspect.LAYOUT.getExpression() + " AS _layout", settings),
         Source.Assumption.createFingerprint(
             definitions.stream().map(table -> table.createSource(Aspect.LAYOUT).fingerprint())));
   }
 
   /** The configured server would fold {@code currentDatabase()} itself. */
-  private static String formatFromClause(TableDefinition distributed, String selectList, ServerSettings settings) {
+  private static String formatFromClause(
+      TableDefinition distributed, String selectList, ServerSettings settings) {
     List<String> arguments = distributed.listEngineArguments();
     return formatShardJoin(
         distributed,
@@ -76,7 +79,8 @@ record ShardTables(List<TableDefinition> definitions, boolean isReplicaChoiceRan
                 quoteText(arguments.get(2)),
                 arguments.get(1).isEmpty()
                     ? "has(currentSchemas(materialize(true)), database)"
-                    : "database = " + quoteText(arguments.get(1))), settings);
+                    : "database = " + quoteText(arguments.get(1))),
+        settings);
   }
 
   /**

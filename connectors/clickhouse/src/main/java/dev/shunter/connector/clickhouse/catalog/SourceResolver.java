@@ -85,13 +85,10 @@ final class SourceResolver {
         .anyMatch(
             input ->
                 (hasView && TEXT_SEARCH.matcher(input.createStatement()).find())
-                    || mayHaveSearchingPolicy(input));
+                    || hasSearchingPolicy(input));
   }
 
-  private boolean mayHaveSearchingPolicy(TableDefinition table) {
-    if (!canListRowPolicies()) {
-      return table.createStatement().contains(" TYPE text(");
-    }
+  private boolean hasSearchingPolicy(TableDefinition table) {
     return Stream.of(table.name(), new TableName(table.name().database(), ""))
         .flatMap(target -> policiesByTable.getOrDefault(target, List.of()).stream())
         .anyMatch(TEXT_SEARCH.asPredicate());
@@ -290,7 +287,8 @@ final class SourceResolver {
         return;
       }
       if (relation.engine().equals("Distributed")) {
-        addSource(tables.readShardTables(relation).createSource(relation, client.getSettings()), route);
+        addSource(
+            tables.readShardTables(relation).createSource(relation, client.getSettings()), route);
         return;
       }
       if (relation.engine().equals("Merge")) {

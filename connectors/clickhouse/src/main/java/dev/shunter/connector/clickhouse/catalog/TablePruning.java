@@ -17,7 +17,10 @@ import org.jspecify.annotations.Nullable;
  * @param needsTextIndexes whether the relation's rows may depend on the tokenizer of a text index
  */
 public record TablePruning(
-    Set<String> inexactColumns, Set<String> nonKeyColumns, boolean hasIndexes, boolean needsTextIndexes) {
+    Set<String> inexactColumns,
+    Set<String> nonKeyColumns,
+    boolean hasIndexes,
+    boolean needsTextIndexes) {
   private static final String COLUMN = "(?:\\w+|`[^`]*`)";
 
   /** These keep the order of dates and times, at least from 1971 to 2105. */
@@ -44,7 +47,9 @@ public record TablePruning(
    * @param dependencies the relation and all tables and views below it; null if one is unknown
    */
   static TablePruning analyzeRelation(
-      Map<String, NativeType> columns, @Nullable List<TableDefinition> dependencies, boolean needsTextIndexes) {
+      Map<String, NativeType> columns,
+      @Nullable List<TableDefinition> dependencies,
+      boolean needsTextIndexes) {
     if (dependencies == null) {
       return new TablePruning(Set.copyOf(columns.keySet()), Set.of(), true, needsTextIndexes);
     }
@@ -67,7 +72,10 @@ public record TablePruning(
           }
         });
     return new TablePruning(
-        inexactColumns, nonKeyColumns, tables.stream().anyMatch(TableDefinition::hasIndexes), needsTextIndexes);
+        inexactColumns,
+        nonKeyColumns,
+        tables.stream().anyMatch(TableDefinition::hasIndexes),
+        needsTextIndexes);
   }
 
   private static boolean hasExactKeys(TableDefinition table, String column, NativeType type) {

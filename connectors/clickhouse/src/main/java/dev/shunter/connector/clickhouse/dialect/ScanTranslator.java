@@ -148,7 +148,8 @@ public final class ScanTranslator {
     ClickHouseTable table = getHandle(scan.table());
     String item = table.sqlTable().sqlName() + " AS " + alias + (table.isFinal() ? " FINAL" : "");
     boolean isStored = STORING_ENGINE.matcher(table.sqlTable().kind()).matches();
-    String restored = settings.formatRestoredSettings(!isStored, table.pruning().needsTextIndexes());
+    String restored =
+        settings.formatRestoredSettings(!isStored, table.pruning().needsTextIndexes());
     requireExactJson(scan);
     List<String> conditions = listConditions(scan, alias);
     Pin pin = collectPins(table, conditions);

@@ -71,7 +71,11 @@ public final class ServerErrorException extends IOException {
       case "ACCESS_DENIED" -> new SqlException(SqlState.INSUFFICIENT_PRIVILEGE, qualifiedMessage);
       case "AUTHENTICATION_FAILED", "REQUIRED_PASSWORD", "UNKNOWN_USER", "WRONG_PASSWORD" ->
           new BackendUnavailableException(backendName, message, this);
-      case "NETWORK_ERROR", "SOCKET_TIMEOUT", "ALL_CONNECTION_TRIES_FAILED", "TOO_MANY_UNAVAILABLE_SHARDS", "ABORTED" ->
+      case "NETWORK_ERROR",
+          "SOCKET_TIMEOUT",
+          "ALL_CONNECTION_TRIES_FAILED",
+          "TOO_MANY_UNAVAILABLE_SHARDS",
+          "ABORTED" ->
           new BackendUnavailableException(backendName, message, this);
       case "READONLY", "SETTING_CONSTRAINT_VIOLATION" ->
           new SqlException(SqlState.FDW_ERROR, qualifiedMessage);

@@ -18,8 +18,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The settings that statements override, given a user's profile. A setting also applies inside
- * views and row policies, so the generated SQL is exact under ClickHouse's defaults, and a
- * scan restores each setting that changes the meaning of its relation.
+ * views and row policies, so the generated SQL is exact under ClickHouse's defaults, and a scan
+ * restores each setting that changes the meaning of its relation.
  */
 public final class ServerSettings {
 

@@ -1,0 +1,15 @@
+# REL23: a frozen shard delayed the discovery of local tables
+
+**Found by** independent testing of the ClickHouse fixes.
+
+**Symptom.** After an `ALTER` of a local table, its queries failed with 40001 for 30 seconds.
+
+**Cause.** Every discovery read the shards' definitions with the catalog's timeout before it used the earlier ones.
+
+**Fix.** `ShardTableReader` reads them in the background, one table of a cluster at a time. A discovery waits for 2 seconds if earlier definitions exist or the cluster was unreachable, and not at all behind an unfinished read.
+Every query verifies the definitions, so outdated ones cause no wrong answer.
+Still open: the first discovery of a Distributed table, and the probes of nested forwarding engines and table functions, wait for the full timeout.
+
+**Cost.** A change on a slow shard is seen one discovery later. Not measured.
+
+**Test.** `ClickHouseClusterTest.discoversLocalChangesWhileAShardIsFrozen`.

@@ -32,33 +32,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Collections of a standalone server that are large, or change after their discovery. */
-@TestInstance(TestInstance.Lifecycle.PER_CLASS)
-final class MongoChangingCollectionsTest {
-  private final MongoDeployment deployment = new MongoDeployment();
-  private Server server;
-  private ConnectorHarness harness;
-
-  @BeforeAll
-  void startServer() throws IOException {
-    server = deployment.startServer();
-  }
-
-  @AfterAll
-  void stopServer() {
-    deployment.close();
-  }
-
-  @BeforeEach
-  void createConnector() {
-    server.getDatabase().drop();
-    harness = MongoDeployment.createHarness(server.getUri());
-  }
-
-  @AfterEach
-  void closeConnector() {
-    harness.close();
-  }
-
+final class MongoChangingCollectionsTest extends MongoStandaloneFixture {
   /** DOC11. */
   @ParameterizedTest
   @CsvSource({

@@ -18,33 +18,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The samples of views, of replaced collections and of fields that updates have filled. */
-@TestInstance(TestInstance.Lifecycle.PER_CLASS)
-final class MongoSamplingTest {
-  private final MongoDeployment deployment = new MongoDeployment();
-  private Server server;
-  private ConnectorHarness harness;
-
-  @BeforeAll
-  void startServer() throws IOException {
-    server = deployment.startServer();
-  }
-
-  @AfterAll
-  void stopServer() {
-    deployment.close();
-  }
-
-  @BeforeEach
-  void createConnector() {
-    server.getDatabase().drop();
-    harness = MongoDeployment.createHarness(server.getUri());
-  }
-
-  @AfterEach
-  void closeConnector() {
-    harness.close();
-  }
-
+final class MongoSamplingTest extends MongoStandaloneFixture {
   /** DOC21. */
   @ParameterizedTest
   @ValueSource(strings = {"{$limit: 1}", "{$group: {_id: 1, price: {$first: '$price'}}}"})

@@ -194,6 +194,26 @@ final class MongoShardedClusterTest {
     }
   }
 
+  /** DOC20. The fail point refuses the scan, as for a user who may read only the view. */
+  @Test
+  void readsALargeViewWhoseSourceTheUserCannotRead() {
+    router.runCommand(
+        "{create: 'padded', viewOn: 'accounts', pipeline: [{$addFields: {padding: '%s'}}]}"
+            .formatted("x".repeat(200)));
+    String failPoint =
+        """
+        {configureFailPoint: 'failCommand', mode: '%s',
+         data: {failCommands: ['find'], namespace: 'store.accounts', failInternalCommands: true, errorCode: 13}}
+        """;
+    try (ConnectorHarness harness = createHarness(router.getUri()).discoverTables()) {
+      shards.getFirst().runAdminCommand(failPoint.formatted("alwaysOn"));
+
+      assertThat(harness.readRows("SELECT padding FROM padded")).hasSize(ACCOUNT_COUNT);
+    } finally {
+      shards.getFirst().runAdminCommand(failPoint.formatted("off"));
+    }
+  }
+
   /** DOC23 and DOC7. */
   @Test
   void acceptsAnEquivalentReplacementUnlessTheSnapshotLacksTheCollection() {

@@ -11,6 +11,7 @@ has ended. Beyond a limit, or after a lock timeout, the command runs without a t
 that waits for prepared writes. For a single collection that scan has the command's filter. Cost: the lost attempt and that
 scan for each slow or large command; not measured. Left: a planner that dies or is paused inside a transaction leaves its
 locks for 60 s. Only the client can end it, and without transactions each `LIMIT` and join would scan whole collections.
+A view whose sources the user cannot list or read allows no such scan, so its transaction stays unlimited.
 
-**Test.** `MongoShardedClusterTest.holdsNoTransactionWhileRowsAreConsumed` and `holdsNoTransactionDuringASlowCommand`;
-`holdsNoLockAfterItsPlannerIsLost` is expected to fail.
+**Test.** `MongoShardedClusterTest.holdsNoTransactionWhileRowsAreConsumed` and `holdsNoTransactionDuringASlowCommand`, and
+`readsALargeViewWhoseSourceTheUserCannotRead`. `holdsNoLockAfterItsPlannerIsLost` is expected to fail.

@@ -26,6 +26,9 @@ import org.jspecify.annotations.Nullable;
 final class MongoErrors {
   static final int UNAUTHORIZED_CODE = 13;
 
+  /** OperationNotSupportedInTransaction. */
+  static final int UNSUPPORTED_IN_TRANSACTION_CODE = 263;
+
   /** QueryPlanKilled, SnapshotTooOld, SnapshotUnavailable and StaleChunkHistory. */
   private static final Set<Integer> SNAPSHOT_CODES = Set.of(175, 239, 246, 250);
 
@@ -33,7 +36,8 @@ final class MongoErrors {
    * CursorNotFound, CursorKilled, NoSuchTransaction, OperationNotSupportedInTransaction and
    * TransactionExceededLifetimeLimitSeconds.
    */
-  private static final Set<Integer> TRANSACTION_CODES = Set.of(43, 237, 251, 263, 290);
+  private static final Set<Integer> TRANSACTION_CODES =
+      Set.of(43, 237, 251, UNSUPPORTED_IN_TRANSACTION_CODE, 290);
 
   /** Unauthorized, CursorKilled and Interrupted, which a smaller fragment would not avoid. */
   private static final Set<Integer> FINAL_CODES = Set.of(UNAUTHORIZED_CODE, 237, 11601);

@@ -3,6 +3,7 @@ package dev.shunter.connector.mongodb;
 import com.mongodb.MongoCommandException;
 import com.mongodb.MongoException;
 import com.mongodb.MongoExecutionTimeoutException;
+import dev.shunter.connector.mongodb.MongoStatement.Transaction;
 import dev.shunter.connector.mongodb.codec.MismatchException;
 import dev.shunter.connector.mongodb.pipeline.Command;
 import dev.shunter.connector.mongodb.pipeline.CommandRunner;
@@ -16,6 +17,7 @@ import dev.shunter.core.connector.PreparedFragment;
 import dev.shunter.core.connector.PushdownRejectedException;
 import dev.shunter.core.connector.RowEstimates;
 import dev.shunter.core.connector.SessionOptions;
+import dev.shunter.core.connector.SnapshotChangedException;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.vector.BatchSink;
 import java.time.Duration;
@@ -200,14 +202,59 @@ final class MongoSession implements BackendSession {
                 .filter(name -> !scannedCollections.contains(name))
                 .distinct()
                 .toList();
-        if (sourceNames.isEmpty() || !tryTransaction(fragment, command, observer, consumer)) {
-          sourceNames.forEach(name -> waitForPreparedWrites(fragment, command, name, observer));
-          runCommand(fragment, command, false, observer, consumer);
+        if (sourceNames.isEmpty()) {
+          runCommand(fragment, command, Transaction.NONE, observer, consumer);
+        } else if (!tryTransaction(fragment, command, observer, consumer)) {
+          runAfterScans(fragment, command, sourceNames, observer, consumer);
         }
       } finally {
         connections.release();
       }
     };
+  }
+
+  /** A view whose sources the user cannot list or read is consistent only in a transaction. */
+  private void runAfterScans(
+      MongoFragment fragment,
+      Command command,
+      List<String> sourceNames,
+      Consumer<MongoStatement> observer,
+      Consumer<RawBsonDocument> consumer) {
+    boolean hasUnknownSources =
+        fragment.getCollections().stream()
+            .anyMatch(one -> one.isView() && one.transactionalSourceNames().contains(one.name()));
+    if (hasUnknownSources && tryUnlimitedTransaction(fragment, command, observer, consumer)) {
+      return;
+    }
+    try {
+      sourceNames.forEach(name -> waitForPreparedWrites(fragment, command, name, observer));
+    } catch (MongoCommandException exception) {
+      if (exception.getErrorCode() == MongoErrors.UNAUTHORIZED_CODE
+          && tryUnlimitedTransaction(fragment, command, observer, consumer)) {
+        return;
+      }
+      throw exception;
+    }
+    runCommand(fragment, command, Transaction.NONE, observer, consumer);
+  }
+
+  /** Returns false, before any document, if a transaction does not allow {@code command}. */
+  private boolean tryUnlimitedTransaction(
+      MongoFragment fragment,
+      Command command,
+      Consumer<MongoStatement> observer,
+      Consumer<RawBsonDocument> consumer) {
+    try {
+      runCommand(fragment, command, Transaction.UNLIMITED, observer, consumer);
+      return true;
+    } catch (MongoCommandException exception) {
+      if (exception.getErrorCode() == MongoErrors.UNSUPPORTED_IN_TRANSACTION_CODE) {
+        return false;
+      }
+      throw MongoErrors.isTransactionFailure(exception)
+          ? new SnapshotChangedException(backend.name())
+          : exception;
+    }
   }
 
   /** Returns false, before any document, if {@code command} cannot finish in a transaction. */
@@ -218,7 +265,7 @@ final class MongoSession implements BackendSession {
       Consumer<RawBsonDocument> consumer) {
     try (DocumentBuffer buffer = new DocumentBuffer(MongoStatement.TRANSACTION_TIMEOUT)) {
       try {
-        runCommand(fragment, command, true, observer, buffer::addDocument);
+        runCommand(fragment, command, Transaction.LIMITED, observer, buffer::addDocument);
       } catch (MongoExecutionTimeoutException | DocumentBuffer.LimitExceededException _) {
         return false;
       } catch (MongoCommandException exception) {
@@ -247,7 +294,7 @@ final class MongoSession implements BackendSession {
             ? command.getSourceFilter()
             : new BsonDocument();
     Command scan = new Command.Find(collection, SCAN_FILTER, new BsonDocument(), null, 0, 0);
-    runCommand(fragment, scan.withQuery(filter), false, observer, _ -> {});
+    runCommand(fragment, scan.withQuery(filter), Transaction.NONE, observer, _ -> {});
     if (filter.isEmpty()) {
       scannedCollections.add(collection);
     }
@@ -256,11 +303,11 @@ final class MongoSession implements BackendSession {
   private void runCommand(
       MongoFragment fragment,
       Command command,
-      boolean usesTransaction,
+      Transaction transaction,
       Consumer<MongoStatement> observer,
       Consumer<RawBsonDocument> consumer) {
     List<CollectionHandle> collections = fragment.getCollections();
-    MongoStatement statement = startStatement(usesTransaction);
+    MongoStatement statement = startStatement(transaction);
     try {
       observer.accept(statement);
       statement.openCursor(
@@ -280,14 +327,13 @@ final class MongoSession implements BackendSession {
     }
   }
 
-  private synchronized MongoStatement startStatement(boolean usesTransaction) {
+  private synchronized MongoStatement startStatement(Transaction transaction) {
     throwIfCancelled();
     statements.add(
         backend
             .client()
             .openStatement(
-                options.deadlineNanos(),
-                new MongoStatement.ReadMode(snapshotTime, usesTransaction)));
+                options.deadlineNanos(), new MongoStatement.ReadMode(snapshotTime, transaction)));
     return statements.getLast();
   }
 

@@ -71,7 +71,18 @@ final class MongoStatement implements AutoCloseable {
    *
    * @param snapshotTime null for a read without a snapshot
    */
-  record ReadMode(@Nullable BsonTimestamp snapshotTime, boolean usesTransaction) {}
+  record ReadMode(@Nullable BsonTimestamp snapshotTime, Transaction transaction) {
+    boolean usesTransaction() {
+      return transaction != Transaction.NONE;
+    }
+  }
+
+  /** Whether a statement has a transaction, and whether {@link #TRANSACTION_TIMEOUT} limits it. */
+  enum Transaction {
+    NONE,
+    LIMITED,
+    UNLIMITED
+  }
 
   /** One blocking call of the driver. */
   record Call(MongoStatement statement, Thread thread, long startNanos) {}
@@ -146,7 +157,9 @@ final class MongoStatement implements AutoCloseable {
       throw MongoErrors.createTimeout();
     }
     long maximumMillis =
-        mode.usesTransaction() ? TRANSACTION_TIMEOUT.toMillis() : Integer.MAX_VALUE;
+        mode.transaction() == Transaction.LIMITED
+            ? TRANSACTION_TIMEOUT.toMillis()
+            : Integer.MAX_VALUE;
     long timeout = Math.min(maximumMillis, TimeUnit.NANOSECONDS.toMillis(remainingNanos) + 1);
     Collation collation = overridesCollation ? BYTEWISE : null;
     cursor =

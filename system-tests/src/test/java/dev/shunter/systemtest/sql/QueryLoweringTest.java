@@ -92,6 +92,15 @@ class QueryLoweringTest {
         """);
   }
 
+  @Test
+  @KnownBug(id = "QRY27", symptom = "policy learned: ")
+  void keepsAPatternTestThatContainsAKeyOfOnePattern() throws SQLException {
+    assertSameOutcomes(
+        "UTC",
+        1,
+        "SELECT reference LIKE ANY (ARRAY['1%']), reference LIKE ANY (ARRAY['1%', '2%']), count(*) FROM sales.orders GROUP BY reference, ROLLUP (1)");
+  }
+
   /** QRY22. */
   @Test
   void keepsAnOrderThroughTheSubqueriesOfSetReturningCalls() throws SQLException {

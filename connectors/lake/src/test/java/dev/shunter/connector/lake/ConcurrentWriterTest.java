@@ -65,6 +65,17 @@ final class ConcurrentWriterTest {
     assertThat(createScan(connector, "t").columns()).hasSize(2);
   }
 
+  /** FILE31. */
+  @Test
+  void keepsTheColumnsOfARemovedFileWhileItsSuccessorIsUnreadable() throws Exception {
+    Path successor = definingFile.resolveSibling("successor.parquet");
+    Files.writeString(successor, "PAR1 and the first row group");
+    Files.delete(definingFile);
+    assertThat(createScan(connector, "t").columns()).isEqualTo(scan.columns());
+    writeQuery(successor, "SELECT 2 AS v");
+    assertThat(createScan(connector, "t").columns()).hasSize(2);
+  }
+
   /** FILE30. The second query finds the columns in another file. */
   @Test
   void waitsForNoWriterOfAnotherPartition() throws Exception {

@@ -78,6 +78,14 @@ final class SchemaChanges {
         restoredFiles.put(file, summary);
       }
     }
+    // A file that cannot be read may be the successor of a removed one, under another name.
+    if (restoredFiles.values().stream().anyMatch(summary -> summary.failure() != null)) {
+      for (DefiningFile entry : definingFiles.getOrDefault(prefix, Map.of()).values()) {
+        if (!filesByPath.containsKey(entry.file().object().path())) {
+          restoredFiles.putIfAbsent(entry.file(), entry.summary());
+        }
+      }
+    }
     return restoredFiles;
   }
 

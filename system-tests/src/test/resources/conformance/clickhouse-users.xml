@@ -24,6 +24,7 @@
     <ordered><optimize_aggregation_in_order>1</optimize_aggregation_in_order></ordered>
     <merge_join><join_algorithm>full_sorting_merge</join_algorithm></merge_join>
     <read_only_merge_join><profile>merge_join</profile><readonly>1</readonly></read_only_merge_join>
+    <read_only_direct_join><join_algorithm>direct</join_algorithm><readonly>1</readonly></read_only_direct_join>
   </profiles>
   <users>
     <default><password/><profile>default</profile></default>
@@ -68,7 +69,18 @@
     <read_only_merge_join><password/><profile>read_only_merge_join</profile></read_only_merge_join>
     <searching>
       <password/><profile>default</profile>
-      <databases><searched><t><filter>id NOT IN (SELECT id FROM searched.notes WHERE hasAllTokens(body, 'late'))</filter></t></searched></databases>
+      <databases><searched><t><filter>id IN (SELECT id FROM searched.notes WHERE hasAllTokens(body, 'late'))</filter></t></searched></databases>
     </searching>
+    <searching_without_parts>
+      <password/><profile>default</profile>
+      <grants><query>GRANT SELECT ON searched.*</query><query>GRANT SELECT ON system.row_policies</query></grants>
+      <databases><searched><t><filter>id IN (SELECT id FROM searched.notes WHERE hasAllTokens(body, 'late'))</filter></t></searched></databases>
+    </searching_without_parts>
+    <searching_without_policies>
+      <password/><profile>default</profile>
+      <grants><query>GRANT SELECT ON searched.*</query><query>GRANT SELECT ON system.parts</query></grants>
+      <databases><searched><t><filter>id IN (SELECT id FROM searched.notes WHERE hasAllTokens(body, 'late'))</filter></t></searched></databases>
+    </searching_without_policies>
+    <read_only_direct_join><password/><profile>read_only_direct_join</profile></read_only_direct_join>
   </users>
 </clickhouse>

@@ -188,6 +188,19 @@ final class ClickHouseClusterTest {
     }
   }
 
+  /** Without earlier definitions of the shards' tables, a discovery waits for 30 seconds. */
+  @Test
+  @KnownBug(id = "REL23", symptom = "TimeoutException")
+  void completesTheFirstDiscoveryWhileAShardIsFrozen() throws Exception {
+    try {
+      servers.get(1).getProcess().signalTree("STOP");
+      servers.get(2).getProcess().signalTree("STOP");
+      CompletableFuture.runAsync(() -> createHarness("default").close()).get(8, TimeUnit.SECONDS);
+    } finally {
+      stopServers();
+    }
+  }
+
   /** REL3. */
   @ParameterizedTest
   @ValueSource(strings = {"default", "read_only"})

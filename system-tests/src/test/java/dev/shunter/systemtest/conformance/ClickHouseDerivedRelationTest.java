@@ -2,7 +2,9 @@ package dev.shunter.systemtest.conformance;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.shunter.core.connector.BackendSession;
 import dev.shunter.core.connector.RelationFilter;
+import dev.shunter.testing.KnownBug;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -64,17 +66,39 @@ final class ClickHouseDerivedRelationTest extends ClickHouseFixture {
     }
   }
 
+  /** REL17: the users differ in their grants on system tables. */
+  @ParameterizedTest
+  @ValueSource(strings = {"searching", "searching_without_parts", "searching_without_policies"})
+  void appliesARowPolicyThatSearchesATextIndex(String user) throws Exception {
+    executeStatements(
+        "CREATE DATABASE IF NOT EXISTS searched ENGINE = Atomic",
+        "CREATE OR REPLACE TABLE searched.notes" + NOTES,
+        "CREATE OR REPLACE TABLE searched.t (id Int32) PARTITION BY id ORDER BY id AS SELECT id FROM searched.notes");
+    try (ConnectorHarness own = createHarness(Map.of("user", user, "database", "searched"));
+        BackendSession session = own.openSession(true, 1)) {
+      assertThat(own.prepareQuery("SELECT id FROM t").readRows(session))
+          .containsExactlyInAnyOrder("1", "2", "3");
+    }
+  }
+
   /** REL17. */
   @Test
-  void appliesARowPolicyThatSearchesATextIndex() throws Exception {
-    executeStatements(
-        "CREATE DATABASE searched ENGINE = Atomic",
-        "CREATE TABLE searched.notes" + NOTES,
-        "CREATE TABLE searched.t (id Int32) ORDER BY id AS SELECT id FROM searched.notes");
-    try (ConnectorHarness own =
-        createHarness(Map.of("user", "searching", "database", "searched"))) {
-      assertThat(own.readRows("SELECT id FROM t")).containsExactly("4");
+  void readsTheHighestVersionOfAViewThatSearchesATextIndex() throws Exception {
+    createDatabase(
+        "CREATE TABLE @.notes" + NOTES,
+        "CREATE VIEW @.late AS SELECT id FROM @.notes WHERE hasAllTokens(body, 'late')");
+    try (ConnectorHarness own = createHarness(Map.of("version_columns", Map.of("late", "id")));
+        BackendSession session = own.openSession(true, 1)) {
+      assertThat(own.prepareQuery("SELECT count(*) FROM late").readRows(session))
+          .containsExactly("3");
     }
+  }
+
+  /** The direct algorithm joins only with a dictionary or a key-value table. */
+  @Test
+  @KnownBug(id = "REL22", symptom = "relation \"d\" does not exist")
+  void servesADistributedTableIfTheProfileFixesTheDirectJoin() throws Exception {
+    servesADistributedTableWithoutHashJoinsInTheProfile("read_only_direct_join");
   }
 
   /** REL20. */

@@ -8,8 +8,8 @@
 
 **Fix.** A scan restores the profile's value if a view or a listed row policy below it has a text search, or if a dependency is unknown. A `LIMIT` keeps Shunter's conditions from the indexes.
 A search directly in a row policy never uses the index in ClickHouse 26.7; one in its subquery does.
-Still open: such a subquery in a policy that the user may not list, and the token queries that read through a policy or a versioned view.
+So an unlisted policy with a subquery counts as a search. Token queries that read a relation's rows restore the setting too, since their parts and versions restrict its scans.
 
 **Cost.** Shunter's conditions prune nothing in these relations, and shards do not evaluate them. Not measured.
 
-**Test.** `ClickHouseDerivedRelationTest.searchesWithTheTokenizerAndPreprocessorOfATextIndex` and `appliesARowPolicyThatSearchesATextIndex`.
+**Test.** `ClickHouseDerivedRelationTest.searchesWithTheTokenizerAndPreprocessorOfATextIndex`, `readsTheHighestVersionOfAViewThatSearchesATextIndex` and `appliesARowPolicyThatSearchesATextIndex`.

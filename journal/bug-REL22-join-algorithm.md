@@ -12,4 +12,4 @@ Still open: a read-only profile with only `direct`, or a read-only profile on a 
 
 **Cost.** Not measured.
 
-**Test.** `ClickHouseDerivedRelationTest.servesADistributedTableWithoutHashJoinsInTheProfile`.
+**Test.** `ClickHouseDerivedRelationTest.servesADistributedTableWithoutHashJoinsInTheProfile`. `servesADistributedTableIfTheProfileFixesTheDirectJoin` is expected to fail.

@@ -12,4 +12,4 @@ Still open: the first discovery of a Distributed table, and the probes of nested
 
 **Cost.** A change on a slow shard is seen one discovery later. Not measured.
 
-**Test.** `ClickHouseClusterTest.discoversLocalChangesWhileAShardIsFrozen`.
+**Test.** `ClickHouseClusterTest.discoversLocalChangesWhileAShardIsFrozen`. `completesTheFirstDiscoveryWhileAShardIsFrozen` is expected to fail.

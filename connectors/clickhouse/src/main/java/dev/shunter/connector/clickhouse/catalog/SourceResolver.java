@@ -88,7 +88,11 @@ final class SourceResolver {
                     || hasSearchingPolicy(input));
   }
 
+  /** Only a policy's subquery uses a text index. The text of an unlisted policy is unknown. */
   private boolean hasSearchingPolicy(TableDefinition table) {
+    if (hasUnlistedDependencyByName.getOrDefault(table.name(), false)) {
+      return true;
+    }
     return Stream.of(table.name(), new TableName(table.name().database(), ""))
         .flatMap(target -> policiesByTable.getOrDefault(target, List.of()).stream())
         .anyMatch(TEXT_SEARCH.asPredicate());

@@ -333,13 +333,23 @@ public final class ServerSettings {
    */
   public String formatRestoredSettings(boolean isView, boolean needsTextIndexes) {
     return Stream.of(
-            restoredNames,
-            listDeviations(isView ? Map.of("final", "1") : Map.of()),
-            listDeviations(needsTextIndexes ? NO_TEXT_INDEXES : Map.of()))
+            listProfileAssignments(restoredNames),
+            listProfileAssignments(listDeviations(isView ? Map.of("final", "1") : Map.of())),
+            needsTextIndexes ? listTextIndexSettings() : List.<String>of())
         .flatMap(List::stream)
+        .collect(joining(", "));
+  }
+
+  /** Returns the assignments that give text searches the profile's semantics. */
+  public List<String> listTextIndexSettings() {
+    return listProfileAssignments(listDeviations(NO_TEXT_INDEXES));
+  }
+
+  private List<String> listProfileAssignments(List<String> names) {
+    return names.stream()
         .filter(this::isChangeable)
         .map(name -> name + " = " + quoteText(requireNonNull(profile.get(name)).value))
-        .collect(joining(", "));
+        .toList();
   }
 
   /** Returns the URL parameters of every statement. */

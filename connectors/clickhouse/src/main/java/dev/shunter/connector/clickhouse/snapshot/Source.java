@@ -113,7 +113,7 @@ public sealed interface Source {
 
     @Override
     public String formatTokenQuery(Stream<String> rowKeys) {
-      return "'', '', %1$s, toInt64(count()) FROM %2$s GROUP BY %1$s SETTINGS final = 0"
+      return "'', '', %1$s, toInt64(count()) FROM %2$s GROUP BY %1$s"
           .formatted(partExpression, name.formatSql());
     }
   }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.shunter.connector.clickhouse.http.QueryRunner;
+import dev.shunter.connector.clickhouse.http.ServerSettings;
 import dev.shunter.connector.clickhouse.snapshot.Source.Tracked;
 import dev.shunter.connector.sql.RowCollector.Row;
 import dev.shunter.core.connector.SharingPacer;
@@ -137,14 +138,27 @@ public final class TokenReader {
         && reading.startNanos - earliestNanos > 0;
   }
 
+  /** A token must count the rows that a scan sees through views and row policies. */
+  private static String formatSettingsClause(Tracked source, ServerSettings settings) {
+    StringJoiner clause = new StringJoiner(", ", " SETTINGS ", "").setEmptyValue("");
+    if (source instanceof Source.Listed) {
+      return settings.formatSettingsClause(SYSTEM_TABLE_SETTINGS);
+    }
+    if (source instanceof Source.ScannedParts) {
+      clause.add("final = 0");
+    }
+    if (source instanceof Source.ScannedParts || source instanceof Source.Versioned) {
+      settings.listTextIndexSettings().forEach(clause::add);
+    }
+    return clause.toString();
+  }
+
   private void queryTokens(List<List<Tracked>> batches, long startNanos, QueryRunner runner) {
     StringJoiner query =
         new StringJoiner(
             " UNION ALL ",
             "",
-            batches.getFirst().getFirst() instanceof Source.Listed
-                ? runner.getSettings().formatSettingsClause(SYSTEM_TABLE_SETTINGS)
-                : "");
+            formatSettingsClause(batches.getFirst().getFirst(), runner.getSettings()));
     for (int index = 0; index < batches.size(); index++) {
       List<Tracked> batch = batches.get(index);
       query.add(

@@ -11,11 +11,6 @@
 
   <dependencies>
     <dependency>
-      <groupId>dev.shunter</groupId>
-      <artifactId>shunter-test-support</artifactId>
-      <scope>test</scope>
-    </dependency>
-    <dependency>
       <groupId>com.github.ben-manes.caffeine</groupId>
       <artifactId>caffeine</artifactId>
     </dependency>

@@ -24,6 +24,8 @@ import javax.net.ServerSocketFactory;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The state of pooled PostgreSQL connections after failures. */
 final class PostgresConnectionTest {
@@ -37,6 +39,7 @@ final class PostgresConnectionTest {
         """
         CREATE TABLE orders AS SELECT generate_series(1, 100) AS id;
         CREATE TABLE notes AS SELECT repeat('x', 3000000) || id AS note FROM generate_series(1, 20) id;
+        CREATE TABLE labels AS SELECT text 'a' AS label;
         CREATE VIEW process AS SELECT pg_backend_pid() AS id;
         CREATE VIEW connector_processes AS
           SELECT pid FROM pg_stat_activity WHERE application_name = 'shunter';
@@ -160,13 +163,22 @@ final class PostgresConnectionTest {
     }
   }
 
-  /** HIST14. The request exceeds 64 kB. */
-  @Test
-  void recoversFromADroppedLargeRequest() throws Exception {
-    server.executeStatement("CREATE TABLE labels AS SELECT text 'a' AS label");
+  /**
+   * HIST14. The request exceeds 64 kB. The session repeats a request that it sent on a pooled
+   * connection; after one on a new connection, it asks its caller to repeat the query.
+   */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void recoversFromADroppedLargeRequest(boolean isConnectionPooled) throws Exception {
     try (CuttingProxy proxy = new CuttingProxy(ServerSocketFactory.getDefault(), server.getPort());
         ConnectorHarness harness =
             server.createHarness(Map.of("port", proxy.getPort())).discoverTables()) {
+      // The health checks reserve their connection first, so that they cannot take the query's.
+      harness.getConnector().checkHealth();
+      assertThat(readOnce(harness, harness.prepareQuery("TABLE labels"))).containsExactly("a");
+      if (!isConnectionPooled) {
+        harness.getConnector().closeIdleConnections(0);
+      }
       AtomicBoolean isDropped = new AtomicBoolean();
       proxy.setInterceptor(chunk -> !chunk.contains("xxxxxxxx") || isDropped.getAndSet(true));
       BoundFragment count =
@@ -175,14 +187,18 @@ final class PostgresConnectionTest {
       FutureTask<List<String>> query =
           ConnectorConformance.startTask(() -> readOnce(harness, count));
       waitUntil(
-          "the query is repeated",
+          "the request ends",
           Duration.ofSeconds(30),
           () -> {
             harness.getConnector().checkHealth();
             return query.isDone();
           });
       assertThat(isDropped).isTrue();
-      assertThatThrownBy(query::get).hasCauseInstanceOf(SnapshotChangedException.class);
+      if (isConnectionPooled) {
+        assertThat(query.get()).containsExactly("1");
+      } else {
+        assertThatThrownBy(query::get).hasCauseInstanceOf(SnapshotChangedException.class);
+      }
       assertThat(readOnce(harness, count)).containsExactly("1");
     }
   }

@@ -58,6 +58,7 @@ public final class MemoryBackend implements ConnectorFactory<MemoryBackend.Keys>
   public final AtomicInteger closeCount = new AtomicInteger();
 
   public volatile @Nullable Error healthError;
+  public final AtomicInteger nameSearchCount = new AtomicInteger();
   public volatile boolean isDown;
   public volatile boolean hasAddedColumn;
 
@@ -123,6 +124,12 @@ public final class MemoryBackend implements ConnectorFactory<MemoryBackend.Keys>
                           indexedTableNames.contains(table) ? List.of(List.of(0)) : List.of(),
                           null))
               .toList());
+    }
+
+    public boolean mayHaveRelation(String schema, String relationName) {
+      nameSearchCount.incrementAndGet();
+      checkHealth();
+      return tableNames.contains(relationName);
     }
 
     @Override

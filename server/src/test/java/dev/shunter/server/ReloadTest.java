@@ -6,7 +6,6 @@ import static dev.shunter.server.TestNode.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shunter.server.configuration.ConfigurationLoader;
-import dev.shunter.testing.KnownBug;
 import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -112,8 +111,8 @@ class ReloadTest {
     }
   }
 
+  /** ADM35. */
   @Test
-  @KnownBug(id = "ADM35", symptom = "truncated grant", isIntermittent = true)
   void ignoresAFileThatIsStillBeingWritten() throws Exception {
     try (Writer writer = Files.newBufferedWriter(usersFile)) {
       writer.write(BASE_USERS.replace("ana: {", "ana: &ana {"));
@@ -121,8 +120,23 @@ class ReloadTest {
       writer.flush();
       Thread.sleep(3000);
       assertThat(live.getUsers().findUser("bob")).as("truncated grant").isNull();
+      assertThat(live.reload()).contains("is still being written");
       writer.write(".orders\n");
     }
     waitUntil(() -> assertThat(live.getUsers().findUser("bob")).isNotNull());
+  }
+
+  /** ADM35. */
+  @Test
+  void ignoresARecreatedConfigurationUntilItIsClosed() throws Exception {
+    Files.delete(configurationFile);
+    try (Writer writer = Files.newBufferedWriter(configurationFile)) {
+      writer.write(BASE_CONFIGURATION + "  archive:\n    type: memory\n");
+      writer.flush();
+      assertThat(live.reload()).contains("is still being written");
+      assertThat(live.getConfiguration().backends()).doesNotContainKey("archive");
+      writer.write("    exclude: [salaries]\n");
+    }
+    waitUntil(() -> assertThat(live.getConfiguration().backends()).containsKey("archive"));
   }
 }

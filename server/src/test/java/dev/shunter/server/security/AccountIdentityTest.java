@@ -1,5 +1,6 @@
 package dev.shunter.server.security;
 
+import dev.shunter.server.MemoryBackend;
 import static dev.shunter.server.TestNode.PASSWORD;
 import static dev.shunter.server.TestNode.catchState;
 import static dev.shunter.server.TestNode.runSql;
@@ -7,7 +8,6 @@ import static dev.shunter.server.TestNode.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shunter.server.TestNode;
-import dev.shunter.testing.KnownBug;
 import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -66,12 +66,8 @@ class AccountIdentityTest {
     }
   }
 
-  /**
-   * USER27, ADM39. A planner of 98c91eca, or one without a users file, stores a plain name as
-   * owner.
-   */
+  /** USER27. A planner of 98c91eca stores a plain name as owner. */
   @Test
-  @KnownBug(id = "USER27", symptom = "owner")
   void readsAViewThatAnEarlierReleaseCreatedForANewAccount() throws Exception {
     Path usersFile = directory.resolve("users.yaml");
     String content = Files.readString(usersFile);
@@ -116,7 +112,6 @@ class AccountIdentityTest {
 
   /** ADM17, for accounts that are written by hand without {@code created_at}. */
   @Test
-  @KnownBug(id = "ADM17", symptom = "inherited history")
   void givesAHandWrittenAccountNoHistory() throws Exception {
     try (Connection session = node.connect("ana")) {
       catchState(session, "SELECT 'confidential'::int");
@@ -130,6 +125,49 @@ class AccountIdentityTest {
           .as("inherited history")
           .isEmpty();
     }
+  }
+
+  /** ADM17. The planner restarts between the removal and the reuse. */
+  @Test
+  void givesAHandWrittenAccountNoViews() throws Exception {
+    Path other = Files.createDirectory(directory.resolve("other"));
+    String users = TestNode.BASE_USERS.replace("admin:", "admin: &admin");
+    try (TestNode first = new TestNode(other);
+        Connection session = first.connect("admin")) {
+      first.writeUsers(users + "  eve: *admin\n");
+      runSql(session, "SELECT pg_reload_conf()");
+      try (Connection owner = first.connect("eve")) {
+        runSql(owner, "CREATE VIEW team.sums AS TABLE sales.orders");
+      }
+    }
+    try (TestNode second = new TestNode(other);
+        Connection session = second.connect("admin")) {
+      second.writeUsers(users + "  eve: *admin\n");
+      runSql(session, "SELECT pg_reload_conf()");
+      assertThat(catchState(session, "TABLE team.sums")).isEqualTo("42501");
+      try (Connection successor = second.connect("eve")) {
+        runSql(successor, "CREATE OR REPLACE VIEW team.sums AS TABLE sales.orders");
+      }
+      assertThat(runSql(session, "TABLE team.sums")).hasSize(10);
+    }
+  }
+
+  /** ADM39. */
+  @Test
+  void givesTheViewsOfAPlannerWithoutUsersToTheFirstAccountOfTheirOwner() throws Exception {
+    stopNode();
+    directory = Files.createDirectory(directory.resolve("other"));
+    String configuration = TestNode.BASE_CONFIGURATION.replaceAll("security:.*\n", "");
+    try (TestNode first = new TestNode(directory, configuration, new MemoryBackend());
+        Connection owner = first.connect("max")) {
+      runSql(owner, "CREATE VIEW team.sums AS TABLE sales.orders");
+    }
+    startNode();
+    try (Connection owner = node.connect("max")) {
+      assertThat(runSql(owner, "TABLE team.sums")).hasSize(10);
+    }
+    applyCommands("user remove max", "user add max --grant sales.orders");
+    assertThat(catchState(administrator, "TABLE team.sums")).isEqualTo("42501");
   }
 
   /** Edits a copy of the users file, so that the node sees only the result of all commands. */

@@ -1,5 +1,6 @@
 package dev.shunter.server.system;
 
+import java.sql.DatabaseMetaData;
 import static dev.shunter.server.TestNode.BASE_CONFIGURATION;
 import static dev.shunter.server.TestNode.catchState;
 import static dev.shunter.server.TestNode.runSql;
@@ -7,7 +8,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shunter.server.MemoryBackend;
 import dev.shunter.server.TestNode;
-import dev.shunter.testing.KnownBug;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -95,10 +95,50 @@ class PartialCatalogTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT 1 FROM pg_tables WHERE schemaname <> 'sales'",
+        "SELECT 1 FROM pg_tables WHERE schemaname NOT IN ('sales', 'team')",
+        "SELECT 1 FROM pg_tables WHERE schemaname < 'sales'",
+        "SELECT 1 FROM pg_tables WHERE schemaname !~ '^sales$'",
+        "SELECT 1 FROM pg_tables WHERE schemaname ~ '^sales|ve$'",
+        "SELECT 1 FROM pg_tables WHERE schemaname = 'sales' OR schemaname LIKE 'a%'",
+        "SELECT 1 FROM pg_tables WHERE schemaname = 'sales' OR tablename = 'orders'",
+        "SELECT 'sales', tablename FROM pg_tables",
+        "SELECT 1 FROM pg_tables WHERE schemaname = 'sales' UNION ALL SELECT 2 FROM pg_tables",
+        "SELECT (SELECT count(*) FROM pg_class) FROM pg_class WHERE pg_table_is_visible(oid)",
+        "SELECT 1 FROM pg_tables a JOIN pg_tables b USING (tablename) WHERE a.schemaname = 'sales'",
+        "SELECT 1 FROM pg_class WHERE oid <> 'sales.orders'::regclass",
+        "SELECT 1 FROM (SELECT schemaname FROM pg_tables ORDER BY 1 LIMIT 9) t WHERE schemaname = 'sales'",
+        "SELECT 1 FROM pg_class c LEFT JOIN pg_namespace n ON n.oid = relnamespace AND nspname = 'sales'"
+      })
+  void refusesAListingThatNamesAnotherSchemaWithoutBeingLimitedToIt(String text) {
+    assertThat(catchState(connection, text)).isEqualTo("HV00N");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT 1 FROM pg_tables WHERE schemaname LIKE 'sales%'",
+        "SELECT 1 FROM pg_tables WHERE schemaname ~ '^(sales|team)$'",
+        "SELECT 1 FROM pg_tables WHERE schemaname = 'sales' OR schemaname = 'team'",
+        "SELECT 1 FROM pg_class WHERE relnamespace = (SELECT oid FROM pg_namespace WHERE nspname = 'sales')",
+        "SELECT 1 FROM pg_class WHERE relnamespace IN (SELECT oid FROM pg_namespace WHERE nspname = 'sales')",
+        "SELECT 1 FROM pg_class c LEFT JOIN pg_namespace n ON n.oid = relnamespace WHERE nspname = 'sales'",
+        "SELECT (SELECT max(attname::text) FROM pg_attribute WHERE attrelid = c.oid) FROM pg_class c WHERE oid = 'sales.orders'::regclass"
+      })
+  void answersAListingThatIsLimitedToOtherSchemas(String text) throws SQLException {
+    assertThat(runSql(connection, text)).isNotEmpty();
+  }
+
   @Test
-  @KnownBug(id = "USER23", symptom = "expected: \"HV00N\"")
-  void refusesAListingThatExcludesAnotherSchema() {
-    assertThat(catchState(connection, "SELECT 1 FROM pg_tables WHERE schemaname <> 'sales'"))
-        .isEqualTo("HV00N");
+  void describesKeysAndIndexesToJdbc() throws SQLException {
+    DatabaseMetaData metadata = connection.getMetaData();
+    assertThat(TestNode.readRows(metadata.getTables(null, "sales", "%", null))).isNotEmpty();
+    assertThat(TestNode.readRows(metadata.getPrimaryKeys(null, "sales", "orders"))).hasSize(1);
+    assertThat(TestNode.readRows(metadata.getIndexInfo(null, "sales", "orders", false, false)))
+        .hasSize(1);
+    assertThat(TestNode.readRows(metadata.getImportedKeys(null, "sales", "orders"))).isEmpty();
   }
 }

@@ -232,12 +232,30 @@ class StaleCatalogTest {
     assertThat(runSql(connection, "TABLE v")).containsExactly("t");
   }
 
-  /** A discovery that the start of the node requested can still find the table. */
+  /** USER20. */
   @Test
-  @KnownBug(id = "USER20", symptom = "(?s)\\[\"1\"\\].*\\[\"10\"\\]", isIntermittent = true)
   void findsANewTableInAnEarlierSchemaOfTheSearchPath() throws SQLException {
     runSql(connection, "CREATE VIEW team.prices AS SELECT 1", "SET search_path = sales, team");
     node.backend.tableNames = List.of("orders", "salaries", "prices");
     assertThat(runSql(connection, "SELECT count(*) FROM prices")).containsExactly("10");
+  }
+
+  /** USER20. */
+  @Test
+  void bindsANewViewToANewTableInAnEarlierSchema() throws SQLException {
+    runSql(connection, "CREATE VIEW team.prices AS SELECT 1", "SET search_path = sales, team");
+    node.backend.tableNames = List.of("orders", "salaries", "prices");
+    runSql(connection, "CREATE VIEW team.total AS SELECT count(*) FROM \"prices\" p");
+    assertThat(runSql(connection, "TABLE team.total")).containsExactly("10");
+  }
+
+  /** USER20. */
+  @Test
+  void readsALaterSchemaDuringAnOutageOfAnEarlierOne() throws SQLException {
+    runSql(connection, "CREATE VIEW team.prices AS SELECT 1", "SET search_path = sales, team");
+    runSql(connection, "SELECT prices.* FROM team.prices");
+    assertThat(node.backend.nameSearchCount).hasValue(0);
+    node.backend.isDown = true;
+    assertThat(runSql(connection, "TABLE prices")).containsExactly("1");
   }
 }

@@ -9,11 +9,12 @@ view.
 
 **Fix.** `user add` writes `created_at`. A view stores its owner as `NAME:CREATED_AT` (`AccountId`), and the query views
 show a user only what ended after that time. Accounts without the key keep their plain name, so existing views keep
-their owners. Cost: earlier releases refuse a users file with the key. A record of removed names was rejected, because
-those releases would then refuse exactly the file that revokes access. Limits: an account that is written by hand needs
-its own `created_at`. The history is cut by time, so what the old account ran between `user add` and the file's arrival
-on a planner stays visible to the new one.
+their owners. For accounts that are written by hand, each planner records in `user-names.json` when a name left the
+file and when it returned (`NameHistory`), and a starting planner adds its peers' records. A view with a plain name
+that precedes the removal has no owner. A record in the users file was rejected, because 98c91eca would refuse it.
+Cost: a hand-written account that is removed by mistake loses its views, and a start waits up to 5 s for a silent peer.
 
-USER27 moved the time from a key into the grants, which removed that cost.
+**No fix is possible** if one edit gives a hand-written name to another person: the two files are those of a password change.
 
-**Test.** `AccountIdentityTest.givesANewAccountNeitherViewsNorHistory`.
+**Test.** `AccountIdentityTest.givesANewAccountNeitherViewsNorHistory`, `givesAHandWrittenAccountNoHistory`,
+`givesAHandWrittenAccountNoViews` and `NameHistoryTest`.

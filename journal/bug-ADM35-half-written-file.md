@@ -1,13 +1,18 @@
-# ADM35: a half-written file can be applied
+# ADM35: a half-written file was applied
 
 **Found by.** A lead from independent testing of the operator's tools.
 
 **Symptom.** A writer that overwrites the users file or the configuration in place, and pauses for half a second, has
 its prefix applied if that is valid YAML. The prefix can lack an `exclude`, or end in `sales` instead of `sales.orders`.
 
-**Cause.** Nothing in a file marks its end, and Java cannot tell whether another process has it open for writing.
+**Cause.** Nothing in a file marks its end, and Java's API cannot tell whether another process has it open for writing.
 
-**Fix.** None. Requiring a final line break or a longer pause would refuse complete files, or delay them beyond
-the promised 2 s. The manual tells operators to rename a complete file, as the commands do.
+**Fix.** `WriterDetector` follows the opens, writes and closes with inotify. `FileWatcher` refuses a load, also an explicit
+one, while a modified file is open, and if it was overwritten during the read. A read lease and `/proc` were rejected,
+because they miss the files and processes of another user. A required final line would refuse existing files.
+Cost: two inotify instances per planner, and a writer that never closes the file delays it, with an error in the log.
 
-**Test.** `ReloadTest.ignoresAFileThatIsStillBeingWritten`, an expected failure.
+**No fix is possible** for a writer that dies: its prefix is a closed, valid file. Also undetected: a write that began
+before the planner's start, one from another NFS client, and other systems than Linux.
+
+**Test.** `ReloadTest.ignoresAFileThatIsStillBeingWritten` and `ignoresARecreatedConfigurationUntilItIsClosed`.

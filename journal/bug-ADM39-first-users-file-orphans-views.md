@@ -1,11 +1,14 @@
-# ADM39: adding the first users file breaks the views that were created before
+# ADM39: adding the first users file broke the views that were created before
 
-**Found by** independent testing of the fix of ADM17, which caused it. **Open.**
+**Found by** independent testing of the fix of ADM17, which caused it.
 
-**Symptom.** After `user add admin` and a restart, `admin` gets 42501 `view owner "admin" no longer exists`.
+**Symptom.** After `user add admin` and a restart, `admin` got 42501 `view owner "admin" no longer exists`.
 
 **Cause.** Without a users file a view stores a plain name as its owner, and an account of `user add` has a creation time too.
 
-**Fix.** None was attempted. A plain name may also be a removed account's, whose views a new one must not inherit. The manual names the repair.
+**Fix.** `NameHistory` records until when a planner ran without a users file. A view of that period belongs to the first
+account of its owner's name, and to no later one. A planner that was upgraded from 98c91eca and got its first users file
+in the same restart has no such record; its views look like those of a removed account, and need `CREATE OR REPLACE VIEW`.
+Cost: none.
 
-**Test**, expected to fail: `readsAViewThatAnEarlierReleaseCreatedForANewAccount`, which stores such an owner.
+**Test.** `AccountIdentityTest.givesTheViewsOfAPlannerWithoutUsersToTheFirstAccountOfTheirOwner`.

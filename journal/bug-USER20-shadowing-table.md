@@ -1,14 +1,19 @@
-# USER20 (open): an unqualified name keeps reading a later schema of the search path
+# USER20: an unqualified name kept reading a later schema of the search path
 
 **Found by.** Independent testing of clients, views and access control.
 
 **Symptom.** After `CREATE TABLE hr.prices`, `TABLE prices` read `org.prices` until the next discovery, for up
 to `refresh_interval`.
 
-**Cause.** A query verifies the definitions of the tables that it reads, but not the absence of those that its
+**Cause.** A query verified the definitions of the tables that it reads, but not the absence of those that its
 search path skipped.
 
-**Fix.** None yet. A discovery before each such query would add up to 2 s to it. An exact fix needs a cheap
-test for a table's absence in every connector. Cost: none.
+**Fix.** A new statement asks each skipped backend for the name (`Connector.mayHaveRelation`), and waits for a discovery
+if it exists. A prepared statement asks once per search path, as PostgreSQL resolves it once. A discovery with a narrow
+filter was rejected as the test, because it changes the state of the lake and Neo4j connectors. A backend that is
+unreachable, or silent for 3 s, counts as unchanged, so that its outage does not fail the queries of other backends.
 
-**Test.** `StaleCatalogTest.findsANewTableInAnEarlierSchemaOfTheSearchPath`, an expected failure.
+**Cost.** One round trip per skipped schema of a backend; not measured. None for qualified names and the default path.
+
+**Test.** `StaleCatalogTest.findsANewTableInAnEarlierSchemaOfTheSearchPath`, `bindsANewViewToANewTableInAnEarlierSchema`,
+`readsALaterSchemaDuringAnOutageOfAnEarlierOne`, and `PostgresSetupTest.findsARelationByItsExposedName`.

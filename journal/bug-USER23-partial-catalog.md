@@ -9,9 +9,11 @@
 having no columns.
 
 **Fix.** Name lookups and `OR REPLACE` get HV00N, and the stored column names of an invalid view must stay.
-`CatalogCompleteness` refuses listings. Refusing all of them would break clients of healthy backends, and a
-scan does not see its query's conditions, so a query that names another schema or an OID is answered with a
-warning. That is still partial if the name is negated. Cost: other listings fail until the backend responds.
+`CatalogCompleteness` refuses listings. Refusing all of them would break clients of healthy backends, and the
+first fix, which answered any query that named another schema, was partial for `<>`, `OR`, unions and subqueries.
+`CatalogScope` instead proves for each scan that conditions and joins on OIDs limit it to discovered schemas.
+Exception: a query with a backend type's OID is answered with the warning, because drivers look up types recursively.
+Cost: other listings fail until the backend responds.
 
-**Test.** `PartialCatalogTest`, where the negated name is an expected failure, and
+**Test.** `PartialCatalogTest`, and
 `StaleCatalogTest.keepsTheColumnsOfAViewWhoseTableWasDropped`.

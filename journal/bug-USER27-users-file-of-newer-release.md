@@ -10,8 +10,9 @@ those planners could not restart.
 **Fix.** The time is the entry `created_at=TIME` of the user's grants, which 98c91eca ignores and its commands keep.
 A YAML comment was rejected because those commands drop it, and the salt because they replace it and every client sees
 it. Cost: `check-config` of 98c91eca warns that the entry matches no relation. That release stores a plain name as a
-view's owner, so the releases disagree on the owner of a view that such a new account creates during the upgrade, and
-refuse to read it; replacing it as an administrator repairs it.
+view's owner. `NameHistory` gives such a view to the account if the view is younger than it. A planner of 98c91eca
+refuses, until its own upgrade, a view that such an account creates on an upgraded one. Storing a plain name there too
+was rejected, because ownership would then always depend on clocks.
 
 **Test.** `UserCommandTest.writesOnlyTheKeysOfFormat1`; `AccountIdentityTest` still covers ADM17 and ADM31,
-and has the view's owner as an expected failure.
+and `readsAViewThatAnEarlierReleaseCreatedForANewAccount` the view's owner.

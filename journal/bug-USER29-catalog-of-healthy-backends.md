@@ -9,7 +9,7 @@ description of a table whose name began with that backend's name, and of a tempo
 
 **Fix.** `CatalogConditions` reads the running query's plan. A filter with the conjunct `pg_table_is_visible` limits the
 query to the search path. A value that is compared only with the name of a table or column names no schema. A temporary
-view's OID restricts a query like any other. Limit: a query with one such filter counts as restricted as a whole, so
-another listing in it is partial, with the warning of USER23. Cost: none while all backends are discovered.
+view's OID restricts a query like any other.
+Cost: none while all backends are discovered.
 
 **Test.** `PartialCatalogTest.answersWhatIsLimitedToTheSearchPathOrNamesNoMissingSchema`.

@@ -28,11 +28,13 @@ final class FileWatcher implements AutoCloseable {
   private final Supplier<Set<Path>> files;
   private final Runnable loadAction;
   private final PeriodicTask task;
+  private final WriterDetector writers = new WriterDetector();
   private volatile @Nullable String problem;
   private Map<Path, Map<String, Object>> loadedStates;
   private Map<Path, Map<String, Object>> polledStates;
   private long changeNanos = System.nanoTime();
   private long loadNanos;
+  private boolean wasLoadIncomplete;
 
   /** Takes the current state of {@code files} as loaded. */
   FileWatcher(String name, Supplier<Set<Path>> files, Runnable loadAction) {
@@ -45,6 +47,8 @@ final class FileWatcher implements AutoCloseable {
   }
 
   void startWatching() {
+    writers.startWatching();
+    writers.findOpenFile(files.get());
     task.start(POLL_INTERVAL, this::pollFiles);
   }
 
@@ -56,7 +60,9 @@ final class FileWatcher implements AutoCloseable {
   /** Loads the files now, and returns the problem or null. */
   synchronized @Nullable String loadFiles() {
     loadedStates = readStates();
+    wasLoadIncomplete = false;
     try {
+      requireCompleteFiles();
       loadAction.run();
       problem = null;
       LOGGER.info("Reloaded the {}", name);
@@ -72,34 +78,49 @@ final class FileWatcher implements AutoCloseable {
     return problem;
   }
 
+  /**
+   * Throws {@link ConfigurationException} if a file is being written, or was overwritten since the
+   * load began. The load action calls this between reading and applying the files.
+   */
+  synchronized void requireCompleteFiles() {
+    Path openFile = writers.findOpenFile(files.get());
+    Path file = openFile != null ? openFile : findChangeInPlace(loadedStates, readStates());
+    if (file != null) {
+      wasLoadIncomplete = true;
+      throw new ConfigurationException(file + ": the file is still being written");
+    }
+  }
+
   /** A load can fail for a cause outside the files, such as a backend's state, so it is retried. */
   private synchronized void pollFiles() {
     Map<Path, Map<String, Object>> states = readStates();
     long nowNanos = System.nanoTime();
     if (!states.equals(polledStates)) {
       // A replaced file is complete, so a series of replacements does not restart the period.
-      if (polledStates.equals(loadedStates) || hasChangeInPlace(states)) {
+      if (polledStates.equals(loadedStates) || findChangeInPlace(polledStates, states) != null) {
         changeNanos = nowNanos;
       }
       polledStates = states;
     }
-    boolean isRetryDue = problem != null && nowNanos - loadNanos > RETRY_INTERVAL.toNanos();
+    boolean isRetryDue =
+        (writers.findOpenFile(states.keySet()) == null && wasLoadIncomplete)
+            || (problem != null && nowNanos - loadNanos > RETRY_INTERVAL.toNanos());
     if (nowNanos - changeNanos >= QUIET_PERIOD.toNanos()
         && (isRetryDue || !states.equals(loadedStates))) {
       loadFiles();
     }
   }
 
-  private boolean hasChangeInPlace(Map<Path, Map<String, Object>> states) {
+  private static @Nullable Path findChangeInPlace(Map<Path, Map<String, Object>> earlierStates, Map<Path, Map<String, Object>> states) {
     for (Map.Entry<Path, Map<String, Object>> state : states.entrySet()) {
-      Map<String, Object> previous = polledStates.getOrDefault(state.getKey(), Map.of());
+      Map<String, Object> previous = earlierStates.getOrDefault(state.getKey(), state.getValue());
       if (!previous.equals(state.getValue())
           && (previous.isEmpty()
               || Objects.equals(previous.get("fileKey"), state.getValue().get("fileKey")))) {
-        return true;
+        return state.getKey();
       }
     }
-    return false;
+    return null;
   }
 
   /** A change of the mode or the owner shows only in {@code ctime}. */
@@ -118,5 +139,6 @@ final class FileWatcher implements AutoCloseable {
   @Override
   public void close() {
     task.close();
+    writers.close();
   }
 }

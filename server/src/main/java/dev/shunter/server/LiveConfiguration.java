@@ -125,7 +125,9 @@ public final class LiveConfiguration implements AutoCloseable {
   }
 
   private void reloadUsers() {
-    users = loadUsers();
+    UserDirectory next = loadUsers();
+    usersWatcher.requireCompleteFiles();
+    users = next;
     userListeners.forEach(Runnable::run);
     requestGroupRefresh();
   }
@@ -146,6 +148,7 @@ public final class LiveConfiguration implements AutoCloseable {
 
   private void reloadConfiguration() {
     ServerConfiguration next = loader.loadConfiguration();
+    configurationWatcher.requireCompleteFiles();
     if (!getRestartOnlyValues(next).equals(getRestartOnlyValues(startConfiguration))) {
       LOGGER.warn(
           "Only backends, views, exploration (except row_cap), limits.statement_timeout and the keys within security.ldap are"

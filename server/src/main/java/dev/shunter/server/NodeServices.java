@@ -1,5 +1,6 @@
 package dev.shunter.server;
 
+import dev.shunter.server.security.AccountRegistry;
 import dev.shunter.cluster.ClusterNode;
 import dev.shunter.executor.QueryExecutor;
 import dev.shunter.model.Model;
@@ -15,6 +16,7 @@ public record NodeServices(
     String nodeName,
     Instant startTime,
     LiveConfiguration configuration,
+    AccountRegistry accounts,
     BackendRegistry backends,
     ClusterNode<Model> cluster,
     StatementAnalyzer analyzer,

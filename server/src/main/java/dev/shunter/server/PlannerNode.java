@@ -1,5 +1,6 @@
 package dev.shunter.server;
 
+import dev.shunter.server.security.AccountRegistry;
 import dev.shunter.cluster.ClusterNode;
 import dev.shunter.cluster.ExplorationBudget;
 import dev.shunter.cluster.TlsFiles;
@@ -117,6 +118,7 @@ public final class PlannerNode implements AutoCloseable {
         .runQueries();
     services.cluster().waitUntilReady(READINESS_TIMEOUT);
     services.backends().loadInferredSchemas();
+    services.accounts().mergePeerHistories();
     PgServerOptions options = createSqlOptions(root.listen(), tlsContext);
     sqlServer = own(bindPort("listen", options.address(), () -> PgServer.start(options, sessions)));
     sessions.receiveCancelRequests(sqlServer::cancelStatement);
@@ -195,10 +197,15 @@ public final class PlannerNode implements AutoCloseable {
         own(
             new QueryEngine(
                 cluster, executor, backends, engineOptions, log, new BackendMetrics(meters)));
+    Path namesFile = root.node().dataDirectory().resolve("user-names.json");
+    AccountRegistry accounts =
+        own(new AccountRegistry(namesFile, live::getUsers, cluster, nodeName));
+    live.addUserListener(accounts::applyUsers);
     return new NodeServices(
         root.node().name(),
         Instant.now(),
         live,
+        accounts,
         backends,
         cluster,
         new StatementAnalyzer(SystemFunctions.createRegistry()),

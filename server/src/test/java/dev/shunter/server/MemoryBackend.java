@@ -126,6 +126,7 @@ public final class MemoryBackend implements ConnectorFactory<MemoryBackend.Keys>
               .toList());
     }
 
+    @Override
     public boolean mayHaveRelation(String schema, String relationName) {
       nameSearchCount.incrementAndGet();
       checkHealth();

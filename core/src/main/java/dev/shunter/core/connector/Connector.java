@@ -33,6 +33,15 @@ public interface Connector extends AutoCloseable {
     return discoverRelations(RelationFilter.ALL).tables();
   }
 
+  /**
+   * Tests whether {@link #discoverRelations} may find a relation that clients would see as {@code
+   * schema.name}. The server calls it for each schema that a query's search path skips, also during
+   * a discovery, so it must be fast and change no state. A false positive costs a discovery.
+   */
+  default boolean mayHaveRelation(String schema, String name) {
+    return false;
+  }
+
   /** Returns null unless the connector infers columns from the data. */
   default @Nullable InferredSchema findInferredSchema() {
     return null;

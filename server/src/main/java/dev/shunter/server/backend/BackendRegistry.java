@@ -1,5 +1,9 @@
 package dev.shunter.server.backend;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.Multimaps;
+import com.google.common.collect.Multimap;
+import dev.shunter.sql.RelationName;
 import com.google.common.base.Throwables;
 import com.google.common.collect.Iterables;
 import dev.shunter.core.catalog.Table;
@@ -178,6 +182,27 @@ public final class BackendRegistry implements BackendDirectory, AutoCloseable {
         throw new BackendUnavailableException(name, failure, null);
       }
     }
+  }
+
+  /**
+   * Discovers those of {@code names}, which the catalog lacks, that a reachable backend has gained.
+   */
+  public void discoverRelations(List<RelationName> names) {
+    Multimap<String, CompletableFuture<Boolean>> searches = ArrayListMultimap.create();
+    for (RelationName name : names) {
+      for (String backend : backends.keySet()) {
+        if (name.schema().equals(backend) || name.schema().startsWith(backend + "_")) {
+          findDiscovery(backend)
+              .forEach(discovery -> searches.put(backend, discovery.startRelationSearch(name)));
+        }
+      }
+    }
+    if (searches.isEmpty()) {
+      return;
+    }
+    waitForRuns(searches.values().stream().map(search -> search), REFRESH_TIMEOUT);
+    requireCurrentTables(
+        List.copyOf(Multimaps.filterValues(searches, search -> search.getNow(false)).keySet()));
   }
 
   /** Searches those of {@code tables} whose columns are inferred; a refresh shows the result. */

@@ -1,5 +1,6 @@
 package dev.shunter.server.backend;
 
+import dev.shunter.sql.RelationName;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.catalog.UnservedRelation;
@@ -35,6 +36,7 @@ final class TableDiscovery implements AutoCloseable {
   private final Supplier<Duration> refreshInterval;
   private final Runnable onChange;
   private final @Nullable SchemaReplica schemaReplica;
+  private final RelationSearch relationSearch;
   private final Semaphore requests = new Semaphore(0);
   private final Semaphore searchPermit = new Semaphore(1);
   private final CompletableFuture<@Nullable Void> firstRun = new CompletableFuture<>();
@@ -54,6 +56,7 @@ final class TableDiscovery implements AutoCloseable {
     this.filter = filter;
     this.refreshInterval = refreshInterval;
     this.onChange = onChange;
+    relationSearch = new RelationSearch(backend.getConnector());
     InferredSchema schema = backend.getConnector().findInferredSchema();
     schemaReplica = schema == null ? null : new SchemaReplica(backend.getName(), schema, factStore);
     thread = Thread.ofVirtual().name("discovery-" + backend.getName()).start(this::runLoop);
@@ -102,6 +105,16 @@ final class TableDiscovery implements AutoCloseable {
             () -> searchColumn(table, columnName, deadlineNanos), Thread::startVirtualThread);
     backend.failOnOutage(search);
     return search;
+  }
+
+  /** Returns whether a run may find {@code name}, or false if the backend cannot tell. */
+  CompletableFuture<Boolean> startRelationSearch(RelationName name) {
+    if (!filter.isIncluded(name.schema(), name.name())) {
+      return CompletableFuture.completedFuture(false);
+    }
+    CompletableFuture<Boolean> search = relationSearch.requestSearch(name);
+    backend.failOnOutage(search);
+    return search.exceptionally(_ -> false);
   }
 
   boolean infersSchema() {

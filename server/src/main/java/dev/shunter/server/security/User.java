@@ -69,11 +69,6 @@ public record User(
         && (verifier == null) == (other.verifier == null);
   }
 
-  /** Tests whether this user may see a query of its name that ended at {@code finishedAt}. */
-  public boolean canSeeQuery(Instant finishedAt) {
-    return isAdministrator || createdAt == null || finishedAt.isAfter(createdAt);
-  }
-
   public boolean canCreateIn(String schema) {
     return isAdministrator
         || schema.equals(View.TEMPORARY_SCHEMA)

@@ -36,6 +36,7 @@ final class QueryHandle {
   private final List<Type> declaredTypes;
   private EvaluationContext literalContext;
   private List<String> searchPath;
+  private List<String> verifiedSearchPath = List.of();
   private PreparedQuery query;
   private @Nullable List<ResultColumn> publishedColumns;
 
@@ -133,8 +134,19 @@ final class QueryHandle {
         text,
         () -> {
           refreshQuery();
+          verifySearchPath();
           return query;
         });
+  }
+
+  /** As in PostgreSQL, a prepared query looks for new tables again only if the path changes. */
+  private void verifySearchPath() {
+    if (!searchPath.equals(verifiedSearchPath)) {
+      if (session.analysis.discoverShadowingTables(query.getTemplate())) {
+        refreshQuery();
+      }
+      verifiedSearchPath = searchPath;
+    }
   }
 
   /** Updates the query, and returns whether its template has changed. */

@@ -1,5 +1,8 @@
 package dev.shunter.server.session;
 
+import java.util.regex.Pattern;
+import dev.shunter.sql.RelationUse;
+import dev.shunter.sql.RelationName;
 import com.google.common.base.Suppliers;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.catalog.View;
@@ -115,9 +118,38 @@ final class SessionAnalysis {
     services.backends().refreshTables(findMentionedBackends(text));
   }
 
+  /** Discovers the new tables that precede a relation of {@code template} in the search path. Returns false if there can be none. */
+  boolean discoverShadowingTables(QueryTemplate template) {
+    List<String> searchPath = session.getSearchPath();
+    List<RelationName> skippedNames = new ArrayList<>(0);
+    for (RelationUse use : template.getRelationUses()) {
+      String name = use.relation().name();
+      int schemaIndex = searchPath.indexOf(use.relation().schema());
+      if (schemaIndex > 0 && use.viewOwner() == null && hasUnqualifiedName(template, name)) {
+        searchPath
+            .subList(0, schemaIndex)
+            .forEach(schema -> skippedNames.add(new RelationName(schema, name)));
+      }
+    }
+    if (skippedNames.isEmpty()) {
+      return false;
+    }
+    services.backends().discoverRelations(skippedNames);
+    return true;
+  }
+
+  /** Over-approximates whether the text of {@code template} names a relation without a schema. */
+  private static boolean hasUnqualifiedName(QueryTemplate template, String name) {
+    String token = "\"?" + Pattern.quote(name.replace("\"", "\"\"")) + "\"?";
+    return Pattern.compile("[ (]" + token + "(?:[ ,)]|$)")
+        .matcher(template.getNormalizedText())
+        .find();
+  }
+
   /** Reads the current tables of the query of CREATE VIEW, whose analysis is permanent. */
   void discoverViewTables(StatementText text) {
     updateViews();
+    discoverShadowingTables(analyzeTemplate(text));
     QueryTemplate cached = analyzeTemplate(text);
     if (dependsOnAllColumns(cached, text.getText())) {
       services.backends().requireCurrentTables(listBackends(cached));

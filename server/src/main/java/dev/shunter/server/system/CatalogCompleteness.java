@@ -19,8 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Refuses a listing of relations while the tables of a backend have never been read. A query that
- * is limited to the search path, or has another schema or an object's OID among its literals and
- * parameters, is answered with a warning.
+ * is limited to the search path, to other schemas or to an object's OID is answered with a warning.
  */
 final class CatalogCompleteness {
   private static final Set<String> COLUMN_LISTINGS = Set.of("pg_attribute", "columns");
@@ -65,7 +64,9 @@ final class CatalogCompleteness {
       values.addAll(session.getSearchPath());
     }
     boolean isRestricted =
-        requiresVisibility || values.stream().anyMatch(value -> namesObject(catalog, value));
+        values.stream().anyMatch(CatalogCompleteness::isBackendType)
+            || new CatalogScope(parameters, value -> isDiscovered(catalog, value), missingBackends)
+                .isLimited(plan, table.name());
     User user = session.getUser();
     for (String backend : missingBackends) {
       if (user.canUseSchema(backend)
@@ -104,13 +105,23 @@ final class CatalogCompleteness {
     };
   }
 
+  /** Drivers look up the fields of a type by its OID, in a recursive query. */
+  private static boolean isBackendType(Object value) {
+    return value instanceof Long oid && Type.isBackendTypeOid(oid.intValue());
+  }
+
+  private static boolean isDiscovered(CatalogSnapshot catalog, Object value) {
+    return value instanceof String schema
+        ? !catalog.isUndiscovered(schema)
+        : namesObject(catalog, value);
+  }
+
   private static boolean namesObject(CatalogSnapshot catalog, Object value) {
     return switch (value) {
       case String name ->
           catalog.hasSchema(name) && !name.matches(ConfigurationLoader.RESERVED_SCHEMA_PATTERN);
       case Long oid ->
-          Type.isBackendTypeOid(oid.intValue())
-              || (catalog.findOwningRelation(oid) instanceof Relation relation
+          (catalog.findOwningRelation(oid) instanceof Relation relation
                   && (relation.schema().equals(View.TEMPORARY_SCHEMA)
                       || namesObject(catalog, relation.schema())))
               || ObjectNames.findKey(catalog.getSchemaOids(), oid)

@@ -32,9 +32,10 @@ final class QueryRows {
 
   private QueryRows() {}
 
-  static Stream<Row> createFinishedRows(User user, List<QueryRecord> queries) {
+  static Stream<Row> createFinishedRows(SessionContext session, List<QueryRecord> queries) {
+    User user = session.getUser();
     return queries.stream()
-        .filter(query -> user.canSeeQuery(query.finishedAt()))
+        .filter(query -> session.getServices().accounts().canSeeQuery(user, query.finishedAt()))
         .filter(
             query ->
                 user.isAdministrator()

@@ -1,5 +1,6 @@
 package dev.shunter.server.view;
 
+import dev.shunter.server.security.AccountRegistry;
 import dev.shunter.cluster.DefinitionStore;
 import dev.shunter.cluster.Definitions;
 import dev.shunter.cluster.NoQuorumException;
@@ -25,19 +26,22 @@ public final class ViewStore {
   /** The decoded {@code definitions}, and {@code catalog} as derived from them and {@code base}. */
   record Snapshot(
       Definitions definitions,
+      long accountRevision,
       Map<RelationName, View> views,
       CatalogSnapshot base,
       CatalogSnapshot catalog) {}
 
   private final DefinitionStore store;
   private final Supplier<CatalogSnapshot> baseCatalog;
+  private final AccountRegistry accounts;
   private volatile Snapshot snapshot;
 
-  public ViewStore(DefinitionStore store, Supplier<CatalogSnapshot> baseCatalog) {
+  public ViewStore(DefinitionStore store, Supplier<CatalogSnapshot> baseCatalog, AccountRegistry accounts) {
+    this.accounts = accounts;
     this.store = store;
     this.baseCatalog = baseCatalog;
     CatalogSnapshot base = baseCatalog.get();
-    snapshot = new Snapshot(Definitions.EMPTY, Map.of(), base, base);
+    snapshot = new Snapshot(Definitions.EMPTY, 0, Map.of(), base, base);
   }
 
   /** Returns a number that changes with the views. */
@@ -100,19 +104,21 @@ public final class ViewStore {
 
   private boolean isCurrent(Snapshot candidate) {
     return candidate.definitions().getRevision() == getRevision()
+        && candidate.accountRevision() == accounts.getRevision()
         && candidate.base().equals(baseCatalog.get());
   }
 
   private synchronized Snapshot refreshSnapshot() {
     if (!isCurrent(snapshot)) {
+      long accountRevision = accounts.getRevision();
       Definitions definitions = store.getDefinitions();
       Map<RelationName, View> views = new HashMap<>();
       for (byte[] value : definitions.values().values()) {
-        View view = Json.decodeValue(value, View.class);
+        View view = accounts.resolveOwner(Json.decodeValue(value, View.class));
         views.put(new RelationName(view.schema(), view.name()), view);
       }
       CatalogSnapshot base = baseCatalog.get();
-      snapshot = new Snapshot(definitions, views, base, base.withCreatedViews(views.values()));
+      snapshot = new Snapshot(definitions, accountRevision, views, base, base.withCreatedViews(views.values()));
     }
     return snapshot;
   }

@@ -1,5 +1,6 @@
 package dev.shunter.systemtest.conformance;
 
+import dev.shunter.core.connector.Connector;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -96,6 +97,19 @@ final class PostgresSetupTest {
       assertThat(rowCount.sum()).isEqualTo(100_000);
       assertThat(harness.getConnector().hasTableVersions(harness.getTable("orders"))).isFalse();
       assertThat(harness.getConnector().prepareRowEstimate(harness.getTable("orders"))).isNull();
+    }
+  }
+
+  /** USER20. */
+  @Test
+  void findsARelationByItsExposedName() throws SQLException {
+    try (ConnectorHarness harness = server.createHarness(Map.of()).discoverTables()) {
+      server.executeStatement("CREATE SCHEMA \"Late\"; CREATE TABLE \"Late\".\"A'b\" (id int)");
+      Connector connector = harness.getConnector();
+      String backend = harness.discoverTables().getTable("A'b").backend();
+      assertThat(connector.mayHaveRelation(backend + "_Late", "A'b")).isTrue();
+      assertThat(connector.mayHaveRelation(backend, "A'b")).isFalse();
+      assertThat(connector.mayHaveRelation(backend + "_Late", "a'b")).isFalse();
     }
   }
 }

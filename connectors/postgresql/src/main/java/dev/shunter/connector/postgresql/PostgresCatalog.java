@@ -1,5 +1,6 @@
 package dev.shunter.connector.postgresql;
 
+import java.util.Arrays;
 import dev.shunter.connector.postgresql.wire.WireBackend;
 import dev.shunter.connector.postgresql.wire.WireStatement;
 import dev.shunter.connector.sql.RowCollector.Row;
@@ -165,6 +166,21 @@ final class PostgresCatalog {
     foreignTableOids = groupByRelation(results.get(6)).keySet();
   }
 
+  /** Tests whether a catalog of {@code schema} would have {@code exposedSchema.name}. */
+  static boolean hasRelation(
+      WireBackend backend, @Nullable String schema, String exposedSchema, String name) {
+    WireStatement query =
+        new WireStatement(
+            RELATIONS + "SELECT nspname::text FROM relations WHERE relname = $2::name",
+            List.of(Type.TEXT, Type.TEXT),
+            Arrays.asList(schema, name),
+            List.of(Type.TEXT),
+            false);
+    return backend.queryRows(query).stream()
+        .map(row -> formatExposedSchema(backend.getName(), schema, row.getString(0)))
+        .anyMatch(exposedSchema::equals);
+  }
+
   DatabaseProfile getProfile() {
     return profile;
   }
@@ -204,7 +220,11 @@ final class PostgresCatalog {
   }
 
   private String getExposedSchema(Row relation) {
-    String backendSchema = relation.getString(1);
+    return formatExposedSchema(backendName, schema, relation.getString(1));
+  }
+
+  private static String formatExposedSchema(
+      String backendName, @Nullable String schema, String backendSchema) {
     return schema != null || backendSchema.equals("public")
         ? backendName
         : backendName + "_" + backendSchema;

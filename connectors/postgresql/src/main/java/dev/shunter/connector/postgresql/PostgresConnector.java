@@ -47,6 +47,11 @@ final class PostgresConnector extends WireConnector {
   }
 
   @Override
+  public boolean mayHaveRelation(String exposedSchema, String name) {
+    return PostgresCatalog.hasRelation(backend, schema, exposedSchema, name);
+  }
+
+  @Override
   public @Nullable PreparedFragment prepareFragment(PlanNode fragment) {
     return PostgresFragment.tryCreate(
         backend.getName(), fragment, Objects.requireNonNull(profile.get()), detector);

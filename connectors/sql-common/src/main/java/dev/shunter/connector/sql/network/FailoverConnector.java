@@ -126,6 +126,11 @@ public final class FailoverConnector implements Connector {
   }
 
   @Override
+  public boolean mayHaveRelation(String schema, String name) {
+    return getConnector().mayHaveRelation(schema, name);
+  }
+
+  @Override
   public @Nullable InferredSchema findInferredSchema() {
     return getConnector().findInferredSchema();
   }

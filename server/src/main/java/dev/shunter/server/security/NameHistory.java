@@ -1,0 +1,115 @@
+package dev.shunter.server.security;
+
+import dev.shunter.server.catalog.AccountId;
+import java.time.Instant;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a planner knows of the earlier accounts of each user name. Immutable, and stored as JSON.
+ *
+ * @param accountIds the {@link AccountId} of each name in the latest users file
+ * @param removals the latest removal of each name from the users file
+ * @param unauthenticatedUntil the end of the latest period without a users file: {@link
+ *     Instant#EPOCH} if there was none, and null during it
+ */
+record NameHistory(
+    Map<String, String> accountIds,
+    Map<String, Removal> removals,
+    @Nullable Instant unauthenticatedUntil) {
+  static final NameHistory EMPTY = new NameHistory(Map.of(), Map.of(), Instant.EPOCH);
+
+  /**
+   * @param reusedAt when the name returned to the users file, or null if it has not
+   */
+  record Removal(Instant removedAt, @Nullable Instant reusedAt) {}
+
+  /**
+   * Returns the history after a load of {@code users} at {@code now}.
+   *
+   * @param isStart whether the file may have changed long before {@code now}
+   */
+  NameHistory applyUsers(UserDirectory users, Instant now, boolean isStart) {
+    if (!users.isPasswordRequired()) {
+      return new NameHistory(accountIds, removals, null);
+    }
+    Map<String, String> nextIds =
+        users.getUsers().stream().collect(Collectors.toMap(User::name, User::getAccountId));
+    Map<String, Removal> nextRemovals = new HashMap<>(removals);
+    for (String name : accountIds.keySet()) {
+      if (!nextIds.containsKey(name)) {
+        nextRemovals.put(name, new Removal(now, null));
+      }
+    }
+    for (User user : users.getUsers()) {
+      Instant changeTime = isStart ? Objects.requireNonNullElse(user.createdAt(), now) : now;
+      String previousId = accountIds.get(user.name());
+      if (previousId == null) {
+        nextRemovals.computeIfPresent(
+            user.name(), (_, removal) -> new Removal(removal.removedAt(), changeTime));
+      } else if (!previousId.equals(user.getAccountId()) && !isRestored(user)) {
+        nextRemovals.put(user.name(), new Removal(changeTime, changeTime));
+      }
+    }
+    return new NameHistory(
+        nextIds, nextRemovals, Objects.requireNonNullElse(unauthenticatedUntil, now));
+  }
+
+  /** Tests whether {@code user} regains the {@code created_at} that an edit had deleted. */
+  private boolean isRestored(User user) {
+    return user.name().equals(accountIds.get(user.name()))
+        && user.createdAt() instanceof Instant createdAt
+        && removals.get(user.name()) instanceof Removal removal
+        && createdAt.isBefore(removal.removedAt());
+  }
+
+  /**
+   * Adds what {@code peer} saw before {@code startTime}, which this planner may have missed. A name
+   * that is only missing from the peer's file is no reuse.
+   */
+  NameHistory mergeHistory(NameHistory peer, Instant startTime) {
+    Map<String, Removal> nextRemovals = new HashMap<>(removals);
+    peer.removals.forEach(
+        (name, removal) -> {
+          if (removal.reusedAt() != null && removal.removedAt().isBefore(startTime)) {
+            nextRemovals.merge(
+                name,
+                removal,
+                (own, other) ->
+                    own.reusedAt() != null && other.removedAt().isAfter(own.reusedAt())
+                        ? other
+                        : own);
+          }
+        });
+    boolean adoptsPeriod =
+        Instant.EPOCH.equals(unauthenticatedUntil) && peer.unauthenticatedUntil != null;
+    return new NameHistory(
+        accountIds, nextRemovals, adoptsPeriod ? peer.unauthenticatedUntil : unauthenticatedUntil);
+  }
+
+  /** Returns the account that owns a view which stores {@code owner} and {@code creationTime}. */
+  String resolveOwner(String owner, Instant creationTime) {
+    if (unauthenticatedUntil == null || !AccountId.getUserName(owner).equals(owner)) {
+      return owner;
+    }
+    if (removals.get(owner) instanceof Removal removal
+        && !creationTime.isAfter(removal.removedAt())) {
+      return AccountId.formatId(owner, Instant.EPOCH);
+    }
+    String accountId = accountIds.getOrDefault(owner, owner);
+    return !accountId.equals(owner)
+            && (creationTime.isBefore(unauthenticatedUntil)
+                || creationTime.isAfter(Instant.parse(accountId.substring(owner.length() + 1))))
+        ? accountId
+        : owner;
+  }
+
+  /** Tests whether a query that ended at {@code finishedAt} may be one of an earlier account. */
+  boolean precedesReuse(String userName, Instant finishedAt) {
+    return removals.get(userName) instanceof Removal removal
+        && !finishedAt.isAfter(Objects.requireNonNullElse(removal.reusedAt(), removal.removedAt()));
+  }
+}

@@ -1,0 +1,36 @@
+package dev.shunter.server.security;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.shunter.server.security.NameHistory.Removal;
+import java.time.Instant;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** ADM17, on a planner that was not running when the users file changed. */
+class NameHistoryTest {
+  private static final NameHistory OWN_HISTORY =
+      new NameHistory(Map.of("ana", "ana", "bob", "bob"), Map.of(), Instant.EPOCH);
+  private static final NameHistory PEER_HISTORY =
+      new NameHistory(
+          Map.of("ana", "ana"),
+          Map.of(
+              "ana", new Removal(Instant.ofEpochSecond(20), Instant.ofEpochSecond(30)),
+              "bob", new Removal(Instant.ofEpochSecond(20), null)),
+          Instant.EPOCH);
+
+  @Test
+  void adoptsAReuseThatPrecedesItsStart() {
+    NameHistory merged = OWN_HISTORY.mergeHistory(PEER_HISTORY, Instant.ofEpochSecond(50));
+    assertThat(merged.resolveOwner("ana", Instant.ofEpochSecond(10))).isNotEqualTo("ana");
+    assertThat(merged.resolveOwner("ana", Instant.ofEpochSecond(40))).isEqualTo("ana");
+    assertThat(merged.precedesReuse("ana", Instant.ofEpochSecond(25))).isTrue();
+    assertThat(merged.resolveOwner("bob", Instant.ofEpochSecond(10))).isEqualTo("bob");
+  }
+
+  @Test
+  void ignoresARemovalThatItsOwnFileNeverHad() {
+    assertThat(OWN_HISTORY.mergeHistory(PEER_HISTORY, Instant.ofEpochSecond(5)))
+        .isEqualTo(OWN_HISTORY);
+  }
+}

@@ -111,7 +111,8 @@ final class FileWatcher implements AutoCloseable {
     }
   }
 
-  private static @Nullable Path findChangeInPlace(Map<Path, Map<String, Object>> earlierStates, Map<Path, Map<String, Object>> states) {
+  private static @Nullable Path findChangeInPlace(
+      Map<Path, Map<String, Object>> earlierStates, Map<Path, Map<String, Object>> states) {
     for (Map.Entry<Path, Map<String, Object>> state : states.entrySet()) {
       Map<String, Object> previous = earlierStates.getOrDefault(state.getKey(), state.getValue());
       if (!previous.equals(state.getValue())

@@ -1,9 +1,9 @@
 package dev.shunter.server;
 
-import dev.shunter.server.security.AccountRegistry;
 import dev.shunter.cluster.ClusterNode;
 import dev.shunter.executor.QueryExecutor;
 import dev.shunter.model.Model;
+import dev.shunter.server.account.AccountRegistry;
 import dev.shunter.server.activity.ClusterQueries;
 import dev.shunter.server.backend.BackendRegistry;
 import dev.shunter.server.query.QueryEngine;

@@ -1,6 +1,5 @@
 package dev.shunter.server;
 
-import dev.shunter.server.security.AccountRegistry;
 import dev.shunter.cluster.ClusterNode;
 import dev.shunter.cluster.ExplorationBudget;
 import dev.shunter.cluster.TlsFiles;
@@ -9,6 +8,7 @@ import dev.shunter.executor.QueryExecutor;
 import dev.shunter.model.Model;
 import dev.shunter.pgwire.PgServer;
 import dev.shunter.pgwire.PgServerOptions;
+import dev.shunter.server.account.AccountRegistry;
 import dev.shunter.server.activity.ClusterQueries;
 import dev.shunter.server.activity.NodeQueries;
 import dev.shunter.server.backend.BackendRegistry;

@@ -1,11 +1,10 @@
 package dev.shunter.server.backend;
 
-import com.google.common.collect.ArrayListMultimap;
-import com.google.common.collect.Multimaps;
-import com.google.common.collect.Multimap;
-import dev.shunter.sql.RelationName;
 import com.google.common.base.Throwables;
+import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Multimap;
+import com.google.common.collect.Multimaps;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.catalog.View;
 import dev.shunter.core.concurrent.WorkMeter;
@@ -22,6 +21,7 @@ import dev.shunter.server.catalog.ViewColumns;
 import dev.shunter.server.configuration.BackendConfiguration;
 import dev.shunter.server.query.BackendDirectory;
 import dev.shunter.server.system.SystemFunctions;
+import dev.shunter.sql.RelationName;
 import dev.shunter.sql.StatementAnalyzer;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -1,6 +1,5 @@
 package dev.shunter.server.backend;
 
-import dev.shunter.sql.RelationName;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.catalog.UnservedRelation;
@@ -8,6 +7,7 @@ import dev.shunter.core.connector.Discovery;
 import dev.shunter.core.connector.InferredSchema;
 import dev.shunter.core.connector.RelationFilter;
 import dev.shunter.executor.Backend;
+import dev.shunter.sql.RelationName;
 import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;

@@ -1,8 +1,5 @@
 package dev.shunter.server.session;
 
-import java.util.regex.Pattern;
-import dev.shunter.sql.RelationUse;
-import dev.shunter.sql.RelationName;
 import com.google.common.base.Suppliers;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.catalog.View;
@@ -14,6 +11,8 @@ import dev.shunter.pgwire.Session.TransactionStatus;
 import dev.shunter.server.NodeServices;
 import dev.shunter.server.catalog.Relation;
 import dev.shunter.sql.QueryTemplate;
+import dev.shunter.sql.RelationName;
+import dev.shunter.sql.RelationUse;
 import dev.shunter.sql.Statement;
 import dev.shunter.sql.StatementText;
 import dev.shunter.sql.UndefinedColumnException;
@@ -25,6 +24,7 @@ import java.util.Locale;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -118,7 +118,10 @@ final class SessionAnalysis {
     services.backends().refreshTables(findMentionedBackends(text));
   }
 
-  /** Discovers the new tables that precede a relation of {@code template} in the search path. Returns false if there can be none. */
+  /**
+   * Discovers the new tables that precede a relation of {@code template} in the search path.
+   * Returns false if there can be none.
+   */
   boolean discoverShadowingTables(QueryTemplate template) {
     List<String> searchPath = session.getSearchPath();
     List<RelationName> skippedNames = new ArrayList<>(0);

@@ -45,7 +45,10 @@ public final class SessionManager implements SessionFactory, AutoCloseable {
   public SessionManager(NodeServices services, Consumer<StatementOutcome> outcomeListener) {
     this.services = services;
     viewStore =
-        new ViewStore(services.cluster().getDefinitionStore(), services.backends()::getCatalog, services.accounts());
+        new ViewStore(
+            services.cluster().getDefinitionStore(),
+            services.backends()::getCatalog,
+            services.accounts());
     clients = services.executor().getClientLoad();
     nodeConnectionLimit = services.configuration().getConfiguration().listen().maxConnections();
     this.outcomeListener = outcomeListener;

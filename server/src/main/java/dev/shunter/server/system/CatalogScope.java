@@ -1,6 +1,5 @@
 package dev.shunter.server.system;
 
-import dev.shunter.core.function.AsciiOnlyFunction;
 import com.google.common.collect.Sets;
 import dev.shunter.core.expression.Column;
 import dev.shunter.core.expression.ComparisonOperator;
@@ -15,6 +14,7 @@ import dev.shunter.core.expression.Expression.Literal;
 import dev.shunter.core.expression.Expression.Or;
 import dev.shunter.core.expression.Expression.Parameter;
 import dev.shunter.core.expression.Expressions;
+import dev.shunter.core.function.AsciiOnlyFunction;
 import dev.shunter.core.plan.JoinKind;
 import dev.shunter.core.plan.PlanNode;
 import dev.shunter.core.plan.Plans;
@@ -28,6 +28,7 @@ import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -85,7 +86,8 @@ final class CatalogScope {
     return switch (node) {
       case PlanNode.Scan scan -> !scan.table().name().equals(tableName) || limited.contains(scan);
       case PlanNode.Limit limit ->
-          areScansLimited(limit.input(), tableName, Sets.filter(limited, Integer.class::isInstance));
+          areScansLimited(
+              limit.input(), tableName, Sets.filter(limited, Integer.class::isInstance));
       default ->
           Plans.getChildren(node).stream().allMatch(child -> checkScans(child, tableName, limited));
     };
@@ -95,10 +97,24 @@ final class CatalogScope {
     switch (node) {
       case PlanNode.Scan scan -> addScanRules(scan, rules);
       case PlanNode.Filter filter -> addConditionRules(filter.predicate(), node.columns(), rules);
-      case PlanNode.Project project ->
-          project
-              .assignments()
-              .forEach(each -> addEquivalence(each.column(), getTerm(each.expression()), rules));
+      case PlanNode.Project project -> {
+        for (var assignment : project.assignments()) {
+          addEquivalence(assignment.column(), getTerm(assignment.expression()), rules);
+          addConstantRule(Stream.of(assignment.expression()), assignment.column(), rules);
+        }
+      }
+      case PlanNode.Values(var columns, var rows) ->
+          IntStream.range(0, columns.size())
+              .forEach(
+                  index ->
+                      addConstantRule(
+                          rows.stream().map(row -> row.get(index)), columns.get(index), rules));
+      case PlanNode.Expand expand ->
+          expand.generators().stream()
+              .filter(each -> each.function().getName().equals("pg_partition_ancestors"))
+              .forEach(
+                  each ->
+                      addConstantRule(each.arguments().stream(), each.outputs().getFirst(), rules));
       case PlanNode.Join join when join.kind() != JoinKind.FULL -> {
         List<Column> filteredColumns = new ArrayList<>(join.right().columns());
         if (join.kind() == JoinKind.INNER || join.kind() == JoinKind.SEMI) {
@@ -133,6 +149,12 @@ final class CatalogScope {
                 }
               });
       default -> {}
+    }
+  }
+
+  private void addConstantRule(Stream<Expression> sources, Column column, List<Rule> rules) {
+    if (sources.map(this::findValue).allMatch(this::isDiscoveredValue)) {
+      rules.add(new Rule(List.of(), column));
     }
   }
 
@@ -176,7 +198,8 @@ final class CatalogScope {
               .collect(Collectors.toSet());
       case Or(var operands) ->
           operands.stream().map(this::findLimitedTerms).reduce(Sets::intersection).orElseThrow();
-      case Comparison(var operator, var left, var right) when operator == ComparisonOperator.EQUAL ->
+      case Comparison(var operator, var left, var right)
+          when operator == ComparisonOperator.EQUAL ->
           isDiscoveredValue(findValue(right))
               ? Set.of(getTerm(left))
               : isDiscoveredValue(findValue(left)) ? Set.of(getTerm(right)) : Set.of();

@@ -33,14 +33,16 @@ final class ShunterTables {
             14_001,
             QueryRecord.class,
             session ->
-                QueryRows.createFinishedRows(session,
+                QueryRows.createFinishedRows(
+                    session,
                     getQueries(session).listRecent(createFilter(session), session::addWarning))),
         SystemTable.createFromRows(
             "shunter.local_queries",
             14_020,
             QueryRecord.class,
             session ->
-                QueryRows.createFinishedRows(session,
+                QueryRows.createFinishedRows(
+                    session,
                     getQueries(session)
                         .getLocal()
                         .listRecent(createFilter(session, CLUSTER_ROW_LIMIT))
@@ -61,7 +63,12 @@ final class ShunterTables {
                 getQueries(session)
                     .listArchived(createFilter(session), session::addWarning)
                     .stream()
-                    .filter(query -> session.getServices().accounts().canSeeQuery(session.getUser(), query.finishedAt()))
+                    .filter(
+                        query ->
+                            session
+                                .getServices()
+                                .accounts()
+                                .canSeeQuery(session.getUser(), query.finishedAt()))
                     .toList()),
         createTable("plans", 14_002, PlanRow.class, node -> node.engine().listPlans()),
         createTable("costs", 14_003, CostRow.class, node -> node.engine().listCosts()),

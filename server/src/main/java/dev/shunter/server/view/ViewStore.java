@@ -1,6 +1,5 @@
 package dev.shunter.server.view;
 
-import dev.shunter.server.security.AccountRegistry;
 import dev.shunter.cluster.DefinitionStore;
 import dev.shunter.cluster.Definitions;
 import dev.shunter.cluster.NoQuorumException;
@@ -8,6 +7,7 @@ import dev.shunter.core.catalog.View;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
 import dev.shunter.core.text.Quoting;
+import dev.shunter.server.account.AccountRegistry;
 import dev.shunter.server.catalog.CatalogSnapshot;
 import dev.shunter.server.peer.Json;
 import dev.shunter.sql.RelationName;
@@ -36,7 +36,8 @@ public final class ViewStore {
   private final AccountRegistry accounts;
   private volatile Snapshot snapshot;
 
-  public ViewStore(DefinitionStore store, Supplier<CatalogSnapshot> baseCatalog, AccountRegistry accounts) {
+  public ViewStore(
+      DefinitionStore store, Supplier<CatalogSnapshot> baseCatalog, AccountRegistry accounts) {
     this.accounts = accounts;
     this.store = store;
     this.baseCatalog = baseCatalog;
@@ -118,7 +119,9 @@ public final class ViewStore {
         views.put(new RelationName(view.schema(), view.name()), view);
       }
       CatalogSnapshot base = baseCatalog.get();
-      snapshot = new Snapshot(definitions, accountRevision, views, base, base.withCreatedViews(views.values()));
+      snapshot =
+          new Snapshot(
+              definitions, accountRevision, views, base, base.withCreatedViews(views.values()));
     }
     return snapshot;
   }

@@ -1,12 +1,12 @@
 package dev.shunter.server.security;
 
-import dev.shunter.server.MemoryBackend;
 import static dev.shunter.server.TestNode.PASSWORD;
 import static dev.shunter.server.TestNode.catchState;
 import static dev.shunter.server.TestNode.runSql;
 import static dev.shunter.server.TestNode.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.shunter.server.MemoryBackend;
 import dev.shunter.server.TestNode;
 import java.io.StringWriter;
 import java.nio.file.Files;

@@ -1,6 +1,5 @@
 package dev.shunter.server.system;
 
-import java.sql.DatabaseMetaData;
 import static dev.shunter.server.TestNode.BASE_CONFIGURATION;
 import static dev.shunter.server.TestNode.catchState;
 import static dev.shunter.server.TestNode.runSql;
@@ -10,6 +9,7 @@ import dev.shunter.server.MemoryBackend;
 import dev.shunter.server.TestNode;
 import java.nio.file.Path;
 import java.sql.Connection;
+import java.sql.DatabaseMetaData;
 import java.sql.SQLException;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -121,6 +121,7 @@ class PartialCatalogTest {
   @ValueSource(
       strings = {
         "SELECT 1 FROM pg_tables WHERE schemaname LIKE 'sales%'",
+        "SELECT count(*) FROM pg_constraint WHERE confrelid IN (SELECT pg_partition_ancestors('sales.orders') UNION ALL VALUES ('sales.orders'::regclass))",
         "SELECT 1 FROM pg_tables WHERE schemaname ~ '^(sales|team)$'",
         "SELECT 1 FROM pg_tables WHERE schemaname = 'sales' OR schemaname = 'team'",
         "SELECT 1 FROM pg_class WHERE relnamespace = (SELECT oid FROM pg_namespace WHERE nspname = 'sales')",

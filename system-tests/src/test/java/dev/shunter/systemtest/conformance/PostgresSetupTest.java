@@ -1,10 +1,10 @@
 package dev.shunter.systemtest.conformance;
 
-import dev.shunter.core.connector.Connector;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.shunter.core.connector.BackendSession;
+import dev.shunter.core.connector.Connector;
 import dev.shunter.core.connector.SnapshotChangedException;
 import dev.shunter.systemtest.conformance.ConnectorHarness.BoundFragment;
 import dev.shunter.testing.KnownBug;
@@ -106,10 +106,9 @@ final class PostgresSetupTest {
     try (ConnectorHarness harness = server.createHarness(Map.of()).discoverTables()) {
       server.executeStatement("CREATE SCHEMA \"Late\"; CREATE TABLE \"Late\".\"A'b\" (id int)");
       Connector connector = harness.getConnector();
-      String backend = harness.discoverTables().getTable("A'b").backend();
-      assertThat(connector.mayHaveRelation(backend + "_Late", "A'b")).isTrue();
-      assertThat(connector.mayHaveRelation(backend, "A'b")).isFalse();
-      assertThat(connector.mayHaveRelation(backend + "_Late", "a'b")).isFalse();
+      assertThat(connector.mayHaveRelation("shop_Late", "A'b")).isTrue();
+      assertThat(connector.mayHaveRelation("shop", "A'b")).isFalse();
+      assertThat(connector.mayHaveRelation("shop_Late", "a'b")).isFalse();
     }
   }
 }

@@ -1,6 +1,5 @@
 package dev.shunter.connector.postgresql;
 
-import java.util.Arrays;
 import dev.shunter.connector.postgresql.wire.WireBackend;
 import dev.shunter.connector.postgresql.wire.WireStatement;
 import dev.shunter.connector.sql.RowCollector.Row;
@@ -15,6 +14,7 @@ import dev.shunter.core.connector.RelationFilter;
 import dev.shunter.core.type.Type;
 import dev.shunter.core.type.TypeKind;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;

@@ -1,8 +1,8 @@
-package dev.shunter.server.security;
+package dev.shunter.server.account;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.shunter.server.security.NameHistory.Removal;
+import dev.shunter.server.account.NameHistory.Removal;
 import java.time.Instant;
 import java.util.Map;
 import org.junit.jupiter.api.Test;

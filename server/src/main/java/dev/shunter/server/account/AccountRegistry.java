@@ -1,13 +1,13 @@
-package dev.shunter.server.security;
+package dev.shunter.server.account;
 
-import java.time.temporal.ChronoUnit;
-import java.util.concurrent.atomic.AtomicLong;
 import dev.shunter.cluster.ClusterNode;
 import dev.shunter.cluster.storage.DurableFiles;
 import dev.shunter.core.catalog.View;
 import dev.shunter.server.PeriodicTask;
 import dev.shunter.server.activity.ClusterCall;
 import dev.shunter.server.peer.Json;
+import dev.shunter.server.security.User;
+import dev.shunter.server.security.UserDirectory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -15,9 +15,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

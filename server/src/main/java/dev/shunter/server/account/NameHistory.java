@@ -1,6 +1,8 @@
-package dev.shunter.server.security;
+package dev.shunter.server.account;
 
 import dev.shunter.server.catalog.AccountId;
+import dev.shunter.server.security.User;
+import dev.shunter.server.security.UserDirectory;
 import java.time.Instant;
 import java.util.HashMap;
 import java.util.Map;

@@ -12,6 +12,15 @@
         <replica><host>127.0.0.1</host><port>%5$d</port><user>shard</user></replica>
       </shard>
     </main>
+    <fixed>
+      <shard><replica><host>127.0.0.1</host><port>%4$d</port><user>read_only</user></replica></shard>
+    </fixed>
+    <mixed>
+      <shard>
+        <replica><host>127.0.0.1</host><port>%4$d</port></replica>
+        <replica><host>127.0.0.1</host><port>%5$d</port><user>read_only</user></replica>
+      </shard>
+    </mixed>
     <limited>
       <shard><replica><host>127.0.0.1</host><port>%4$d</port><user>read_only_shard</user></replica></shard>
     </limited>

@@ -13,7 +13,7 @@
         <replica><host>127.0.0.1</host><port>%2$d</port><default_database>shard2</default_database></replica>
       </shard>
     </shards>
-    <!-- The server reads these shards without a connection, whose reset would end clickhouse-local. -->
+    <!-- The server reads these shards without a connection. -->
     <local_shards>
       <shard><replica><host>127.0.0.1</host><port>%2$d</port></replica></shard>
       <shard><replica><host>127.0.0.1</host><port>%2$d</port></replica></shard>

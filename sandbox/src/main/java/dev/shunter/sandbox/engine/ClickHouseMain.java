@@ -1,5 +1,8 @@
 package dev.shunter.sandbox.engine;
 
+import java.util.ArrayList;
+import java.util.List;
+import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
@@ -11,6 +14,9 @@ import java.nio.file.Path;
 
 /** Runs clickhouse-local from chDB's library. Takes the library's path and then its options. */
 public final class ClickHouseMain {
+  private static final int O_RDWR = 2;
+  private static final int STDIN_FILENO = 0;
+
   private ClickHouseMain() {}
 
   public static void main(String[] arguments) throws Throwable {
@@ -27,18 +33,31 @@ public final class ClickHouseMain {
             .downcallHandle(
                 library.findOrThrow("chdb_result_error"),
                 FunctionDescriptor.of(ValueLayout.ADDRESS, ValueLayout.ADDRESS));
-    MemorySegment argumentVector = arena.allocate(ValueLayout.ADDRESS, arguments.length + 1L);
-    for (int index = 0; index < arguments.length; index++) {
-      argumentVector.setAtIndex(
-          ValueLayout.ADDRESS,
-          index,
-          arena.allocateFrom(index == 0 ? "clickhouse" : arguments[index]));
+    // Only in interactive mode does clickhouse-local 26.7 survive an error of a connection.
+    redirectInputToTerminal();
+    List<String> commandLine = new ArrayList<>(List.of("clickhouse", "--interactive"));
+    commandLine.addAll(List.of(arguments).subList(1, arguments.length));
+    MemorySegment argumentVector = arena.allocate(ValueLayout.ADDRESS, commandLine.size() + 1L);
+    for (int index = 0; index < commandLine.size(); index++) {
+      argumentVector.setAtIndex(ValueLayout.ADDRESS, index, arena.allocateFrom(commandLine.get(index)));
     }
-    MemorySegment result =
-        (MemorySegment) runCommandLine.invokeExact(arguments.length, argumentVector);
+    MemorySegment result = (MemorySegment) runCommandLine.invokeExact(commandLine.size(), argumentVector);
     MemorySegment error = (MemorySegment) getError.invokeExact(result);
     if (!error.equals(MemorySegment.NULL)) {
       throw new IllegalStateException(error.reinterpret(Integer.MAX_VALUE).getString(0));
     }
+  }
+
+  private static void redirectInputToTerminal() throws Throwable {
+    int terminal = (int) findIntFunction("posix_openpt", ValueLayout.JAVA_INT).invokeExact(O_RDWR);
+    MethodHandle duplicate = findIntFunction("dup2", ValueLayout.JAVA_INT, ValueLayout.JAVA_INT);
+    if ((int) duplicate.invokeExact(terminal, STDIN_FILENO) < 0) {
+      throw new IOException("could not open a pseudoterminal as the standard input");
+    }
+  }
+
+  private static MethodHandle findIntFunction(String name, ValueLayout... parameters) {
+    Linker linker = Linker.nativeLinker();
+    return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), FunctionDescriptor.of(ValueLayout.JAVA_INT, parameters));
   }
 }

@@ -1,5 +1,11 @@
 package dev.shunter.systemtest.conformance;
 
+import dev.shunter.core.error.SqlState;
+import dev.shunter.core.error.SqlException;
+import org.junit.jupiter.params.provider.CsvSource;
+import java.util.HashMap;
+import java.nio.charset.StandardCharsets;
+import java.net.Socket;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -141,9 +147,6 @@ final class ClickHouseClusterTest {
     try (ConnectorHarness own = createHarness("default")) {
       assertThatThrownBy(() -> own.readRows("SELECT sum(v) FROM d"))
           .hasMessageContaining("TOO_MANY_ROWS");
-    } finally {
-      // The error can end a shard's clickhouse-local.
-      stopServers();
     }
   }
 
@@ -281,9 +284,26 @@ final class ClickHouseClusterTest {
     }
   }
 
-  /** A KILL QUERY that resets the connection to a shard ends that shard's clickhouse-local. */
+  /** KA9 and REL24: a failed statement resets its connections to shards in this way. */
   @Test
-  @KnownBug(id = "KA9", symptom = "backend \"store\"", isIntermittent = true)
+  void keepsAShardRunningWhenItsConnectionIsReset() throws Exception {
+    ClickHouseServer shard = servers.get(1);
+    int nativePort = Integer.parseInt(shard.executeStatement("SELECT tcpPort()").strip());
+    // The Hello packet of protocol revision 1, for the default user.
+    byte[] hello = "\0\1x\1\1\1\0\7default\0".getBytes(StandardCharsets.US_ASCII);
+    for (int index = 0; index < 200; index++) {
+      try (Socket socket = new Socket(HOST, nativePort)) {
+        socket.setSoLinger(true, 0);
+        socket.setSoTimeout(30_000);
+        socket.getOutputStream().write(hello);
+        assertThat(socket.getInputStream().read()).as("the type of the server's Hello").isZero();
+      }
+    }
+    assertThat(shard.executeStatement("SELECT 1")).isEqualTo("1\n");
+  }
+
+  /** KA9. */
+  @Test
   void keepsShardsRunningWhenStatementsAreCancelled() throws Exception {
     executeOnAll("INSERT INTO @.t VALUES (1, 1)");
     executeOn(0, "CREATE TABLE @.d2 AS @.d ENGINE = Distributed(remote, @, t)");
@@ -297,9 +317,77 @@ final class ClickHouseClusterTest {
         }
       }
       assertThat(own.readRows("SELECT sum(v) FROM d2")).containsExactly("2");
-    } finally {
-      // A server can still be in the middle of its crash.
-      stopServers();
+    }
+  }
+
+  /** REL4: the shard ignores the settings that disable its index. */
+  @Test
+  void findsEveryMatchingRowOnAReadOnlyShard() throws Exception {
+    createReadOnlyShard();
+    executeOn(1, "ALTER TABLE @.t ADD INDEX i v TYPE set(100) GRANULARITY 4", "INSERT INTO @.t SELECT number, number % 3 FROM numbers(300)");
+    try (ConnectorHarness own = createHarness("default")) {
+      assertThat(own.readRows("SELECT count(*) FROM fixed WHERE v IN (1, NULL)")).containsExactly("100");
+    }
+  }
+
+  /** REL4: only the second replica ignores the settings that disable its index. */
+  @Test
+  void noticesAFailoverToAReadOnlyReplica() throws Exception {
+    executeOnAll("ALTER TABLE @.t ADD INDEX i v TYPE set(100) GRANULARITY 4", "INSERT INTO @.t SELECT number, number % 3 FROM numbers(300)");
+    executeOn(0, "CREATE TABLE @.mixed AS @.d ENGINE = Distributed(mixed, @, t)");
+    try (ConnectorHarness own = createHarness("default")) {
+      servers.get(1).getProcess().kill();
+      String query = "SELECT count(*) FROM mixed WHERE v IN (1, NULL)";
+      assertThatThrownBy(() -> own.readRows(query)).hasMessageContaining("has changed");
+      assertThat(readAfterDiscovery(own, query)).containsExactly("100");
+    }
+  }
+
+  /** REL4: the shard ignores the table filter that would hide the insert. */
+  @Test
+  void noticesAnInsertBelowAViewOnAReadOnlyShard() throws Exception {
+    createReadOnlyShard();
+    executeOn(0, "CREATE VIEW @.fixed_view AS SELECT k FROM @.fixed");
+    executeOn(1, "SYSTEM STOP MERGES @.t", "INSERT INTO @.t VALUES (1, 1)");
+    try (ConnectorHarness own = createHarness("default");
+        BackendSession session = own.openSession(true, 1)) {
+      BoundFragment count = own.prepareQuery("SELECT count(*) FROM fixed_view");
+      assertThat(count.readRows(session)).containsExactly("1");
+      executeOn(1, "INSERT INTO @.t VALUES (2, 2)");
+      assertThatThrownBy(() -> count.readRows(session)).isInstanceOf(SnapshotChangedException.class);
+    }
+  }
+
+  /** REL1. */
+  @ParameterizedTest
+  @CsvSource({"d, d", "d, viewed", "viewed, viewed"})
+  void noticesAFailoverToALaggingReplicaDespiteAVersionColumn(String versioned, String relation) throws Exception {
+    executeOnAll("INSERT INTO @.t VALUES (1, 1)");
+    executeOn(1, "INSERT INTO @.t VALUES (2, 2)");
+    try (ConnectorHarness own = createHarness(Map.of("version_columns", Map.of(versioned, "v")));
+        BackendSession session = own.openSession(true, 1)) {
+      BoundFragment count = own.prepareQuery("SELECT count(*) FROM " + relation);
+      assertThat(count.readRows(session)).containsExactly("3");
+      servers.get(1).getProcess().kill();
+      assertThatThrownBy(() -> count.readRows(session)).isInstanceOf(SnapshotChangedException.class);
+    }
+  }
+
+  /** REL1: the second shard lags behind the first, and catches up during the query. */
+  @ParameterizedTest
+  @CsvSource({"default, d, d", "read_only, d, d", "default, d, viewed", "default, viewed, viewed"})
+  void hidesTheRowsThatAReplicaReceivesLate(String user, String versioned, String relation) throws Exception {
+    executeOn(0, "INSERT INTO @.t VALUES (3, 3)");
+    executeOn(1, "INSERT INTO @.t VALUES (1, 1)");
+    try (ConnectorHarness own = createHarness(Map.of("user", user, "version_columns", Map.of(versioned, "v")));
+        BackendSession session = own.openSession(true, 1)) {
+      BoundFragment sum = own.prepareQuery("SELECT sum(k) FROM " + relation);
+      assertThat(sum.readRows(session)).containsExactly("4");
+      executeOn(1, "INSERT INTO @.t VALUES (2, 2)");
+      executeOn(0, "INSERT INTO @.t VALUES (4, 4)");
+      executeOnAll("OPTIMIZE TABLE @.t FINAL");
+      assertThat(sum.readRows(session)).containsExactly("4");
+      session.verifySnapshot();
     }
   }
 
@@ -337,6 +425,23 @@ final class ClickHouseClusterTest {
     }
   }
 
+  private void createReadOnlyShard() throws Exception {
+    executeOn(0, "CREATE TABLE @.fixed AS @.d ENGINE = Distributed(fixed, @, t)");
+  }
+
+  /** As a planner, repeats the discovery while a slow shard leaves the catalog outdated. */
+  private static List<String> readAfterDiscovery(ConnectorHarness own, String query) {
+    for (int attemptCount = 1; ; attemptCount++) {
+      try {
+        return own.discoverTables().readRows(query);
+      } catch (SqlException exception) {
+        if (exception.getState() != SqlState.SERIALIZATION_FAILURE || attemptCount == 10) {
+          throw exception;
+        }
+      }
+    }
+  }
+
   private void createReplacedRows() throws Exception {
     executeOnAll(
         "CREATE TABLE @.r" + COLUMNS + "ENGINE = ReplacingMergeTree ORDER BY k",
@@ -346,21 +451,14 @@ final class ClickHouseClusterTest {
   }
 
   private ConnectorHarness createHarness(String user) {
+    return createHarness(Map.of("user", user));
+  }
+
+  private ConnectorHarness createHarness(Map<String, Object> overrides) {
     int port = servers.getFirst().getAddress().port();
-    return new ConnectorHarness(
-            ConformanceData.BACKEND,
-            Map.of(
-                "type",
-                "clickhouse",
-                "host",
-                HOST,
-                "port",
-                port,
-                "database",
-                database,
-                "user",
-                user))
-        .discoverTables();
+    Map<String, Object> configuration = new HashMap<>(Map.of("type", "clickhouse", "host", HOST, "port", port, "database", database));
+    configuration.putAll(overrides);
+    return new ConnectorHarness(ConformanceData.BACKEND, configuration).discoverTables();
   }
 
   private void executeOnAll(String... statements) throws Exception {

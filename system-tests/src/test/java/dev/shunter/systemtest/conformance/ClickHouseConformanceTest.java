@@ -61,8 +61,8 @@ final class ClickHouseConformanceTest extends ConnectorConformance {
         .isNull();
   }
 
+  /** HIST14. */
   @Test
-  @KnownBug(id = "HIST14", symptom = "the statement on the dropped connection ends")
   void recoversFromOneDroppedConnection() throws Exception {
     assertRecoveryFromOneDroppedConnection();
   }

@@ -1,5 +1,9 @@
 package dev.shunter.systemtest.conformance;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import javax.net.ServerSocketFactory;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -218,6 +222,61 @@ final class ClickHousePruningTest extends ClickHouseFixture {
       long earlierCount = countSelectedRows();
       assertThat(own.readRows("SELECT x FROM t WHERE k = 7 AND x > 0")).containsExactly("7");
       assertThat(own.readRows("SELECT y FROM viewed WHERE k = 7")).containsExactly("14");
+      assertThat(countSelectedRows() - earlierCount).isLessThan(50_000);
+    }
+  }
+
+  /**
+   * REL4. The condition cache of clickhouse-local has no capacity, so the test compares the
+   * conditions on the scan in the plans of two equal queries. They are the keys of that cache.
+   */
+  @ParameterizedTest
+  @ValueSource(strings = {"t WHERE v = 7", "t WHERE k = 7 AND v = 7", "viewed WHERE k < 9 AND v = 7"})
+  void neverRepeatsAConditionThatTheConditionCacheCouldAnswer(String clause) throws Exception {
+    createDatabase(
+        "CREATE TABLE @.t (k Int32, v Int32) ORDER BY k AS SELECT number, number FROM numbers(100)",
+        "CREATE VIEW @.viewed AS SELECT k, v FROM @.t");
+    try (CuttingProxy proxy = new CuttingProxy(ServerSocketFactory.getDefault(), getServer().getAddress().port());
+        ConnectorHarness own = createHarness(Map.of("user", "read_only", "port", proxy.getPort()))) {
+      List<String> statements = new CopyOnWriteArrayList<>();
+      proxy.setInterceptor(
+          chunk -> {
+            if (chunk.contains("toTypeName")) {
+              statements.add(chunk.substring(chunk.indexOf("SELECT")));
+            }
+            return true;
+          });
+      for (int index = 0; index < 2; index++) {
+        assertThat(own.readRows("SELECT k FROM " + clause)).containsExactly("7");
+      }
+      assertThat(statements).hasSize(2);
+      List<String> conditions = new ArrayList<>();
+      for (String statement : statements) {
+        String plan = executeStatement("EXPLAIN actions = 1 " + statement);
+        plan.substring(Math.max(0, plan.lastIndexOf("Limit")))
+            .lines()
+            .filter(line -> line.contains("ilter column"))
+            .forEach(conditions::add);
+      }
+      assertThat(conditions).doesNotHaveDuplicates();
+    }
+  }
+
+  /** REL4. */
+  @ParameterizedTest
+  @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+      String | toString(number) | k = '7'
+      LowCardinality(String) | toString(number) | k IN ('7', 'it''s', NULL)
+      UUID | reinterpretAsUUID(toUInt128(number)) | k = '00000000-0000-0007-0000-000000000000'
+      UInt64 | number | k IN (7, -1)
+      Int64 | number | k > 6 AND k < 8
+      DateTime64(3) | number + 1700000000 | k = '2023-11-14 22:13:27+00'
+      """)
+  void prunesByKeysDespiteTheConditionCache(String type, String value, String condition) throws Exception {
+    createDatabase("CREATE TABLE @.t (k %s, v Int32) ORDER BY k AS SELECT %s, number FROM numbers(300000)".formatted(type, value));
+    try (ConnectorHarness own = createHarness(Map.of("user", "read_only"))) {
+      long earlierCount = countSelectedRows();
+      assertThat(own.readRows("SELECT v FROM t WHERE " + condition)).containsExactly("7");
       assertThat(countSelectedRows() - earlierCount).isLessThan(50_000);
     }
   }

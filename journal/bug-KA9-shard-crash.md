@@ -1,19 +1,16 @@
-# KA9, REL24: statements could end a shard (partly fixed)
+# KA9, REL24: statements could end a shard
 
-**Found by** a failing test of the discovery.
+**Found by** a failing test of the discovery, and by independent testing of views over Distributed tables beside inserts.
 
 **Symptom.** clickhouse-local 26.7 ended with an uncaught "Connection reset by peer".
 
-**Cause.** A failed or cancelled statement resets its connections to shards. clickhouse-local does not catch that on an idle connection. A full server was not available for tests.
+**Cause.** A failed or cancelled statement resets its connections to shards. Unless it is interactive, clickhouse-local installs an error handler that ends the process on any exception of a connection
+(ClickHouse's issue 115666, fixed by its pull request 115715). clickhouse-server logs the exception instead. Three resets of a bare socket ended the process, without Shunter.
 
-**Fix.** The discovery reads each shard's row of `system.tables`, through a `RIGHT JOIN ... ON 0` with the Distributed table. Unlike `cluster()`, that needs no further grant.
-The failing probe remains only for nested forwarding engines and table functions. A cancelled statement on shards runs until `KILL QUERY`, 200 ms later:
-600 closed connections ended both shards with `cancel_http_readonly_queries_on_client_close`, and none without. Cancellations on a loaded machine still ended a shard,
-since `KILL QUERY` and a write to the closed connection fail the statement too.
-
-**REL24** is probably the same defect, and is open. Independent testing of the ClickHouse fixes read two views or Merge tables over Distributed tables beside inserts, and a shard aborted within 48 seconds in 5 of 5 runs.
-By reading, the assertion that fails a statement after an insert resets its connections to shards. That was not isolated, and it has no test of its own.
+**Fix.** The sandbox starts clickhouse-local with `--interactive` and a pseudoterminal as its input. No client can protect a clickhouse-local that was started otherwise.
+Earlier attempts made resets rarer, and remain: the discovery reads each shard's `system.tables` through a `RIGHT JOIN ... ON 0` instead of a failing probe, and a cancelled statement on shards runs until `KILL QUERY`.
+The sandbox also passes `--log-level`, without which the engine logged every statement at trace level.
 
 **Cost.** Cancelled statements on shards run for 200 ms longer.
 
-**Test.** `ClickHouseClusterTest.discoversRemoteShardsWithoutAFailingStatement`. `keepsShardsRunningWhenStatementsAreCancelled` is expected to fail at times.
+**Test.** `ClickHouseClusterTest.keepsAShardRunningWhenItsConnectionIsReset`, `keepsShardsRunningWhenStatementsAreCancelled` and `discoversRemoteShardsWithoutAFailingStatement`.

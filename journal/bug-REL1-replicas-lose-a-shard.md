@@ -8,8 +8,11 @@
 
 **Fix.** Statements set `load_balancing = in_order`. A constant condition, which a shard folds before it plans, fails on any replica but the one that listed the parts.
 `throwIf` was tried first: it is not evaluated on a replica without matching rows. Views over shards get the same condition as a table filter.
-A read-only user with random load balancing gets no pin, and may read such a table once per query. With `version_columns`, a failover to a lagging replica is still unseen.
+A read-only user with random load balancing gets no pin, and may read such a table once per query. 
 
-**Cost.** The first replica gets all load. Each query reads the shards' definitions once more. Not measured.
+With `version_columns`, the token of a Distributed table has the highest version of each replica, up to the highest of all that a subquery read first. The pin has the same replica check, and hides what a lagging
+replica receives later. A view cannot show replicas, so its declaration is ignored unless every shard is known to have one. A view over `cluster()` or `remote()` is taken at the declaration's word.
 
-**Test.** `ClickHouseClusterTest.readsEveryShardIfReplicasHaveDifferentParts` and `failsAStatementThatReachesAnotherReplica`.
+**Cost.** The first replica gets all load. Each query reads the shards' definitions once more. A version token on shards scans its column, and a lone statement needs one too. Not measured.
+
+**Test.** `ClickHouseClusterTest.readsEveryShardIfReplicasHaveDifferentParts`, `failsAStatementThatReachesAnotherReplica`, `noticesAFailoverToALaggingReplicaDespiteAVersionColumn` and `hidesTheRowsThatAReplicaReceivesLate`.

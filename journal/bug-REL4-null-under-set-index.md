@@ -7,8 +7,11 @@
 **Cause.** ClickHouse 26.7's `set` index drops every granule under a disjunction with a typed NULL.
 
 **Fix.** Every statement disables skipping indexes. For a user who may not, the scan is below a `LIMIT`, which no condition passes, and each query verifies that no index was added.
-The query condition cache is disabled too. It is inactive in clickhouse-local, so it could not be tested, and a read-only user still has it.
+The query condition cache is disabled too. A read-only user gets the `LIMIT` on every MergeTree table. Below it, key comparisons are repeated as `materialize(condition AND a random number)`:
+the primary index sees through that, and no other statement has the same condition. The cache has no capacity in clickhouse-local, so the test compares plans. A view's own conditions still reach the cache.
+A shard whose user is read-only ignores the settings, and table filters too. Discovery lists the ignored settings, each query verifies that list, and such a table gets the same `LIMIT`.
 
-**Cost.** Look-ups that relied on a skipping index read the whole column, and for a read-only user the whole table. Not measured.
+**Cost.** Look-ups that relied on a skipping index read the whole column, and for a read-only user the whole table. Below the `LIMIT`, there is no reading in key order, no pruning by a join's keys and no aggregation on shards. Not measured.
 
 **Test.** `ClickHousePruningTest.findsEveryMatchingRow`, on the table, a Merge table, a Distributed table and a view, also as a read-only user. `ClickHouseGeneratedPruningTest` compares generated filters with a plain scan.
+`neverRepeatsAConditionThatTheConditionCacheCouldAnswer`, and the three tests of read-only shards in `ClickHouseClusterTest`.

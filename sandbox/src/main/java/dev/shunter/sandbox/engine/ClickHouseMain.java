@@ -1,7 +1,5 @@
 package dev.shunter.sandbox.engine;
 
-import java.util.ArrayList;
-import java.util.List;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
@@ -11,6 +9,8 @@ import java.lang.foreign.SymbolLookup;
 import java.lang.foreign.ValueLayout;
 import java.lang.invoke.MethodHandle;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 
 /** Runs clickhouse-local from chDB's library. Takes the library's path and then its options. */
 public final class ClickHouseMain {
@@ -39,9 +39,11 @@ public final class ClickHouseMain {
     commandLine.addAll(List.of(arguments).subList(1, arguments.length));
     MemorySegment argumentVector = arena.allocate(ValueLayout.ADDRESS, commandLine.size() + 1L);
     for (int index = 0; index < commandLine.size(); index++) {
-      argumentVector.setAtIndex(ValueLayout.ADDRESS, index, arena.allocateFrom(commandLine.get(index)));
+      argumentVector.setAtIndex(
+          ValueLayout.ADDRESS, index, arena.allocateFrom(commandLine.get(index)));
     }
-    MemorySegment result = (MemorySegment) runCommandLine.invokeExact(commandLine.size(), argumentVector);
+    MemorySegment result =
+        (MemorySegment) runCommandLine.invokeExact(commandLine.size(), argumentVector);
     MemorySegment error = (MemorySegment) getError.invokeExact(result);
     if (!error.equals(MemorySegment.NULL)) {
       throw new IllegalStateException(error.reinterpret(Integer.MAX_VALUE).getString(0));
@@ -58,6 +60,8 @@ public final class ClickHouseMain {
 
   private static MethodHandle findIntFunction(String name, ValueLayout... parameters) {
     Linker linker = Linker.nativeLinker();
-    return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), FunctionDescriptor.of(ValueLayout.JAVA_INT, parameters));
+    return linker.downcallHandle(
+        linker.defaultLookup().findOrThrow(name),
+        FunctionDescriptor.of(ValueLayout.JAVA_INT, parameters));
   }
 }

@@ -77,6 +77,7 @@ public final class ClickHouseServer extends BackendServer {
                 "--config-file="
                     + LocalFiles.writeText(
                         address.directory().resolve("clickhouse.xml"), CONFIGURATION),
+                "--log-level=fatal",
                 "--listen_host=" + address.host(),
                 "--http_port=" + address.port(),
                 "--query=" + STARTUP_QUERIES)));

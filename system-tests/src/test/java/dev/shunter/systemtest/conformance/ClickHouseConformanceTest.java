@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.shunter.sandbox.Engines;
 import dev.shunter.sandbox.data.BackendKind;
 import dev.shunter.sandbox.engine.ClickHouseServer;
-import dev.shunter.testing.KnownBug;
 import java.io.IOException;
 import java.time.ZoneId;
 import java.util.Set;

@@ -1,19 +1,19 @@
 package dev.shunter.systemtest.conformance;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import javax.net.ServerSocketFactory;
-import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.ZoneOffset;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Stream;
+import javax.net.ServerSocketFactory;
 import org.assertj.core.api.SoftAssertions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -231,13 +231,16 @@ final class ClickHousePruningTest extends ClickHouseFixture {
    * conditions on the scan in the plans of two equal queries. They are the keys of that cache.
    */
   @ParameterizedTest
-  @ValueSource(strings = {"t WHERE v = 7", "t WHERE k = 7 AND v = 7", "viewed WHERE k < 9 AND v = 7"})
+  @ValueSource(
+      strings = {"t WHERE v = 7", "t WHERE k = 7 AND v = 7", "viewed WHERE k < 9 AND v = 7"})
   void neverRepeatsAConditionThatTheConditionCacheCouldAnswer(String clause) throws Exception {
     createDatabase(
         "CREATE TABLE @.t (k Int32, v Int32) ORDER BY k AS SELECT number, number FROM numbers(100)",
         "CREATE VIEW @.viewed AS SELECT k, v FROM @.t");
-    try (CuttingProxy proxy = new CuttingProxy(ServerSocketFactory.getDefault(), getServer().getAddress().port());
-        ConnectorHarness own = createHarness(Map.of("user", "read_only", "port", proxy.getPort()))) {
+    try (CuttingProxy proxy =
+            new CuttingProxy(ServerSocketFactory.getDefault(), getServer().getAddress().port());
+        ConnectorHarness own =
+            createHarness(Map.of("user", "read_only", "port", proxy.getPort()))) {
       List<String> statements = new CopyOnWriteArrayList<>();
       proxy.setInterceptor(
           chunk -> {
@@ -264,7 +267,11 @@ final class ClickHousePruningTest extends ClickHouseFixture {
 
   /** REL4. */
   @ParameterizedTest
-  @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
       String | toString(number) | k = '7'
       LowCardinality(String) | toString(number) | k IN ('7', 'it''s', NULL)
       UUID | reinterpretAsUUID(toUInt128(number)) | k = '00000000-0000-0007-0000-000000000000'
@@ -272,8 +279,11 @@ final class ClickHousePruningTest extends ClickHouseFixture {
       Int64 | number | k > 6 AND k < 8
       DateTime64(3) | number + 1700000000 | k = '2023-11-14 22:13:27+00'
       """)
-  void prunesByKeysDespiteTheConditionCache(String type, String value, String condition) throws Exception {
-    createDatabase("CREATE TABLE @.t (k %s, v Int32) ORDER BY k AS SELECT %s, number FROM numbers(300000)".formatted(type, value));
+  void prunesByKeysDespiteTheConditionCache(String type, String value, String condition)
+      throws Exception {
+    createDatabase(
+        "CREATE TABLE @.t (k %s, v Int32) ORDER BY k AS SELECT %s, number FROM numbers(300000)"
+            .formatted(type, value));
     try (ConnectorHarness own = createHarness(Map.of("user", "read_only"))) {
       long earlierCount = countSelectedRows();
       assertThat(own.readRows("SELECT v FROM t WHERE " + condition)).containsExactly("7");

@@ -2,6 +2,7 @@ package dev.shunter.systemtest.conformance;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.shunter.core.connector.BackendSession;
 import dev.shunter.core.connector.MaintenanceTask;
@@ -15,12 +16,15 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import javax.net.ServerSocketFactory;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Changes and faults at a chosen moment between the statements of the ClickHouse connector. */
@@ -39,6 +43,35 @@ final class ClickHouseRaceTest extends ClickHouseFixture {
       CompletableFuture.delayedExecutor(45, TimeUnit.SECONDS).execute(session::cancel);
       assertThat(own.prepareQuery("SELECT k FROM t").readRows(session)).containsExactly("1");
       assertThat(isLost).isTrue();
+    }
+  }
+
+  /** HIST14: the connection stops delivering before the statement, or before its result. */
+  @ParameterizedTest
+  @CsvSource({"default, marker", "read_only, toTypeName"})
+  void repeatsTheStatementOfADroppedConnection(String user, String firstLostText) throws Exception {
+    createDatabase("CREATE TABLE @.t ORDER BY k AS SELECT 'marker' AS k");
+    try (CuttingProxy proxy = createProxy();
+        ConnectorHarness own = createHarness(Map.of("port", proxy.getPort(), "user", user))) {
+      AtomicBoolean isLost = new AtomicBoolean();
+      proxy.setInterceptor(chunk -> !chunk.contains(firstLostText) || isLost.getAndSet(true));
+      assertThat(readWithHealthChecks(own, "SELECT k FROM t")).containsExactly("marker");
+      assertThat(isLost).isTrue();
+    }
+  }
+
+  /** HIST14. */
+  @ParameterizedTest
+  @ValueSource(strings = {"default", "read_only"})
+  void keepsTheConnectionOfASlowStatement(String user) throws Exception {
+    createDatabase("CREATE VIEW @.slow AS SELECT sleep(3) + sleep(2.5) AS k");
+    try (CuttingProxy proxy = createProxy();
+        ConnectorHarness own = createHarness(Map.of("port", proxy.getPort(), "user", user))) {
+      AtomicInteger statementCount = new AtomicInteger();
+      proxy.setInterceptor(
+          chunk -> !chunk.contains("toTypeName") || statementCount.incrementAndGet() > 0);
+      assertThat(readWithHealthChecks(own, "SELECT k FROM slow")).containsExactly("0");
+      assertThat(statementCount).hasValue(1);
     }
   }
 
@@ -209,6 +242,17 @@ final class ClickHouseRaceTest extends ClickHouseFixture {
       executeStatements("INSERT INTO @.t VALUES (2)", "OPTIMIZE TABLE @.t FINAL");
       session.verifySnapshot();
     }
+  }
+
+  private static List<String> readWithHealthChecks(ConnectorHarness own, String query)
+      throws Exception {
+    FutureTask<List<String>> rows = new FutureTask<>(() -> own.readRows(query));
+    Thread reader = Thread.startVirtualThread(rows);
+    for (int index = 0; index < 200 && !reader.join(Duration.ofMillis(250)); index++) {
+      // On a busy machine, a health check can time out.
+      var _ = catchThrowable(own.getConnector()::checkHealth);
+    }
+    return rows.get(0, TimeUnit.SECONDS);
   }
 
   private static void assertValidOrRetried(

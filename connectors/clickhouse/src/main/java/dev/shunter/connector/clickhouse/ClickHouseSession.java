@@ -110,7 +110,11 @@ final class ClickHouseSession implements BackendSession {
     if (!isMultiStatement
         && request.mappedLookups.isEmpty()
         && reads.size() <= 1
-        && reads.stream().allMatch(read -> read.source().isAtomic())) {
+        && reads.stream()
+            .allMatch(
+                read ->
+                    read.source().isAtomic()
+                        && !(read.source() instanceof Source.Versioned && readsShards(scans)))) {
       runStatement(request, Map.of(), sink);
       return;
     }
@@ -181,7 +185,7 @@ final class ClickHouseSession implements BackendSession {
 
   private void expectSources(List<FilteredScan> scans) {
     streamSources(scans).forEach(access -> snapshot.expectSource(access.source()));
-    if (streamSources(scans).anyMatch(access -> access.source() instanceof Source.ShardLayouts)) {
+    if (readsShards(scans)) {
       runner.preferKill();
     }
     for (FilteredScan filteredScan : scans) {
@@ -213,6 +217,10 @@ final class ClickHouseSession implements BackendSession {
     return reads;
   }
 
+  private static boolean readsShards(List<FilteredScan> scans) {
+    return streamSources(scans).anyMatch(access -> access.source() instanceof Source.ShardLayouts);
+  }
+
   private static Stream<SourceAccess> streamSources(List<FilteredScan> scans) {
     return scans.stream()
         .flatMap(scan -> ClickHouseTable.getHandle(scan.scan().table()).sources().stream());
@@ -236,7 +244,10 @@ final class ClickHouseSession implements BackendSession {
     if (arguments.splitCount() == 1 && request.scans.size() == 1 && arguments.tables().isEmpty()) {
       translator.addSettings(settings.listSmallScanSettings());
     }
-    request.scans.forEach(scan -> scan.addTemporalRanges(arguments.context(), translator));
+    for (FilteredScan scan : request.scans) {
+      scan.addTemporalRanges(arguments.context(), translator);
+      scan.addKeyComparisons(arguments.context(), translator);
+    }
     List<KeyLookup> unmappedLookups =
         new ArrayList<>(request.mappedLookups.isEmpty() ? request.unmappedLookups : List.of());
     for (KeyLookup lookup : request.mappedLookups) {

@@ -151,7 +151,8 @@ public final class ClickHouseCatalog {
                 TablePruning.analyzeRelation(
                     types,
                     resolver.listDependencies(definition),
-                    sources.needsTextIndexes(definition, accesses)),
+                    sources.needsTextIndexes(definition, accesses),
+                    resolver.hasInexactShards(definition)),
                 columns.stream()
                     .filter(row -> !row.getString(3).isEmpty())
                     .map(row -> row.getString(1))

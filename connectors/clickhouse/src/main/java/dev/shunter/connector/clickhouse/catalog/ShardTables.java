@@ -10,77 +10,106 @@ import dev.shunter.connector.sql.RowCollector.Row;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * The tables that a Distributed table reads, as its shards define them.
  *
  * @param isReplicaChoiceRandom whether consecutive statements reach different replicas of a shard
+ * @param ignoredSettings those that a shard's user may not change, although statements need it
  */
-record ShardTables(List<TableDefinition> definitions, boolean isReplicaChoiceRandom) {
+record ShardTables(
+    List<TableDefinition> definitions, boolean isReplicaChoiceRandom, Set<String> ignoredSettings) {
   /** Random load balancing chooses the same of two replicas this often in 1 of 32,768 cases. */
   private static final int RANDOM_READING_COUNT = 16;
 
   static ShardTables readFromShards(ClickHouseClient client, TableDefinition distributed) {
-    requireCompleteResults(client, distributed);
+    Set<String> ignoredSettings = new HashSet<>();
     String query =
         "SELECT _shard.*, %s FROM %s%s"
             .formatted(
                 Source.ScannedParts.REPLICA,
-                formatFromClause(distributed, TableDefinition.SELECT_LIST, client.getSettings()),
+                formatShardJoin(
+                    distributed,
+                    formatTableQuery(distributed, TableDefinition.SELECT_LIST),
+                    client.getSettings()),
                 client.getSettings().getOverrideClause());
     int readingCount = client.getSettings().isReplicaChoiceStable() ? 1 : RANDOM_READING_COUNT;
     List<Row> rows = new ArrayList<>();
     for (int index = 0; index < readingCount; index++) {
+      ignoredSettings.addAll(readIgnoredSettings(client, distributed));
       rows.addAll(client.queryTexts(query, TableDefinition.COLUMN_COUNT + 1));
     }
     long replicaCount =
         rows.stream().map(row -> row.getString(TableDefinition.COLUMN_COUNT)).distinct().count();
     return new ShardTables(
         rows.stream().map(TableDefinition::parseRow).distinct().toList(),
-        replicaCount * readingCount > rows.size());
+        replicaCount * readingCount > rows.size(),
+        Set.copyOf(ignoredSettings));
+  }
+
+  /** Tests whether a shard may prune, or evaluate a condition, by its own profile. */
+  boolean hasInexactScans() {
+    return !Set.of(ServerSettings.TABLE_FILTERS).containsAll(ignoredSettings);
+  }
+
+  boolean ignoresTableFilters() {
+    return ignoredSettings.contains(ServerSettings.TABLE_FILTERS);
   }
 
   /** A shard silently ignores the settings that its user may not change. */
-  private static void requireCompleteResults(ClickHouseClient client, TableDefinition distributed) {
+  private static List<String> readIgnoredSettings(
+      ClickHouseClient client, TableDefinition distributed) {
     String query =
         "SELECT _shard.name FROM "
             + formatShardJoin(
-                distributed, ServerSettings.formatIncompleteResultQuery(), client.getSettings())
+                distributed, ServerSettings.formatIgnoredSettingsQuery(), client.getSettings())
             + client.getSettings().getOverrideClause();
-    List<Row> rows = client.queryTexts(query, 1);
-    if (!rows.isEmpty()) {
-      throw new SqlException(
-          SqlState.FDW_ERROR,
-          "results could be stale or incomplete, because the profile on a shard of %s fixes %s"
-              .formatted(distributed.name(), rows.getFirst().getString(0)));
+    List<String> names = client.queryTexts(query, 1).stream().map(row -> row.getString(0)).toList();
+    for (String name : names) {
+      if (ServerSettings.isMandatory(name)) {
+        throw new SqlException(
+            SqlState.FDW_ERROR,
+            "results could be stale or incomplete, because the profile on a shard of %s fixes %s"
+                .formatted(distributed.name(), name));
+      }
     }
+    return names;
   }
 
-  /** Returns the assumption that the shards' tables keep their engines, keys and indexes. */
+  /**
+   * Returns the assumption that the shards keep their engines, keys and indexes, and ignore no
+   * other setting.
+   */
   Source.ShardLayouts createSource(TableDefinition distributed, ServerSettings settings) {
+    String query =
+        "%s UNION ALL SELECT name, name FROM (%s)"
+            .formatted(
+                formatTableQuery(
+                    distributed, "name, " + Aspect.LAYOUT.getExpression() + " AS _layout"),
+                ServerSettings.formatIgnoredSettingsQuery());
     return new Source.ShardLayouts(
         distributed.name(),
-        formatFromClause(
-            distributed, "name, " + Aspect.LAYOUT.getExpression() + " AS _layout", settings),
+        formatShardJoin(distributed, query, settings),
         Source.Assumption.createFingerprint(
-            definitions.stream().map(table -> table.createSource(Aspect.LAYOUT).fingerprint())));
+            Stream.concat(
+                definitions.stream().map(table -> table.createSource(Aspect.LAYOUT).fingerprint()),
+                ignoredSettings.stream())));
   }
 
   /** The configured server would fold {@code currentDatabase()} itself. */
-  private static String formatFromClause(
-      TableDefinition distributed, String selectList, ServerSettings settings) {
+  private static String formatTableQuery(TableDefinition distributed, String selectList) {
     List<String> arguments = distributed.listEngineArguments();
-    return formatShardJoin(
-        distributed,
-        "SELECT %s FROM system.tables WHERE name = %s AND %s"
-            .formatted(
-                selectList,
-                quoteText(arguments.get(2)),
-                arguments.get(1).isEmpty()
-                    ? "has(currentSchemas(materialize(true)), database)"
-                    : "database = " + quoteText(arguments.get(1))),
-        settings);
+    return "SELECT %s FROM system.tables WHERE name = %s AND %s"
+        .formatted(
+            selectList,
+            quoteText(arguments.get(2)),
+            arguments.get(1).isEmpty()
+                ? "has(currentSchemas(materialize(true)), database)"
+                : "database = " + quoteText(arguments.get(1)));
   }
 
   /**

@@ -1,6 +1,7 @@
 package dev.shunter.connector.clickhouse.catalog;
 
 import static dev.shunter.connector.clickhouse.format.Quoting.quoteName;
+import static dev.shunter.connector.clickhouse.format.Quoting.quoteText;
 
 import dev.shunter.connector.clickhouse.catalog.ClickHouseTable.RowMerging;
 import dev.shunter.connector.clickhouse.http.ClickHouseClient;
@@ -113,14 +114,23 @@ final class SourceResolver {
         policy.name(), _ -> UnlistedPolicies.mayReadTables(client.createCatalogRunner(), policy));
   }
 
-  /** The highest version on one replica says nothing about the rows of another. */
-  private boolean readsRandomReplicas(TableDefinition relation) {
-    return tables.listDependencies(relation) instanceof List<TableDefinition> dependencies
-        && dependencies.stream()
-            .anyMatch(
-                table ->
-                    table.engine().equals("Distributed")
-                        && tables.readShardTables(table).isReplicaChoiceRandom());
+  /**
+   * The highest version on one replica says nothing about the rows of another, and only a
+   * Distributed table itself shows which replica has a row.
+   */
+  private boolean canPinVersion(TableDefinition relation) {
+    return tables.listDistributedTables(relation).stream()
+        .noneMatch(
+            table ->
+                tables.readShardTables(table).isReplicaChoiceRandom()
+                    || (!table.equals(relation) && mayHaveReplicas(table)));
+  }
+
+  private boolean mayHaveReplicas(TableDefinition distributed) {
+    String query =
+        "SELECT '' FROM system.clusters WHERE cluster = %s HAVING max(replica_num) = 1"
+            .formatted(quoteText(distributed.listEngineArguments().getFirst()));
+    return client.queryTextsIfGranted(query, 1).isEmpty();
   }
 
   /** Returns the source that is read by {@code name}, and whose rows {@code storage} holds. */
@@ -227,12 +237,15 @@ final class SourceResolver {
         addSource(new Source.Untracked(name), route);
       } else if (isConfigurable
           && declarations.versionColumns().get(name.table()) instanceof String column
-          && !readsRandomReplicas(relation)) {
+          && canPinVersion(relation)) {
         boolean isTimestamp =
             Pattern.compile(Pattern.quote(quoteName(column)) + " (Nullable\\()?DateTime")
                 .matcher(relation.createStatement())
                 .find();
-        addSource(new Source.Versioned(name, column, isTimestamp), route);
+        addSource(
+            new Source.Versioned(
+                name, column, isTimestamp, relation.engine().equals("Distributed")),
+            route);
         addTargets(relation, route);
       } else if (relation.engine().equals("View")) {
         addSource(relation.createSource(Aspect.IDENTITY), route);
@@ -340,7 +353,14 @@ final class SourceResolver {
     }
 
     private void addSource(Source source, Route route) {
-      sources.add(new SourceAccess(source, route, isBelowDefiner));
+      boolean isFilterIgnored =
+          route == Route.VIEW
+              && source.isOnShards()
+              && tables.findDefinition(source.name()) instanceof TableDefinition relation
+              && tables.listDistributedTables(relation).stream()
+                  .anyMatch(table -> tables.readShardTables(table).ignoresTableFilters());
+      sources.add(
+          new SourceAccess(source, isFilterIgnored ? Route.INDIRECT : route, isBelowDefiner));
     }
   }
 }

@@ -15,12 +15,16 @@ import org.jspecify.annotations.Nullable;
  * @param nonKeyColumns those on which a condition may reach column statistics that can be stale
  * @param hasIndexes whether the relation may read a table with a skipping index or a projection
  * @param needsTextIndexes whether the relation's rows may depend on the tokenizer of a text index
+ * @param readsParts whether the relation may read a MergeTree table, which has a condition cache
+ * @param hasInexactShards whether a shard may ignore the settings that disable all of these
  */
 public record TablePruning(
     Set<String> inexactColumns,
     Set<String> nonKeyColumns,
     boolean hasIndexes,
-    boolean needsTextIndexes) {
+    boolean needsTextIndexes,
+    boolean readsParts,
+    boolean hasInexactShards) {
   private static final String COLUMN = "(?:\\w+|`[^`]*`)";
 
   /** These keep the order of dates and times, at least from 1971 to 2105. */
@@ -49,9 +53,11 @@ public record TablePruning(
   static TablePruning analyzeRelation(
       Map<String, NativeType> columns,
       @Nullable List<TableDefinition> dependencies,
-      boolean needsTextIndexes) {
+      boolean needsTextIndexes,
+      boolean hasInexactShards) {
     if (dependencies == null) {
-      return new TablePruning(Set.copyOf(columns.keySet()), Set.of(), true, needsTextIndexes);
+      return new TablePruning(
+          Set.copyOf(columns.keySet()), Set.of(), true, needsTextIndexes, true, hasInexactShards);
     }
     List<TableDefinition> tables =
         dependencies.stream().filter(TableDefinition::isMergeTree).toList();
@@ -75,7 +81,9 @@ public record TablePruning(
         inexactColumns,
         nonKeyColumns,
         tables.stream().anyMatch(TableDefinition::hasIndexes),
-        needsTextIndexes);
+        needsTextIndexes,
+        !tables.isEmpty(),
+        hasInexactShards);
   }
 
   private static boolean hasExactKeys(TableDefinition table, String column, NativeType type) {

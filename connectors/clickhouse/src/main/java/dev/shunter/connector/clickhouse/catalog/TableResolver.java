@@ -80,6 +80,22 @@ final class TableResolver {
         distributed.name(), _ -> readOrRecallShardTables(distributed));
   }
 
+  /**
+   * Returns the Distributed tables among {@link #listDependencies}; none if one of those is
+   * unknown.
+   */
+  List<TableDefinition> listDistributedTables(TableDefinition relation) {
+    return listDependencies(relation) instanceof List<TableDefinition> dependencies
+        ? dependencies.stream().filter(table -> table.engine().equals("Distributed")).toList()
+        : List.of();
+  }
+
+  /** Tests whether a shard below {@code relation} may ignore the settings that make scans exact. */
+  boolean hasInexactShards(TableDefinition relation) {
+    return listDistributedTables(relation).stream()
+        .anyMatch(table -> readShardTables(table).hasInexactScans());
+  }
+
   /** Every query verifies the definitions, so an outdated one causes no wrong answer. */
   private ShardTables readOrRecallShardTables(TableDefinition distributed) {
     List<String> arguments = distributed.listEngineArguments();
@@ -91,7 +107,8 @@ final class TableResolver {
       }
       if (findDefinition(new TableName(arguments.get(1), arguments.get(2)))
           instanceof TableDefinition localShard) {
-        return new ShardTables(List.of(localShard), !client.getSettings().isReplicaChoiceStable());
+        return new ShardTables(
+            List.of(localShard), !client.getSettings().isReplicaChoiceStable(), Set.of());
       }
       throw exception;
     }

@@ -15,7 +15,6 @@ import dev.shunter.connector.clickhouse.snapshot.SessionSnapshot.Restriction;
 import dev.shunter.connector.clickhouse.snapshot.Source;
 import dev.shunter.connector.clickhouse.snapshot.SourceAccess;
 import dev.shunter.connector.sql.SqlExpression;
-import dev.shunter.connector.sql.SqlExpression.Constant;
 import dev.shunter.core.catalog.TableColumn;
 import dev.shunter.core.expression.ComparisonOperator;
 import dev.shunter.core.plan.PlanNode.Scan;
@@ -29,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.StringJoiner;
+import java.util.function.Function;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -38,7 +38,8 @@ public final class ScanTranslator {
 
   private static final String BARRIER = " LIMIT " + Long.MAX_VALUE;
 
-  private record KeyHint(int columnIndex, List<KeyRange> ranges) {}
+  /** A condition on a column, given the column's SQL; null if there is none. */
+  private record KeyHint(int columnIndex, Function<String, @Nullable String> formatter) {}
 
   private final ServerSettings settings;
   private final Map<Source, Pin> pins;
@@ -87,9 +88,50 @@ public final class ScanTranslator {
 
   /** Lets ClickHouse skip the granules outside {@code ranges}, where no row passes the filter. */
   public void addKeyRanges(Scan scan, int columnIndex, List<KeyRange> ranges) {
-    if (isPrunable(scan, columnIndex) && !needsBarrier(scan)) {
-      hints.computeIfAbsent(scan, _ -> new ArrayList<>()).add(new KeyHint(columnIndex, ranges));
+    String storageType = NativeType.unmarkKeyOperand(getStorageType(scan, columnIndex));
+    addHint(
+        scan,
+        columnIndex,
+        column -> {
+          SqlExpression key =
+              ClickHouseValues.readColumn(
+                  column, storageType, scan.table().columns().get(columnIndex).type());
+          StringJoiner text = new StringJoiner(" OR ").setEmptyValue("FALSE");
+          ranges.forEach(range -> text.add(KeyConditions.formatRange(key, range)));
+          return text.toString();
+        });
+  }
+
+  /** Tests whether the statement's filters cannot reach the keys of {@code scan}, but hints can. */
+  public boolean needsKeyComparisons(Scan scan) {
+    return needsCacheBarrier(scan) && !needsIndexBarrier(scan);
+  }
+
+  /** Adds that all rows which pass the filter compare in the column with one of {@code values}. */
+  public void addKeyComparison(
+      Scan scan, int columnIndex, ComparisonOperator operator, List<?> values) {
+    TableColumn key = scan.table().columns().get(columnIndex);
+    if (!getHandle(scan.table()).pruning().nonKeyColumns().contains(key.name())) {
+      addHint(
+          scan,
+          columnIndex,
+          column ->
+              KeyConditions.formatComparisons(
+                  ClickHouseValues.readColumn(
+                      column, getStorageType(scan, columnIndex), key.type()),
+                  operator,
+                  values));
     }
+  }
+
+  private void addHint(Scan scan, int columnIndex, Function<String, @Nullable String> formatter) {
+    if (isPrunable(scan, columnIndex) && !needsIndexBarrier(scan)) {
+      hints.computeIfAbsent(scan, _ -> new ArrayList<>()).add(new KeyHint(columnIndex, formatter));
+    }
+  }
+
+  private static String getStorageType(Scan scan, int columnIndex) {
+    return getSqlTable(scan.table()).storageTypes().get(columnIndex);
   }
 
   /** Tests whether ClickHouse may see conditions on the column when it selects granules. */
@@ -97,17 +139,32 @@ public final class ScanTranslator {
     TablePruning pruning = getHandle(scan.table()).pruning();
     String column = scan.table().columns().get(columnIndex).name();
     return !pruning.inexactColumns().contains(column)
-        && (settings.canDisableStatistics() || !pruning.nonKeyColumns().contains(column));
+        && ((settings.canDisableStatistics() && !pruning.hasInexactShards())
+            || !pruning.nonKeyColumns().contains(column));
   }
 
   /**
    * Tests whether the scan must be below a LIMIT, which keeps every condition, order and aggregate
    * from skipping indexes and projections. A sample need not be exact.
    */
-  private boolean needsBarrier(Scan scan) {
+  private boolean needsIndexBarrier(Scan scan) {
     TablePruning pruning = getHandle(scan.table()).pruning();
-    return ((pruning.hasIndexes() && !settings.canDisableIndexes()) || pruning.needsTextIndexes())
+    boolean usesIndexes =
+        pruning.hasIndexes() && (!settings.canDisableIndexes() || pruning.hasInexactShards());
+    return (usesIndexes || pruning.needsTextIndexes()) && sampleCondition == null;
+  }
+
+  /** Tests whether a LIMIT must keep the statement's conditions from the query condition cache. */
+  private boolean needsCacheBarrier(Scan scan) {
+    TablePruning pruning = getHandle(scan.table()).pruning();
+    return pruning.readsParts()
+        && (!settings.canDisableConditionCache() || pruning.hasInexactShards())
+        && !scan.columns().isEmpty()
         && sampleCondition == null;
+  }
+
+  private boolean needsBarrier(Scan scan) {
+    return needsIndexBarrier(scan) || needsCacheBarrier(scan);
   }
 
   /** Restricts the statement's only scan by a condition on its virtual columns. */
@@ -183,6 +240,10 @@ public final class ScanTranslator {
       } else if (table.isFinal() && !pin.source().isAtomic()) {
         // A condition with the shard's name selects no parts, and WHERE would follow FINAL.
         item += " PREWHERE " + pin.formatCondition();
+      } else if (needsKeyComparisons(scan)
+          && (pin.source().isOnShards() || pin.source() instanceof Source.Versioned)) {
+        // Other pins select parts, so that every row which is read passes them.
+        conditions.add(KeyConditions.hideFromCache(pin.formatCondition()));
       } else {
         conditions.add(pin.formatCondition());
       }
@@ -211,7 +272,7 @@ public final class ScanTranslator {
     }
     String condition = conditions.isEmpty() ? "TRUE" : String.join(" AND ", conditions);
     String settingsClause = restoredSettings.isEmpty() ? "" : " SETTINGS " + restoredSettings;
-    if (needsBarrier(scan) && !getHandle(scan.table()).isFinal()) {
+    if (needsIndexBarrier(scan) && !getHandle(scan.table()).isFinal()) {
       // Even a condition on parts can select a projection, unless the scan has FINAL.
       return "(SELECT %s FROM (SELECT %s, %s AS _is_selected FROM %s%s%s) WHERE _is_selected)"
           .formatted(outerColumns, columns, condition, item, BARRIER, settingsClause);
@@ -257,9 +318,15 @@ public final class ScanTranslator {
             "NOT ignore(" + formatColumn(scan, scan.columnIndexes().getFirst(), alias) + ")");
       }
     }
-    hints
-        .getOrDefault(scan, List.of())
-        .forEach(hint -> conditions.add(formatHint(scan, hint, alias)));
+    for (KeyHint hint : hints.getOrDefault(scan, List.of())) {
+      if (hint.formatter.apply(formatColumn(scan, hint.columnIndex, alias))
+          instanceof String text) {
+        conditions.add(
+            needsCacheBarrier(scan)
+                ? KeyConditions.hideFromCache("(" + text + ")")
+                : "indexHint(" + text + ")");
+      }
+    }
     return conditions;
   }
 
@@ -309,39 +376,7 @@ public final class ScanTranslator {
             ServerErrorException.TYPE_CHECK_TEXT);
   }
 
-  private String formatHint(Scan scan, KeyHint hint, String alias) {
-    SqlExpression key =
-        ClickHouseValues.readColumn(
-            formatColumn(scan, hint.columnIndex, alias),
-            NativeType.unmarkKeyOperand(
-                getSqlTable(scan.table()).storageTypes().get(hint.columnIndex)),
-            scan.table().columns().get(hint.columnIndex).type());
-    // The condition cache is not shown to distinguish the arguments of two hints.
-    String prefix = settings.canDisableConditionCache() ? "indexHint(" : "(";
-    StringJoiner text = new StringJoiner(" OR ", prefix, ")").setEmptyValue("FALSE");
-    hint.ranges.forEach(range -> text.add(formatRange(key, range)));
-    return text.toString();
-  }
-
   private static String formatColumn(Scan scan, int columnIndex, String alias) {
     return alias + "." + quoteName(scan.table().columns().get(columnIndex).name());
-  }
-
-  private static String formatRange(SqlExpression key, KeyRange range) {
-    if (range.maximumKey() == Long.MAX_VALUE) {
-      return formatBound(key, ComparisonOperator.GREATER_OR_EQUAL, range.minimumKey());
-    }
-    return range.minimumKey() == range.maximumKey()
-        ? formatBound(key, ComparisonOperator.EQUAL, range.minimumKey())
-        : formatBound(key, ComparisonOperator.GREATER_OR_EQUAL, range.minimumKey())
-            + " AND "
-            + formatBound(key, ComparisonOperator.LESS_OR_EQUAL, range.maximumKey());
-  }
-
-  private static String formatBound(SqlExpression key, ComparisonOperator operator, long bound) {
-    SqlExpression constant =
-        new SqlExpression(ClickHouseValues.formatLiteral(bound, key.type()), key.type())
-            .withConstant(Constant.createLiteral(bound));
-    return ClickHouseComparisons.formatComparison(operator, key, constant);
   }
 }

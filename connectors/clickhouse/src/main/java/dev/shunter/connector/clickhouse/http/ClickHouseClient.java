@@ -30,6 +30,7 @@ public final class ClickHouseClient implements AutoCloseable {
   private final ConnectionPool<HttpConnection> pool;
   private final String queryIdPrefix = "shunter-" + UUID.randomUUID() + "-";
   private final QueryKiller killer = new QueryKiller(this);
+  private final DropDetector dropDetector = new DropDetector(this);
   private final AtomicLong queryCount = new AtomicLong();
   private volatile ServerSettings settings = ServerSettings.UNKNOWN;
   private volatile boolean canKillQueries;
@@ -39,7 +40,10 @@ public final class ClickHouseClient implements AutoCloseable {
     this.endpoint = endpoint;
     String authorization =
         "Basic " + Base64.getEncoder().encodeToString((user + ":" + password).getBytes(UTF_8));
-    pool = new ConnectionPool<>(() -> new HttpConnection(endpoint, authorization), IDLE_TIMEOUT);
+    pool =
+        new ConnectionPool<>(
+            () -> new HttpConnection(endpoint, authorization, dropDetector::recordServerName),
+            IDLE_TIMEOUT);
   }
 
   public String getBackendName() {
@@ -97,6 +101,7 @@ public final class ClickHouseClient implements AutoCloseable {
   /** Throws {@link BackendUnavailableException} unless the server responds. */
   public void checkHealth() {
     pool.runHealthCheck(this::pingServer);
+    dropDetector.inspectStatements();
   }
 
   public void checkNewConnection() {
@@ -134,6 +139,10 @@ public final class ClickHouseClient implements AutoCloseable {
 
   boolean canKillQueries() {
     return canKillQueries;
+  }
+
+  DropDetector getDropDetector() {
+    return dropDetector;
   }
 
   QueryKiller getKiller() {

@@ -13,8 +13,10 @@ import java.io.InputStream;
 import java.net.ProtocolException;
 import java.net.URLEncoder;
 import java.util.UUID;
+import java.util.function.Consumer;
 import org.apache.hc.core5.http.ClassicHttpRequest;
 import org.apache.hc.core5.http.ClassicHttpResponse;
+import org.apache.hc.core5.http.Header;
 import org.apache.hc.core5.http.HttpException;
 import org.apache.hc.core5.http.HttpHeaders;
 import org.apache.hc.core5.http.HttpStatus;
@@ -38,9 +40,14 @@ final class HttpConnection extends BackendConnection {
   private final Endpoint endpoint;
   private final String authorization;
   private final DefaultBHttpClientConnection http = new DefaultBHttpClientConnection(CONFIGURATION);
+  private final Consumer<String> serverNameListener;
   private boolean isReusable;
 
-  HttpConnection(Endpoint endpoint, String authorization) {
+  /**
+   * @param serverNameListener receives the name of the server that sent a response
+   */
+  HttpConnection(Endpoint endpoint, String authorization, Consumer<String> serverNameListener) {
+    this.serverNameListener = serverNameListener;
     this.endpoint = endpoint;
     this.authorization = authorization;
   }
@@ -75,6 +82,9 @@ final class HttpConnection extends BackendConnection {
           && !response.containsHeader(HttpHeaders.CONTENT_LENGTH)) {
         throw new EOFException(
             "the response is cut, or has neither Transfer-Encoding nor Content-Length");
+      }
+      if (response.getFirstHeader("X-ClickHouse-Server-Display-Name") instanceof Header name) {
+        serverNameListener.accept(name.getValue());
       }
       http.receiveResponseEntity(response);
       isReusable =

@@ -24,6 +24,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.Lock;
 import org.jspecify.annotations.Nullable;
 
@@ -52,6 +53,10 @@ public final class QueryRunner {
   private final CompletableFuture<Boolean> cancellation = new CompletableFuture<>();
   private volatile boolean isCancelled;
   private volatile boolean isKillPreferred;
+  private final AtomicInteger dropCount = new AtomicInteger();
+
+  /** Null gives each query a new id. */
+  private @Nullable String fixedQueryId;
 
   /** 0 for a session, which is cancelled when its backend stops responding. */
   private int readTimeoutMillis;
@@ -78,6 +83,10 @@ public final class QueryRunner {
     runner.readTimeoutMillis = readTimeoutMillis;
     runner.administrativeParameters = parameters;
     return runner;
+  }
+
+  void setQueryId(String queryId) {
+    fixedQueryId = queryId;
   }
 
   /** Runs a query with a small result. */
@@ -190,12 +199,16 @@ public final class QueryRunner {
     }
   }
 
-  /** Returns false if a pooled connection turned out to be closed, before any response. */
+  /** Returns false if the connection turned out to be closed or dropped, before any row. */
   private boolean tryQuery(Query query, BatchSink sink, int timeoutMillis) {
-    String queryId = client.createQueryId();
+    String queryId = fixedQueryId == null ? client.createQueryId() : fixedQueryId;
     HttpConnection connection = acquireConnection(queryId);
     boolean isRetryable = connection.isOpened();
+    boolean hasRows = false;
     try {
+      if (timeoutMillis == 0) {
+        client.getDropDetector().addStatement(connection, queryId, query, dropCount.get());
+      }
       InputStream body =
           connection.sendQuery(query, formatParameters(query, queryId), timeoutMillis);
       isRetryable = false;
@@ -204,6 +217,7 @@ public final class QueryRunner {
       for (Batch batch = readBatch(reader, input);
           batch != null;
           batch = readBatch(reader, input)) {
+        hasRows = true;
         sink.accept(batch);
       }
       if (!connection.isReusable()) {
@@ -212,6 +226,16 @@ public final class QueryRunner {
       return true;
     } catch (IOException exception) {
       connection.close();
+      // A request that was only late can meet the DropDetector's probe with its id.
+      boolean isDropped =
+          connection.isDropped()
+              || (exception instanceof ServerErrorException error
+                  && error.hasName(DropDetector.DUPLICATE_ID_ERROR));
+      if (isDropped && timeoutMillis == 0 && !hasRows && !isCancelled) {
+        dropCount.incrementAndGet();
+        abortQuery(connection, queryId);
+        return false;
+      }
       if (isRetryable
           && !isCancelled
           && !(exception instanceof ServerErrorException)
@@ -309,6 +333,7 @@ public final class QueryRunner {
 
   private synchronized void releaseConnection(HttpConnection connection) {
     runningQueryIds.remove(connection);
+    client.getDropDetector().removeStatement(connection);
     client.getPool().releaseConnection(connection);
     notifyAll();
   }

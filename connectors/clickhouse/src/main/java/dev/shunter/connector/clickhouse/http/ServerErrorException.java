@@ -47,6 +47,10 @@ public final class ServerErrorException extends IOException {
         "the schema of backend \"" + backendName + "\" has changed: " + cause);
   }
 
+  boolean hasName(String name) {
+    return errorName.equals(name);
+  }
+
   SqlException translateError(String backendName, boolean isRejectable) {
     String message = errorName + ": " + getMessage();
     String qualifiedMessage = "backend \"" + backendName + "\" failed: " + message;

@@ -1,6 +1,7 @@
 package dev.shunter.connector.clickhouse.http;
 
 import static dev.shunter.connector.clickhouse.format.Quoting.quoteText;
+import static dev.shunter.connector.clickhouse.format.Quoting.quoteTexts;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 
@@ -35,7 +36,7 @@ public final class ServerSettings {
 
   private static final String SHARED_SNAPSHOT = "enable_shared_storage_snapshot_in_query";
   private static final String JOIN_ALGORITHM = "join_algorithm";
-  private static final String TABLE_FILTERS = "additional_table_filters";
+  public static final String TABLE_FILTERS = "additional_table_filters";
 
   /** This rewrite drops the rows of {@code sum(if(c, NULL, x))} on which c is NULL. */
   private static final String CONDITIONAL_AGGREGATE_REWRITE =
@@ -132,6 +133,16 @@ public final class ServerSettings {
       least_greatest_legacy_null_behavior=0 decimal_check_overflow=1
       enable_global_with_statement=1 enable_named_columns_in_function_tuple=0
       """);
+
+  /** What a shard needs to evaluate conditions and aggregates exactly. */
+  private static final List<Map<String, String>> EXACT_SCANS =
+      List.of(
+          NO_SKIPPING_INDEXES,
+          NO_PROJECTIONS,
+          NO_STATISTICS,
+          NO_CONDITION_CACHE,
+          EXACT_EVALUATION,
+          SEMANTICS);
 
   /** Another replica would read parts that an index hint excludes, as would a projection. */
   private static final Map<String, String> EXACT_HINTS =
@@ -232,6 +243,11 @@ public final class ServerSettings {
     return NO_SKIPPED_SHARDS.keySet().stream().allMatch(this::isChangeable);
   }
 
+  /** Tests whether a statement can refuse to replace a running one with its query id. */
+  boolean canKeepRunningQuery() {
+    return canApply(Map.of("replace_running_query", "0"));
+  }
+
   /** Tests whether a statement may assign {@code join_algorithm}. */
   public boolean canChooseJoinAlgorithm() {
     return isChangeable(JOIN_ALGORITHM);
@@ -257,13 +273,29 @@ public final class ServerSettings {
     return overrideClause;
   }
 
-  /** Formats a query of the settings under which a result can be stale or incomplete. */
-  public static String formatIncompleteResultQuery() {
-    return MANDATORY.entrySet().stream()
-        .map(
-            setting ->
-                "(name = '%s' AND value <> '%s')".formatted(setting.getKey(), setting.getValue()))
-        .collect(joining(" OR ", "SELECT name FROM system.settings WHERE ", ""));
+  /** Formats a query of the names of the settings that a shard keeps despite a statement. */
+  public static String formatIgnoredSettingsQuery() {
+    return "SELECT name FROM system.settings WHERE %s OR (readonly AND (name = '%s' OR %s))"
+        .formatted(
+            formatDeviationTest(List.of(MANDATORY)),
+            TABLE_FILTERS,
+            formatDeviationTest(EXACT_SCANS));
+  }
+
+  private static String formatDeviationTest(List<Map<String, String>> groups) {
+    List<Map.Entry<String, String>> settings =
+        groups.stream().flatMap(group -> group.entrySet().stream()).toList();
+    return "value <> transform(name, [%s], [%s], value)"
+        .formatted(
+            quoteTexts(settings.stream().map(Map.Entry::getKey)),
+            quoteTexts(settings.stream().map(Map.Entry::getValue)));
+  }
+
+  /**
+   * Tests whether a result can be stale or incomplete if a shard ignores the setting {@code name}.
+   */
+  public static boolean isMandatory(String name) {
+    return MANDATORY.containsKey(name);
   }
 
   /** Returns the allowed assignments that keep a statement from reading projections. */

@@ -20,8 +20,10 @@ import dev.shunter.core.plan.PlanNode.Scan;
 import dev.shunter.core.plan.Plans;
 import dev.shunter.core.type.Type;
 import dev.shunter.core.type.TypeKind;
+import dev.shunter.core.type.Types;
 import java.time.LocalDate;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -94,6 +96,47 @@ public record FilteredScan(Scan scan, List<Expression> conjuncts) {
           translator.addKeyRanges(scan, columnIndex, List.of(range));
         }
       }
+    }
+  }
+
+  /**
+   * Lets ClickHouse prune by the comparisons with constants, if the filter cannot reach the scan.
+   */
+  public void addKeyComparisons(EvaluationContext context, ScanTranslator translator) {
+    if (!translator.needsKeyComparisons(scan)) {
+      return;
+    }
+    for (Expression conjunct : conjuncts) {
+      if (conjunct instanceof Expression.Comparison(var operator, var left, var right)
+          && isConstant(left) != isConstant(right)) {
+        addKeyComparison(
+            isConstant(left) ? right : left,
+            isConstant(left) ? operator.swapOperands() : operator,
+            Collections.singletonList(
+                ExpressionCompiler.evaluateConstant(isConstant(left) ? left : right, context)),
+            translator);
+      } else if (conjunct
+              instanceof Expression.ArrayComparison(var operator, var isAll, var operand, var array)
+          && operator == ComparisonOperator.EQUAL
+          && !isAll
+          && isConstant(array)
+          && ExpressionCompiler.evaluateConstant(array, context) instanceof List<?> values) {
+        addKeyComparison(operand, operator, values, translator);
+      }
+    }
+  }
+
+  private void addKeyComparison(
+      Expression operand, ComparisonOperator operator, List<?> values, ScanTranslator translator) {
+    Expression key =
+        operand instanceof Expression.Cast(var input, var type)
+                && Types.isInteger(input.type())
+                && Types.isInteger(type)
+            ? input
+            : operand;
+    if (key instanceof Expression.ColumnReference(var column) && scan.columns().contains(column)) {
+      translator.addKeyComparison(
+          scan, scan.columnIndexes().get(scan.columns().indexOf(column)), operator, values);
     }
   }
 

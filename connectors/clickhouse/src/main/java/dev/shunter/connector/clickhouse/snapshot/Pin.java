@@ -9,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** The state of a source that a statement must read. */
@@ -26,7 +27,7 @@ public record Pin(Source.Tracked source, ChangeToken token, Check check) {
   /** Formats the condition on the source's unqualified columns. */
   public String formatCondition() {
     if (source instanceof Source.Versioned versioned && !token.revision().isEmpty()) {
-      return versioned.formatVersion() + " <= " + quoteText(token.revision());
+      return formatVersionCondition(versioned);
     }
     if (token.parts().isEmpty() && check != Check.ANY_PART) {
       return "FALSE";
@@ -53,8 +54,10 @@ public record Pin(Source.Tracked source, ChangeToken token, Check check) {
    */
   public String formatReplicaCheck() {
     List<String> replicas =
-        token.parts().stream()
-            .map(part -> part.name().substring(0, part.name().lastIndexOf('/') + 1))
+        (source instanceof Source.Versioned
+                ? token.revision().lines()
+                : token.parts().stream().map(Part::name))
+            .map(Pin::getReplica)
             .distinct()
             .toList();
     // A shard without pinned parts has no rows in the snapshot, whichever replica is read.
@@ -85,6 +88,30 @@ public record Pin(Source.Tracked source, ChangeToken token, Check check) {
         .formatted(parts, names, PartReplacedException.MESSAGE);
   }
 
+  private String formatVersionCondition(Source.Versioned versioned) {
+    if (!versioned.isOnShards()) {
+      return versioned.formatVersion() + " <= " + quoteText(token.revision());
+    }
+    return formatReplicaCheck()
+        + token
+            .revision()
+            .lines()
+            .map(
+                line ->
+                    "(%s = %s AND %s <= %s)"
+                        .formatted(
+                            Source.ScannedParts.REPLICA,
+                            quoteText(getReplica(line)),
+                            versioned.formatVersion(),
+                            quoteText(line.substring(getReplica(line).length()))))
+            .collect(Collectors.joining(" OR ", " AND (", ")"));
+  }
+
+  /** Returns the prefix of a part's name or of a version on a shard. */
+  private static String getReplica(String qualifiedValue) {
+    return qualifiedValue.substring(0, qualifiedValue.lastIndexOf('/') + 1);
+  }
+
   private String getPartExpression() {
     return source instanceof Source.ScannedParts scanned
         ? scanned.partExpression()
@@ -96,8 +123,7 @@ public record Pin(Source.Tracked source, ChangeToken token, Check check) {
    * pinned rows.
    */
   boolean isIntact(ChangeToken current) {
-    // An error on one shard resets the connections to the others, which can end clickhouse-local.
-    // So shards do not check their parts.
+    // Shards do not check their parts.
     boolean needsSameParts = source.isOnShards() || check == Check.NONE;
     return token.parts().isEmpty()
         || (current.coversParts(token, isPlain())

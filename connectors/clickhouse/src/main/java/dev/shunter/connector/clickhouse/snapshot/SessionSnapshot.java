@@ -175,7 +175,8 @@ public final class SessionSnapshot {
     boolean isOneLateRead =
         changedReads.size() == 1
             && !changedReads.getFirst().isPinned()
-            && changedReads.getFirst().source.isAtomic();
+            && changedReads.getFirst().source.isAtomic()
+            && !changedReads.getFirst().source.isOnShards();
     if (!isOneLateRead && !changedReads.stream().allMatch(read -> hasReadCut(read, current))) {
       throw createConflict();
     }

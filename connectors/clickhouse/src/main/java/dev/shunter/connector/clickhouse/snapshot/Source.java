@@ -21,7 +21,7 @@ public sealed interface Source {
     return true;
   }
 
-  /** Tests whether the source is the parts on the shards of a Distributed table. */
+  /** Tests whether the source is on the shards of a Distributed table. */
   default boolean isOnShards() {
     return false;
   }
@@ -119,12 +119,20 @@ public sealed interface Source {
   }
 
   /** An append-only relation whose every insert has higher values of {@code column}. */
-  record Versioned(TableName name, String column, boolean isTimestamp) implements Tracked {
-    /** The revision is the highest version, and empty without rows. */
+  record Versioned(TableName name, String column, boolean isTimestamp, boolean isOnShards)
+      implements Tracked {
+    /**
+     * The revision is the highest version, and empty without rows. On shards, it has a line for
+     * each replica with rows, since a replica can lag. The subquery keeps out the inserts between
+     * the reads of two shards.
+     */
     @Override
     public String formatTokenQuery(Stream<String> rowKeys) {
-      return "'', toString(max(%s)), '', toInt64(0) FROM %s HAVING count() > 0"
-          .formatted(formatVersion(), name.formatSql());
+      String query =
+          isOnShards
+              ? "'', concat(%3$s, toString(max(%1$s))), '', toInt64(0) FROM %2$s WHERE %1$s <= (SELECT max(%1$s) FROM %2$s) GROUP BY %3$s"
+              : "'', toString(max(%1$s)), '', toInt64(0) FROM %2$s HAVING count() > 0";
+      return query.formatted(formatVersion(), name.formatSql(), ScannedParts.REPLICA);
     }
 
     /** The text of a timestamp is ambiguous in a zone with daylight saving time. */
@@ -181,7 +189,8 @@ public sealed interface Source {
    * The {@link Definition.Aspect#LAYOUT} of the tables that a Distributed table reads on its
    * shards.
    *
-   * @param fromClause has a row of {@code system.tables} for each shard
+   * @param fromClause has a row of {@code system.tables} for each shard, and one for each setting
+   *     that it ignores
    */
   record ShardLayouts(TableName name, String fromClause, String fingerprint) implements Assumption {
     @Override

@@ -14,7 +14,7 @@ import java.util.List;
 
 /** Runs clickhouse-local from chDB's library. Takes the library's path and then its options. */
 public final class ClickHouseMain {
-  private static final int O_RDWR = 2;
+  private static final int O_WRONLY = 1;
   private static final int STDIN_FILENO = 0;
 
   private ClickHouseMain() {}
@@ -50,8 +50,10 @@ public final class ClickHouseMain {
     }
   }
 
+  /** The terminal is not readable, so that the process exits if its queries fail. */
   private static void redirectInputToTerminal() throws Throwable {
-    int terminal = (int) findIntFunction("posix_openpt", ValueLayout.JAVA_INT).invokeExact(O_RDWR);
+    int terminal =
+        (int) findIntFunction("posix_openpt", ValueLayout.JAVA_INT).invokeExact(O_WRONLY);
     MethodHandle duplicate = findIntFunction("dup2", ValueLayout.JAVA_INT, ValueLayout.JAVA_INT);
     if ((int) duplicate.invokeExact(terminal, STDIN_FILENO) < 0) {
       throw new IOException("could not open a pseudoterminal as the standard input");

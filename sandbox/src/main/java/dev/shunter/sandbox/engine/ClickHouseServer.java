@@ -70,6 +70,8 @@ public final class ClickHouseServer extends BackendServer {
             "env",
             "AWS_EC2_METADATA_DISABLED=true",
             "TZ=UTC",
+            // Otherwise the line editor keeps the process running after a failed start.
+            "TERM=dumb",
             Commands.createJavaCommand(
                 ClickHouseMain.class.getName(),
                 EngineInstaller.createDefault().installClickHouse(),

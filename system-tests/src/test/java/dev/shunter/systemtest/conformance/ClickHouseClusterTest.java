@@ -385,12 +385,10 @@ final class ClickHouseClusterTest {
   /** REL1: the second shard lags behind the first, and catches up during the query. */
   @ParameterizedTest
   @ValueSource(strings = {"d", "viewed"})
-  void hidesTheRowsThatAReplicaReceivesLate(String relation)
-      throws Exception {
+  void hidesTheRowsThatAReplicaReceivesLate(String relation) throws Exception {
     executeOn(0, "INSERT INTO @.t VALUES (3, 3)");
     executeOn(1, "INSERT INTO @.t VALUES (1, 1)");
-    try (ConnectorHarness own =
-            createHarness(Map.of("version_columns", Map.of("d", "v")));
+    try (ConnectorHarness own = createHarness(Map.of("version_columns", Map.of("d", "v")));
         BackendSession session = own.openSession(true, 1)) {
       BoundFragment sum = own.prepareQuery("SELECT sum(k) FROM " + relation);
       assertThat(sum.readRows(session)).containsExactly("4");

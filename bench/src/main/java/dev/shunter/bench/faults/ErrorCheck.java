@@ -15,20 +15,26 @@ final class ErrorCheck {
   static final String PLANNER_RULE = "only a failed planner, or one without a majority, refuses";
   static final String BACKEND_RULE = "HV00N names a failed backend that the query needs";
   static final String ISOLATION_RULE = "a failed backend does not overload other queries";
-  static final String SNAPSHOT_RULE = "40001 comes only from a backend without snapshots";
+  static final String OVERLOAD_RULE = "the offered load causes no 53000 without a fault";
+  static final String SNAPSHOT_RULE =
+      "40001 comes only from a write to a backend without snapshots";
 
   static final String REFUSAL_RULE = "a query that needs an unreachable backend is not answered";
   static final String WAIT_RULE = "a running planner refuses within 5 s what it cannot answer";
 
-  /** The longest time to detect the failure of a backend, and a second for the response. */
-  private static final Duration REFUSAL_LIMIT = Duration.ofSeconds(6);
+  private static final Duration REFUSAL_LIMIT = Duration.ofSeconds(5);
 
   private static final String UNSENT_STATE = "HYT00";
 
   private ErrorCheck() {}
 
-  /** Checks the errors; only queries on {@code backendsWithoutSnapshots} may fail to serialize. */
-  static List<Violation> findViolations(History history, Set<String> backendsWithoutSnapshots) {
+  /**
+   * Checks the errors; only queries on {@code backendsWithoutSnapshots} may fail to serialize.
+   *
+   * @param hasUnrecordedWrites whether writers other than those of the ledgers ran throughout
+   */
+  static List<Violation> findViolations(
+      History history, Set<String> backendsWithoutSnapshots, boolean hasUnrecordedWrites) {
     List<Violation> violations = new ArrayList<>();
     for (History.Operation operation : history.operations()) {
       QueryRecord record = operation.record();
@@ -46,6 +52,8 @@ final class ErrorCheck {
                 neededBackends.stream().anyMatch(name -> error.message().contains('"' + name + '"'))
                     ? null
                     : BACKEND_RULE;
+            case String state when state.equals("53000") && !history.isDuringOutage(record) ->
+                OVERLOAD_RULE;
             case "53000" ->
                 !failedBackends.isEmpty()
                         && neededBackends.isEmpty()
@@ -53,7 +61,12 @@ final class ErrorCheck {
                     ? ISOLATION_RULE
                     : null;
             case "40001" ->
-                backendsWithoutSnapshots.stream().anyMatch(name -> readsBackend(record, name))
+                backendsWithoutSnapshots.stream()
+                        .anyMatch(
+                            name ->
+                                readsBackend(record, name)
+                                    && (hasUnrecordedWrites
+                                        || overlapsWrite(history, record, name)))
                     ? null
                     : SNAPSHOT_RULE;
             case String state when isPlannerError(state) || state.equals(UNSENT_STATE) ->
@@ -67,6 +80,15 @@ final class ErrorCheck {
       }
     }
     return violations;
+  }
+
+  private static boolean overlapsWrite(History history, QueryRecord record, String backend) {
+    return history.writes().stream()
+        .anyMatch(
+            write ->
+                write.backend().equals(backend)
+                    && write.startNanos() <= record.endNanos()
+                    && write.endNanos() >= record.startNanos());
   }
 
   /** The pool queues its arrivals while the cluster is down, and then sends them at once. */

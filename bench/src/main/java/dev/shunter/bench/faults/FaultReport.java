@@ -96,9 +96,7 @@ final class FaultReport {
         history.writes().size(),
         countErrors(_ -> true));
     System.out.printf(
-        "errors outside all faults: %s%n",
-        countErrors(
-            record -> history.outages().stream().noneMatch(outage -> outage.overlaps(record))));
+        "errors outside all faults: %s%n", countErrors(record -> !history.isDuringOutage(record)));
     LatencySummary lag =
         LatencySummary.summarizeLatencies(
             answered.stream()

@@ -262,7 +262,8 @@ public final class FaultsCommand implements Callable<Integer> {
     violationsByCheck.put("P4: version conflicts", VersionCheck.findViolations(history));
     violationsByCheck.put(
         "P5: unexplained errors",
-        ErrorCheck.findViolations(history, listBackendsWithoutSnapshots(environment.getSandbox())));
+        ErrorCheck.findViolations(
+            history, listBackendsWithoutSnapshots(environment.getSandbox()), writesAllTables));
     violationsByCheck.values().forEach(report::printViolations);
 
     var mixOperations = new IdentityHashMap<QueryRecord, History.Operation>();
@@ -290,12 +291,20 @@ public final class FaultsCommand implements Callable<Integer> {
     Queue<String> replayFailures = new ArrayDeque<>();
     try (var replay = new PlanReplay(environment, replayFailures)) {
       SlowdownReport slowdowns =
-          SlowdownCheck.checkRuns(report.listUnaffectedRuns(), history.executions(), replay);
+          SlowdownCheck.checkRuns(
+              report.listUnaffectedRuns(),
+              history.executions(),
+              replay,
+              run -> history.isDuringOutage(run.record()));
       slowdowns.printSummary();
       checks.requireAtLeast(
           "runs compared with their best-known plan", slowdowns.comparedCount(), 1);
       checks.requireAtMost(
-          "P3: runs above 3x due to the plan, race or queue", slowdowns.listViolations().size(), 0);
+          "P3: runs above 3x due to the plan", slowdowns.countRuns(SlowdownReport.Cause.PLAN), 0);
+      checks.requireAtMost(
+          "P3: runs above 3x due to the race or queue",
+          slowdowns.countRuns(SlowdownReport.Cause.SCHEDULING),
+          0);
     }
     replayFailures.forEach(System.out::println);
     checks.requireAtMost("replay: errors and wrong answers", replayFailures.size(), 0);

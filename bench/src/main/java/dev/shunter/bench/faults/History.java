@@ -100,6 +100,10 @@ record History(
     }
   }
 
+  boolean isDuringOutage(QueryRecord record) {
+    return outages.stream().anyMatch(outage -> outage.overlaps(record));
+  }
+
   List<QueryRecord> getRecords() {
     return operations.stream().map(Operation::record).toList();
   }

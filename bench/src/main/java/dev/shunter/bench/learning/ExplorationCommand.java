@@ -317,7 +317,8 @@ public final class ExplorationCommand implements Callable<Integer> {
             SlowdownCheck.checkRuns(
                 Run.matchExecutions(records, observationIds::remove, executions),
                 executions,
-                replay);
+                replay,
+                _ -> false);
         unloggedEndNanos.addAll(replay.getAnswerNanos());
         report.printSummary();
         checks.requireAtMost(

@@ -14,6 +14,7 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /**
@@ -39,6 +40,7 @@ public final class SlowdownCheck {
 
   private final List<Run> runs;
   private final PlanTimer timer;
+  private final Predicate<Run> isDuringFault;
   private final Map<String, ClassHistory> classes = new HashMap<>();
   private final Map<String, Set<ClassHistory>> classesByTemplate = new HashMap<>();
   private final Map<ReplayKey, Double> replayedMillis = new HashMap<>();
@@ -46,7 +48,9 @@ public final class SlowdownCheck {
   private final IdentityHashMap<Run, Double> bestKnownMillis = new IdentityHashMap<>();
   private final IdentityHashMap<Run, SlowRun> slowRuns = new IdentityHashMap<>();
 
-  private SlowdownCheck(List<Run> runs, List<Execution> executions, PlanTimer timer) {
+  private SlowdownCheck(
+      List<Run> runs, List<Execution> executions, PlanTimer timer, Predicate<Run> isDuringFault) {
+    this.isDuringFault = isDuringFault;
     this.runs = runs;
     this.timer = timer;
     Map<String, List<Execution>> completions =
@@ -73,10 +77,12 @@ public final class SlowdownCheck {
    * Checks runs between which neither the data nor a backend's speed changed.
    *
    * @param executions all executions since the last such change
+   * @param isDuringFault selects the runs that other queries' delays may excuse; without a fault,
+   *     Shunter itself could have caused those
    */
   public static SlowdownReport checkRuns(
-      List<Run> runs, List<Execution> executions, PlanTimer timer) {
-    var check = new SlowdownCheck(runs, executions, timer);
+      List<Run> runs, List<Execution> executions, PlanTimer timer, Predicate<Run> isDuringFault) {
+    var check = new SlowdownCheck(runs, executions, timer, isDuringFault);
     check.classes.values().forEach(check::checkServedPlans);
     check.checkSingleRuns();
     check.classes.values().forEach(check::checkRecurringPlans);
@@ -104,7 +110,7 @@ public final class SlowdownCheck {
 
   private void checkRecurringPlans(ClassHistory history) {
     history.getRuns().stream()
-        .filter(run -> slowRuns.get(run) instanceof SlowRun slow && slow.cause() == Cause.NOISE)
+        .filter(run -> slowRuns.get(run) instanceof SlowRun slow && slow.cause() != Cause.LOAD)
         .collect(
             Collectors.groupingBy(
                 run -> List.of(run.getPlanId(), run.getStartNanos() / RECURRENCE_WINDOW.toNanos())))
@@ -162,9 +168,8 @@ public final class SlowdownCheck {
     for (Run run : compared) {
       double bestMillis = getBestKnownMillis(run);
       if (exceedsBound(run.getMillis(), bestMillis) && !slowRuns.containsKey(run)) {
-        Cause cause =
-            findCause(
-                run, load.estimateDelayMillis(run), violationCount < REPLAYED_VIOLATION_COUNT);
+        double loadMillis = isDuringFault.test(run) ? load.estimateDelayMillis(run) : 0;
+        Cause cause = findCause(run, loadMillis, violationCount < REPLAYED_VIOLATION_COUNT);
         violationCount += cause.isViolation() ? 1 : 0;
         slowRuns.put(run, new SlowRun(run, cause, bestMillis));
       }
@@ -172,11 +177,11 @@ public final class SlowdownCheck {
   }
 
   private Cause findCause(Run run, double loadMillis, boolean mayReplay) {
-    if (!exceedsBound(run.getMillis(), getBestKnownMillis(run) + loadMillis)) {
+    if (!exceedsBound(run.getMillis() - loadMillis, getBestKnownMillis(run))) {
       return Cause.LOAD;
     }
     double delayMillis = Math.max(loadMillis, NOISE_MILLIS);
-    if (!exceedsBound(run.getMillis(), getBestKnownMillis(run) + delayMillis)) {
+    if (!exceedsBound(run.getMillis() - delayMillis, getBestKnownMillis(run))) {
       return Cause.NOISE;
     } else if (!mayReplay) {
       return Cause.SCHEDULING;
@@ -188,7 +193,7 @@ public final class SlowdownCheck {
             .filter(Double::isFinite)
             .min()
             .orElse(getBestKnownMillis(run));
-    if (!exceedsBound(run.getMillis(), knownMillis + delayMillis)) {
+    if (!exceedsBound(run.getMillis() - delayMillis, knownMillis)) {
       return Cause.PARAMETERS;
     }
     return run.execution() != null && exceedsBound(replayPlan(run, run.getPlanId()), knownMillis)

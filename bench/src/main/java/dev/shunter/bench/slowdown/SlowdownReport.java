@@ -24,7 +24,7 @@ public record SlowdownReport(
     PLAN,
     /** Nothing else explains it, which leaves the race and the queue. */
     SCHEDULING,
-    /** Other templates on its planner or backend were delayed by a third as much or more. */
+    /** During a fault, other templates on its planner or backend were delayed as much. */
     LOAD,
     /** With its parameters, every known plan needs a third of its time or more. */
     PARAMETERS,
@@ -41,6 +41,10 @@ public record SlowdownReport(
 
   public List<SlowRun> listViolations() {
     return slowRuns.stream().filter(slow -> slow.cause().isViolation()).toList();
+  }
+
+  public long countRuns(Cause cause) {
+    return slowRuns.stream().filter(slow -> slow.cause() == cause).count();
   }
 
   public void printSummary() {

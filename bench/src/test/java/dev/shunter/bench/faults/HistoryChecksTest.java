@@ -48,7 +48,9 @@ class HistoryChecksTest {
               new History.LedgerWrite(
                   "lake", new Ledger.State(1001, 1000), toNanos(10), toNanos(12)),
               new History.LedgerWrite(
-                  "lake", new Ledger.State(1001, 1001), toNanos(12), toNanos(13))),
+                  "lake", new Ledger.State(1001, 1001), toNanos(12), toNanos(13)),
+              new History.LedgerWrite(
+                  "routes", new Ledger.State(1001, 1001), toNanos(20), toNanos(21))),
           new HashMap<>(),
           new HashSet<>(),
           new ArrayList<>(),
@@ -66,7 +68,7 @@ class HistoryChecksTest {
     addError(205, "planner1", LEDGER_QUERY, "57P03", "no majority");
     addError(305, "planner1", LEDGER_QUERY, "HV00N", LAKE_ERROR);
     addError(20, "planner1", GRAPH_QUERY, "40001", "the graph changed");
-    addError(20, "planner1", GRAPH_QUERY, "53000", "overload");
+    addError(105, "planner1", GRAPH_QUERY, "53000", "overload after the loss of a planner");
     addError(515, "planner1", LEDGER_QUERY, "57P03", "no majority");
     // A power loss ends no connection, so this client waits throughout a backend's fault.
     var timeout = new QueryRecord.QueryError("08006", "read timed out");
@@ -284,12 +286,30 @@ class HistoryChecksTest {
     expectedRule = ErrorCheck.SNAPSHOT_RULE;
   }
 
+  @Test
+  void findsASerializationFailureWithoutAWrite() {
+    addError(30, "planner1", GRAPH_QUERY, "40001", "changed");
+    expectedRule = ErrorCheck.SNAPSHOT_RULE;
+  }
+
+  @Test
+  void findsOverloadWithoutAFault() {
+    addError(20, "planner1", GRAPH_QUERY, "53000", "overload");
+    expectedRule = ErrorCheck.OVERLOAD_RULE;
+  }
+
+  @Test
+  void findsAWaitOfOverFiveSeconds() {
+    addOperation(414.5, 421, GRAPH_QUERY, "planted", List.of());
+    expectedRule = ErrorCheck.WAIT_RULE;
+  }
+
   private List<String> findBrokenRules() {
     return Stream.of(
             SnapshotCheck.findViolations(history),
             DurabilityCheck.findViolations(history),
             VersionCheck.findViolations(history),
-            ErrorCheck.findViolations(history, Set.of("routes")))
+            ErrorCheck.findViolations(history, Set.of("routes"), false))
         .flatMap(List::stream)
         .map(Violation::rule)
         .distinct()

@@ -27,19 +27,22 @@ class SlowdownCheckTest {
   private static final double PAUSE_SECOND = 50;
   private static final String HOT_KEY = "hot";
 
+  private boolean isPauseAFault = true;
   private final List<Run> runs = new ArrayList<>();
   private final List<Execution> executions = new ArrayList<>();
   private final Map<String, Double> planMillis =
       new HashMap<>(Map.of("fast", 10.0, "twin", 10.0, "slow", 1000.0));
 
-  /** Times vary log-normally, 1% get a delay of up to 200 ms, and the planner pauses for 2 s. */
+  /**
+   * Times vary log-normally, 1% get a delay of up to 50 ms, and a fault pauses the planner for 2 s.
+   */
   @BeforeEach
   void addNoisyTraffic() {
     var random = new SplittableRandom(1);
     for (double second = 0; second < DURATION_SECONDS; second += random.nextExponential() / 200) {
       double pauseMillis =
           second >= PAUSE_SECOND ? Math.max(0, 1000 * (PAUSE_SECOND + 2 - second)) : 0;
-      double noiseMillis = random.nextInt(100) == 0 ? random.nextDouble(200) : 0;
+      double noiseMillis = random.nextInt(100) == 0 ? random.nextDouble(50) : 0;
       addRun(
           "background" + random.nextInt(20),
           second,
@@ -58,6 +61,22 @@ class SlowdownCheckTest {
   }
 
   @Test
+  void findsADelayOfAllTemplatesWithoutAFault() {
+    isPauseAFault = false;
+    assertThat(checkRuns().listViolations())
+        .hasSizeGreaterThan(300)
+        .allMatch(slow -> slow.cause() == SlowdownReport.Cause.SCHEDULING);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"100, 200", "50.5, 3000"})
+  void findsADelayAboveTheNoiseOrTheFault(double second, double millis) {
+    addRun("planted", 1, "fast", 10);
+    addRun("planted", second, "fast", millis);
+    assertViolations(1, SlowdownReport.Cause.SCHEDULING);
+  }
+
+  @Test
   void findsAPermanentChangeToASlowerPlan() {
     for (int index = 0; index < 2 * DURATION_SECONDS; index++) {
       addRun("planted", index / 2.0, index < 40 ? "fast" : "slow", index < 40 ? 10 : 1000);
@@ -71,7 +90,7 @@ class SlowdownCheckTest {
     for (int second = 0; second < 40; second++) {
       addRun("planted", second, second < 20 ? "fast" : "slow", second < 20 ? 10 : 60);
     }
-    assertViolations(18, SlowdownReport.Cause.PLAN);
+    assertViolations(20, SlowdownReport.Cause.PLAN);
   }
 
   @ParameterizedTest
@@ -160,7 +179,11 @@ class SlowdownCheckTest {
             Math.min(
                 timeoutMillis,
                 requireNonNull(planMillis.get(planId))
-                    * (query.parameters().contains(HOT_KEY) ? 100 : 1)));
+                    * (query.parameters().contains(HOT_KEY) ? 100 : 1)),
+        run ->
+            isPauseAFault
+                && run.record().endNanos() >= toNanos(PAUSE_SECOND)
+                && run.getStartNanos() <= toNanos(PAUSE_SECOND + 2));
   }
 
   private void addRun(String template, double second, String planId, double millis) {

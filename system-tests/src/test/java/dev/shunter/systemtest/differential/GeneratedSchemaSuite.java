@@ -77,7 +77,7 @@ abstract class GeneratedSchemaSuite {
 
   /**
    * Tests whether the last {@link #changeTables} was one atomic step. A concurrent query must then
-   * fail, or return the earlier or the later answer.
+   * get SQLSTATE 40001, or the earlier or the later outcome.
    */
   boolean wasChangeAtomic() {
     return false;
@@ -171,16 +171,34 @@ abstract class GeneratedSchemaSuite {
       for (FixedQuery query : List.copyOf(earlierOutcomes.keySet()).reversed()) {
         Outcome expected = checkQuery(query, reference, shunter);
         Outcome concurrent = concurrentOutcomes.getOrDefault(query, expected);
-        if (wasChangeAtomic()
-            && concurrent.sqlState() == null
-            && !concurrent.equals(expected)
-            && !concurrent.equals(earlierOutcomes.get(query))) {
+        if (!matchesOutcome(concurrent, expected)
+            && !matchesOutcome(concurrent, earlierOutcomes.get(query))
+            && !isExplainedByChange(query, concurrent)) {
           reportMismatch("concurrently, " + query, expected, concurrent);
         }
       }
       checkTables(changedTables, random, reference, shunter);
       dropTables(changedTables);
     }
+  }
+
+  private static boolean matchesOutcome(Outcome actual, Outcome expected) {
+    return actual.sqlState() == null
+        ? actual.equals(expected)
+        : actual.sqlState().equals(expected.sqlState());
+  }
+
+  /**
+   * Between the steps of a change, a table can have other rows, names and types, and the engine can
+   * fail to read it.
+   */
+  private boolean isExplainedByChange(FixedQuery query, Outcome outcome) {
+    return switch (outcome.sqlState()) {
+      case null -> !wasChangeAtomic();
+      case "40001" -> true;
+      case "0A000" -> query.isRefusable;
+      case String state -> !wasChangeAtomic() && state.matches("42...|22...|HV00[04]");
+    };
   }
 
   private static void copyTables(List<EngineTable> tables, Connection reference)

@@ -1,6 +1,7 @@
 package dev.shunter.systemtest.isolation;
 
 import static dev.shunter.systemtest.support.Queries.readValue;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shunter.core.concurrent.ParallelTasks;
@@ -38,7 +39,13 @@ final class IsolationTest {
   private static final int CONNECTION_COUNT = 4 * CORE_COUNT;
   private static final Duration STATEMENT_TIMEOUT = Duration.ofSeconds(2);
 
-  /** Separates a statement that ignores its timeout from one on a slow machine. */
+  /**
+   * The planner's CPU time from a statement's timeout to its response, for all connections, the
+   * garbage collector and the compiler. Unlike elapsed time, it does not grow on a busy machine.
+   */
+  private static final Duration LATE_CPU_TIME_LIMIT = Duration.ofSeconds(10);
+
+  /** Ends the wait for a statement that hangs without using the CPU. */
   private static final Duration RESPONSE_TIMEOUT = Duration.ofSeconds(20);
 
   /** Data exceptions, insufficient resources, program limits, and the timeout. */
@@ -46,6 +53,7 @@ final class IsolationTest {
 
   private static Sandbox sandbox;
   private static PlannerDescription planner;
+  private static ProcessHandle plannerProcess;
 
   @BeforeAll
   static void startPlanner() throws Exception {
@@ -57,6 +65,12 @@ final class IsolationTest {
                 .plannerJavaOptions("-Xmx512m -XX:ActiveProcessorCount=" + CORE_COUNT)
                 .build());
     planner = sandbox.getCluster().planners().getFirst();
+    plannerProcess =
+        sandbox.getServers().stream()
+            .filter(server -> server.getAddress().name().equals(planner.name()))
+            .flatMap(server -> ProcessHandle.of(server.getProcess().getPid()).stream())
+            .findFirst()
+            .orElseThrow();
     Files.writeString(
         Path.of(planner.dataDirectory()).resolveSibling("users.yaml"),
         "  analyst: {password: \"%s\"}\n"
@@ -128,11 +142,17 @@ final class IsolationTest {
             .formatted(planner.port(), RESPONSE_TIMEOUT.toSeconds());
     long startNanos = System.nanoTime();
     String state = "00000";
+    CompletableFuture<Duration> cpuTimeAtTimeout = new CompletableFuture<>();
     try (Connection connection = DriverManager.getConnection(url, "analyst", "secret");
         Statement statement = connection.createStatement()) {
       statement.execute("SET statement_timeout = " + STATEMENT_TIMEOUT.toMillis());
       statement.setMaxRows(1);
       startNanos = System.nanoTime();
+      cpuTimeAtTimeout =
+          CompletableFuture.supplyAsync(
+              IsolationTest::readCpuTime,
+              CompletableFuture.delayedExecutor(
+                  STATEMENT_TIMEOUT.toMillis(), MILLISECONDS, Runnable::run));
       statement.execute(query);
     } catch (SQLException exception) {
       state = exception.getSQLState();
@@ -140,7 +160,19 @@ final class IsolationTest {
         failures.add("%s %s: %.500s%n".formatted(state, exception.getMessage(), query));
       }
     }
-    System.out.printf(
-        "%s after %d ms: %.500s%n", state, (System.nanoTime() - startNanos) / 1_000_000, query);
+    Duration cpuTime = readCpuTime();
+    Duration lateCpuTime = cpuTime.minus(cpuTimeAtTimeout.getNow(cpuTime));
+    String summary =
+        "%s after %d ms, %d ms of CPU time after the timeout: %.500s%n"
+            .formatted(
+                state, (System.nanoTime() - startNanos) / 1_000_000, lateCpuTime.toMillis(), query);
+    System.out.print(summary);
+    if (lateCpuTime.compareTo(LATE_CPU_TIME_LIMIT) > 0) {
+      failures.add(summary);
+    }
+  }
+
+  private static Duration readCpuTime() {
+    return plannerProcess.info().totalCpuDuration().orElseThrow();
   }
 }

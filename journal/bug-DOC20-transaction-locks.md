@@ -9,9 +9,17 @@
 **Fix.** A transaction's command has a `maxTimeMS` of 400 ms, and its result is buffered, up to 2 MB, until the transaction
 has ended. Beyond a limit, or after a lock timeout, the command runs without a transaction at the same snapshot, after the scan
 that waits for prepared writes. For a single collection that scan has the command's filter. Cost: the lost attempt and that
-scan for each slow or large command; not measured. Left: a planner that dies or is paused inside a transaction leaves its
-locks for 60 s. Only the client can end it, and without transactions each `LIMIT` and join would scan whole collections.
-A view whose sources the user cannot list or read allows no such scan, so its transaction stays unlimited.
+scan for each slow or large command; not measured.
 
-**Test.** `MongoShardedClusterTest.holdsNoTransactionWhileRowsAreConsumed` and `holdsNoTransactionDuringASlowCommand`, and
-`readsALargeViewWhoseSourceTheUserCannotRead`. `holdsNoLockAfterItsPlannerIsLost` is expected to fail.
+**Dead planners.** Only a client can end a transaction, and without transactions each `LIMIT` and join would scan whole
+collections. A `find` without a limit uses the scan instead, which reads no more than it does. For the other commands,
+`OrphanedTransactions` lets every planner kill a planner's transaction that two listings, 2 s apart, show idle. A first attempt
+also killed ended transactions, which a router goes on listing. If no planner runs, nobody can end it: the locks stay for 60 s.
+
+**Views.** A view whose sources the user cannot list or read allows no scan, so its transaction stays unlimited. Every 200 ms a
+new transaction probes its locks, and a lock timeout ends it. The cursor of a transaction's first command also stayed open in
+the router, and is killed. Cost: one `$currentOp` per router every 2 s, and one more command per transaction; not measured.
+
+**Test.** In `MongoShardedClusterTest`: `holdsNoTransactionWhileRowsAreConsumed`, `holdsNoTransactionDuringASlowCommand`,
+`readsALargeViewWhoseSourceTheUserCannotRead`, `holdsNoLockAfterItsPlannerIsLost`, `endsTheTransactionOfALostPlannerAndNoOther`,
+`keepsALongTransactionUntilACommandWaitsForItsLocks` and `leavesNoCursorOfATransactionOpen`.

@@ -8,8 +8,7 @@
 
 **Fix.** `BoundedRead` gives shared readings 4.5 s, and repeats them on another connection every second. `ReplaceableClient`
 replaces a client that is silent while a new one responds, and restarts its queries. `LostStatements` restarts a query whose
-command is absent from `$currentOp` for 3 s. A read timeout was rejected, since it would abort long commands. Left: with
-several routers, or a read preference other than `primary`, that look-up could reach the wrong server and is not made. Cost:
+command is absent from `$currentOp` for 3 s. A read timeout was rejected, since it would abort long commands. [The look-up asks every server](bug-HIST14-neo4j-and-routers.md) that may run the command. Cost:
 one `$currentOp` per health check while a call is slow; not measured.
 
 **Test.** `MongoReplicaSetTest.continuesOnNewConnectionsAfterTheOpenOnesAreDropped`,

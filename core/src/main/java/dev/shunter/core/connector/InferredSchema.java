@@ -61,6 +61,11 @@ public final class InferredSchema {
         || Plans.getChildren(plan).stream().anyMatch(InferredSchema::mayHoldFractions);
   }
 
+  /** Tests whether the columns of {@code table} are inferred, so that their types can widen. */
+  public static boolean isInferred(Table table) {
+    return table.handle() instanceof Handle handle && handle.schemaKey() != null;
+  }
+
   /** No engine allows this character in a name. */
   private static final String SEPARATOR = "\0";
 

@@ -9,6 +9,13 @@ import java.time.Duration;
 public final class RepeatTimeBudget {
   public static final long LIMIT_NANOS = Duration.ofSeconds(5).toNanos();
 
+  /** A read of up to this duration is repeated {@link #MINIMUM_SHORT_REPEAT_COUNT} times. */
+  public static final long SHORT_READ_NANOS = Duration.ofMillis(150).toNanos();
+
+  public static final int MINIMUM_SHORT_REPEAT_COUNT = 30;
+
+  private int shortRepeatCount;
+  private long shortRepeatNanos;
   private int chargeCount;
   private long chargeStartNanos;
   private long spentNanos;
@@ -26,8 +33,26 @@ public final class RepeatTimeBudget {
     }
   }
 
-  public synchronized boolean isExhausted() {
-    return spentNanos + (chargeCount == 0 ? 0 : System.nanoTime() - chargeStartNanos)
-        >= LIMIT_NANOS;
+  public boolean isExhausted() {
+    return getRemainingNanos() <= 0;
+  }
+
+  public synchronized long getRemainingNanos() {
+    return LIMIT_NANOS - spentNanos - (chargeCount == 0 ? 0 : System.nanoTime() - chargeStartNanos);
+  }
+
+  public synchronized void recordShortRepeat(long durationNanos) {
+    shortRepeatCount++;
+    shortRepeatNanos += durationNanos;
+  }
+
+  /**
+   * Returns the number of short repeats that may run even if the budget is exhausted. It is 0 once
+   * the repeats have run so long that their mean duration cannot be {@link #SHORT_READ_NANOS}.
+   */
+  public synchronized int getGuaranteedRepeatCount() {
+    return shortRepeatNanos > MINIMUM_SHORT_REPEAT_COUNT * SHORT_READ_NANOS
+        ? 0
+        : Math.max(0, MINIMUM_SHORT_REPEAT_COUNT - shortRepeatCount);
   }
 }

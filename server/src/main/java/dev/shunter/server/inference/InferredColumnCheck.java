@@ -45,7 +45,7 @@ public final class InferredColumnCheck {
 
   public static List<InferredColumnCheck> listChecks(QueryTemplate template) {
     for (Table table : template.getTables()) {
-      if (table.handle() instanceof InferredSchema.Handle handle && handle.schemaKey() != null) {
+      if (InferredSchema.isInferred(table)) {
         return CHECKS_BY_TEMPLATE.get(template);
       }
     }

@@ -7,7 +7,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import com.mongodb.client.ClientSession;
+import com.mongodb.client.MongoClient;
+import com.mongodb.client.MongoClients;
 import com.mongodb.client.MongoCollection;
 import com.mongodb.client.model.Filters;
 import com.mongodb.client.model.Updates;
@@ -16,13 +19,15 @@ import dev.shunter.core.connector.BackendUnavailableException;
 import dev.shunter.core.connector.SnapshotChangedException;
 import dev.shunter.sandbox.process.PortAllocator;
 import dev.shunter.systemtest.conformance.MongoDeployment.Server;
-import dev.shunter.testing.KnownBug;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.bson.Document;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -40,12 +45,14 @@ final class MongoShardedClusterTest {
   private final MongoDeployment deployment = new MongoDeployment();
   private final List<Server> shards = new ArrayList<>();
   private Server router;
+  private Server secondRouter;
 
   @BeforeAll
   void startCluster() throws Exception {
-    router =
-        deployment.startRouter(
-            deployment.startPrimary("config", PortAllocator.allocateRange(1), "--configsvr"));
+    Server configurationServer =
+        deployment.startPrimary("config", PortAllocator.allocateRange(1), "--configsvr");
+    router = deployment.startRouter(configurationServer);
+    secondRouter = deployment.startRouter(configurationServer);
     for (String name : List.of("first", "second")) {
       shards.add(deployment.startPrimary(name, PortAllocator.allocateRange(1), "--shardsvr"));
       router.runAdminCommand("{addShard: '%s/%s'}".formatted(name, shards.getLast().getAddress()));
@@ -169,12 +176,8 @@ final class MongoShardedClusterTest {
     }
   }
 
-  /**
-   * The fail point drops the end of the transaction, as the death of a planner does. On a busy
-   * machine, the command's timeout can end it.
-   */
+  /** DOC20. The fail point drops the end of a transaction, as the death of a planner does. */
   @Test
-  @KnownBug(id = "DOC20", symptom = "MongoExecutionTimeoutException", isIntermittent = true)
   void holdsNoLockAfterItsPlannerIsLost() {
     Server shard = shards.getFirst();
     router.insertDocuments("orphaned", "{n: 1}");
@@ -214,6 +217,148 @@ final class MongoShardedClusterTest {
     }
   }
 
+  /** DOC20. The proxy drops the end of a transaction, as the death of a planner does. */
+  @Test
+  void endsTheTransactionOfALostPlannerAndNoOther() throws Exception {
+    router.insertDocuments("abandoned", "{n: 1}");
+    router.insertDocuments("orders", "{n: 1}");
+    CompletableFuture<Boolean> release = new CompletableFuture<>();
+    try (DroppingProxy proxy = new DroppingProxy(secondRouter.port());
+        ConnectorHarness lost =
+            createHarness("mongodb://127.0.0.1:" + proxy.getPort()).discoverTables();
+        ConnectorHarness survivor =
+            createHarness("mongodb://" + router.getAddress() + "," + secondRouter.getAddress());
+        MongoClient application = MongoClients.create(router.getUri() + "?appName=shunter");
+        ClientSession session = application.startSession()) {
+      session.startTransaction();
+      application.getDatabase("store").getCollection("orders").insertOne(session, new Document());
+      var _ = proxy.delayRequests("abortTransaction", release::join);
+      assertThat(lost.readRows("SELECT sum(n) FROM abandoned")).containsExactly("1");
+
+      CompletableFuture<?> indexBuild = startIndexBuild("abandoned");
+      waitUntil(
+          "the index build has ended",
+          TIMEOUT,
+          () -> {
+            var _ = catchThrowable(survivor.getConnector()::checkHealth);
+            return indexBuild.isDone();
+          });
+
+      indexBuild.join();
+      session.commitTransaction();
+    } finally {
+      release.complete(true);
+    }
+  }
+
+  /** DOC20. The view's reader is slow, and the fail point refuses the scan of its source. */
+  @Test
+  void keepsALongTransactionUntilACommandWaitsForItsLocks() {
+    router.insertSeries("payments", 20_000, "{_id: %d}");
+    router.runCommand(
+        "{create: 'padded_payments', viewOn: 'payments', pipeline: [{$addFields: {padding: '%s'}}]}"
+            .formatted("x".repeat(300)));
+    String failPoint =
+        """
+        {configureFailPoint: 'failCommand', mode: '%s',
+         data: {failCommands: ['find'], namespace: 'store.payments', failInternalCommands: true, errorCode: 13}}
+        """;
+    try (ConnectorHarness harness = createHarness(router.getUri()).discoverTables();
+        BackendSession session = harness.openSession(false, 1)) {
+      shards.getFirst().runAdminCommand(failPoint.formatted("alwaysOn"));
+      var query = harness.prepareQuery("SELECT padding FROM padded_payments");
+      AtomicInteger batchCount = new AtomicInteger();
+      query.executeIn(
+          session,
+          1,
+          _ -> {
+            for (int index = 0; batchCount.get() == 0 && index < 20; index++) {
+              var _ = catchThrowable(harness.getConnector()::checkHealth);
+              Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(250));
+            }
+            batchCount.incrementAndGet();
+          });
+
+      assertThatThrownBy(() -> query.executeIn(session, 1, _ -> startIndexBuild("payments").join()))
+          .isInstanceOf(SnapshotChangedException.class);
+    } finally {
+      shards.getFirst().runAdminCommand(failPoint.formatted("off"));
+    }
+  }
+
+  /** DOC20. */
+  @Test
+  void leavesNoCursorOfATransactionOpen() throws Exception {
+    try (ConnectorHarness harness = createHarness(secondRouter.getUri()).discoverTables()) {
+      long initialCount = countOpenCursors();
+      for (int index = 0; index < 10; index++) {
+        assertThat(harness.readRows("SELECT _id FROM accounts LIMIT 1")).hasSize(1);
+      }
+
+      waitUntil("the cursors are closed", TIMEOUT, () -> countOpenCursors() <= initialCount);
+    }
+  }
+
+  private long countOpenCursors() {
+    return secondRouter
+        .runAdminCommand("{serverStatus: 1}")
+        .getDocument("metrics")
+        .getDocument("cursor")
+        .getDocument("open")
+        .getNumber("total")
+        .longValue();
+  }
+
+  /** HIST14. One router runs a long command, while the other's command is lost. */
+  @Test
+  void abortsOnlyTheLostCommandAmongSeveralRouters() throws Exception {
+    router.insertDocuments("items", "{label: 'none'}");
+    String failPoint =
+        "{configureFailPoint: 'shardWaitInFindBeforeMakingBatch', mode: '%s', data: {nss: 'store.items'}}";
+    try (DroppingProxy first = new DroppingProxy(router.port());
+        DroppingProxy second = new DroppingProxy(secondRouter.port());
+        ConnectorHarness harness =
+            createHarness(
+                    "mongodb://127.0.0.1:%d,127.0.0.1:%d"
+                        .formatted(first.getPort(), second.getPort()))
+                .discoverTables()) {
+      Function<String, CompletableFuture<List<String>>> startQuery =
+          label ->
+              CompletableFuture.supplyAsync(
+                  () -> harness.readRows("SELECT label FROM items WHERE label = '" + label + "'"),
+                  Thread::startVirtualThread);
+      List.of(first, second).forEach(proxy -> proxy.dropNextRequest("marker"));
+      shards.getFirst().runAdminCommand(failPoint.formatted("alwaysOn"));
+      List<CompletableFuture<List<String>>> slowQueries =
+          Stream.generate(() -> startQuery.apply("none")).limit(6).toList();
+      CompletableFuture<List<String>> lostQuery = startQuery.apply("marker");
+
+      waitUntil(
+          "the lost query has ended",
+          Duration.ofSeconds(30),
+          () -> {
+            var _ = catchThrowable(harness.getConnector()::checkHealth);
+            return lostQuery.isDone();
+          });
+      shards.getFirst().runAdminCommand(failPoint.formatted("off"));
+
+      assertThatThrownBy(lostQuery::join).hasCauseInstanceOf(SnapshotChangedException.class);
+      assertThat(slowQueries).map(CompletableFuture::join).containsOnly(List.of("none"));
+    } finally {
+      shards.getFirst().runAdminCommand(failPoint.formatted("off"));
+    }
+  }
+
+  /** The timeout is below the lifetime of a transaction, 60 s. */
+  private CompletableFuture<?> startIndexBuild(String collection) {
+    return CompletableFuture.runAsync(
+        () ->
+            router.runCommand(
+                "{createIndexes: '%s', indexes: [{key: {other: 1}, name: 'other'}], maxTimeMS: 30000}"
+                    .formatted(collection)),
+        Thread::startVirtualThread);
+  }
+
   /** DOC23 and DOC7. */
   @Test
   void acceptsAnEquivalentReplacementUnlessTheSnapshotLacksTheCollection() {
@@ -236,10 +381,8 @@ final class MongoShardedClusterTest {
     }
   }
 
-  /** The timeout is below the lifetime of a transaction, 60 s. */
   private void createAndDropIndex() {
-    router.runCommand(
-        "{createIndexes: 'accounts', indexes: [{key: {other: 1}, name: 'other'}], maxTimeMS: 30000}");
+    startIndexBuild("accounts").join();
     router.runCommand("{dropIndexes: 'accounts', index: 'other'}");
   }
 

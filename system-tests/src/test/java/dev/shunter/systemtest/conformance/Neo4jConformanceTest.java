@@ -11,7 +11,6 @@ import dev.shunter.sandbox.SandboxSecrets;
 import dev.shunter.sandbox.data.BackendKind;
 import dev.shunter.sandbox.engine.Neo4jServer;
 import dev.shunter.systemtest.conformance.ConnectorHarness.PushedRun;
-import dev.shunter.testing.KnownBug;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -86,7 +85,6 @@ final class Neo4jConformanceTest extends ConnectorConformance {
   }
 
   @Test
-  @KnownBug(id = "HIST14", symptom = "the statement on the dropped connection ends")
   void recoversFromOneDroppedConnection() throws Exception {
     assertRecoveryFromOneDroppedConnection();
   }

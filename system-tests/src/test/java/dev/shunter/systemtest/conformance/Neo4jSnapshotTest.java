@@ -2,6 +2,7 @@ package dev.shunter.systemtest.conformance;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import dev.shunter.core.concurrent.ParallelTasks;
@@ -23,6 +24,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
@@ -109,6 +111,56 @@ final class Neo4jSnapshotTest extends Neo4jFixture {
       session.verifySnapshot();
 
       assertThat(session.findSnapshotId()).isNotNull();
+    }
+  }
+
+  /** KC3. The proxy commits before each statement, so that no repeat is proven. */
+  @Test
+  void repeatsAShortReadThirtyTimesBeyondTheTimeBudget() throws Exception {
+    RepeatTimeBudget budget = new RepeatTimeBudget();
+    budget.startCharge();
+    Map<String, Object> configuration = copyConfiguration();
+    try (DroppingProxy proxy = new DroppingProxy((Integer) configuration.get("port"))) {
+      configuration.put("port", proxy.getPort());
+      try (ConnectorHarness proxied = new ConnectorHarness("store", configuration)) {
+        var query =
+            proxied
+                .discoverTables()
+                .prepareQuery(
+                    "SELECT balance FROM account WHERE id = 1 AND element_id <> 'marker'");
+        for (int index = 0; index < 20; index++) {
+          try (BackendSession session = proxied.openSession(false, 1)) {
+            query.readRows(session);
+          }
+        }
+        Conditions.waitUntil("the budget is exhausted", Duration.ofMinutes(1), budget::isExhausted);
+        AtomicInteger runCount = new AtomicInteger();
+        var _ =
+            proxy.delayRequests(
+                "marker",
+                () -> {
+                  if (runCount.incrementAndGet() <= 30) {
+                    runCypher("CREATE (:other)");
+                  }
+                });
+        long deadlineNanos = System.nanoTime() + Duration.ofMinutes(1).toNanos();
+        var options =
+            new SessionOptions(false, 1, deadlineNanos, SpareConnections.NONE, List.of(), budget);
+        long startNanos = System.nanoTime();
+        Throwable failure;
+        try (BackendSession session = proxied.getConnector().openSession(options)) {
+          failure = catchThrowable(() -> query.readRows(session));
+        }
+
+        // On a busy machine, the read may not be short.
+        if (failure == null) {
+          assertThat(runCount).hasValue(31);
+        } else {
+          assertThat((System.nanoTime() - startNanos) / runCount.get())
+              .as("the mean duration of the runs before %s", failure)
+              .isGreaterThan(Duration.ofMillis(150).toNanos());
+        }
+      }
     }
   }
 

@@ -1,12 +1,10 @@
 package dev.shunter.connector.mongodb;
 
 import com.mongodb.MongoException;
-import com.mongodb.ReadPreference;
+import com.mongodb.ServerAddress;
 import com.mongodb.client.ClientSession;
 import com.mongodb.client.MongoClient;
-import com.mongodb.connection.ClusterDescription;
 import com.mongodb.connection.ClusterType;
-import dev.shunter.core.connector.Connector;
 import dev.shunter.core.connector.SnapshotChangedException;
 import java.time.Duration;
 import java.util.Collection;
@@ -15,7 +13,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.bson.BsonDocument;
 import org.bson.BsonValue;
@@ -65,7 +62,10 @@ final class LostStatements {
             .flatMap(statement -> statement.findCall().stream())
             .filter(call -> nowNanos - call.startNanos() > SLOW_CALL_DURATION.toNanos())
             .toList();
-    if (!calls.isEmpty() && readsOneServer(client) && isSearching.compareAndSet(false, true)) {
+    // Behind a load balancer, the look-up cannot choose the router that runs a given command.
+    if (!calls.isEmpty()
+        && client.getClusterDescription().getType() != ClusterType.LOAD_BALANCED
+        && isSearching.compareAndSet(false, true)) {
       Thread.startVirtualThread(
           () -> {
             try {
@@ -79,27 +79,18 @@ final class LostStatements {
     }
   }
 
-  /** The driver cannot send the look-up to the router or secondary that runs a given command. */
-  private static boolean readsOneServer(MongoClient client) {
-    ClusterDescription cluster = client.getClusterDescription();
-    return cluster.getType() == ClusterType.REPLICA_SET
-        ? client.getReadPreference().equals(ReadPreference.primary())
-        : cluster.getType() != ClusterType.LOAD_BALANCED
-            && cluster.getServerDescriptions().size() == 1;
-  }
-
   private synchronized void abortAbsentCalls(MongoClient client, List<MongoStatement.Call> calls) {
     long startNanos = System.nanoTime();
     Set<BsonValue> sessionIds = new HashSet<>();
     try (ClientSession session = client.startSession()) {
-      client
-          .getDatabase("admin")
-          .withTimeout(Connector.HEALTH_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
-          .aggregate(session, STAGES, BsonDocument.class)
-          .forEach(group -> sessionIds.add(group.get("_id")));
-      if (!sessionIds.contains(session.getServerSession().getIdentifier().get("id"))) {
-        // The list omits this look-up too, so absence from it proves nothing.
-        return;
+      BsonValue ownId = session.getServerSession().getIdentifier().get("id");
+      for (ServerAddress server : OwnOperations.listServers(client)) {
+        OwnOperations.runPipeline(client, session, server, STAGES)
+            .forEach(group -> sessionIds.add(group.get("_id")));
+        if (!sessionIds.remove(ownId)) {
+          // The list omits this look-up too, so absence from it proves nothing.
+          return;
+        }
       }
     }
     if (startNanos - lastAbortNanos > BACKOFF_PERIOD.toNanos()) {

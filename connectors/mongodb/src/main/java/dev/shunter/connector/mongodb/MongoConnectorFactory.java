@@ -32,7 +32,9 @@ public final class MongoConnectorFactory implements ConnectorFactory<MongoConfig
             .applicationName("shunter")
             .applyToClusterSettings(
                 cluster ->
-                    cluster.serverSelectionTimeout(CONNECT_TIMEOUT_SECONDS, TimeUnit.SECONDS))
+                    cluster
+                        .serverSelectionTimeout(CONNECT_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+                        .serverSelector(OwnOperations::selectServers))
             .applyToSocketSettings(
                 socket -> socket.connectTimeout(CONNECT_TIMEOUT_SECONDS, TimeUnit.SECONDS))
             .applyConnectionString(configuration.parseUri())

@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 /** Maps the driver's exceptions to the errors of the connector contract. */
 final class MongoErrors {
   static final int UNAUTHORIZED_CODE = 13;
+  static final int LOCK_TIMEOUT_CODE = 24;
 
   /** OperationNotSupportedInTransaction. */
   static final int UNSUPPORTED_IN_TRANSACTION_CODE = 263;

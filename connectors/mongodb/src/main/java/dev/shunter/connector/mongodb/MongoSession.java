@@ -204,13 +204,21 @@ final class MongoSession implements BackendSession {
                 .toList();
         if (sourceNames.isEmpty()) {
           runCommand(fragment, command, Transaction.NONE, observer, consumer);
-        } else if (!tryTransaction(fragment, command, observer, consumer)) {
+        } else if (readsAllMatches(fragment, command)
+            || !tryTransaction(fragment, command, observer, consumer)) {
           runAfterScans(fragment, command, sourceNames, observer, consumer);
         }
       } finally {
         connections.release();
       }
     };
+  }
+
+  /** The scan before such a command reads no more than the command itself, and holds no lock. */
+  private static boolean readsAllMatches(MongoFragment fragment, Command command) {
+    return command instanceof Command.Find find
+        && find.limit() == 0
+        && !fragment.getCollections().getFirst().isView();
   }
 
   /** A view whose sources the user cannot list or read is consistent only in a transaction. */

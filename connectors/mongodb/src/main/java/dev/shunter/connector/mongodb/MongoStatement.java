@@ -21,12 +21,15 @@ import dev.shunter.connector.mongodb.pipeline.Command.Aggregation;
 import dev.shunter.connector.mongodb.pipeline.Command.Find;
 import dev.shunter.core.concurrent.WorkMeter;
 import dev.shunter.core.connector.BackendUnavailableException;
+import dev.shunter.core.connector.SnapshotChangedException;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -63,6 +66,7 @@ final class MongoStatement implements AutoCloseable {
    */
   static final Duration TRANSACTION_TIMEOUT = Duration.ofMillis(400);
 
+  private static final Duration WATCH_INTERVAL = Duration.ofMillis(200);
   private static final int KILL_TIMEOUT_SECONDS = 10;
   private static final Collation BYTEWISE = Collation.builder().locale("simple").build();
 
@@ -94,7 +98,15 @@ final class MongoStatement implements AutoCloseable {
   private final long deadlineNanos;
   private final ClientSession session;
   private final BsonDocument sessionId;
+
+  /** A session allows one command at a time. */
+  private final Lock sessionLock = new ReentrantLock();
+
   private @Nullable MongoCursor<RawBsonDocument> cursor;
+
+  /** Closes the cursor of a transaction's first command, which outlives the transaction. */
+  private volatile @Nullable BsonDocument killCursorCommand;
+
   private @Nullable Call runningCall;
   private @Nullable SqlException abortReason;
   private boolean isClosed;
@@ -137,7 +149,12 @@ final class MongoStatement implements AutoCloseable {
             .append("readConcern", readConcern);
     session.startTransaction(TRANSACTION_OPTIONS);
     try {
-      callInterruptibly(() -> database.runCommand(session, command, RawBsonDocument.class));
+      BsonDocument response =
+          callInterruptibly(() -> database.runCommand(session, command, BsonDocument.class));
+      long cursorId = response.getDocument("cursor").getInt64("id").getValue();
+      killCursorCommand =
+          new BsonDocument("killCursors", new BsonString(collection))
+              .append("cursors", new BsonArray(List.of(new BsonInt64(cursorId))));
     } catch (MongoExecutionTimeoutException exception) {
       throw new BackendUnavailableException(
           backend,
@@ -151,6 +168,9 @@ final class MongoStatement implements AutoCloseable {
   void openCursor(Command command, String collection, int batchSize, boolean overridesCollation) {
     if (mode.usesTransaction()) {
       startTransaction(collection);
+    }
+    if (mode.transaction() == Transaction.UNLIMITED) {
+      Thread.startVirtualThread(() -> watchTransaction(collection));
     }
     long remainingNanos = deadlineNanos - System.nanoTime();
     if (remainingNanos <= 0) {
@@ -179,6 +199,47 @@ final class MongoStatement implements AutoCloseable {
                           .batchSize(batchSize)
                           .cursor();
                 });
+  }
+
+  /**
+   * Ends an unlimited transaction once a DDL command waits for its locks, which makes a new
+   * transaction fail. Until then, keeps it active, so that it is no {@link OrphanedTransactions}.
+   */
+  private void watchTransaction(String collection) {
+    ReadMode probeMode = new ReadMode(mode.snapshotTime(), Transaction.LIMITED);
+    while (true) {
+      Uninterruptibles.sleepUninterruptibly(WATCH_INTERVAL);
+      if (hasEnded()) {
+        return;
+      }
+      try (var probe = new MongoStatement(backend, client, database, deadlineNanos, probeMode)) {
+        sendKeepalive();
+        probe.startTransaction(collection);
+      } catch (MongoException | SqlException | IllegalStateException exception) {
+        if (exception instanceof MongoException error
+            && error.getCode() == MongoErrors.LOCK_TIMEOUT_CODE) {
+          abort(new SnapshotChangedException(backend));
+        }
+        LOGGER.debug("Could not probe the locks of \"{}\"", collection, exception);
+      }
+    }
+  }
+
+  /** Of the commands that a transaction allows, killCursors does the least. */
+  private void sendKeepalive() {
+    if (sessionLock.tryLock()) {
+      try {
+        if (!hasEnded() && killCursorCommand instanceof BsonDocument command) {
+          callInterruptibly(() -> database.runCommand(session, command));
+        }
+      } finally {
+        sessionLock.unlock();
+      }
+    }
+  }
+
+  private synchronized boolean hasEnded() {
+    return isClosed || abortReason != null;
   }
 
   /** Charges each batch to the query's memory, twice: the driver copies it from its buffer. */
@@ -243,11 +304,15 @@ final class MongoStatement implements AutoCloseable {
     } else {
       Thread.startVirtualThread(
           () -> {
+            sessionLock.lock();
             try (session) {
               if (openCursor != null) {
                 openCursor.close();
               }
+            } finally {
+              sessionLock.unlock();
             }
+            killFirstCursor();
           });
     }
   }
@@ -274,8 +339,17 @@ final class MongoStatement implements AutoCloseable {
             .aggregate(session, aggregation.stages());
   }
 
-  /** Confines interrupts to the driver: one that reached the sink would close a spill file. */
   private <T> T callInterruptibly(Supplier<T> call) {
+    sessionLock.lock();
+    try {
+      return runCall(call);
+    } finally {
+      sessionLock.unlock();
+    }
+  }
+
+  /** Confines interrupts to the driver: one that reached the sink would close a spill file. */
+  private <T> T runCall(Supplier<T> call) {
     synchronized (this) {
       if (abortReason != null) {
         throw abortReason;
@@ -298,14 +372,28 @@ final class MongoStatement implements AutoCloseable {
     }
   }
 
+  private void killFirstCursor() {
+    try {
+      if (killCursorCommand instanceof BsonDocument command) {
+        database.withTimeout(KILL_TIMEOUT_SECONDS, TimeUnit.SECONDS).runCommand(command);
+      }
+    } catch (MongoException | IllegalStateException exception) {
+      LOGGER.debug("Could not kill a MongoDB cursor; the end of its session will", exception);
+    }
+  }
+
+  static void runKillCommand(MongoClient client, BsonDocument sessionId) {
+    client
+        .getDatabase("admin")
+        .withTimeout(KILL_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+        .runCommand(new BsonDocument("killSessions", new BsonArray(List.of(sessionId))));
+  }
+
   private void killSession(List<Duration> delays) {
     try {
       for (Duration delay : delays) {
         Uninterruptibles.sleepUninterruptibly(delay);
-        client
-            .getDatabase("admin")
-            .withTimeout(KILL_TIMEOUT_SECONDS, TimeUnit.SECONDS)
-            .runCommand(new BsonDocument("killSessions", new BsonArray(List.of(sessionId))));
+        runKillCommand(client, sessionId);
       }
     } catch (MongoException | IllegalStateException exception) {
       LOGGER.debug("Could not kill a MongoDB session; its maxTimeMS will end it", exception);

@@ -33,6 +33,7 @@ final class ReplaceableClient implements AutoCloseable {
   private final String databaseName;
   private final Map<MongoStatement, MongoClient> clientsByStatement = new ConcurrentHashMap<>();
   private final LostStatements lostStatements;
+  private final OrphanedTransactions orphanedTransactions;
   private volatile MongoClient client;
   private boolean isClosed;
 
@@ -41,6 +42,7 @@ final class ReplaceableClient implements AutoCloseable {
     this.settings = settings;
     this.databaseName = databaseName;
     lostStatements = new LostStatements(backend);
+    orphanedTransactions = new OrphanedTransactions(backend);
     client = SocketTransport.createClient(settings);
   }
 
@@ -75,6 +77,7 @@ final class ReplaceableClient implements AutoCloseable {
   /** Runs {@code probe}, which needs a timeout of its own, and throws its failure. */
   void checkClient(Function<MongoClient, ?> probe) {
     MongoClient current = client;
+    orphanedTransactions.startSearch(current);
     CompletableFuture<?> response = Futures.startTask(() -> probe.apply(current));
     if (Futures.waitUntilDone(response, RESPONSE_TIMEOUT, () -> {})
         && !(response.isCompletedExceptionally()

@@ -29,6 +29,8 @@ import org.bson.ByteBufNIO;
  * every buffer for a minute, outside all memory limits, and has no public setting for that.
  */
 final class SocketTransport implements StreamFactoryFactory {
+  static final String DRIVER_NAME = "shunter";
+
   private static final int MAXIMUM_POOLED_BYTE_COUNT = 64 << 10;
 
   private final InetAddressResolver resolver;
@@ -38,7 +40,8 @@ final class SocketTransport implements StreamFactoryFactory {
   }
 
   static MongoClient createClient(MongoClientSettings settings) {
-    MongoDriverInformation driver = MongoDriverInformation.builder().driverName("sync").build();
+    MongoDriverInformation driver =
+        MongoDriverInformation.builder().driverName("sync|" + DRIVER_NAME).build();
     SocketTransport transport =
         new SocketTransport(ServerAddressHelper.getInetAddressResolver(settings));
     return new MongoClientImpl(

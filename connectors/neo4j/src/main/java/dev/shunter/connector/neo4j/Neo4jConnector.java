@@ -26,10 +26,12 @@ import org.jspecify.annotations.Nullable;
 final class Neo4jConnector implements Connector {
   private final Map<String, TableDeclaration> declarations;
   private final Neo4jBackend backend;
+  private final DroppedConnections droppedConnections;
 
   Neo4jConnector(String backendName, Endpoint endpoint, Neo4jConfiguration configuration) {
     declarations = configuration.tables();
     backend = new Neo4jBackend(backendName, endpoint, configuration);
+    droppedConnections = new DroppedConnections(backend);
   }
 
   @Override
@@ -98,6 +100,7 @@ final class Neo4jConnector implements Connector {
   @Override
   public void checkHealth() {
     backend.getPool().runHealthCheck(this::pingServer);
+    droppedConnections.startSearch();
   }
 
   @Override

@@ -1,5 +1,8 @@
 package dev.shunter.connector.neo4j;
 
+import static dev.shunter.core.connector.RepeatTimeBudget.MINIMUM_SHORT_REPEAT_COUNT;
+import static dev.shunter.core.connector.RepeatTimeBudget.SHORT_READ_NANOS;
+
 import dev.shunter.core.connector.SnapshotChangedException;
 import java.time.Duration;
 import java.util.concurrent.locks.LockSupport;
@@ -7,9 +10,7 @@ import java.util.function.BooleanSupplier;
 
 /** Bounds the number of repeats in one proof; see journal/neo4j-snapshots.md. */
 final class RepeatBudget {
-  private static final long SHORT_READ_NANOS = Duration.ofMillis(150).toNanos();
   private static final long SHORT_REPEAT_TIMEOUT_NANOS = Duration.ofSeconds(1).toNanos();
-  private static final int MINIMUM_SHORT_REPEAT_COUNT = 30;
   private static final int MAXIMUM_LONG_REPEAT_COUNT = 4;
   private static final int POLL_COUNT = 8;
 

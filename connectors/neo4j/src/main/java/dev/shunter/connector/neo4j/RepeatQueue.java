@@ -6,6 +6,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,10 +55,9 @@ final class RepeatQueue {
     return thread.equals(owner);
   }
 
-  /** {@code abortCheck} throws to end the wait. */
-  void waitForOwnership(Runnable abortCheck) {
-    while (!Thread.currentThread().equals(owner)) {
-      abortCheck.run();
+  /** Also returns, without ownership, once {@code continuesWaiting} is false. */
+  void waitForOwnership(BooleanSupplier continuesWaiting) {
+    while (!Thread.currentThread().equals(owner) && continuesWaiting.getAsBoolean()) {
       LockSupport.parkNanos(ABORT_POLL_NANOS);
     }
   }

@@ -3,6 +3,7 @@ package dev.shunter.connector.neo4j;
 import dev.shunter.core.concurrent.ParallelTasks;
 import dev.shunter.core.connector.BackendOverloadedException;
 import dev.shunter.core.connector.PushdownRejectedException;
+import dev.shunter.core.connector.RepeatTimeBudget;
 import dev.shunter.core.connector.SessionOptions;
 import dev.shunter.core.connector.SnapshotChangedException;
 import dev.shunter.core.connector.SpareConnections;
@@ -76,7 +77,6 @@ final class SnapshotProof {
       return repeatUntilProven(reads);
     } catch (SnapshotChangedException failure) {
       if (!failure.isRetryable()
-          && !hasTimedOut()
           && reads.stream().anyMatch(StatementRead::hasSlowOperators)
           && runner
               .getBackend()
@@ -101,7 +101,7 @@ final class SnapshotProof {
   private State repeatUntilProven(List<StatementRead> reads) {
 
     for (int repeatCount = 0; ; repeatCount++) {
-      if (isLatencyBound(reads)) {
+      if (isLatencyBound(reads) || needsRemainingTime(sumDurations(reads))) {
         leaveQueue();
       } else if (!allowsImmediateRepeat(reads, repeatCount)) {
         waitForQueue(reads);
@@ -163,7 +163,8 @@ final class SnapshotProof {
   }
 
   private void waitForQueue(List<StatementRead> reads) {
-    RepeatQueue nextQueue = runner.getBackend().getRepeatQueue(sumDurations(reads));
+    long durationNanos = sumDurations(reads);
+    RepeatQueue nextQueue = runner.getBackend().getRepeatQueue(durationNanos);
     if (!nextQueue.equals(queue)) {
       leaveQueue();
       if (nextQueue.isFull()) {
@@ -176,7 +177,10 @@ final class SnapshotProof {
     if (!nextQueue.enqueue(reads, repeatNanos)) {
       options
           .spareConnections()
-          .lendOwnConnections(() -> nextQueue.waitForOwnership(this::checkAbort));
+          .lendOwnConnections(() -> nextQueue.waitForOwnership(() -> checkWait(durationNanos)));
+      if (needsRemainingTime(durationNanos)) {
+        leaveQueue();
+      }
     }
   }
 
@@ -187,25 +191,41 @@ final class SnapshotProof {
     }
   }
 
-  private void checkAbort() {
+  /** Tests whether a further wait would leave too little time for the guaranteed repeats. */
+  private boolean needsRemainingTime(long durationNanos) {
+    RepeatTimeBudget time = options.repeatBudget();
+    return hasGuaranteedRepeat(durationNanos)
+        && time.getRemainingNanos() <= time.getGuaranteedRepeatCount() * durationNanos
+        && !isTimeLimitSuspended();
+  }
+
+  private boolean hasGuaranteedRepeat(long durationNanos) {
+    return RepeatBudget.isShort(durationNanos)
+        && options.repeatBudget().getGuaranteedRepeatCount() > 0;
+  }
+
+  /** Returns whether reads of {@code durationNanos} continue to wait, or throws to end them. */
+  private boolean checkWait(long durationNanos) {
     runner.throwIfCancelled();
     if (System.nanoTime() - options.deadlineNanos() > 0) {
       throw StatementRunner.createTimeout();
     }
-    checkRepeatTime();
+    checkRepeatTime(durationNanos);
+    return !needsRemainingTime(durationNanos);
   }
 
-  private void checkRepeatTime() {
-    if (hasTimedOut()) {
+  private void checkRepeatTime(long durationNanos) {
+    if (options.repeatBudget().isExhausted()
+        && !hasGuaranteedRepeat(durationNanos)
+        && !isTimeLimitSuspended()) {
       throw RepeatBudget.createFailure(runner.getBackend().getName());
     }
   }
 
   /** A read will succeed once a restarted server is warm, or in its turn while writers pause. */
-  private boolean hasTimedOut() {
-    return options.repeatBudget().isExhausted()
-        && !runner.getBackend().isWarmingUp()
-        && !runner.getBackend().getBookmarks().haveWritersPaused();
+  private boolean isTimeLimitSuspended() {
+    return runner.getBackend().isWarmingUp()
+        || runner.getBackend().getBookmarks().haveWritersPaused();
   }
 
   private State readState(List<StatementRead> reads) {
@@ -248,13 +268,17 @@ final class SnapshotProof {
                 Math.min(desiredCount, options.connectionCount()),
                 isShort,
                 connectionCount -> runPipelines(reads, state, connectionCount));
-    checkRepeatTime();
+    checkRepeatTime(expectedNanos);
     if (isShort) {
       // Only the time bounds the repeats of reads that are slow because the server is.
       if (!isDelayed || isLatencyBound(reads)) {
         budget.admitShortRepeat();
       }
+      long startNanos = System.nanoTime();
       repeat.run();
+      if (RepeatBudget.isShort(expectedNanos)) {
+        options.repeatBudget().recordShortRepeat(System.nanoTime() - startNanos);
+      }
       return;
     }
     budget.admitLongRepeat(expectedNanos, () -> isUnchanged(reads, state));

@@ -116,7 +116,11 @@ final class StatementRunner {
       } catch (IOException exception) {
         connection.close();
         throwIfCancelled();
-        if (!backend.discardIfStale(connection, wasIdle, exception)) {
+        if (connection.isDropped()) {
+          if (connection.hasDeliveredRecord()) {
+            throw new SnapshotChangedException(backend.getName());
+          }
+        } else if (!backend.discardIfStale(connection, wasIdle, exception)) {
           throw isOpen
               ? translateFailure(exception, isRejectable)
               : backend.createUnavailable(exception);

@@ -20,7 +20,7 @@ final class RepeatQueueTest {
     startWaiter(1, true).join();
 
     queue.enqueue(List.of(), 20);
-    queue.waitForOwnership(() -> {});
+    queue.waitForOwnership(() -> true);
     startedDurations.add(20L);
     queue.release();
     longer.join();
@@ -43,7 +43,11 @@ final class RepeatQueueTest {
             () -> {
               try {
                 queue.enqueue(List.of(), durationNanos);
-                queue.waitForOwnership(abortCheck);
+                queue.waitForOwnership(
+                    () -> {
+                      abortCheck.run();
+                      return true;
+                    });
                 startedDurations.add(durationNanos);
               } catch (CancellationException _) {
                 // The repeat never starts.

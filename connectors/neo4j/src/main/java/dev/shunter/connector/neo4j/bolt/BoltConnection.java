@@ -67,6 +67,9 @@ public final class BoltConnection extends BackendConnection {
   private OutputStream output = OutputStream.nullOutputStream();
   private @Nullable PackStreamReader reader;
   private boolean isAwaitingResponse;
+  private boolean hasDeliveredRecord;
+  private volatile @Nullable String connectionId;
+  private volatile List<Request> runningRequests = List.of();
 
   /** Without {@code database}, statements run in the user's home database. */
   public BoltConnection(
@@ -97,7 +100,7 @@ public final class BoltConnection extends BackendConnection {
             "OFF");
     PackStreamWriter.writeMessages(
         output, List.of(Structure.create(HELLO, hello), Structure.create(LOGON, authentication)));
-    readSummary((_, _) -> {});
+    connectionId = readSummary((_, _) -> {}).get("connection_id") instanceof String id ? id : null;
     readSummary((_, _) -> {});
   }
 
@@ -112,7 +115,28 @@ public final class BoltConnection extends BackendConnection {
       messages.add(createRunMessage(request, timeoutMillis));
       messages.add(Structure.create(PULL, Map.of("n", -1L)));
     }
-    return runWithTimeout(timeoutMillis + GRACE_MILLIS, () -> exchangeMessages(messages, requests));
+    hasDeliveredRecord = false;
+    runningRequests = requests;
+    try {
+      return runWithTimeout(
+          timeoutMillis + GRACE_MILLIS, () -> exchangeMessages(messages, requests));
+    } finally {
+      runningRequests = List.of();
+    }
+  }
+
+  /** Returns the id by which the server lists this connection's transactions, if it has one. */
+  public @Nullable String findConnectionId() {
+    return connectionId;
+  }
+
+  public List<Request> getRunningRequests() {
+    return runningRequests;
+  }
+
+  /** Tests whether a consumer of the latest statements has received a record. */
+  public boolean hasDeliveredRecord() {
+    return hasDeliveredRecord;
   }
 
   private List<Summary> exchangeMessages(List<Structure> messages, List<Request> requests)
@@ -156,8 +180,10 @@ public final class BoltConnection extends BackendConnection {
       Structure message = requireNonNull(reader).readMessage();
       isAwaitingResponse = false;
       switch (message.fields().isEmpty() ? null : message.fields().getFirst()) {
-        case List<?> row when message.tag() == RECORD ->
-            consumer.acceptRecord(row, reader.getEncodedMessage());
+        case List<?> row when message.tag() == RECORD -> {
+          hasDeliveredRecord = true;
+          consumer.acceptRecord(row, reader.getEncodedMessage());
+        }
         case Map<?, ?> metadata when message.tag() == SUCCESS -> {
           return metadata;
         }

@@ -242,6 +242,10 @@ final class ExpressionTranslator {
     return new Term(
         type,
         switch (source + " to " + type) {
+          case "numeric to bigint" -> {
+            requireSupport(operand.scale() == 0, "this cast");
+            yield text;
+          }
           case "boolean to integer" -> "toInteger(" + text + ")";
           // The quotient of two exact floats is rounded correctly.
           case "numeric to double precision" ->

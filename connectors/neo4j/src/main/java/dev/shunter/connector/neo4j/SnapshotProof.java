@@ -35,6 +35,9 @@ final class SnapshotProof {
   /** A read of 150 ms does the work of several hundred trivial statements. */
   private static final int SERVER_DELAY_FACTOR = 200;
 
+  /** Repeats outside the queue run beside each other, and take longer than a read's fastest run. */
+  private static final int CONTENTION_FACTOR = 4;
+
   /** The repeats that do not wait for the {@link RepeatQueue} if they are likely to succeed. */
   private static final int IMMEDIATE_REPEAT_COUNT = 2;
 
@@ -194,8 +197,9 @@ final class SnapshotProof {
   /** Tests whether a further wait would leave too little time for the guaranteed repeats. */
   private boolean needsRemainingTime(long durationNanos) {
     RepeatTimeBudget time = options.repeatBudget();
+    long slowNanos = Math.min(CONTENTION_FACTOR * durationNanos, RepeatTimeBudget.SHORT_READ_NANOS);
     return hasGuaranteedRepeat(durationNanos)
-        && time.getRemainingNanos() <= time.getGuaranteedRepeatCount() * durationNanos
+        && time.getRemainingNanos() <= time.getGuaranteedRepeatCount() * slowNanos
         && !isTimeLimitSuspended();
   }
 

@@ -11,7 +11,11 @@ serves them to `java.time`, and gives the abbreviations too, so Joda-Time is gon
 for Winnipeg and Havana. All zones equal the reference's from 1976 to 2024, except five in which PostgreSQL misreads these files;
 it gives Riga a summer time in 2000, and `zdump` does not.
 
-**Cost.** 250 kB. New rules need a new build (`bin/update-time-zones`), not a new JDK. A PostgreSQL backend with another release
-still applies its own rules to what is pushed.
+A PostgreSQL backend applied its own release to pushed expressions, so the answer depended on the plan. `TimeZoneCheck` compares
+the offsets of each zone that a statement uses, once per connection and in the statement's round trip, and rejects the fragment
+if they differ. A zone that comes from a column, a cast of text to `timestamptz`, and `TZ` in a template are not pushed.
 
-**Test.** `QueryLoweringTest.usesTimeZoneRulesThatAreNewerThanTheJdks`.
+**Cost.** 250 kB; new rules need a new build (`bin/update-time-zones`). The comparison evaluates 25,000 instants per
+connection and zone; a connection to a pooler lasts a second. Filters with the unpushed forms run in Shunter (not measured).
+
+**Test.** `QueryLoweringTest.usesTimeZoneRulesThatAreNewerThanTheJdks`, `ignoresTheTimeZoneRulesOfABackend` and `pushesAnExpressionWhoseTimeZoneHasEqualRules`.

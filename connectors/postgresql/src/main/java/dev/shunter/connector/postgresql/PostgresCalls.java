@@ -16,7 +16,9 @@ import java.util.regex.Pattern;
 
 /** Translates calls of scalar functions and operators, whatever the backend's locale is. */
 record PostgresCalls(PostgresValues values, StatementRequirements requirements) {
-  private static final Pattern LOCALIZED_DATE_TEMPLATE = Pattern.compile("(?i)TM");
+  /** TM depends on the locale, and TZ on the abbreviations of the time zone database. */
+  private static final Pattern LOCALIZED_DATE_TEMPLATE = Pattern.compile("(?i)TM|TZ(?![HM])");
+
   private static final Pattern LOCALIZED_NUMBER_TEMPLATE = Pattern.compile("(?i)[DGLS]");
 
   /** The parts of a regular expression that can name a character class or ignore case. */
@@ -47,6 +49,11 @@ record PostgresCalls(PostgresValues values, StatementRequirements requirements) 
           arguments.getLast(),
           localized.asPredicate().negate(),
           "a template that depends on the locale");
+    }
+    if (name.equals("timezone") && Types.isString(arguments.getFirst().type())) {
+      requirements.recordZoneName(arguments.getFirst());
+    } else if (name.equals("date_trunc") && arguments.size() == 3) {
+      requirements.recordZoneName(arguments.getLast());
     }
     if (name.startsWith(CollatedComparison.NAME_PREFIX)) {
       return translateCollatedComparison(

@@ -156,6 +156,9 @@ final class PostgresDialect extends SqlDialect {
             || type.equals(Type.TEXT)
             || !(isCollatable(operand.type()) || isCollatable(type)),
         "a cast of text in another encoding than UTF-8");
+    requireSupport(
+        !(isCollatable(operand.type()) && type.containsKind(TypeKind.TIMESTAMPTZ)),
+        "a cast of text that can name a time zone");
     for (Type castType : List.of(operand.type(), type)) {
       requirements.recordOperand(castType);
       if (isCollatable(operand.type()) || isCollatable(type)) {
@@ -365,7 +368,7 @@ final class PostgresDialect extends SqlDialect {
     return keys;
   }
 
-  private static @Nullable Object getValue(Constant constant, FragmentArguments arguments) {
+  static @Nullable Object getValue(Constant constant, FragmentArguments arguments) {
     return constant.isParameter()
         ? arguments.context().parameters().get(constant.parameterIndex())
         : constant.value();

@@ -2,6 +2,7 @@ package dev.shunter.connector.postgresql;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.shunter.connector.postgresql.wire.CheckQueue;
 import dev.shunter.connector.postgresql.wire.StatementCheck;
 import dev.shunter.connector.postgresql.wire.WireSession;
 import dev.shunter.connector.postgresql.wire.WireSession.RunOptions;
@@ -43,6 +44,7 @@ final class PostgresFragment implements WireFragment {
   private final StatementRequirements requirements;
   private final Map<Type, Integer> typeOids;
   private final SlowStatementDetector detector;
+  private final TimeZoneCheck zoneCheck;
 
   /** Whether the last execution was slow, or there was none. Affects speed only. */
   private volatile boolean wasSlow = true;
@@ -65,6 +67,7 @@ final class PostgresFragment implements WireFragment {
     this.profile = profile;
     this.detector = detector;
     requirements = dialect.getRequirements();
+    zoneCheck = new TimeZoneCheck(backendName);
     typeOids = Map.copyOf(dialect.getTypeOids());
   }
 
@@ -92,6 +95,8 @@ final class PostgresFragment implements WireFragment {
   @Override
   public void executeIn(WireSession session, FragmentArguments arguments, BatchSink sink) {
     requirements.checkParameters(arguments, backendName);
+    List<TimeZoneCheck.ZoneUse> zoneUses = requirements.listZoneUses(arguments);
+    zoneCheck.rejectKnownDifferences(zoneUses);
     boolean needsFirstConnection = false;
     for (PostgresTable handle : tables) {
       needsFirstConnection |= !handle.isStored();
@@ -108,12 +113,18 @@ final class PostgresFragment implements WireFragment {
             requirements.isTimeZoneDependent()
                 ? formatTimeZone(arguments.context().timeZone())
                 : null,
-            getCheck(),
+            addZoneChecks(getCheck(), zoneUses),
             needsFirstConnection);
     int splitCount = Math.min(arguments.splitCount(), session.getConnectionCount());
     PostgresTable table = splitCount > 1 && !hasManyKeys ? findHeapTable(plan) : null;
     if (table != null) {
-      scanRanges(session, table, splitCount, arguments, options.timeZone(), sink);
+      scanRanges(
+          session,
+          table,
+          splitCount,
+          arguments,
+          new RunOptions(true, options.timeZone(), options.check()),
+          sink);
       return;
     }
     List<FragmentArguments> parts =
@@ -148,6 +159,22 @@ final class PostgresFragment implements WireFragment {
     return bindStatement(generateStatement(true, range), arguments, range).withoutPreparation();
   }
 
+  private StatementCheck addZoneChecks(
+      StatementCheck definitions, List<TimeZoneCheck.ZoneUse> uses) {
+    return new StatementCheck() {
+      @Override
+      public void queueEarlyChecks(CheckQueue queue) {
+        definitions.queueEarlyChecks(queue);
+      }
+
+      @Override
+      public void queueChecks(CheckQueue queue) {
+        definitions.queueChecks(queue);
+        zoneCheck.queueChecks(uses, queue);
+      }
+    };
+  }
+
   private StatementCheck getCheck() {
     StatementCheck existing = check;
     if (existing == null) {
@@ -163,10 +190,9 @@ final class PostgresFragment implements WireFragment {
       PostgresTable table,
       int splitCount,
       FragmentArguments arguments,
-      @Nullable String timeZone,
+      RunOptions options,
       BatchSink sink) {
     session.requireTransaction();
-    RunOptions options = new RunOptions(true, timeZone, getCheck());
     RowCollector rows = new RowCollector();
     session.runStatement(
         new WireStatement(

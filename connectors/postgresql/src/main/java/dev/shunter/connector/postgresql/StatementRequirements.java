@@ -9,6 +9,7 @@ import dev.shunter.core.connector.FragmentArguments;
 import dev.shunter.core.connector.PushdownRejectedException;
 import dev.shunter.core.type.Type;
 import dev.shunter.core.type.TypeKind;
+import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -23,14 +24,16 @@ final class StatementRequirements {
   private final DatabaseProfile profile;
   private final Set<String> settingNames = new TreeSet<>();
   private final List<ParameterCondition> parameterConditions = new ArrayList<>();
+  private final List<Constant> zoneNames = new ArrayList<>();
   private boolean isTimeZoneDependent;
+  private boolean usesSessionZoneRules;
 
   StatementRequirements(DatabaseProfile profile) {
     this.profile = profile;
   }
 
   boolean isTimeZoneDependent() {
-    return isTimeZoneDependent;
+    return isTimeZoneDependent || usesSessionZoneRules;
   }
 
   /** Returns the settings that must have the reference's value. */
@@ -44,7 +47,32 @@ final class StatementRequirements {
 
   /** Records an operation on a value of {@code type}. */
   void recordOperand(Type type) {
-    isTimeZoneDependent |= type.containsKind(TypeKind.TIMESTAMPTZ);
+    usesSessionZoneRules |= type.containsKind(TypeKind.TIMESTAMPTZ);
+  }
+
+  /** Records a text argument that names a time zone, or throws unless it is a constant. */
+  void recordZoneName(SqlExpression name) {
+    if (name.constant() == null) {
+      throw new UnsupportedPushdownException("a time zone that is not constant");
+    }
+    zoneNames.add(name.constant());
+  }
+
+  /** Lists the zones whose rules the statement's own expressions apply. */
+  List<TimeZoneCheck.ZoneUse> listZoneUses(FragmentArguments arguments) {
+    List<TimeZoneCheck.ZoneUse> uses = new ArrayList<>();
+    ZoneId sessionZone = arguments.context().timeZone();
+    if (usesSessionZoneRules && !sessionZone.getRules().isFixedOffset()) {
+      uses.add(new TimeZoneCheck.ZoneUse(sessionZone, null));
+    }
+    for (Constant constant : zoneNames) {
+      if (PostgresDialect.getValue(constant, arguments) instanceof String name
+          && TimeZoneCheck.ZoneUse.findByName(name) instanceof TimeZoneCheck.ZoneUse use
+          && !uses.contains(use)) {
+        uses.add(use);
+      }
+    }
+    return uses;
   }
 
   /**

@@ -69,6 +69,11 @@ final class FloatSumAccumulator implements Accumulator {
 
   private void add(int groupId, double value, long count) {
     double sum = counts[groupId] == 0 ? value : Floats.add(sums[groupId], value);
+    if (isAverage && counts[groupId] > 0 && Double.isFinite(sum)) {
+      // PostgreSQL's average also sums the squared deviations, and fails if one overflows.
+      double deviation = value / (double) count * (double) (counts[groupId] + count) - sum;
+      Floats.checkResult(deviation * deviation, false, true);
+    }
     sums[groupId] = isReal ? Floats.narrow(sum) : sum;
     counts[groupId] += count;
   }

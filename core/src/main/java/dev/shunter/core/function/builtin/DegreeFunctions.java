@@ -24,7 +24,7 @@ final class DegreeFunctions {
 
   /** Converts the result of an arc tangent. */
   static double convertToDegrees(double radians) {
-    return radians / Math.atan(1) * 45;
+    return radians / CMath.ATAN.applyAsDouble(1) * 45;
   }
 
   private static double computeSine(double angle) {
@@ -50,19 +50,27 @@ final class DegreeFunctions {
   }
 
   private static double computeSineTo30(double angle) {
-    return Math.sin(angle * RADIANS_PER_DEGREE) / Math.sin(30 * RADIANS_PER_DEGREE) / 2;
+    return CMath.SIN.applyAsDouble(angle * RADIANS_PER_DEGREE)
+        / CMath.SIN.applyAsDouble(30 * RADIANS_PER_DEGREE)
+        / 2;
   }
 
   private static double computeCosineTo60(double angle) {
     return 1
-        - (1 - Math.cos(angle * RADIANS_PER_DEGREE)) / (1 - Math.cos(60 * RADIANS_PER_DEGREE)) / 2;
+        - (1 - CMath.COS.applyAsDouble(angle * RADIANS_PER_DEGREE))
+            / (1 - CMath.COS.applyAsDouble(60 * RADIANS_PER_DEGREE))
+            / 2;
   }
 
   private static double computeArcSine(double value) {
-    return value <= 0.5 ? Math.asin(value) / Math.asin(0.5) * 30 : 90 - computeArcCosine(value);
+    return value <= 0.5
+        ? CMath.ASIN.applyAsDouble(value) / CMath.ASIN.applyAsDouble(0.5) * 30
+        : 90 - computeArcCosine(value);
   }
 
   private static double computeArcCosine(double value) {
-    return value <= 0.5 ? 90 - computeArcSine(value) : Math.acos(value) / Math.acos(0.5) * 60;
+    return value <= 0.5
+        ? 90 - computeArcSine(value)
+        : CMath.ACOS.applyAsDouble(value) / CMath.ACOS.applyAsDouble(0.5) * 60;
   }
 }

@@ -63,12 +63,15 @@ final class MathFunctions {
           .define("random(%1$s, %1$s) %1$s".formatted(type), MathFunctions::drawInteger);
     }
     fallible.define("sqrt |/(float8) float8", MathFunctions::computeSquareRoot);
-    total.define("cbrt ||/(float8) float8", (Double value) -> Math.cbrt(value));
+    DoubleUnaryOperator cubeRoot = CMath.linkUnary("cbrt");
+    total.define("cbrt ||/(float8) float8", (Double value) -> cubeRoot.applyAsDouble(value));
     overflowing.define(
         "exp(float8) float8",
         (Double value) ->
-            Floats.checkResult(Math.exp(value), value.isInfinite(), value.isInfinite()));
-    Map.<String, DoubleUnaryOperator>of("ln", Math::log, "log log10", Math::log10)
+            Floats.checkResult(
+                CMath.EXP.applyAsDouble(value), value.isInfinite(), value.isInfinite()));
+    Map.<String, DoubleUnaryOperator>of(
+            "ln", CMath.linkUnary("log"), "log log10", CMath.linkUnary("log10"))
         .forEach(
             (names, logarithm) ->
                 fallible.define(
@@ -151,30 +154,10 @@ final class MathFunctions {
 
   private static void defineTrigonometry(FunctionDefinitions fallible, FunctionDefinitions total) {
     Map<String, DoubleUnaryOperator> partialFunctions = new HashMap<>(DegreeFunctions.listByName());
-    partialFunctions.putAll(
-        Map.of(
-            "sin",
-            Math::sin,
-            "cos",
-            Math::cos,
-            "tan",
-            Math::tan,
-            "cot",
-            value -> 1 / Math.tan(value),
-            "asin",
-            Math::asin,
-            "acos",
-            Math::acos,
-            "acosh",
-            value ->
-                value > 1e150
-                    ? Math.log(value) + Math.log(2)
-                    : value < 1
-                        ? Double.NaN
-                        : Math.log1p(value - 1 + Math.sqrt((value - 1) * (value + 1))),
-            "atanh",
-            value ->
-                Math.copySign(Math.log1p(2 * Math.abs(value) / (1 - Math.abs(value))) / 2, value)));
+    for (String name : List.of("sin", "cos", "tan", "asin", "acos", "acosh", "atanh")) {
+      partialFunctions.put(name, CMath.linkUnary(name));
+    }
+    partialFunctions.put("cot", value -> 1 / CMath.TAN.applyAsDouble(value));
     partialFunctions.forEach(
         (name, function) ->
             fallible.define(
@@ -186,37 +169,17 @@ final class MathFunctions {
                   }
                   return result;
                 }));
-    Map.<String, DoubleUnaryOperator>of(
-            "atan",
-            Math::atan,
-            "sinh",
-            Math::sinh,
-            "cosh",
-            Math::cosh,
-            "tanh",
-            Math::tanh,
-            "asinh",
-            MathFunctions::computeInverseSinh)
-        .forEach(
-            (name, function) ->
-                total.define(
-                    name + "(float8) float8", (Double value) -> function.applyAsDouble(value)));
-    total.define("atan2(float8, float8) float8", Math::atan2);
+    for (String name : List.of("atan", "sinh", "cosh", "tanh", "asinh")) {
+      DoubleUnaryOperator function = CMath.linkUnary(name);
+      total.define(name + "(float8) float8", (Double value) -> function.applyAsDouble(value));
+    }
+    total.define("atan2(float8, float8) float8", CMath.ATAN2::applyAsDouble);
     total.define(
         "atand(float8) float8",
-        (Double value) -> DegreeFunctions.convertToDegrees(Math.atan(value)));
+        (Double value) -> DegreeFunctions.convertToDegrees(CMath.ATAN.applyAsDouble(value)));
     total.define(
         "atan2d(float8, float8) float8",
-        (Double y, Double x) -> DegreeFunctions.convertToDegrees(Math.atan2(y, x)));
-  }
-
-  private static double computeInverseSinh(double value) {
-    double magnitude = Math.abs(value);
-    return Math.copySign(
-        magnitude > 1e150
-            ? Math.log(magnitude) + Math.log(2)
-            : Math.log1p(magnitude + magnitude * magnitude / (1 + Math.hypot(1, magnitude))),
-        value);
+        (Double y, Double x) -> DegreeFunctions.convertToDegrees(CMath.ATAN2.applyAsDouble(y, x)));
   }
 
   private static double computePower(double base, double exponent) {
@@ -227,7 +190,7 @@ final class MathFunctions {
         base, exponent, Double.isNaN(exponent) || exponent == Math.floor(exponent));
     boolean hasInfiniteInput = Double.isInfinite(base) || Double.isInfinite(exponent);
     return Floats.checkResult(
-        Math.pow(base, exponent), hasInfiniteInput, hasInfiniteInput || base == 0);
+        CMath.POW.applyAsDouble(base, exponent), hasInfiniteInput, hasInfiniteInput || base == 0);
   }
 
   /** Decides whether TABLESAMPLE keeps a row. */

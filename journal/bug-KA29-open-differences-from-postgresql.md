@@ -1,13 +1,17 @@
-# KA29, KA30, KA33, KA35, KA37, KA39: open differences from PostgreSQL
+# KA29, KA30, KA33, KA35, KA37, KA39: differences from PostgreSQL
 
-**Found by** PostgreSQL's regression suite and the differential tests. Only a part of KA30 is fixed: conflicting `COLLATE` clauses get 42P21.
-No fix of the others was attempted. Each test of `QueryLoweringTest` below is an expected failure.
+**Found by** PostgreSQL's regression suite and the differential tests. The tests are in `QueryLoweringTest`. No cost was measured.
 
-| Id | Symptom | Cause | Test |
-|---|---|---|---|
-| KA29 | `cbrt` and `cosh` differ in the last digit | Java's functions are not the C library's | `computesTheLastDigitOfTheCLibrary` |
-| KA30 | Valid queries on extreme dates fail | A date is converted to a timestamp before the comparison | `comparesADateBeyondTheLastTimestamp` |
-| KA33 | A query succeeds where PostgreSQL fails | `avg` keeps no sum of squares, which overflows there | `overflowsInTheAverageOfHugeFloats` |
-| KA35 | 0A000 under a nondeterministic collation depends on the plan | Only the backend can evaluate the comparison, and only a filter is always pushed | `comparesUnderANondeterministicCollationInASelectList` |
-| KA37 | A table's row has the type `record`, and the like | Tables define no composite types | `namesTheRowTypeOfATable` |
-| KA39 | Huge disjunctions plan for seconds; a spilled `NOT IN` with many NULLs is quadratic | See [planning-limits](planning-limits.md) and [plan-space](plan-space.md). Three cross joins did not reproduce the third symptom | `plansAHugeDisjunctionWithinASecond` |
+| Id | Symptom | Cause | Fix | Test |
+|---|---|---|---|---|
+| KA29 | `cbrt` and `cosh` differed in the last digit | Java's functions are not the C library's | `CMath` calls the platform's, as PostgreSQL does | `computesTheLastDigitOfTheCLibrary` |
+| KA30 | Comparisons of a date after 294246 with a timestamp failed; conflicting `COLLATE` clauses passed | The date was cast first | The cast saturates: for a column, in a second run. The clauses get 42P21 | `comparesADateBeyondTheLastTimestamp`, `rejectsConflictingExplicitCollations` |
+| KA33 | `avg` succeeded where PostgreSQL overflows | It kept no sum of squares | It checks each squared deviation | `overflowsInTheAverageOfHugeFloats` |
+| KA35 | 0A000 under a nondeterministic collation depended on the plan | Only a filter is always pushed | A second run searches the value among those that pass such filters (`CollatedLookup`) | `comparesUnderANondeterministicCollationInASelectList` |
+| KA37 | `pg_typeof` gave `record` for a table's row | Record types had no name | A relation's row type has its name and OID | `namesTheRowTypeOfATable` |
+| KA39 | Huge disjunctions plan for seconds; a spilled `NOT IN` with several keys and many NULLs is quadratic | See [planning-limits](planning-limits.md) and [plan-space](plan-space.md) | None | `plansAHugeDisjunctionWithinASecond`, an expected failure |
+
+**Open.** KA30: unusual date input can get another SQLSTATE. KA33: a query can succeed where PostgreSQL fails on a row that the
+result does not need, or in an `avg` that a plan splits or that another engine computes. KA35: a column of a backend's view, or columns of
+two backends. KA37: a row is `record` on the wire and has no row in `pg_type`; a backend's composite types have no name;
+type modifiers, comments, defaults and foreign keys are missing.

@@ -6,6 +6,7 @@
 
 **Cause.** The guard dropped the volatile condition, and kept the later one that it protected. A value that is evaluated once needs a plan node, which a `FULL JOIN` cannot hold for both inputs.
 
-**Fix.** A guard keeps the other conjuncts, and only safe ones after a dropped one. **The `FULL JOIN` is open:** it is refused, where it used to evaluate the field twice. The cost was not measured.
+**Fix.** A guard keeps the other conjuncts, and only safe ones after a dropped one. A `FULL JOIN` computes each shared value or subquery
+in the input whose columns it uses, so a shared volatile value is drawn once per row of that input. One that uses both inputs gets 0A000. The cost was not measured.
 
-**Test.** `QueryLoweringTest.volatileConditionProtectsTheLaterOnes`, and `comparesVolatileRowsInAFullJoin`, an expected failure.
+**Test.** `QueryLoweringTest.volatileConditionProtectsTheLaterOnes` and `comparesVolatileRowsInAFullJoin`.

@@ -9,9 +9,14 @@ such a column was empty.
 each with its own transaction time.
 
 **Fix.** A view, a foreign table and a table with row security are not `Table.Stored`, so no rewrite copies their scans
-([QRY3](bug-QRY3-copied-domain.md)), and their statements run on the session's first connection. A view's `now()` still differs
-from `now()` in the query itself: PostgreSQL has no way to set a transaction's time.
+([QRY3](bug-QRY3-copied-domain.md)), and their statements run on the session's first connection. 
+
+**Open, and no exact fix exists.** A view's `now()` differs from `now()` in the query. PostgreSQL's `now()` is the start of the
+server's own transaction; no setting changes it, an imported snapshot does not carry it, and a stored view binds the function by
+OID, so `search_path` cannot replace it. Adopting the backend's time fails for views on two servers, and for the second query of a
+client's transaction, whose `now()` must not change. Expanding the view's text needs grants on its tables, and misses `now()`
+in functions and policies. A view that is created in Shunter has the query's time.
 
 **Cost.** One query's statements on such relations of one backend run one after the other. Not measured.
 
-**Test.** `QueryLoweringTest.readsABackendViewOnceAndAtOneTime`.
+**Test.** `QueryLoweringTest.readsABackendViewOnceAndAtOneTime`, and `QueryLoweringTest.showsTheQuerysTimeInABackendView`, an expected failure.

@@ -9,8 +9,9 @@ value instead of NULL.
 
 **Fix.** `ExpressionMatcher` compares placeholders by a canonical copy of their plans. Occurrences keep their own joins, so guards
 are unaffected. Numbers and times match by value, and a merged `USING` column is derived from its grouped inputs. `x IN (1)` matches `x = 1`.
-As in PostgreSQL, subqueries with different table aliases do not match.
+As in PostgreSQL, subqueries with different table aliases do not match. A `TABLESAMPLE` is a relation of the whole
+statement with an id of its own, so the canonical copy includes the definitions of the samples that the subquery reads.
 
 **Cost.** Not measured.
 
-**Test.** `QueryLoweringTest.matchesRepeatedExpressionsWithSubqueries`.
+**Test.** `QueryLoweringTest.matchesRepeatedExpressionsWithSubqueries` and `matchesARepeatedSubqueryWithASample`.

@@ -1,16 +1,20 @@
-# USER22 (open): an error in a hidden row reveals that row's other columns
+# USER22: an error in a hidden row revealed that row's other columns
 
 **Found by.** Independent testing of clients, views and access control.
 
-**Symptom.** A hidden row has a value that cannot be decoded. A query with `id = 999 AND salary > N` fails
-exactly if that row matches.
+**Symptom.** A hidden row has a value that cannot be decoded. A query with `id = 999 AND salary > N` failed exactly if that row matched.
 
 **Cause.** The reader's comparisons pass the view's barrier and select the row in the backend. Decoding it, or
-the view's own expression on it, fails before the join that hides it.
+the view's own expression on it, failed before the join that hides it.
 
-**Fix.** None yet. Repeating the query without the comparisons does not help, because that run fails too, and
-only follows a match. Admitting no comparison would close the leak, but every lookup through a view would read
-whole tables, and one bad value would fail the view for everyone. An exact fix must carry the error with the
-row until it has passed the view, in every connector. Cost: none.
+**Fix.** After a decoding error, the query runs again with `LateColumnReads`: the view reads only the columns that it uses itself,
+and the others are looked up for each visible row. A query with side effects, which must not run twice, always has that form.
+A view with a division, a cast from text or the like in or below its conditions admits no comparison, so its error is the same for all queries.
+Repeating the query without the comparisons does not help, because that run fails too, and only follows a match.
 
-**Test.** `HiddenRowsTest.revealsNoHiddenRowThroughAnErrorBelowTheBarrier`, an expected failure.
+**Open.** The error remains if the value is in a column that the view's own conditions use, or overflows there, so that the row's
+visibility is undefined; below a `UNION` or a common table; and in a backend's view, or a keyless table below a window, a limit or an inexact join key.
+
+**Cost.** One statement per visible row in the second run. A view with such an expression is read whole by readers without table grants. Not measured.
+
+**Test.** `HiddenValuesTest`, and `HiddenRowsTest.revealsNoHiddenRowThroughAnErrorBelowTheBarrier`.

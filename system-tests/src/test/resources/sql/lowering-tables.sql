@@ -24,4 +24,5 @@ CREATE TABLE billing.depots AS SELECT n AS depot_id FROM generate_series(0, 4) n
 CREATE TABLE billing.tariffs AS SELECT n::float8 AS volume FROM generate_series(1, 2000) n;
 CREATE COLLATION sales.ignoring_case (provider = icu, locale = 'und-u-ks-level2', deterministic = false);
 CREATE TABLE sales.brands AS SELECT 'Alpha'::text COLLATE sales.ignoring_case AS name;
+INSERT INTO sales.brands VALUES ('ALPHA'), ('beta'), ('Gamma'), (NULL);
 ANALYZE;

@@ -16,11 +16,19 @@ public enum Laziness {
   /** Also the constant expressions that arise only when query blocks are merged. */
   CONSTANTS,
   /** Also the conditions that can overflow, which otherwise move below joins. */
-  OVERFLOWS;
+  OVERFLOWS,
+  /** Also comparisons under a nondeterministic collation, which become filters in subqueries. */
+  COLLATIONS,
+  /** Also the columns of a view's rows, which are read only after the rows prove to be visible. */
+  HIDDEN_ROWS;
+
+  public boolean includes(Laziness other) {
+    return compareTo(other) >= 0;
+  }
 
   /** Tests whether {@code expression} can fail in a way that this laziness must avoid. */
   public boolean needsGuard(Expression expression) {
-    FailureMode toleratedMode = this == OVERFLOWS ? FailureMode.NEVER : FailureMode.OVERFLOW;
+    FailureMode toleratedMode = includes(OVERFLOWS) ? FailureMode.NEVER : FailureMode.OVERFLOW;
     return ExpressionProperties.getFailureMode(expression).compareTo(toleratedMode) > 0;
   }
 

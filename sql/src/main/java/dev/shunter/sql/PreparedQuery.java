@@ -1,7 +1,11 @@
 package dev.shunter.sql;
 
 import dev.shunter.core.error.SqlException;
+import dev.shunter.core.expression.Expression.Call;
+import dev.shunter.core.expression.Expressions;
+import dev.shunter.core.function.CollatedComparison;
 import dev.shunter.core.function.EvaluationContext;
+import dev.shunter.sql.algebra.PlanExpressions;
 import dev.shunter.sql.algebra.PlanProperties;
 import dev.shunter.sql.lexer.LiteralSlot;
 import dev.shunter.sql.lexer.SqlErrors;
@@ -95,6 +99,15 @@ public final class PreparedQuery {
             ? null
             : template.createSharedScanVariant(backend);
     return variant == null ? null : new PreparedQuery(variant, text, slots, environment, rowLimit);
+  }
+
+  /** Tests whether the query compares text under a nondeterministic collation. */
+  public boolean hasCollatedComparison() {
+    return PlanExpressions.getAll(template.getPlan()).stream()
+        .anyMatch(
+            each ->
+                Expressions.containsMatch(
+                    each, node -> node instanceof Call(CollatedComparison _, _, _)));
   }
 
   PreparedQuery withRowLimitOf(PreparedQuery other) {

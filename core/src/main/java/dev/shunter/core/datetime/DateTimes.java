@@ -49,7 +49,7 @@ public final class DateTimes {
   static final List<String> DAY_NAMES =
       List.of("Sunday", "Monday", "Tuesday", "Wednesday", "Thursday", "Friday", "Saturday");
   private static final long MAXIMUM_DATE = LocalDate.of(5_874_897, 12, 31).toEpochDay();
-  private static final long MAXIMUM_TIMESTAMP_DATE = LocalDate.of(294_246, 12, 31).toEpochDay();
+  public static final long MAXIMUM_TIMESTAMP_DATE = LocalDate.of(294_246, 12, 31).toEpochDay();
   private static final long POSTGRESQL_MAXIMUM_TIMESTAMP_DATE =
       LocalDate.of(294_276, 12, 31).toEpochDay();
 

@@ -12,8 +12,8 @@ import org.jspecify.annotations.Nullable;
  * @param scale the declared scale of a numeric type, or {@link #UNCONSTRAINED}
  * @param components the element type of an array or the field types of a record; otherwise empty
  * @param fieldNames the names of a record's fields; empty if they are anonymous
- * @param definition set for an enum, an opaque type, and citext with a case mapping other than the
- *     reference's
+ * @param definition set for an enum, an opaque type, the row of a relation, and citext with a case
+ *     mapping other than the reference's
  */
 public record Type(
     TypeKind kind,
@@ -73,6 +73,17 @@ public record Type(
 
   public static Type createRecord(List<Type> fieldTypes, List<String> fieldNames) {
     return new Type(TypeKind.RECORD, UNCONSTRAINED, UNCONSTRAINED, fieldTypes, fieldNames, null);
+  }
+
+  /** Returns this record type as the type of the rows of the relation {@code qualifiedName}. */
+  public Type withRelation(String qualifiedName) {
+    return new Type(
+        kind,
+        precision,
+        scale,
+        components,
+        fieldNames,
+        new TypeDefinition.RelationRow(qualifiedName));
   }
 
   /** Creates an enum type whose {@code labels} are in ascending order. */

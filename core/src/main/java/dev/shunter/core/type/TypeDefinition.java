@@ -68,4 +68,7 @@ public sealed interface TypeDefinition {
       return TypeKind.CITEXT.getSqlName();
     }
   }
+
+  /** The row type of the table or view with the quoted, qualified {@code name}. */
+  record RelationRow(String name) implements TypeDefinition {}
 }

@@ -36,6 +36,13 @@ final class QueryRetries implements RequestSource {
           SqlState.UNDEFINED_TABLE,
           SqlState.UNDEFINED_COLUMN);
 
+  /** The errors for a stored value that cannot be decoded. */
+  private static final Set<SqlState> DECODING_STATES =
+      EnumSet.of(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          SqlState.FDW_INVALID_DATA_TYPE,
+          SqlState.CHARACTER_NOT_IN_REPERTOIRE);
+
   private final ClientSession session;
   private final QueryHandle handle;
   private final List<@Nullable Object> parameters;
@@ -132,8 +139,19 @@ final class QueryRetries implements RequestSource {
     if (error instanceof SnapshotChangedException change) {
       return variant == null ? handle.getQuery().findSharedScanVariant(change.getBackend()) : null;
     }
-    Laziness needed = isBound ? Laziness.selectFor(error.getState()) : Laziness.CONSTANTS;
-    if (!error.getState().isDataError() || needed.compareTo(laziness) <= 0) {
+    Laziness needed;
+    if (isBound && DECODING_STATES.contains(error.getState()) && handle.readsUngrantedTable()) {
+      needed = Laziness.HIDDEN_ROWS;
+    } else if (isBound
+        && error.getState() == SqlState.FEATURE_NOT_SUPPORTED
+        && handle.getQuery().hasCollatedComparison()) {
+      needed = Laziness.COLLATIONS;
+    } else if (error.getState().isDataError()) {
+      needed = isBound ? Laziness.selectFor(error.getState()) : Laziness.CONSTANTS;
+    } else {
+      return null;
+    }
+    if (laziness.includes(needed)) {
       return null;
     }
     laziness = needed;

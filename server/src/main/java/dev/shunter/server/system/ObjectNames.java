@@ -15,11 +15,15 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Converts between the names of catalog objects and their OIDs, under one search path. */
 record ObjectNames(CatalogSnapshot catalog, List<String> searchPath) {
+  private static final Pattern QUALIFIED_NAME =
+      Pattern.compile("(?U)(?:[\\w$]++|(?:\"[^\"]*+\")++)(?:\\.(?:[\\w$]++|(?:\"[^\"]*+\")++))?");
+
   static ObjectNames createFor(SessionContext session) {
     return new ObjectNames(session.getCatalog(), session.getSearchPath());
   }
@@ -63,7 +67,8 @@ record ObjectNames(CatalogSnapshot catalog, List<String> searchPath) {
       case REGNAMESPACE ->
           catalog.getSchemaOids().get(String.join(".", Identifiers.parseList(name, '.')));
       case REGPROC -> TypeTables.getFunctionOids().get(builtInName);
-      default -> findTypeOid(builtInName);
+      // A relation's row type has the relation's OID.
+      default -> findTypeOid(builtInName) instanceof Long oid ? oid : findRowTypeOid(name);
     };
   }
 
@@ -75,7 +80,13 @@ record ObjectNames(CatalogSnapshot catalog, List<String> searchPath) {
                   .map(relation -> formatRelationName(relation, oid));
           case REGNAMESPACE -> findKey(catalog.getSchemaOids(), oid).map(Quoting::quoteIdentifier);
           case REGPROC -> findKey(TypeTables.getFunctionOids(), oid);
-          default -> Optional.ofNullable(TypeTables.findType(catalog, oid, -1)).map(Type::toString);
+          default ->
+              Optional.ofNullable(TypeTables.findType(catalog, oid, -1))
+                  .map(Type::toString)
+                  .or(
+                      () ->
+                          Optional.ofNullable(catalog.findOwningRelation(oid))
+                              .map(relation -> formatRelationName(relation, oid)));
         };
     return name.orElse(oid == 0 ? "-" : Long.toString(oid));
   }
@@ -121,6 +132,10 @@ record ObjectNames(CatalogSnapshot catalog, List<String> searchPath) {
         .filter(Objects::nonNull)
         .findFirst()
         .orElse(null);
+  }
+
+  private @Nullable Long findRowTypeOid(String name) {
+    return QUALIFIED_NAME.matcher(name).matches() ? findOid(TypeKind.REGCLASS, name) : null;
   }
 
   private @Nullable Long findTypeOid(String name) {

@@ -11,7 +11,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shunter.server.MemoryBackend;
 import dev.shunter.server.TestNode;
-import dev.shunter.testing.KnownBug;
 import java.io.InputStream;
 import java.net.URI;
 import java.net.URLConnection;
@@ -126,16 +125,17 @@ class HiddenRowsTest {
     assertThat(fetchMetrics("ana")).contains(metric);
   }
 
-  /** The hidden row 5 has the amount 7.50. Its join key fails, like a value that is mistyped. */
+  /** USER22. The hidden row 5 has the amount 7.50, and its join key fails. */
   @Test
-  @KnownBug(id = "USER22", symptom = "22012")
   void revealsNoHiddenRowThroughAnErrorBelowTheBarrier() throws Exception {
     runSql(
         administrator,
         "CREATE VIEW reports.ratios AS SELECT s.id, s.amount"
             + " FROM sales.salaries s JOIN sales.orders o ON o.id = 10 / (5 - s.id)");
-    String query = "SELECT random() FROM reports.ratios WHERE id = 5 AND amount > ";
-    assertThat(catchState(analyst, query + 7)).isEqualTo(catchState(analyst, query + 8));
+    for (String output : new String[] {"random()", "count(*)"}) {
+      String query = "SELECT " + output + " FROM reports.ratios WHERE id = 5 AND amount > ";
+      assertThat(catchState(analyst, query + 7)).isEqualTo(catchState(analyst, query + 8));
+    }
   }
 
   private void addGrant(String grant) throws Exception {

@@ -6,12 +6,15 @@ import dev.shunter.core.expression.Expression.Call;
 import dev.shunter.core.expression.Expression.Cast;
 import dev.shunter.core.expression.Expression.ColumnReference;
 import dev.shunter.core.expression.Expression.Literal;
+import dev.shunter.core.expression.ExpressionProperties;
 import dev.shunter.core.expression.Expressions;
+import dev.shunter.core.function.FailureMode;
 import dev.shunter.core.plan.AggregateCall;
 import dev.shunter.core.plan.Assignment;
 import dev.shunter.core.plan.PlanNode;
 import dev.shunter.core.plan.PlanNode.Aggregate;
 import dev.shunter.core.plan.PlanNode.Filter;
+import dev.shunter.core.plan.PlanNode.Join;
 import dev.shunter.core.plan.PlanNode.Limit;
 import dev.shunter.core.plan.PlanNode.Project;
 import dev.shunter.core.plan.PlanNode.Scan;
@@ -57,7 +60,7 @@ public final class ViewBarriers {
 
   /** Tests whether {@code node} is a barrier below which {@code filter} may be evaluated. */
   public static boolean admitsFilter(PlanNode node, Expression filter) {
-    return isBarrier(node) && isLeakproof(filter, findFallibleColumns(node));
+    return isPermeableBarrier(node) && isLeakproof(filter, findFallibleColumns(node));
   }
 
   /**
@@ -75,7 +78,7 @@ public final class ViewBarriers {
   private static PlanNode removeBarriers(
       PlanNode node, Set<Column> fallibleColumns, boolean hasReductionAbove) {
     if (isBarrier(node)) {
-      return hasReductionAbove
+      return hasReductionAbove && isPermeableBarrier(node)
           ? removeBarriers(((Limit) node).input(), fallibleColumns, true)
           : node;
     }
@@ -95,6 +98,23 @@ public final class ViewBarriers {
     }
     boolean hasReduction = hasReductionAbove || node instanceof Limit || node instanceof Aggregate;
     return Plans.mapChildren(node, input -> removeBarriers(input, fallibleColumns, hasReduction));
+  }
+
+  /**
+   * Tests for a barrier whose view cannot fail on a row that it may hide. Below any other, a filter
+   * would decide whether that error occurs.
+   */
+  private static boolean isPermeableBarrier(PlanNode node) {
+    return isBarrier(node) && !canFailOnHiddenRow(((Limit) node).input(), false);
+  }
+
+  private static boolean canFailOnHiddenRow(PlanNode node, boolean isBelowCondition) {
+    boolean seesHiddenRows = isBelowCondition || node instanceof Filter || node instanceof Join;
+    return (seesHiddenRows
+            && PlanExpressions.getOwn(node).stream()
+                .anyMatch(each -> ExpressionProperties.getFailureMode(each) == FailureMode.DOMAIN))
+        || Plans.getChildren(node).stream()
+            .anyMatch(child -> canFailOnHiddenRow(child, seesHiddenRows));
   }
 
   private static boolean canAggregateFail(AggregateCall call) {

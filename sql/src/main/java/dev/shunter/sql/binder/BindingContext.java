@@ -9,10 +9,12 @@ import dev.shunter.core.expression.Column;
 import dev.shunter.core.expression.Expression;
 import dev.shunter.core.expression.Expressions;
 import dev.shunter.core.plan.PlanNode;
+import dev.shunter.core.text.Quoting;
 import dev.shunter.core.type.Type;
 import dev.shunter.sql.AnalysisContext;
 import dev.shunter.sql.RelationName;
 import dev.shunter.sql.RelationUse;
+import dev.shunter.sql.algebra.CommonTables;
 import dev.shunter.sql.algebra.Nodes;
 import dev.shunter.sql.algebra.PlanCopier;
 import dev.shunter.sql.algebra.PlanFactory;
@@ -22,7 +24,6 @@ import dev.shunter.sql.parameter.ParameterTable;
 import dev.shunter.sql.syntax.Term;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
@@ -38,6 +39,17 @@ import org.jspecify.annotations.Nullable;
 public final class BindingContext {
   static final String SYSTEM_SCHEMA = "pg_catalog";
 
+  /** What an expression is in PostgreSQL's form of the query. Only equal origins can match. */
+  enum Origin {
+    WRITTEN,
+    /** No node, as the comparison in NULLIF. */
+    GENERATED_PART,
+    ANY_TEST,
+    ALL_TEST,
+    ROW_COMPARISON,
+    ROW_NULL_TEST
+  }
+
   private final AnalysisContext analysis;
   private final PlanFactory factory;
   private final boolean hasViewBarriers;
@@ -50,12 +62,12 @@ public final class BindingContext {
   private final Set<View> views = new LinkedHashSet<>();
   private final Map<Expression, List<NameResolver.NamedValue>> rowFields = new IdentityHashMap<>();
   private final Map<Integer, PlanNode> statementRelations = new LinkedHashMap<>();
-  private final Set<Expression> generatedExpressions =
-      Collections.newSetFromMap(new IdentityHashMap<>());
+  private final Map<Expression, Origin> origins = new IdentityHashMap<>();
   private final Map<Column, Expression> placeholderDefinitions = new HashMap<>();
   private final Map<Column, Expression> mergedValues = new HashMap<>();
   private final List<String> aliases = new ArrayList<>();
   private final Map<Column, List<String>> aliasesByPlaceholder = new HashMap<>();
+  private final Map<Column, RelationName> relationsByColumn = new HashMap<>();
   private int queryBlockCount;
 
   public BindingContext(AnalysisContext analysis, PlanFactory factory, boolean hasViewBarriers) {
@@ -160,6 +172,25 @@ public final class BindingContext {
     }
   }
 
+  /** Records the table or view whose row consists of {@code fields}. */
+  void recordRowType(RelationName relation, List<Field> fields) {
+    fields.forEach(field -> relationsByColumn.put(field.column(), relation));
+  }
+
+  /** Returns the type of a row of {@code variable}, whose fields have the type {@code record}. */
+  Type getRowType(RangeVariable variable, Type record) {
+    boolean isCatalogRelation = variable.schema() != null || !variable.rowTypeNames().isEmpty();
+    return isCatalogRelation
+            && !variable.fields().isEmpty()
+            && relationsByColumn.get(variable.fields().getFirst().column())
+                instanceof RelationName relation
+        ? record.withRelation(
+            Quoting.quoteIdentifier(relation.schema())
+                + "."
+                + Quoting.quoteIdentifier(relation.name()))
+        : record;
+  }
+
   /** Creates a column whose use fails, so that its absence cannot change the meaning of a view. */
   Column createDroppedColumn(String name) {
     Column column = factory.createColumn(name, Type.TEXT);
@@ -194,26 +225,30 @@ public final class BindingContext {
     return Nodes.createReference(relationId, plan.columns());
   }
 
-  /** Returns the plan of the whole statement, below the relations that it evaluates once. */
+  /** Returns {@code body} below those of the statement's relations that it reads. */
   public PlanNode defineStatementRelations(PlanNode body) {
     PlanNode plan = body;
     for (Map.Entry<Integer, PlanNode> relation : statementRelations.entrySet()) {
-      plan = new PlanNode.With(relation.getKey(), relation.getValue(), plan);
+      if (CommonTables.containsReference(body, relation.getKey()::equals)) {
+        plan = new PlanNode.With(relation.getKey(), relation.getValue(), plan);
+      }
     }
     return plan;
   }
 
-  /**
-   * Records that this instance of an expression is no node of PostgreSQL's form of the query, as
-   * the comparison in NULLIF. Only a grouping key that is generated too stands for it.
-   */
+  /** Records that this instance of an expression is a {@link Origin#GENERATED_PART}. */
   Expression markGenerated(Expression expression) {
-    generatedExpressions.add(expression);
+    return recordOrigin(expression, Origin.GENERATED_PART);
+  }
+
+  /** Records the construct of which this instance of an expression is the expansion. */
+  Expression recordOrigin(Expression expression, Origin origin) {
+    origins.put(expression, origin);
     return expression;
   }
 
-  boolean isGenerated(Expression expression) {
-    return generatedExpressions.contains(expression);
+  Origin getOrigin(Expression expression) {
+    return origins.getOrDefault(expression, Origin.WRITTEN);
   }
 
   void recordAlias(String alias) {

@@ -19,6 +19,7 @@ import dev.shunter.core.function.ResolvedTable;
 import dev.shunter.core.plan.PlanNode.Generator;
 import dev.shunter.core.type.CoercionContext;
 import dev.shunter.core.type.Type;
+import dev.shunter.core.type.TypeDefinition;
 import dev.shunter.core.type.TypeKind;
 import dev.shunter.core.type.Types;
 import dev.shunter.sql.algebra.Nodes;
@@ -154,8 +155,10 @@ final class CallBinder {
       return createNullIf(terms.shareValue(arguments.getFirst()), arguments.getLast());
     }
     if (name.equals("pg_typeof") && arguments.size() == 1) {
-      return new Literal(
-          (long) arguments.getFirst().type().getCatalogOid(), Type.of(TypeKind.REGTYPE));
+      Type type = arguments.getFirst().type();
+      return type.definition() instanceof TypeDefinition.RelationRow(var relation)
+          ? Constants.createFromText(relation, Type.of(TypeKind.REGTYPE))
+          : new Literal((long) type.getCatalogOid(), Type.of(TypeKind.REGTYPE));
     }
     Type castType =
         functions.isScalar(name) || arguments.size() != 1 ? null : Types.findByName(name);

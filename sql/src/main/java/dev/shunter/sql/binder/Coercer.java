@@ -11,6 +11,7 @@ import dev.shunter.core.conversion.Casts;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
 import dev.shunter.core.expression.Expression;
+import dev.shunter.core.expression.Expression.Call;
 import dev.shunter.core.expression.Expression.Cast;
 import dev.shunter.core.expression.Expression.Constructor;
 import dev.shunter.core.expression.Expression.Literal;
@@ -22,6 +23,7 @@ import dev.shunter.core.type.CoercionContext;
 import dev.shunter.core.type.Type;
 import dev.shunter.core.type.TypeKind;
 import dev.shunter.core.type.Types;
+import dev.shunter.sql.Laziness;
 import dev.shunter.sql.algebra.PlanFactory;
 import dev.shunter.sql.lexer.SqlErrors;
 import dev.shunter.sql.parameter.Constants;
@@ -130,10 +132,16 @@ public final class Coercer {
    * types without a cast, so such a cast is marked as generated.
    */
   Expression coerceOperand(Expression operand, Type type) {
-    Expression converted = coerce(operand, type);
-    return isComparedWithoutCast(operand.type(), type)
-        ? context.markGenerated(converted)
-        : converted;
+    if (!isComparedWithoutCast(operand.type(), type)) {
+      return coerce(operand, type);
+    }
+    boolean isSaturating =
+        !Constants.hasColumns(operand)
+            || context.getFactory().getLaziness().includes(Laziness.OVERFLOWS);
+    return context.markGenerated(
+        operand.type().kind() == TypeKind.DATE && isSaturating
+            ? new Call(new SaturatingDateCast(type), List.of(operand), type)
+            : coerce(operand, type));
   }
 
   static boolean isComparedWithoutCast(Type operandType, Type comparisonType) {

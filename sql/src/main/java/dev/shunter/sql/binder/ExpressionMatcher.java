@@ -88,7 +88,7 @@ final class ExpressionMatcher {
 
   /** Returns the operators of {@code plan} as one literal, followed by their expressions. */
   private Expression describePlan(PlanNode plan, int outputIndex, Column placeholder) {
-    PlanNode canonical = PlanCopier.createCanonicalCopy(plan);
+    PlanNode canonical = PlanCopier.createCanonicalCopy(context.defineStatementRelations(plan));
     List<Object> shape =
         List.of(
             outputIndex,

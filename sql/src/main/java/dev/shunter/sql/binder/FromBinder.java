@@ -169,6 +169,7 @@ final class FromBinder {
       if ((creation == null || dependency != null)
           && bindCatalogRelation(schema, relation) instanceof Source source) {
         context.recordRelationUse(new RelationName(schema, name), source.fields());
+        context.recordRowType(new RelationName(schema, name), source.fields());
         return dependency == null ? source : selectColumns(source, dependency);
       }
       if (dependency != null) {

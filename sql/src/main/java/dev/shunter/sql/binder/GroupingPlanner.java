@@ -24,6 +24,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 
 /**
  * Plans GROUP BY and the aggregates of one block, and restates later expressions over the groups.
@@ -186,7 +187,19 @@ final class GroupingPlanner {
   }
 
   private int findKey(Expression expression) {
-    int index = keys.indexOf(expression);
+    List<Integer> candidates =
+        IntStream.range(0, keys.size())
+            .filter(
+                each ->
+                    !hasSeveralSets
+                        || context.getOrigin(keys.get(each)) == context.getOrigin(expression))
+            .boxed()
+            .toList();
+    int index =
+        candidates.stream()
+            .filter(each -> keys.get(each).equals(expression))
+            .findFirst()
+            .orElse(-1);
     // A constant key differs from that constant only where a set omits it, and makes it NULL.
     if (index >= 0
         || keys.isEmpty()
@@ -194,7 +207,7 @@ final class GroupingPlanner {
         || !(hasSeveralSets || Constants.hasColumns(expression))) {
       return index;
     }
-    for (int candidate = 0; candidate < keys.size(); candidate++) {
+    for (int candidate : candidates) {
       if (matcher.areEquivalent(keys.get(candidate), expression)) {
         return candidate;
       }
@@ -220,8 +233,7 @@ final class GroupingPlanner {
     if (index >= 0
         && (!hasSeveralSets
             || keys.get(index) == expression
-            || (scope.block().readsColumns(expression)
-                && context.isGenerated(expression) == context.isGenerated(keys.get(index))))) {
+            || scope.block().readsColumns(expression))) {
       return new ColumnReference(keyOutputs.get(index));
     }
     Field field =

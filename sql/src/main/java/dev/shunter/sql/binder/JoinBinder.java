@@ -218,18 +218,15 @@ final class JoinBinder {
       builder.addFilter(condition);
       return new Join(JoinKind.LEFT, left, builder.getPlan(), Literal.TRUE);
     }
-    builder.omitFromGuards(left.columns());
-    builder.prepareValue(condition);
-    if (PlanExpressions.findCorrelation(left, builder.getPlan()).isEmpty()) {
-      return new Join(JoinKind.FULL, left, builder.getPlan(), condition);
-    }
     PlanBuilder leftBuilder = new PlanBuilder(context, block, left);
-    leftBuilder.omitFromGuards(right.columns());
-    leftBuilder.prepareValue(condition);
-    if (!PlanExpressions.findCorrelation(right, leftBuilder.getPlan()).isEmpty()) {
+    builder.prepareJoinCondition(condition, left.columns());
+    leftBuilder.prepareJoinCondition(condition, builder.getPlan().columns());
+    if (Expressions.collectColumns(condition).stream()
+        .map(ColumnReference::new)
+        .anyMatch(part -> builder.hasPending(part) && leftBuilder.hasPending(part))) {
       throw SqlException.createUnsupported(
-          "a FULL JOIN condition whose subqueries use both inputs");
+          "a FULL JOIN condition with a subquery or a repeated volatile value that uses both inputs");
     }
-    return new Join(JoinKind.FULL, leftBuilder.getPlan(), right, condition);
+    return new Join(JoinKind.FULL, leftBuilder.getPlan(), builder.getPlan(), condition);
   }
 }

@@ -20,6 +20,7 @@ import dev.shunter.core.type.TypeKind;
 import dev.shunter.core.type.Types;
 import dev.shunter.sql.algebra.Nodes;
 import dev.shunter.sql.algebra.Predicates;
+import dev.shunter.sql.binder.BindingContext.Origin;
 import dev.shunter.sql.binder.OperatorBinder.Operand;
 import dev.shunter.sql.lexer.LiteralClass;
 import dev.shunter.sql.parameter.Constants;
@@ -130,8 +131,8 @@ final class MembershipBinder {
               .map(element -> testElement(test, shared, element))
               .toList();
       return test.isAll()
-          ? Expressions.combineConjuncts(tests)
-          : Predicates.combineDisjuncts(tests);
+          ? terms.context.recordOrigin(Expressions.combineConjuncts(tests), Origin.ALL_TEST)
+          : terms.context.recordOrigin(Predicates.combineDisjuncts(tests), Origin.ANY_TEST);
     }
     return testUnnested(
         test,

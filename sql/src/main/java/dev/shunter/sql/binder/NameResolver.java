@@ -94,7 +94,10 @@ final class NameResolver {
         variable.rowTypeNames().isEmpty()
             ? fields.stream().map(NamedValue::name).toList()
             : variable.rowTypeNames();
-    Expression row = new Constructor(values, Type.createRecord(Coercer.getTypes(values), names));
+    Expression row =
+        new Constructor(
+            values,
+            context.getRowType(variable, Type.createRecord(Coercer.getTypes(values), names)));
     context.recordRowFields(row, fields);
     if (!variable.isPadded()) {
       return row;

@@ -14,7 +14,9 @@ import dev.shunter.core.type.CoercionContext;
 import dev.shunter.core.type.Type;
 import dev.shunter.core.type.TypeKind;
 import dev.shunter.core.type.Types;
+import dev.shunter.sql.Laziness;
 import dev.shunter.sql.algebra.Predicates;
+import dev.shunter.sql.binder.BindingContext.Origin;
 import dev.shunter.sql.binder.NameResolver.NamedValue;
 import dev.shunter.sql.lexer.SqlLimit;
 import dev.shunter.sql.parameter.Constants;
@@ -130,10 +132,14 @@ final class OperatorBinder {
             constant, part -> part instanceof Expression.Call(CollateClause _, _, _))) {
       return null;
     }
-    return new Expression.Call(
-        new CollatedComparison(value.type(), operator),
-        List.of(value, terms.coercer.coerce(constant, constantType)),
-        Type.BOOLEAN);
+    Expression.Call comparison =
+        new Expression.Call(
+            new CollatedComparison(value.type(), operator),
+            List.of(value, terms.coercer.coerce(constant, constantType)),
+            Type.BOOLEAN);
+    return terms.context.getFactory().getLaziness().includes(Laziness.COLLATIONS)
+        ? new CollatedLookup(terms, comparison).createLookup()
+        : comparison;
   }
 
   /**
@@ -180,8 +186,9 @@ final class OperatorBinder {
               List.of(
                   compare.apply(inclusive),
                   new Or(List.of(compare.apply(strict), isDecidedLater))));
+      terms.context.markGenerated(result);
     }
-    return result;
+    return terms.context.recordOrigin(result, Origin.ROW_COMPARISON);
   }
 
   Expression bindBetween(Term.Between between) {
@@ -222,16 +229,20 @@ final class OperatorBinder {
                     .map(NamedValue::value)
                     .toList()
             : List.of(operand);
-    return Expressions.combineConjuncts(
-        values.stream()
-            .map(
-                value -> {
-                  Expression isNull = new IsNull(value);
-                  if (isNegated || operand.type().kind() == TypeKind.RECORD) {
-                    terms.context.markGenerated(isNull);
-                  }
-                  return isNegated ? Predicates.negate(isNull) : isNull;
-                })
-            .toList());
+    Expression test =
+        Expressions.combineConjuncts(
+            values.stream()
+                .map(
+                    value -> {
+                      Expression isNull = new IsNull(value);
+                      if (isNegated || operand.type().kind() == TypeKind.RECORD) {
+                        terms.context.markGenerated(isNull);
+                      }
+                      return isNegated ? Predicates.negate(isNull) : isNull;
+                    })
+                .toList());
+    return operand.type().kind() == TypeKind.RECORD
+        ? terms.context.recordOrigin(test, Origin.ROW_NULL_TEST)
+        : test;
   }
 }

@@ -90,9 +90,20 @@ final class PlanBuilder {
     return prepareValue(expression, () -> Literal.TRUE);
   }
 
-  /** Keeps {@code columns}, which belong to the other input of a join, out of all guards. */
-  void omitFromGuards(List<Column> columns) {
-    invisibleColumns.addAll(columns);
+  /**
+   * Adds the nodes of those parts of a join's {@code condition} that neither are nor use one of
+   * {@code otherColumns}, the columns of the join's other input.
+   */
+  void prepareJoinCondition(Expression condition, List<Column> otherColumns) {
+    invisibleColumns.addAll(otherColumns);
+    Occurrences occurrences = new Occurrences(this::isUnavailable);
+    for (Column column : occurrences.addExpression(condition, () -> Literal.TRUE)) {
+      if (!invisibleColumns.contains(column)
+          && Collections.disjoint(
+              block.expandSubqueries(Set.of(column), new HashMap<>()), invisibleColumns)) {
+        attachColumn(column, occurrences);
+      }
+    }
   }
 
   /** Prepares an expression that is evaluated only for the rows that satisfy {@code guard}. */

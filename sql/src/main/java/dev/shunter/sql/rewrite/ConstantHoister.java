@@ -51,7 +51,7 @@ final class ConstantHoister {
 
   /** Hoists the constants that rewrites have formed, which PostgreSQL may not evaluate. */
   static PlanNode hoistMergedConstants(PlanNode plan, PlanFactory factory) {
-    boolean defersFailures = factory.getLaziness().compareTo(Laziness.CONSTANTS) >= 0;
+    boolean defersFailures = factory.getLaziness().includes(Laziness.CONSTANTS);
     return new ConstantHoister(factory.getParameters(), defersFailures).hoistInPlan(plan);
   }
 

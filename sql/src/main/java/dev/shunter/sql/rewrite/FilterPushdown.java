@@ -87,8 +87,10 @@ final class FilterPushdown {
       case Apply(var kind, var left, var right, var correlation, var mark) -> {
         List<Expression> remaining = new ArrayList<>(conjuncts);
         PlanNode filtered = push(left, extractSafe(remaining, left.columns()));
+        List<Expression> toRight =
+            kind == JoinKind.INNER ? extractSafe(remaining, right.columns()) : List.of();
         yield Nodes.addFilter(
-            new Apply(kind, filtered, pushFilters(right), correlation, mark), remaining);
+            new Apply(kind, filtered, push(right, toRight), correlation, mark), remaining);
       }
       default -> Nodes.addFilter(Plans.mapChildren(node, FilterPushdown::pushFilters), conjuncts);
     };

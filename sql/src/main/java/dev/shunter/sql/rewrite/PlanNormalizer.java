@@ -6,6 +6,7 @@ import dev.shunter.sql.Laziness;
 import dev.shunter.sql.algebra.LazyEvaluation;
 import dev.shunter.sql.algebra.PlanExpressions;
 import dev.shunter.sql.algebra.PlanFactory;
+import dev.shunter.sql.algebra.PlanProperties;
 import dev.shunter.sql.algebra.ViewBarriers;
 import dev.shunter.sql.lexer.SqlLimit;
 import org.jspecify.annotations.Nullable;
@@ -44,12 +45,16 @@ public final class PlanNormalizer {
   public static NormalForms normalizePlan(
       PlanNode bound, PlanFactory factory, boolean hasFixedOffset) {
     PlanNode plan = ConstantHoister.hoistConstants(bound, factory.getParameters());
-    if (factory.getLaziness() == Laziness.OVERFLOWS) {
+    if (factory.getLaziness().includes(Laziness.OVERFLOWS)) {
       plan = PlanExpressions.mapAll(plan, LazyEvaluation::holdOverflows);
     }
     plan = liftExpressions(new ColumnPruner(false).pruneColumns(plan), factory);
     checkDepth(plan, 1);
     if (ViewBarriers.containsBarrier(plan)) {
+      // A query with side effects gets no second run.
+      if (factory.getLaziness() == Laziness.HIDDEN_ROWS || PlanProperties.hasSideEffects(plan)) {
+        plan = LateColumnReads.deferReads(plan, factory);
+      }
       plan = liftExpressions(ViewBarriers.removeUnneededBarriers(plan), factory);
     }
     // Filters and limits go first, because a domain join copies the left input as it is then.

@@ -14,6 +14,7 @@ import dev.shunter.sandbox.data.Sql;
 import dev.shunter.sandbox.engine.ManagedServer;
 import dev.shunter.sandbox.engine.PostgresServer;
 import dev.shunter.sandbox.support.LocalFiles;
+import dev.shunter.systemtest.support.Policies;
 import dev.shunter.systemtest.support.Queries;
 import dev.shunter.systemtest.support.SharedFixtures;
 import dev.shunter.testing.KnownBug;
@@ -92,13 +93,22 @@ class QueryLoweringTest {
         """);
   }
 
+  /** QRY27. */
   @Test
-  @KnownBug(id = "QRY27", symptom = "policy learned: ")
   void keepsAPatternTestThatContainsAKeyOfOnePattern() throws SQLException {
     assertSameOutcomes(
         "UTC",
         1,
-        "SELECT reference LIKE ANY (ARRAY['1%']), reference LIKE ANY (ARRAY['1%', '2%']), count(*) FROM sales.orders GROUP BY reference, ROLLUP (1)");
+        """
+        SELECT reference LIKE ANY (ARRAY['1%']), reference LIKE ANY (ARRAY['1%', '2%']), count(*) FROM sales.orders GROUP BY reference, ROLLUP (1)
+        SELECT reference LIKE ANY (ARRAY['1%']), reference LIKE ALL (ARRAY['1%']), reference NOT LIKE '1%', count(*) FROM sales.orders GROUP BY reference, ROLLUP (1)
+        SELECT reference LIKE ANY (ARRAY['1%']), reference LIKE ALL (ARRAY['1%']), reference LIKE '1%', count(*) FROM sales.orders GROUP BY CUBE (1, 2, 3)
+        SELECT reference LIKE ANY (ARRAY['1%', '2%']), reference LIKE '1%' OR reference LIKE '2%', count(*) FROM sales.orders GROUP BY reference, ROLLUP (2)
+        SELECT reference LIKE ANY (ARRAY['1%', '2%']), count(*) FROM sales.orders GROUP BY ROLLUP (reference LIKE ANY (ARRAY['1%', '2%']))
+        SELECT ROW(region) < ROW(2), (quantity, region) < (2, 2), count(*) FROM sales.orders GROUP BY region, quantity, ROLLUP (1)
+        SELECT (quantity, region) < (2, 2), count(*) FROM sales.orders GROUP BY ROLLUP ((quantity, region) < (2, 2))
+        SELECT nullif(region, 1), reference IS NOT NULL, reference NOT LIKE '1%', count(*) FROM sales.orders GROUP BY CUBE (nullif(region, 1), reference IS NOT NULL, reference NOT LIKE '1%')
+        """);
   }
 
   /** QRY22. */
@@ -140,13 +150,17 @@ class QueryLoweringTest {
         """);
   }
 
+  /** QRY24. */
   @Test
-  @KnownBug(id = "QRY24", symptom = "0A000")
   void comparesVolatileRowsInAFullJoin() throws SQLException {
     assertSameOutcomes(
         "UTC",
         1,
-        "SELECT o.order_id, i.invoice_id FROM sales.orders o FULL JOIN billing.invoices i ON i.order_id = o.order_id AND (o.quantity + floor(random()), 1) > (i.amount + floor(random()), 0)");
+        """
+        SELECT o.order_id, i.invoice_id FROM sales.orders o FULL JOIN billing.invoices i ON i.order_id = o.order_id AND (o.quantity + floor(random()), 1) > (i.amount + floor(random()), 0)
+        SELECT o.order_id, i.invoice_id FROM sales.orders o FULL JOIN billing.invoices i ON i.order_id = o.order_id AND nullif(o.quantity + floor(random()), 5) > nullif(i.amount + floor(random()), 10)
+        SELECT o.order_id, i.invoice_id FROM sales.orders o FULL JOIN billing.invoices i ON i.order_id = o.order_id AND o.quantity IN (SELECT depot_id FROM billing.depots) AND (SELECT count(*) FROM billing.depots WHERE depot_id < i.amount) < 3
+        """);
   }
 
   /** QRY25. */
@@ -472,13 +486,21 @@ class QueryLoweringTest {
     assertSameOutcomes("UTC", 1, "SELECT count(*) FROM sales.order_ages WHERE read_at = now()");
   }
 
+  /** QRY9. */
   @Test
-  @KnownBug(id = "QRY9", symptom = "42803")
   void matchesARepeatedSubqueryWithASample() throws SQLException {
     String subquery =
         "(SELECT max(amount) FROM billing.invoices i TABLESAMPLE BERNOULLI (100) WHERE i.order_id = o.order_id)";
     assertSameOutcomes(
-        "UTC", 1, "SELECT %1$s, count(*) FROM sales.orders o GROUP BY %1$s".formatted(subquery));
+        "UTC",
+        1,
+        """
+        SELECT %1$s, count(*) FROM sales.orders o GROUP BY %1$s
+        SELECT %1$s + 1, count(*) FROM sales.orders o GROUP BY order_id, ROLLUP (%1$s)
+        SELECT DISTINCT %1$s FROM sales.orders o ORDER BY %1$s
+        SELECT %1$s, count(*) FROM sales.orders o GROUP BY %2$s
+        """
+            .formatted(subquery, subquery.replace("100", "0")));
   }
 
   @Test
@@ -496,37 +518,91 @@ class QueryLoweringTest {
     }
   }
 
+  /** KA29. */
   @Test
-  @KnownBug(id = "KA29", symptom = "policy learned: ", isIntermittent = true)
   void computesTheLastDigitOfTheCLibrary() throws SQLException {
+    String calls =
+        "cbrt(x) exp(x) ln(x) log(x) power(x,x/3) sin(x) cos(x) tan(x) cot(x) asin(x/9) acos(x/9) atan(x) atan2(x,3) "
+            + "sinh(x) cosh(x) tanh(x) asinh(x) acosh(x+1) atanh(x/9) sind(x*50) cosd(x*50) tand(x*50) asind(x/9) "
+            + "acosd(x/9) atand(x) atan2d(x,3)";
+    for (String call : calls.split(" ", -1)) {
+      assertSameOutcomes(
+          "UTC",
+          1,
+          "SELECT md5(string_agg(%s::text, '' ORDER BY x)) FROM (SELECT volume / 223 AS x FROM billing.tariffs) t"
+              .formatted(call));
+    }
     assertSameOutcomes(
         "UTC",
         1,
-        "SELECT md5(string_agg(cbrt(volume)::text, '' ORDER BY volume)) FROM sales.scans");
+        """
+        SELECT acosh(0.5::float8)
+        SELECT atanh(1.5::float8)
+        SELECT sin('Infinity'::float8)
+        SELECT atanh(1::float8), atanh(-0.0::float8), asinh(-1e300::float8), acosh('Infinity'::float8), cosh(1000::float8), power('NaN'::float8, 0), power(-8::float8, 3)
+        """);
   }
 
+  /** KA30. */
   @Test
-  @KnownBug(id = "KA30", symptom = "got 22008")
   void comparesADateBeyondTheLastTimestamp() throws SQLException {
-    assertSameOutcomes("UTC", 1, "SELECT date '300000-01-01' = timestamp '2020-01-01'");
+    assertSameOutcomes(
+        "Asia/Tokyo",
+        1,
+        """
+        SELECT date '300000-01-01' = timestamp '2020-01-01'
+        SELECT date '300000-01-01' < timestamp 'infinity', timestamptz '2020-01-01' < date '5874897-12-31'
+        SELECT order_id FROM sales.orders WHERE ordered_at < date '5874897-12-31'
+        SELECT order_id, ordered_on + quantity * 100000000 > ordered_at FROM sales.orders
+        SELECT date '300000-01-01'::timestamp > timestamp '2020-01-01'
+        """);
   }
 
+  /** KA33. */
   @Test
-  @KnownBug(id = "KA33", symptom = "expected 22003")
   void overflowsInTheAverageOfHugeFloats() throws SQLException {
-    assertSameOutcomes("UTC", 1, "SELECT avg(x) FROM (VALUES (1e200::float8), (-1e200)) v(x)");
+    assertSameOutcomes(
+        "UTC",
+        1,
+        """
+        SELECT avg(x) FROM (VALUES (1e200::float8), (-1e200)) v(x)
+        SELECT avg(x) FROM (VALUES (1e200::float8), (1e200)) v(x)
+        SELECT avg(x) FROM (VALUES (1e200::float8), ('Infinity'), (1)) v(x)
+        SELECT avg(volume * 1e160) FROM sales.scans
+        """);
   }
 
+  /** KA35. */
   @Test
-  @KnownBug(id = "KA35", symptom = "got 0A000")
   void comparesUnderANondeterministicCollationInASelectList() throws SQLException {
-    assertSameOutcomes("UTC", 1, "SELECT name = 'alpha' FROM sales.brands");
+    assertSameOutcomes(
+        "UTC",
+        1,
+        """
+        SELECT name = 'alpha' FROM sales.brands
+        SELECT name::text, name < 'BETA', name IN ('ALPHA', 'x'), name = ANY (ARRAY['beta', NULL]), name <> ALL ('{}'::text[]), name = NULL::text FROM sales.brands
+        SELECT order_id, name = 'alpha', name = ANY ('{}'::text[]) FROM sales.orders LEFT JOIN (SELECT name FROM sales.brands) b ON order_id = 1
+        SELECT invoice_id, name::text FROM sales.brands JOIN billing.invoices ON name = 'BETA' OR invoice_id = 1
+        SELECT count(*) FILTER (WHERE name = 'alpha'), sum(CASE WHEN name > 'alpha' THEN 1 END) FROM sales.brands
+        SELECT name = 'alpha', count(*) FROM sales.brands GROUP BY name = 'alpha'
+        """);
   }
 
+  /** KA37. */
   @Test
-  @KnownBug(id = "KA37", symptom = "record")
   void namesTheRowTypeOfATable() throws SQLException {
-    assertSameOutcomes("UTC", 1, "SELECT pg_typeof(o)::text FROM sales.orders o");
+    assertSameOutcomes(
+        "UTC",
+        1,
+        """
+        SELECT pg_typeof(o)::text FROM sales.orders o
+        SELECT pg_typeof(orders)::text, pg_typeof(orders) = 'sales.orders'::regtype FROM sales.orders
+        SELECT pg_typeof(s)::text, pg_typeof(r)::text, pg_typeof(ROW(r))::text FROM (SELECT o AS r FROM sales.order_tokens o) s
+        SELECT pg_typeof(s)::text, pg_typeof(ROW(s.*))::text FROM (SELECT * FROM sales.orders) s
+        SELECT pg_typeof(i)::text, i::text FROM sales.orders o LEFT JOIN billing.invoices i ON i.amount = o.quantity
+        SELECT r::text FROM (SELECT i AS r FROM billing.invoices i UNION SELECT i FROM billing.invoices i) s
+        SELECT count(*) FROM billing.invoices i JOIN (SELECT * FROM billing.invoices) j ON i = j
+        """);
   }
 
   /** QRY6. */
@@ -591,6 +667,50 @@ class QueryLoweringTest {
             "Europe/Tallinn",
             "Europe/Vilnius",
             "Pacific/Norfolk");
+  }
+
+  /**
+   * KA28. PostgreSQL gives Riga a summer time in 2000, unlike the included rules, so the backend
+   * has other rules for this zone. No plan may apply them.
+   */
+  @Test
+  void ignoresTheTimeZoneRulesOfABackend() throws SQLException {
+    String instant = "(ordered_at - interval '23 years 8 months')";
+    Map<String, String> zonesByCondition =
+        Map.of(
+            "extract(hour FROM %s) = 12", "Europe/Riga",
+            "%s::timestamp = '2000-07-01 12:00'", "Europe/Riga",
+            "%s AT TIME ZONE 'Europe/Riga' = '2000-07-01 12:00'", "UTC",
+            "%s AT TIME ZONE ('Europe/Riga' || left(reference, 0)) = '2000-07-01 12:00'", "UTC",
+            "date_trunc('day', %s, 'Europe/Riga') = '2000-06-30 22:00Z' AND region = 1", "UTC",
+            "%s = ('2000-07-01 12:00 Europe/Riga' || left(reference, 0))::timestamptz", "UTC");
+    try (Connection connection = SharedFixtures.openConnection(sandbox, 0)) {
+      for (Map.Entry<String, String> entry : zonesByCondition.entrySet()) {
+        Sql.executeStatement(connection, "SET TimeZone = " + Sql.quoteLiteral(entry.getValue()));
+        String text =
+            "SELECT order_id FROM sales.orders WHERE " + entry.getKey().formatted(instant);
+        for (String policy : ReferenceComparison.ALL_POLICIES) {
+          Policies.applyPolicy(connection, policy, text, 0);
+          assertThat(Queries.readRows(connection, text))
+              .as("%s: %s", policy, text)
+              .containsExactly(List.of("1"));
+        }
+      }
+    }
+  }
+
+  /** KA28. */
+  @Test
+  void pushesAnExpressionWhoseTimeZoneHasEqualRules() throws SQLException {
+    try (Connection connection = SharedFixtures.openConnection(sandbox, 0)) {
+      Sql.executeStatement(connection, "SET TimeZone = 'Asia/Tokyo'; SET shunter.policy = 'push'");
+      String text =
+          "EXPLAIN ANALYZE SELECT extract(hour FROM ordered_at), ordered_at AT TIME ZONE 'America/New_York', count(*) FROM sales.orders GROUP BY 1, 2";
+      for (int run = 0; run < 2; run++) {
+        assertThat(Queries.readRows(connection, text).toString())
+            .contains("pg_catalog.extract(", "pg_catalog.timezone(");
+      }
+    }
   }
 
   private static void createTables(Connection connection) throws SQLException {

@@ -1,0 +1,124 @@
+package dev.shunter.sql.binder;
+
+import dev.shunter.core.catalog.Table;
+import dev.shunter.core.expression.Column;
+import dev.shunter.core.expression.ComparisonOperator;
+import dev.shunter.core.expression.Expression;
+import dev.shunter.core.expression.Expression.Call;
+import dev.shunter.core.expression.Expression.Case;
+import dev.shunter.core.expression.Expression.Cast;
+import dev.shunter.core.expression.Expression.ColumnReference;
+import dev.shunter.core.expression.Expression.Comparison;
+import dev.shunter.core.expression.Expression.IsNull;
+import dev.shunter.core.expression.Expression.Literal;
+import dev.shunter.core.expression.Expression.Not;
+import dev.shunter.core.expression.ExpressionProperties;
+import dev.shunter.core.plan.PlanNode;
+import dev.shunter.core.plan.PlanNode.Filter;
+import dev.shunter.core.plan.PlanNode.Scan;
+import dev.shunter.core.plan.PlanNode.Union;
+import dev.shunter.core.type.Type;
+import dev.shunter.sql.algebra.PlanFactory;
+import dev.shunter.sql.algebra.PlanProperties;
+import dev.shunter.sql.algebra.Predicates;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.UnaryOperator;
+
+/**
+ * Evaluates a comparison under a nondeterministic collation anywhere in a query. Only a filter on a
+ * scan is certain to run in the backend, so the value is searched among the stored values that pass
+ * such a filter.
+ */
+final class CollatedLookup {
+  private record StoredColumn(Table table, int index) {
+    Scan createScan(Column column) {
+      return new Scan(table, List.of(column), List.of(index));
+    }
+  }
+
+  private static final Literal UNKNOWN = new Literal(null, Type.BOOLEAN);
+
+  private final TermBinder terms;
+  private final PlanFactory factory;
+  private final Call comparison;
+  private final Expression value;
+
+  /** The columns of the statement's tables that have the type of {@link #value}. */
+  private final List<StoredColumn> sources = new ArrayList<>();
+
+  CollatedLookup(TermBinder terms, Call comparison) {
+    this.terms = terms;
+    this.comparison = comparison;
+    factory = terms.context.getFactory();
+    value = comparison.arguments().getFirst();
+    for (Table table : terms.context.getTables()) {
+      for (int index = 0; index < table.columns().size(); index++) {
+        if (table.columns().get(index).type().equals(value.type())) {
+          sources.add(new StoredColumn(table, index));
+        }
+      }
+    }
+  }
+
+  /** Returns the comparison itself unless all sources are stored columns of one backend. */
+  Expression createLookup() {
+    Expression constant = comparison.arguments().getLast();
+    if (!(value instanceof ColumnReference(var column))
+        || ExpressionProperties.isVolatile(constant)
+        || sources.stream().map(source -> source.table().backend()).distinct().count() != 1
+        || !sources.stream()
+            .allMatch(source -> PlanProperties.isRepeatable(source.createScan(column)))) {
+      return comparison;
+    }
+    // For a value that no source holds, the comparison itself raises its error.
+    Expression result =
+        new Case(
+            List.of(
+                new IsNull(value),
+                searchValue(test -> test),
+                searchValue(Not::new),
+                searchValue(IsNull::new)),
+            List.of(UNKNOWN, Literal.TRUE, Literal.FALSE, UNKNOWN),
+            comparison,
+            Type.BOOLEAN);
+    if (comparison.function().isStrict()) {
+      return result;
+    }
+    // An empty array decides the result also for a NULL value.
+    return Predicates.createIf(
+        new Comparison(
+            ComparisonOperator.EQUAL,
+            factory.createCall("cardinality", constant),
+            new Literal(0L, Type.INTEGER)),
+        new Literal(comparison.function().getName().endsWith("ALL"), Type.BOOLEAN),
+        result);
+  }
+
+  /** Tests whether the value is among the stored ones whose comparison passes {@code filter}. */
+  private Expression searchValue(UnaryOperator<Expression> filter) {
+    List<PlanNode> inputs = new ArrayList<>();
+    for (StoredColumn source : sources) {
+      Column column = factory.createColumn("value", value.type());
+      Expression test =
+          new Call(
+              comparison.function(),
+              List.of(new ColumnReference(column), comparison.arguments().getLast()),
+              Type.BOOLEAN);
+      inputs.add(new Filter(source.createScan(column), filter.apply(test)));
+    }
+    Column stored = factory.createColumn("value", value.type());
+    return new SubqueryBinder(terms)
+        .createQuantifiedTest(
+            new Union(inputs, List.of(stored)),
+            new Comparison(
+                ComparisonOperator.EQUAL,
+                convertToText(value),
+                convertToText(new ColumnReference(stored))),
+            false);
+  }
+
+  private static Expression convertToText(Expression opaque) {
+    return new CollateClause("default").createCall(new Cast(opaque, Type.TEXT));
+  }
+}

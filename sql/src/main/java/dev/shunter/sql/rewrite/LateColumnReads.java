@@ -1,0 +1,219 @@
+package dev.shunter.sql.rewrite;
+
+import dev.shunter.core.catalog.Table;
+import dev.shunter.core.catalog.TableColumn;
+import dev.shunter.core.expression.Column;
+import dev.shunter.core.expression.ComparisonOperator;
+import dev.shunter.core.expression.Expression;
+import dev.shunter.core.expression.Expression.ColumnReference;
+import dev.shunter.core.expression.Expression.Comparison;
+import dev.shunter.core.expression.Expression.Literal;
+import dev.shunter.core.expression.Expression.Parameter;
+import dev.shunter.core.plan.Assignment;
+import dev.shunter.core.plan.JoinKind;
+import dev.shunter.core.plan.PlanNode;
+import dev.shunter.core.plan.PlanNode.Aggregate;
+import dev.shunter.core.plan.PlanNode.Apply;
+import dev.shunter.core.plan.PlanNode.Correlation;
+import dev.shunter.core.plan.PlanNode.Filter;
+import dev.shunter.core.plan.PlanNode.Join;
+import dev.shunter.core.plan.PlanNode.Limit;
+import dev.shunter.core.plan.PlanNode.Project;
+import dev.shunter.core.plan.PlanNode.Scan;
+import dev.shunter.core.plan.PlanNode.Sort;
+import dev.shunter.core.plan.PlanNode.Window;
+import dev.shunter.core.plan.Plans;
+import dev.shunter.core.type.Type;
+import dev.shunter.core.type.Types;
+import dev.shunter.sql.algebra.ColumnMapper;
+import dev.shunter.sql.algebra.Nodes;
+import dev.shunter.sql.algebra.PlanExpressions;
+import dev.shunter.sql.algebra.PlanFactory;
+import dev.shunter.sql.algebra.PlanProperties;
+import dev.shunter.sql.algebra.ViewBarriers;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads the columns that a view only outputs above its barrier. No backend then returns them for a
+ * hidden row, so a value that cannot be decoded does not reveal that row.
+ *
+ * <p>They are looked up by primary key. In a table without one, the view runs on the distinct
+ * values of the columns that it uses, since rows that agree in those are equally visible.
+ */
+final class LateColumnReads {
+  /**
+   * The columns of a scan that are read for each visible row.
+   *
+   * @param keyCopies the column of {@code scan} for each column by which it is searched
+   * @param presence NULL where an outer join padded the rows of a table without a primary key
+   */
+  private record Lookup(
+      Scan scan, Map<Column, Column> keyCopies, boolean isPadded, @Nullable Column presence) {}
+
+  private final PlanFactory factory;
+  private final Set<Column> usedColumns = new HashSet<>();
+  private final List<Lookup> lookups = new ArrayList<>();
+
+  private LateColumnReads(PlanFactory factory) {
+    this.factory = factory;
+  }
+
+  static PlanNode deferReads(PlanNode plan, PlanFactory factory) {
+    PlanNode node = Plans.mapChildren(plan, child -> deferReads(child, factory));
+    return ViewBarriers.isBarrier(node) ? new LateColumnReads(factory).rewriteView(node) : node;
+  }
+
+  private PlanNode rewriteView(PlanNode barrier) {
+    Plans.visitAll(
+        barrier,
+        node -> {
+          List<Expression> expressions =
+              node instanceof Project project
+                  ? List.copyOf(Nodes.getDefinitions(project).values())
+                  : PlanExpressions.getOwn(node);
+          usedColumns.addAll(PlanExpressions.collectColumns(expressions));
+          usedColumns.addAll(ColumnMapper.getInputColumns(node));
+        });
+    PlanNode plan = narrowScans(barrier, false, PlanProperties.isVolatile(barrier));
+    if (lookups.isEmpty()) {
+      return barrier;
+    }
+    Set<Column> nonNullColumns = PlanProperties.findNonNullColumns(plan);
+    for (Lookup lookup : lookups) {
+      plan = addLookup(plan, lookup, nonNullColumns);
+    }
+    return Plans.selectColumns(restoreOrder(plan, barrier), barrier.columns());
+  }
+
+  private static PlanNode restoreOrder(PlanNode plan, PlanNode original) {
+    return switch (original) {
+      case Sort sort -> new Sort(plan, sort.keys());
+      case Filter _, Project _, Limit _ ->
+          restoreOrder(plan, Plans.getChildren(original).getFirst());
+      default -> plan;
+    };
+  }
+
+  /**
+   * Narrows the scans whose rows reach the output of {@code node}.
+   *
+   * @param countsRows whether an operator above can tell equal rows from one
+   */
+  private PlanNode narrowScans(PlanNode node, boolean isPadded, boolean countsRows) {
+    return switch (node) {
+      case Scan scan when PlanProperties.isRepeatable(scan) ->
+          narrowScan(scan, isPadded, countsRows);
+      case Filter _, Sort _, Limit _, Window _ -> {
+        boolean isCounting =
+            node instanceof Window || (node instanceof Limit && !ViewBarriers.isBarrier(node));
+        yield Plans.mapChildren(
+            node, input -> narrowScans(input, isPadded, countsRows || isCounting));
+      }
+      case Project(var input, var assignments) ->
+          Nodes.addColumns(
+              narrowScans(input, isPadded, countsRows),
+              assignments.stream().filter(each -> !each.isIdentity()).toList());
+      case Join(var kind, var left, var right, var condition, var mark) ->
+          new Join(
+              kind,
+              narrowScans(left, isPadded || kind == JoinKind.FULL, countsRows),
+              Nodes.outputsRight(kind)
+                  ? narrowScans(
+                      right,
+                      isPadded || kind != JoinKind.INNER,
+                      countsRows || kind == JoinKind.SINGLE)
+                  : right,
+              condition,
+              mark);
+      default -> node;
+    };
+  }
+
+  private PlanNode narrowScan(Scan scan, boolean isPadded, boolean countsRows) {
+    Table table = scan.table();
+    List<Integer> primaryKey = table.getEnforcedKey();
+    Map<Integer, Column> early = new LinkedHashMap<>();
+    Map<Integer, Column> late = new LinkedHashMap<>();
+    for (int position = 0; position < scan.columns().size(); position++) {
+      Column column = scan.columns().get(position);
+      int index = scan.columnIndexes().get(position);
+      (usedColumns.contains(column) || primaryKey.contains(index) ? early : late)
+          .put(index, column);
+    }
+    if (late.isEmpty() || (primaryKey.isEmpty() && (countsRows || !areExactKeys(early.values())))) {
+      return scan;
+    }
+    Map<Column, Column> keyCopies = new LinkedHashMap<>();
+    for (int index : primaryKey.isEmpty() ? List.copyOf(early.keySet()) : primaryKey) {
+      TableColumn column = table.columns().get(index);
+      Column key =
+          early.computeIfAbsent(index, _ -> factory.createColumn(column.name(), column.type()));
+      Column copy = factory.copyColumn(key);
+      keyCopies.put(key, copy);
+      late.put(index, copy);
+    }
+    PlanNode narrowed = createScan(table, early);
+    Column presence = null;
+    if (primaryKey.isEmpty()) {
+      narrowed = new Aggregate(narrowed, narrowed.columns(), List.of());
+      if (isPadded) {
+        presence = factory.createColumn("is_present", Type.BOOLEAN);
+        narrowed = Nodes.addColumns(narrowed, List.of(new Assignment(presence, Literal.TRUE)));
+      }
+    }
+    lookups.add(new Lookup(createScan(table, late), keyCopies, isPadded, presence));
+    return narrowed;
+  }
+
+  private static boolean areExactKeys(Collection<Column> columns) {
+    return !columns.isEmpty()
+        && columns.stream()
+            .map(Column::type)
+            .allMatch(type -> Types.isOrderable(type) && !Types.hasSeveralSpellings(type));
+  }
+
+  private static Scan createScan(Table table, Map<Integer, Column> columnsByIndex) {
+    return new Scan(
+        table, List.copyOf(columnsByIndex.values()), List.copyOf(columnsByIndex.keySet()));
+  }
+
+  /** The planner cannot turn an Apply into a join that reads the whole table. */
+  private PlanNode addLookup(PlanNode visibleRows, Lookup lookup, Set<Column> nonNullColumns) {
+    boolean hasPrimaryKey = !lookup.scan().table().getEnforcedKey().isEmpty();
+    List<Correlation> correlation = new ArrayList<>();
+    List<Expression> conjuncts = new ArrayList<>();
+    lookup
+        .keyCopies()
+        .forEach(
+            (key, copy) ->
+                conjuncts.add(
+                    new Comparison(
+                        hasPrimaryKey || nonNullColumns.contains(key)
+                            ? ComparisonOperator.EQUAL
+                            : ComparisonOperator.NOT_DISTINCT,
+                        new ColumnReference(copy),
+                        addCorrelation(key, correlation))));
+    if (lookup.presence() instanceof Column presence) {
+      conjuncts.add(addCorrelation(presence, correlation));
+    }
+    return new Apply(
+        lookup.isPadded() ? JoinKind.LEFT : JoinKind.INNER,
+        visibleRows,
+        Nodes.addFilter(lookup.scan(), conjuncts),
+        correlation,
+        null);
+  }
+
+  private Parameter addCorrelation(Column column, List<Correlation> correlation) {
+    Parameter value = factory.getParameters().createCorrelation(column.type());
+    correlation.add(new Correlation(column, value.index()));
+    return value;
+  }
+}

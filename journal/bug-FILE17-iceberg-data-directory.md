@@ -5,9 +5,13 @@
 **Cause.** Away from `metadata/`, Iceberg data was recognized only by a footer property that Java writes.
 
 **Fix.** Files with field ids are refused if their name has a UUID, or if they lie in the data path of any Iceberg metadata in the lake.
-Field ids alone would refuse Protobuf's plain files. A writer with other names, whose metadata is outside the lake, cannot be recognized.
+Field ids alone would refuse Protobuf's plain files.
 The first version applied the rule on names to declared tables too, which left no way to serve plain files with a UUID. A declaration overrides it.
+
+**Open.** No fix is possible for files without the property or a UUID, whose metadata is outside the lake. Iceberg's `add_files` imports plain files
+without changing a byte or a name, and a later delete changes only the metadata. The lake is then identical to one with a plain table, which must be served.
 
 **Cost.** Where a plain table has field ids, discovery reads one metadata file per Iceberg table; not measured.
 
 **Test.** `IcebergTest.neverServesADataDirectoryAsAPlainTable`, `LayoutTest.servesDeclaredFilesWithFieldIdsAndAUuid`.
+Expected to fail: `IcebergTest.refusesIcebergDataWithoutItsMetadataOrAUuid`.

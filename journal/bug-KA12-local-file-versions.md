@@ -9,8 +9,11 @@ footer.
 later write can share it. Listings do not wait, since they would never agree beside a fast writer; a file that is created and removed within
 one tick can still be missed, as in KA10.
 
+The wait alone gave 40001 for every query of a file that was replaced every 10 ms. A session therefore copies up to 4 MB of such files into memory,
+under the hash of their content (`PinnedContents`). Beside that writer, all 135 queries of a planner then succeeded.
+
 **Cost.** One more `stat` per listed file, and `chmod` or a new hard link causes a retry. Planners of different releases disagree on
 versions, so they cannot share splits during an upgrade.
 
 **Test.** `SnapshotTest.seesAFileThatIsReplacedInPlaceWithItsModificationTime`. The wait:
-`ConcurrentWriterTest.returnsNoFooterWithinTheResolutionOfTheChangeTime`.
+`ConcurrentWriterTest.returnsNoFooterWithinTheResolutionOfTheChangeTime`, `readsAFileThatIsReplacedEveryFewMilliseconds`.

@@ -1,5 +1,6 @@
 package dev.shunter.server.backend;
 
+import dev.shunter.core.connector.FactRecordingConnector;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.connector.Discovery;
 import dev.shunter.core.error.SqlException;
@@ -27,6 +28,9 @@ final class ManagedBackend implements AutoCloseable {
       Consumer<ManagedBackend> onTablesChanged) {
     this.configuration = configuration;
     backend = new Backend(name, configuration.createConnector(name));
+    if (backend.getConnector() instanceof FactRecordingConnector connector) {
+      connector.setFacts(new BackendFacts(name, factStore));
+    }
     backend.enableMerging();
     backend.getCopies().setByteLimit(configuration.commonKeys().tableCopyMemory().byteCount());
     // Every member may use one connection before it has a lease.

@@ -129,6 +129,6 @@ final class FileSampler {
   }
 
   private ParquetFile getFooter(DataFile file) {
-    return resources.footers().getFile(file.object(), scope);
+    return resources.footers().pinFile(file.object(), scope);
   }
 }

@@ -39,6 +39,9 @@ final class FileScan {
   /** Below this size of a row group's columns, a page index saves less than it costs. */
   private static final long MINIMUM_INDEXED_BYTE_COUNT = 32 << 10;
 
+  /** Fewer threads read a wide table, so that their pages fit into the default query memory. */
+  static final long CONCURRENT_READER_BYTE_COUNT = Runtime.getRuntime().maxMemory() / 8;
+
   /**
    * The rows of a row group that can match.
    *
@@ -185,13 +188,20 @@ final class FileScan {
               resources.copies(),
               scope);
       for (Selection selection : selections) {
-        try (MemoryCharge readerMemory = new MemoryCharge()) {
+        try (MemoryCharge readerMemory = new MemoryCharge(computePageByteLimit(selection))) {
           if (!decodeSelection(selection, buffers, readerMemory, consumer)) {
             return;
           }
         }
       }
     }
+  }
+
+  /** Limits each column to its share if the readers of even one thread would take too much. */
+  private long computePageByteLimit(Selection selection) {
+    return estimateReaderByteCount(selection) > CONCURRENT_READER_BYTE_COUNT
+        ? CONCURRENT_READER_BYTE_COUNT / 2 / Math.max(1, selection.byteRanges().size())
+        : Long.MAX_VALUE;
   }
 
   /** Returns false if {@code consumer} did. */

@@ -1,5 +1,6 @@
 package dev.shunter.connector.lake;
 
+import dev.shunter.core.connector.FactRecordingConnector;
 import com.google.common.collect.Maps;
 import dev.shunter.connector.lake.iceberg.IcebergCatalog;
 import dev.shunter.connector.lake.parquet.FooterCache;
@@ -31,7 +32,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the Parquet files of an object store as tables. */
-final class LakeConnector implements SplittingConnector {
+final class LakeConnector implements SplittingConnector, FactRecordingConnector {
   private final ObjectStore store;
   private final LakeLayout layout;
   private final TableSchemas schemas;
@@ -96,6 +97,11 @@ final class LakeConnector implements SplittingConnector {
   @Override
   public void setDistributor(FragmentDistributor newDistributor) {
     distributor = newDistributor;
+  }
+
+  @Override
+  public void setFacts(Facts facts) {
+    resources.tableFiles().setFacts(facts);
   }
 
   @Override

@@ -39,8 +39,6 @@ final class TableScan {
   /** Files are planned up to this size of their footers and row bitmaps, and then read. */
   private static final long WINDOW_BYTE_COUNT = Runtime.getRuntime().maxMemory() / 128;
 
-  /** Fewer threads read a wide table, so that their pages fit into the default query memory. */
-  private static final long CONCURRENT_READER_BYTE_COUNT = Runtime.getRuntime().maxMemory() / 8;
 
   private record ReadTask(FileScan fileScan, List<FileScan.Selection> selections) {}
 
@@ -147,7 +145,7 @@ final class TableScan {
       memory.addBytes(planByteCount.get());
       runTasks(
           tasks.size(),
-          Math.clamp(CONCURRENT_READER_BYTE_COUNT / readerByteCount, 1, Integer.MAX_VALUE),
+          Math.clamp(FileScan.CONCURRENT_READER_BYTE_COUNT / readerByteCount, 1, Integer.MAX_VALUE),
           readScope,
           index -> readTask(tasks.get(index), readScope, this::emitBatch));
     }
@@ -209,7 +207,7 @@ final class TableScan {
 
   private FileScan openFile(DataFile file, ReadScope readScope) {
     return new FileScan(
-        resources, fragment, file, footers.getFile(file.object(), readScope), context, readScope);
+        resources, fragment, file, footers.pinFile(file.object(), readScope), context, readScope);
   }
 
   private List<ReadTask> planTasks(DataFile file, ReadScope readScope) {

@@ -1,5 +1,8 @@
 package dev.shunter.connector.lake;
 
+import dev.shunter.core.connector.SnapshotChangedException;
+import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
 import static dev.shunter.connector.lake.LakeFixture.compareColumn;
 import static dev.shunter.connector.lake.LakeFixture.createScan;
 import static dev.shunter.connector.lake.LakeFixture.readRows;
@@ -127,6 +130,45 @@ final class ConcurrentWriterTest {
       Instant changeTime = ((FileTime) Files.getAttribute(definingFile, "unix:ctime")).toInstant();
       assertThat(Instant.now()).isAfter(changeTime.plus(Duration.ofMillis(10)));
     }
+  }
+
+  /** KA12. No version of the file lives for the resolution of the change time. */
+  @Test
+  void readsAFileThatIsReplacedEveryFewMilliseconds() throws Exception {
+    Path file = directory.resolve("u/a.parquet");
+    writeQuery(file, "SELECT 1 AS v");
+    byte[] content = Files.readAllBytes(file);
+    Scan replacedScan = createScan(connector, "u");
+    AtomicBoolean isStopped = new AtomicBoolean();
+    FutureTask<Boolean> writer =
+        new FutureTask<>(
+            () -> {
+              while (!isStopped.get()) {
+                Files.move(
+                    Files.write(directory.resolve("_next"), content),
+                    file,
+                    StandardCopyOption.ATOMIC_MOVE);
+                Thread.sleep(10);
+              }
+              return true;
+            });
+    Thread.ofPlatform().start(writer);
+    // As in the server, an attempt that meets a replacement is repeated.
+    List<String> rows = new ArrayList<>();
+    Instant deadline = Instant.now().plusSeconds(30);
+    try {
+      while (rows.size() < 50 && Instant.now().isBefore(deadline)) {
+        try {
+          rows.addAll(readRows(connector, replacedScan));
+        } catch (SnapshotChangedException _) {
+          Thread.sleep(1);
+        }
+      }
+    } finally {
+      isStopped.set(true);
+      writer.get();
+    }
+    assertThat(rows).hasSize(50).containsOnly("1");
   }
 
   private List<String> readOldPartition() {

@@ -1,5 +1,11 @@
 package dev.shunter.connector.lake;
 
+import dev.shunter.testing.KnownBug;
+import org.apache.avro.generic.GenericDatumWriter;
+import org.apache.avro.generic.GenericDatumReader;
+import org.apache.avro.file.SeekableByteArrayInput;
+import org.apache.avro.file.DataFileWriter;
+import org.apache.avro.file.DataFileReader;
 import static dev.shunter.connector.lake.LakeFixture.compareColumn;
 import static dev.shunter.connector.lake.LakeFixture.createScan;
 import static dev.shunter.connector.lake.LakeFixture.findReasons;
@@ -358,6 +364,38 @@ final class IcebergTest {
     assertThat(readIds()).containsExactly("1");
   }
 
+  /** FILE10. No parent snapshot shows whether the summary's totals were too high before. */
+  @Test
+  void refusesAManifestListThatIsCutBetweenBlocksAfterItsParentExpired() throws Exception {
+    Scan scan = createScan(connector, "silver_rates");
+    appendRows(1, 2);
+    appendRows(2, 3);
+    expireOldSnapshots();
+    Path file = Path.of(table.currentSnapshot().manifestListLocation());
+    byte[] content = Files.readAllBytes(file);
+    try (DataFileReader<Object> reader =
+            new DataFileReader<>(new SeekableByteArrayInput(content), new GenericDatumReader<>());
+        DataFileWriter<Object> writer = new DataFileWriter<>(new GenericDatumWriter<>())) {
+      writer.create(reader.getSchema(), file.toFile()).append(reader.next());
+    }
+    assertThatThrownBy(() -> readRows(connector, scan)).hasMessageContaining("is truncated");
+    Files.write(file, content);
+    assertThat(readIds()).containsExactly("1", "2");
+  }
+
+  /** FILE17. The file equals one of a plain table with field ids. */
+  @Test
+  @KnownBug(id = "FILE17", symptom = "not to contain")
+  void refusesIcebergDataWithoutItsMetadataOrAUuid() throws Exception {
+    Path file = Path.of(appendRows(1, 2).location());
+    try (Connector dataConnector =
+        LakeFixture.openDirectory(Path.of(table.location()).resolve("data"))) {
+      assertThat(dataConnector.discoverTables().stream().map(found -> found.name()))
+          .as("tables of %s", file)
+          .doesNotContain("lake", "0");
+    }
+  }
+
   /** FILE19, and the totals that stay too high after such a file is removed. */
   @Test
   void readsAFileThatWasAppendedTwice() throws Exception {
@@ -369,6 +407,8 @@ final class IcebergTest {
     table.newDelete().deleteFile(file).commit();
     assertThat(readIds()).containsExactly("2");
     appendRows(3, 4);
+    assertThat(readIds()).containsExactly("2", "3");
+    expireOldSnapshots();
     assertThat(readIds()).containsExactly("2", "3");
   }
 
@@ -440,6 +480,10 @@ final class IcebergTest {
     assertThat(findReasons(connector))
         .containsOnlyKeys("known", "named")
         .allSatisfy((_, reason) -> assertThat(reason).contains("Iceberg"));
+  }
+
+  private void expireOldSnapshots() {
+    table.expireSnapshots().expireOlderThan(Long.MAX_VALUE).commit();
   }
 
   private Path writeDeltaCommit(DataFile file, String firstLines) throws Exception {

@@ -1,5 +1,6 @@
 package dev.shunter.connector.lake;
 
+import dev.shunter.core.vector.BatchSink;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.catalog.UnservedRelation;
@@ -211,14 +212,18 @@ final class LakeFixture {
   /** Returns the first value of each batch. */
   static List<Object> readFirstValues(Connector source, PreparedFragment fragment) {
     List<Object> values = new ArrayList<>();
+    readBatches(source, fragment, batch -> values.add(batch.getColumn(0).getValue(0)));
+    return values;
+  }
+
+  static void readBatches(Connector source, PreparedFragment fragment, BatchSink sink) {
     try (BackendSession session = openSession(source, false)) {
       session.executeFragment(
           fragment,
           new FragmentArguments(
               new EvaluationContext(List.of(), ZoneOffset.UTC, 0, null), List.of(), 1),
-          batch -> values.add(batch.getColumn(0).getValue(0)));
+          sink);
     }
-    return values;
   }
 
   /** As {@link #readFirstValues}, for all splits of {@code scan}. */

@@ -1,5 +1,8 @@
 package dev.shunter.connector.lake;
 
+import dev.shunter.core.connector.FactRecordingConnector;
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.Multimap;
 import static dev.shunter.connector.lake.LakeFixture.compareColumn;
 import static dev.shunter.connector.lake.LakeFixture.createScan;
 import static dev.shunter.connector.lake.LakeFixture.findReasons;
@@ -333,6 +336,34 @@ final class LayoutTest {
     assertThat(connector.discoverRelations(filter).tables()).isEmpty();
     Files.delete(directory.resolve("hr/sites.parquet"));
     assertThat(connector.discoverRelations(filter).tables()).isEmpty();
+  }
+
+  /** ADM32. */
+  @Test
+  void keepsAnExcludedTableWithAGenericFileNameHiddenAfterARestart() throws Exception {
+    Multimap<String, String> storedFacts = HashMultimap.create();
+    FactRecordingConnector.Facts facts =
+        new FactRecordingConnector.Facts() {
+          @Override
+          public boolean containsFact(String table, String attribute) {
+            return storedFacts.containsEntry(table, attribute);
+          }
+
+          @Override
+          public void offerFact(String table, String attribute) {
+            storedFacts.put(table, attribute);
+          }
+        };
+    RelationFilter filter =
+        RelationFilter.createDifference(RelationFilter.ALL, (_, name) -> name.endsWith("_data"));
+    writeFiles("hr/data.parquet", "orders/data.parquet");
+    writeQuery(directory.resolve("hr/sites.parquet"), "SELECT 'Hull' AS site");
+    ((FactRecordingConnector) connector).setFacts(facts);
+    assertThat(connector.discoverRelations(filter).tables()).extracting(Table::name).containsOnly("hr_sites", "orders");
+    Files.delete(directory.resolve("hr/sites.parquet"));
+    connector = LakeFixture.openDirectory(directory);
+    ((FactRecordingConnector) connector).setFacts(facts);
+    assertThat(connector.discoverRelations(filter).tables()).extracting(Table::name).containsOnly("orders");
   }
 
   /** FILE12. */

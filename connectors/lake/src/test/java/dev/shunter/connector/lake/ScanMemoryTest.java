@@ -1,5 +1,7 @@
 package dev.shunter.connector.lake;
 
+import dev.shunter.core.vector.BatchSink;
+import java.util.ArrayList;
 import static dev.shunter.connector.lake.LakeFixture.createScan;
 import static dev.shunter.connector.lake.LakeFixture.openSession;
 import static dev.shunter.connector.lake.LakeFixture.writeQuery;
@@ -49,6 +51,15 @@ final class ScanMemoryTest {
     List<String> readRows(Connector connector, PlanNode fragment) {
       return runAsCurrent(() -> LakeFixture.readRows(connector, fragment));
     }
+
+    void readBatches(Connector connector, PlanNode fragment, BatchSink sink) {
+      var _ =
+          runAsCurrent(
+              () -> {
+                LakeFixture.readBatches(connector, connector.prepareFragment(fragment), sink);
+                return true;
+              });
+    }
   }
 
   /** STR4. The file is small, and the decoded pages of a column take about 1 MB. */
@@ -72,6 +83,38 @@ final class ScanMemoryTest {
       assertThatThrownBy(() -> new LimitedMeter(10 << 20).readRows(connector, scan))
           .hasMessage("out of memory");
     }
+  }
+
+  /** STR4. DuckDB writes one page per column, and those of a row group take a third of the heap. */
+  @Test
+  void readsARowGroupWhosePagesExceedTheQueryMemory() throws Exception {
+    int rowCount = 8192;
+    int columnCount = (int) (Runtime.getRuntime().maxMemory() / 3 / rowCount / 1000);
+    String columns =
+        IntStream.range(1, columnCount)
+            .mapToObj(index -> "repeat('x', 1000) || range AS c" + index)
+            .collect(Collectors.joining(", "));
+    writeQuery(
+        directory.resolve("t.parquet"),
+        "SELECT nullif(range, 5000) || repeat('x', 1000) AS v, %s FROM range(%d)"
+            .formatted(columns, rowCount),
+        "COMPRESSION zstd");
+    List<Object> values = new ArrayList<>();
+    try (Connector connector = LakeFixture.openDirectory(directory)) {
+      Scan scan = createScan(connector, "t");
+      new LimitedMeter(Runtime.getRuntime().maxMemory() / 4)
+          .readBatches(
+              connector,
+              scan,
+              batch ->
+                  IntStream.range(0, batch.rowCount())
+                      .forEach(row -> values.add(batch.getColumn(0).getValue(row))));
+    }
+    assertThat(values)
+        .isEqualTo(
+            IntStream.range(0, rowCount)
+                .mapToObj(row -> row == 5000 ? null : row + "x".repeat(1000))
+                .toList());
   }
 
   /** STR3. The row bitmaps of all files would exceed the heap. */

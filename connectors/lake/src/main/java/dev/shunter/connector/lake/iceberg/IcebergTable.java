@@ -127,6 +127,14 @@ final class IcebergTable implements FileIO {
     return new TableVersion(columns, partitionNames, dataFiles);
   }
 
+  String resolvePath(String location) {
+    return files.resolvePath(location, metadata.location(), prefix);
+  }
+
+  List<StoredObject> listDirectory(String path) {
+    return files.listDirectory(path);
+  }
+
   Schema getSchema() {
     return metadata.schema();
   }
@@ -145,7 +153,7 @@ final class IcebergTable implements FileIO {
 
   private StoredObject describeFile(String location, long size, String commitId) {
     return StoredObject.createImmutable(
-        files.resolvePath(location, metadata.location(), prefix),
+resolvePath(location),
         size,
         metadata.uuid() + "@" + commitId);
   }
@@ -184,7 +192,7 @@ final class IcebergTable implements FileIO {
   public InputFile newInputFile(String location) {
     byte[] content =
         files.readBytes(
-            files.describeFile(files.resolvePath(location, metadata.location(), prefix)));
+            files.describeFile(resolvePath(location)));
     ManifestLists.requireCompleteBlocks(location, content);
     return new InMemoryInputFile(location, content);
   }

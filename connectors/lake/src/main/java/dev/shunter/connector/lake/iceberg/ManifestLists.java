@@ -1,5 +1,8 @@
 package dev.shunter.connector.lake.iceberg;
 
+import java.util.stream.Stream;
+import java.util.stream.Collectors;
+import java.util.Set;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
 import java.io.IOException;
@@ -45,7 +48,7 @@ final class ManifestLists {
    * Throws XX001 if the current snapshot has fewer files than its summary, as after a cut between
    * blocks.
    */
-  static void requireAllManifests(TableMetadata metadata, FileIO io) {
+  static void requireAllManifests(TableMetadata metadata, IcebergTable io) {
     Snapshot snapshot = metadata.currentSnapshot();
     long missingCount = snapshot == null ? 0 : countMissingFiles(snapshot, io);
     if (missingCount > 0
@@ -57,14 +60,41 @@ final class ManifestLists {
   }
 
   /** Removing a file that was appended twice leaves the totals of all later summaries too high. */
-  private static boolean isNewDeficit(TableMetadata metadata, long missingCount, FileIO io) {
+  private static boolean isNewDeficit(TableMetadata metadata, long missingCount, IcebergTable io) {
     Snapshot snapshot = metadata.currentSnapshot();
-    long unexplainedCount = missingCount - countRemovedDuplicates(snapshot, io);
-    return !snapshot.summary().containsKey(SnapshotSummary.DELETED_DUPLICATE_FILES)
-        && unexplainedCount > 0
-        && (snapshot.parentId() == null
-            || (metadata.snapshot(snapshot.parentId()) instanceof Snapshot parent
-                && unexplainedCount > countMissingFiles(parent, io)));
+    long unexplainedCount =
+        missingCount
+            - countRemovedDuplicates(snapshot, io)
+            - Long.parseLong(
+                snapshot.summary().getOrDefault(SnapshotSummary.DELETED_DUPLICATE_FILES, "0"));
+    if (unexplainedCount <= 0 || snapshot.parentId() == null) {
+      return unexplainedCount > 0;
+    }
+    return metadata.snapshot(snapshot.parentId()) instanceof Snapshot parent
+        ? unexplainedCount > countMissingFiles(parent, io)
+        : hasUnlistedManifest(snapshot, io);
+  }
+
+  /**
+   * Tests whether a manifest that {@code snapshot} does not list lies beside one that it does. If
+   * none does, no entry of its list is lost.
+   */
+  private static boolean hasUnlistedManifest(Snapshot snapshot, IcebergTable io) {
+    Set<String> knownPaths =
+        Stream.concat(
+                Stream.of(snapshot.manifestListLocation()),
+                snapshot.allManifests(io).stream().map(ManifestFile::path))
+            .map(io::resolvePath)
+            .collect(Collectors.toSet());
+    return knownPaths.stream()
+        .map(path -> path.substring(0, path.lastIndexOf('/') + 1))
+        .distinct()
+        .flatMap(directory -> io.listDirectory(directory).stream())
+        .anyMatch(
+            object ->
+                object.path().endsWith(".avro")
+                    && !object.getFileName().startsWith("snap-")
+                    && !knownPaths.contains(object.path()));
   }
 
   /** Returns how many more entries {@code snapshot} has deleted than its summary counts. */

@@ -136,11 +136,11 @@ public final class FileColumn {
     return byteCount;
   }
 
-  /** Estimates the memory of a reader of a row group, assuming pages of the usual size. */
+  /** Estimates the memory of a reader of a row group, assuming its writer's usual pages. */
   public long estimateReaderByteCount(int rowGroupIndex) {
     long byteCount = 0;
     for (int leafIndex : leafIndexes) {
-      byteCount += PageCursor.estimateByteCount(file.getChunk(rowGroupIndex, leafIndex).metaData());
+      byteCount += PageCursor.estimateByteCount(file.getChunk(rowGroupIndex, leafIndex).metaData(), file.hasLargePages());
     }
     return byteCount;
   }

@@ -56,9 +56,11 @@ final class FlatReader implements ColumnReader {
     byte[] entry = ((ByteArrayPage) page).get(index);
     Object value = dictionaryValues.get(entry);
     if (value == null) {
-      cursor.chargeDerivedBytes(entry.length + ENTRY_BYTE_COUNT);
+      boolean isCharged = cursor.tryChargeDerivedBytes(entry.length + ENTRY_BYTE_COUNT);
       value = decoder.decodeValue(page, index);
-      dictionaryValues.put(entry, value);
+      if (isCharged) {
+        dictionaryValues.put(entry, value);
+      }
     }
     output.appendValue(value);
   }

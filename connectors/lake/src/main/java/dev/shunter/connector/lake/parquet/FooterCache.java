@@ -39,6 +39,11 @@ public final class FooterCache {
     return file;
   }
 
+  /** As {@link #getFile}, for a data file that only {@code scope} and its children will read. */
+  public ParquetFile pinFile(StoredObject object, ReadScope scope) {
+    return getFile(store.pinObject(object, scope), scope);
+  }
+
   /**
    * As {@link #getFile}, but does not wait for a stable version, which a growing file never has.
    * The result is not valid for reading rows.

@@ -38,6 +38,11 @@ final class PageCursor {
   /** The default size of a dictionary and of a data page in common writers. */
   private static final int TYPICAL_PAGE_LENGTH = 1 << 20;
 
+  private static final int LARGE_PAGE_LENGTH = 100 << 20;
+
+  /** A smaller part of a page would save little, and need many decodings. */
+  private static final int MINIMUM_PART_BYTE_COUNT = 256 << 10;
+
   /** The header and the padding of a decoded binary value. */
   private static final int ARRAY_OVERHEAD_BYTE_COUNT = 20;
 
@@ -52,6 +57,7 @@ final class PageCursor {
   private long windowByteCount;
   private long dictionaryByteCount;
   private long pageByteCount;
+  private long derivedByteCount;
   private ByteBuffer remainingBytes = ByteBuffer.allocate(0);
   private @Nullable PageHeader dictionaryHeader;
   private @Nullable ByteBuffer dictionaryBytes;
@@ -61,10 +67,17 @@ final class PageCursor {
   /** The position in the file of {@code remainingBytes}. */
   private long offset;
 
-  private long segmentEnd;
   private int pageStart;
   private int pageEnd;
   private boolean isDictionaryEncoded;
+
+  /** The index that follows the values that {@code page} holds; at most {@code pageEnd}. */
+  private int heldEnd;
+
+  /** The position in the file of the current page. */
+  private long pageOffset;
+
+  private ByteRange segmentRange = new ByteRange(0, 0);
 
   PageCursor(
       ColumnMetaData chunk,
@@ -82,19 +95,33 @@ final class PageCursor {
   /**
    * Estimates the memory of a cursor of {@code chunk}, which holds a dictionary and a data page.
    */
-  static long estimateByteCount(ColumnMetaData chunk) {
-    return 3 * Math.min(chunk.totalUncompressedSize(), 2 * TYPICAL_PAGE_LENGTH);
+  static long estimateByteCount(ColumnMetaData chunk, boolean hasLargePages) {
+    return 3
+        * Math.min(
+            chunk.totalUncompressedSize(),
+            hasLargePages ? LARGE_PAGE_LENGTH : 2 * TYPICAL_PAGE_LENGTH);
   }
 
   /**
    * Charges an object that a reader derives from the dictionary, and holds as long as this cursor.
+   * Returns false instead if such objects already take their share of the memory.
    */
-  void chargeDerivedBytes(long byteCount) {
-    memory.addBytes(byteCount);
+  boolean tryChargeDerivedBytes(long byteCount) {
+    if (derivedByteCount > memory.getPageByteLimit() / 8) {
+      return false;
+    }
+    derivedByteCount = updateCharge(derivedByteCount, derivedByteCount + byteCount);
+    return true;
   }
 
   /** Returns the page that holds a value of the chunk; indexes must not decrease. */
   Page seekValue(int valueIndex) {
+    if (valueIndex >= heldEnd && valueIndex < pageEnd) {
+      // The page was trimmed, so it is read and decoded again.
+      offset = pageOffset;
+      pageEnd = pageStart;
+      remainingBytes = ByteBuffer.allocate(0);
+    }
     try {
       while (valueIndex >= pageEnd) {
         readNextPage(valueIndex);
@@ -110,8 +137,9 @@ final class PageCursor {
     return pageStart;
   }
 
+  /** Returns the index from which a value needs another {@link #seekValue}. */
   int getPageEnd() {
-    return pageEnd;
+    return heldEnd;
   }
 
   long getValueCount() {
@@ -124,13 +152,13 @@ final class PageCursor {
   }
 
   private void readNextPage(int targetIndex) throws IOException {
-    if (offset == segmentEnd) {
+    if (offset == segmentRange.end()) {
       if (!segments.hasNext()) {
         throw new EOFException("column " + schema.name() + " ends before value " + targetIndex);
       }
       Segment segment = segments.next();
       offset = segment.range().start();
-      segmentEnd = segment.range().end();
+      segmentRange = segment.range();
       pageEnd = segment.firstValueIndex();
     }
     if (!remainingBytes.hasRemaining()) {
@@ -141,7 +169,7 @@ final class PageCursor {
     try {
       header = PageHeaderReader.read(headerReader);
     } catch (IOException | RuntimeException e) {
-      if (offset + remainingBytes.limit() == segmentEnd
+      if (offset + remainingBytes.limit() == segmentRange.end()
           || remainingBytes.limit() > MAXIMUM_HEADER_LENGTH) {
         throw e;
       }
@@ -156,6 +184,7 @@ final class PageCursor {
     }
     ByteBuffer pageBytes = remainingBytes.slice(0, length);
     remainingBytes = remainingBytes.slice(length, remainingBytes.remaining() - length);
+    pageOffset = offset;
     offset += length;
     switch (header.type()) {
       case DICTIONARY_PAGE -> {
@@ -186,9 +215,12 @@ final class PageCursor {
   }
 
   private void extendWindow(int minimumLength) {
-    ByteRange range = new ByteRange(offset, segmentEnd);
+    ByteRange range = new ByteRange(offset, segmentRange.end());
     windowByteCount = updateCharge(windowByteCount, buffers.getWindowLength(range, minimumLength));
-    remainingBytes = buffers.readPrefix(range, minimumLength);
+    remainingBytes =
+        buffers.isInMemory()
+            ? buffers.getBytes(segmentRange).position((int) (offset - segmentRange.start())).slice()
+            : buffers.readPrefix(range, minimumLength);
   }
 
   /** Replaces a charge of {@code oldByteCount} by one of {@code newByteCount}, and returns that. */
@@ -248,6 +280,7 @@ final class PageCursor {
       throws IOException {
     pageStart = pageEnd;
     pageEnd += valueCount;
+    heldEnd = pageEnd;
     if (targetIndex < pageEnd) {
       isDictionaryEncoded =
           encoding == Encoding.RLE_DICTIONARY || encoding == Encoding.PLAIN_DICTIONARY;
@@ -282,6 +315,32 @@ final class PageCursor {
                 pageByteCount,
                 levelByteCount + estimateDecodedByteCount(valueCount, contentLength));
       }
+      long byteLimit = Math.max(MINIMUM_PART_BYTE_COUNT, memory.getPageByteLimit());
+      if (!isDictionaryEncoded
+          && pageByteCount > byteLimit
+          && page instanceof Page.ByteArrayPage binaryPage) {
+        long heldByteCount = trimPage(binaryPage.values(), valueCount, targetIndex, byteLimit);
+        pageByteCount =
+            updateCharge(
+                pageByteCount,
+                levelByteCount + estimateDecodedByteCount(valueCount, 0) + heldByteCount);
+        remainingBytes = ByteBuffer.allocate(0);
+        windowByteCount = updateCharge(windowByteCount, 0);
+      }
     }
+  }
+
+  /** Keeps {@code byteLimit} bytes of values from {@code targetIndex}, and returns their size. */
+  private long trimPage(byte[][] values, int valueCount, int targetIndex, long byteLimit) {
+    int start = targetIndex - pageStart;
+    int end = start;
+    long heldByteCount = 0;
+    for (; end < valueCount && heldByteCount < byteLimit; end++) {
+      heldByteCount += values[end] == null ? 0 : values[end].length + ARRAY_OVERHEAD_BYTE_COUNT;
+    }
+    Arrays.fill(values, 0, start, null);
+    Arrays.fill(values, end, valueCount, null);
+    heldEnd = pageStart + end;
+    return heldByteCount;
   }
 }

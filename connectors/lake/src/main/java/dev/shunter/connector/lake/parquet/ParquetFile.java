@@ -123,6 +123,11 @@ public final class ParquetFile {
     return metadata.keyValueMetadata().containsKey(key);
   }
 
+  /** Tests for DuckDB, which by default writes a column chunk as one page. */
+  boolean hasLargePages() {
+    return metadata.createdBy() != null && metadata.createdBy().startsWith("DuckDB");
+  }
+
   public int getRowGroupCount() {
     return metadata.rowGroups().size();
   }

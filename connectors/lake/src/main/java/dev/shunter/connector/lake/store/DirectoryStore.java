@@ -116,10 +116,18 @@ public final class DirectoryStore implements ObjectStore {
 
   @Override
   public byte[] readRange(StoredObject object, ByteRange range, ReadScope scope) {
+    if (PinnedContents.isPinned(object)) {
+      return scope.getPinnedContents().readRange(object, range);
+    }
     return calls.runCall(
         SILENCE_TIMEOUT,
         scope,
         progressListener -> readFile(object, range, scope, progressListener));
+  }
+
+  @Override
+  public StoredObject pinObject(StoredObject object, ReadScope scope) {
+    return scope.getPinnedContents().pinObject(object, this, scope);
   }
 
   private byte[] readFile(
@@ -192,7 +200,7 @@ public final class DirectoryStore implements ObjectStore {
 
   @Override
   public boolean hasStableVersion(StoredObject object) {
-    if (object.isImmutable() || object.size() < 0) {
+    if (object.isImmutable() || PinnedContents.isPinned(object) || object.size() < 0) {
       return true;
     }
     String version = object.version();

@@ -37,6 +37,14 @@ public interface ObjectStore extends AutoCloseable {
     return true;
   }
 
+  /**
+   * Returns a version of {@code object} to read within {@code scope}. If the listed one is not yet
+   * stable and the file is small, that is a copy in memory, which needs no wait.
+   */
+  default StoredObject pinObject(StoredObject object, ReadScope scope) {
+    return object;
+  }
+
   /** Waits until {@link #hasStableVersion}. Only content that is read afterwards may be cached. */
   default void awaitStableVersion(StoredObject object, ReadScope scope) {
     while (!hasStableVersion(object)) {

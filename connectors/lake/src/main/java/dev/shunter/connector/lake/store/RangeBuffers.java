@@ -104,11 +104,8 @@ public final class RangeBuffers {
     return requireNonNull(contents.get(range)).duplicate();
   }
 
-  /** Returns all of {@code range}, or its first bytes, more than {@code minimumLength}. */
+  /** Reads all of {@code range}, or its first bytes, more than {@code minimumLength}. */
   public ByteBuffer readPrefix(ByteRange range, int minimumLength) {
-    if (isInMemory()) {
-      return getBytes(range);
-    }
     long end = range.start() + getWindowLength(range, minimumLength);
     return ByteBuffer.wrap(store.readRange(object, new ByteRange(range.start(), end), scope));
   }

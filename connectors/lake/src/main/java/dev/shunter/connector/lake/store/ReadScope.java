@@ -30,10 +30,12 @@ public final class ReadScope implements AutoCloseable {
   private final AtomicReference<@Nullable SqlException> abortReason = new AtomicReference<>();
   private final Runnable parentAction = this::abortRequests;
   private final AtomicLong delayNanos = new AtomicLong();
+  private final PinnedContents pinnedContents;
   private volatile int runningThreadCount = 1;
 
   private ReadScope(@Nullable ReadScope parent, long deadlineNanos) {
     this.parent = parent;
+    pinnedContents = parent == null ? new PinnedContents() : parent.pinnedContents;
     this.deadlineNanos = deadlineNanos;
   }
 
@@ -133,6 +135,10 @@ public final class ReadScope implements AutoCloseable {
     } finally {
       abortActions.remove(abortAction);
     }
+  }
+
+  PinnedContents getPinnedContents() {
+    return pinnedContents;
   }
 
   long getRemainingNanos() {

@@ -1,5 +1,7 @@
 package dev.shunter.connector.lake.table;
 
+import org.jspecify.annotations.Nullable;
+import dev.shunter.core.connector.FactRecordingConnector.Facts;
 import dev.shunter.connector.lake.store.StoredObject;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -13,8 +15,11 @@ final class FileExclusions {
       Pattern.compile(
           "(?i)(data|dataset|part|file|table|rows|output|export|result|snapshot|current|latest|all|full)s?");
 
+  private static final String SEPARATE_TABLE_ATTRIBUTE = "separate table";
+
   private final LakeLayout layout;
   private final Set<String> separateTablePaths = ConcurrentHashMap.newKeySet();
+  private volatile @Nullable Facts facts;
 
   /** Tests a table name against {@code exclude}, as the last discovery received it. */
   private volatile Predicate<String> test = _ -> false;
@@ -27,9 +32,16 @@ final class FileExclusions {
     test = newTest;
   }
 
-  /** Records that {@code file} has been a table of its own. */
-  void recordSeparateTable(StoredObject file) {
+  void setFacts(Facts newFacts) {
+    facts = newFacts;
+  }
+
+  /** Records that {@code file}, in the directory {@code prefix}, has been a table of its own. */
+  void recordSeparateTable(StoredObject file, String prefix) {
     separateTablePaths.add(file.path());
+    if (facts instanceof Facts stored && isAmbiguousMatch(file, prefix)) {
+      stored.offerFact(file.path(), SEPARATE_TABLE_ATTRIBUTE);
+    }
   }
 
   /**
@@ -37,15 +49,22 @@ final class FileExclusions {
    * refer to {@code orders/data.parquet}, unless that file has been a table.
    */
   boolean isExcluded(StoredObject file, String prefix) {
-    String tableName = layout.getTableName(file.path());
-    if (!test.test(tableName)) {
-      return false;
+    if (!isAmbiguousMatch(file, prefix)) {
+      return test.test(layout.getTableName(file.path()));
     }
+    return separateTablePaths.contains(file.path())
+        || (facts instanceof Facts stored
+            && stored.containsFact(file.path(), SEPARATE_TABLE_ATTRIBUTE));
+  }
+
+  /** Tests whether a wildcard matches the table name of a file with a generic name. */
+  private boolean isAmbiguousMatch(StoredObject file, String prefix) {
+    String tableName = layout.getTableName(file.path());
     String baseName = DataPaths.removeExtension(file.getFileName());
-    boolean isGeneric =
-        GENERIC_NAME.matcher(baseName).matches() || ("/" + prefix).endsWith("/" + baseName + "/");
     // No table name has a slash, so only a wildcard matches one.
-    boolean isWildcardMatch = test.test(tableName + "/") || test.test("/" + tableName);
-    return !isGeneric || !isWildcardMatch || separateTablePaths.contains(file.path());
+    return test.test(tableName)
+        && (test.test(tableName + "/") || test.test("/" + tableName))
+        && (GENERIC_NAME.matcher(baseName).matches()
+            || ("/" + prefix).endsWith("/" + baseName + "/"));
   }
 }

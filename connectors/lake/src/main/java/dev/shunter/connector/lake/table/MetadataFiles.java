@@ -1,5 +1,6 @@
 package dev.shunter.connector.lake.table;
 
+import java.util.List;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.base.Throwables;
@@ -78,6 +79,10 @@ public final class MetadataFiles {
         .filter(object -> object.path().equals(path))
         .findFirst()
         .orElseThrow(() -> new UnservedTableException("its file \"" + path + "\" is missing"));
+  }
+
+  public List<StoredObject> listDirectory(String path) {
+    return store.listObjects(path, false);
   }
 
   public byte[] readBytes(StoredObject object) {

@@ -1,5 +1,6 @@
 package dev.shunter.connector.lake.table;
 
+import dev.shunter.core.connector.FactRecordingConnector.Facts;
 import static java.util.Objects.requireNonNull;
 
 import dev.shunter.connector.lake.parquet.ParquetFile;
@@ -126,6 +127,10 @@ public final class TableFiles {
 
   void setExclusionTest(Predicate<String> test) {
     exclusions.setTest(test);
+  }
+
+  public void setFacts(Facts facts) {
+    exclusions.setFacts(facts);
   }
 
   TableVersions getVersions() {
@@ -294,7 +299,7 @@ public final class TableFiles {
 
   void rejectSeparateTables(String prefix, Map<DataFile, Summary> files) {
     if (hasFilePerTable(prefix, files)) {
-      files.keySet().forEach(file -> exclusions.recordSeparateTable(file.object()));
+      files.keySet().forEach(file -> exclusions.recordSeparateTable(file.object(), prefix));
       throw new UnservedTableException(
           "the files in \"%s\" have different columns, so each is a table; to read them as one, declare that path under tables"
               .formatted(prefix));

@@ -14,3 +14,4 @@ No query is known to produce one: members write only formats that all of them re
 **Cost.** None without a failure.
 
 **Tests.** `TrainingProgressTest.trainsRecordsThatFailOnlyInCombination` and `repeatsATrainingThatFailedOnce`.
+Expected to fail: `SingleNodeTest.trainsAConfirmedRecordOnWhichTheMachineFails`.

@@ -1,5 +1,7 @@
 package dev.shunter.cluster;
 
+import dev.shunter.testing.KnownBug;
+import org.junit.jupiter.api.Test;
 import static dev.shunter.cluster.LocalCluster.TIMEOUT;
 import static dev.shunter.cluster.LocalCluster.readDefinitionKeys;
 import static dev.shunter.cluster.LocalCluster.storeDefinition;
@@ -15,6 +17,28 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** KC20: the procedure of docs/cluster.md for a cluster that has lost every disk. */
 class BackupTest {
+  /** The disks are those of a cluster that was stopped at the time of the backup. */
+  @Test
+  @KnownBug(id = "KC20", symptom = "version after the restore")
+  void keepsTheVersionIfEveryMemberStartsFromABackup(@TempDir Path directory) throws Exception {
+    try (var cluster = new LocalCluster(directory, 1)) {
+      cluster.startAndWait(0);
+      cluster.stopNode(0);
+      cluster.backUpDisk(0);
+      cluster.startAndWait(0);
+      storeDefinition(cluster.getNode(0), "after", 10);
+      long lastVersion = cluster.getNode(0).beginStatement().finish().version();
+      cluster.stopNode(0);
+
+      cluster.restoreDisk(0);
+      cluster.startAndWait(0);
+
+      assertThat(cluster.getNode(0).beginStatement().finish().version())
+          .as("version after the restore")
+          .isGreaterThanOrEqualTo(lastVersion);
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {2, 3})
   void restoresOneBackupWithoutLoweringTheVersion(int memberCount, @TempDir Path directory)

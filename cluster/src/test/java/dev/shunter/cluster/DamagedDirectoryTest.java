@@ -64,6 +64,19 @@ class DamagedDirectoryTest {
     Files.write(file, content);
   }
 
+  /** KC42. Ratis receives a snapshot in this directory, and leaves it if the transfer ends early. */
+  @Test
+  void deletesAPartlyReceivedSnapshot() throws Exception {
+    createDirectories();
+    Path transfer =
+        Files.createDirectories(findFile("stopped", "sm").resolveSibling("tmp/snapshot-1"));
+    Files.writeString(transfer.resolve("snapshot.1_100"), "the first chunk");
+
+    assertAllDefinitions("stopped");
+
+    assertThat(transfer).doesNotExist();
+  }
+
   private void assertAllDefinitions(String name) throws Exception {
     try (var node = startNode(name)) {
       assertThat(readDefinitionKeys(node)).containsExactlyInAnyOrderElementsOf(KEYS);

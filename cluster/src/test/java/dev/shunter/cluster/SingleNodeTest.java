@@ -1,5 +1,6 @@
 package dev.shunter.cluster;
 
+import dev.shunter.testing.KnownBug;
 import static dev.shunter.cluster.LocalCluster.TIMEOUT;
 import static dev.shunter.cluster.LocalCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -81,6 +82,17 @@ class SingleNodeTest {
       for (String id : List.of(rejectedId, trainedId + "9", trainedId + "-999999999")) {
         assertThat(node.findRecordVersion(id)).as(id).isEmpty();
       }
+    }
+  }
+
+  @Test
+  @KnownBug(id = "KC23", symptom = "version of the confirmed record")
+  void trainsAConfirmedRecordOnWhichTheMachineFails() throws Exception {
+    try (var node = startNode()) {
+      String failingId = node.beginStatement().commit(CountingMachine.encodeRecord(-1)).recordId();
+      String laterId = node.beginStatement().commit(CountingMachine.encodeRecord(1)).recordId();
+      waitUntil("the later record is trained", () -> node.findRecordVersion(laterId).isPresent());
+      assertThat(node.findRecordVersion(failingId)).as("version of the confirmed record").isPresent();
     }
   }
 

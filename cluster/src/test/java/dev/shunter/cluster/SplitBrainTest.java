@@ -92,10 +92,7 @@ class SplitBrainTest {
       cluster.startAndWait(0, 1, 2);
       cluster.commitRecords(2, 20);
       cluster.partitionNodes(Set.of(2));
-      List<Member> members = new ArrayList<>(cluster.getMembers());
-      members.set(2, new Member("node2", "127.0.0.1", ReservedPorts.reservePort()));
-      var options = new ClusterOptions("node2", directory.resolve("successor"), members, null);
-      try (var successor = ClusterNode.start(options, new CountingMachine())) {
+      try (var successor = startSuccessor(cluster)) {
         assertThat(successor.waitUntilReady(TIMEOUT)).isTrue();
 
         cluster.partitionNodes(Set.of());
@@ -113,6 +110,38 @@ class SplitBrainTest {
       assertThat(LocalCluster.readDefinitionKeys(cluster.getNode(2))).containsExactly("view");
       cluster.assertRecordsTrainedOnce();
     }
+  }
+
+  /** CORE16 */
+  @Test
+  void keepsTheLaterProcessIfAnEarlierOneHasNeverJoined() throws Exception {
+    try (var cluster = new LocalCluster(directory, 3)) {
+      cluster.createProxies();
+      cluster.startAndWait(0, 1, 2);
+      cluster.stopNode(2);
+      cluster.partitionNodes(Set.of(2));
+      cluster.startNode(2);
+      assertThat(cluster.getNode(2).waitUntilReady(REFUSAL_DURATION)).isFalse();
+      try (var successor = startSuccessor(cluster)) {
+        assertThat(successor.waitUntilReady(TIMEOUT)).isTrue();
+
+        cluster.partitionNodes(Set.of());
+        cluster.waitForRefusal(2, "is suspended, because another process has started as node2");
+        assertThat(cluster.getNode(2).waitUntilReady(REFUSAL_DURATION)).isFalse();
+        LocalCluster.storeDefinition(successor, "view", 10);
+      }
+      cluster.startAndWait();
+      assertThat(LocalCluster.readDefinitionKeys(cluster.getNode(2))).containsExactly("view");
+    }
+  }
+
+  /** Starts node 2 at a new address, with an empty disk. */
+  private ClusterNode<?> startSuccessor(LocalCluster cluster) throws IOException {
+    List<Member> members = new ArrayList<>(cluster.getMembers());
+    members.set(2, new Member("node2", "127.0.0.1", ReservedPorts.reservePort()));
+    return ClusterNode.start(
+        new ClusterOptions("node2", directory.resolve("successor"), members, null),
+        new CountingMachine());
   }
 
   /** The leader refuses until the others' heartbeats have told it that they are ready. */

@@ -34,6 +34,8 @@ public sealed interface Message {
    * @param latencyNanos the recent latency of an empty statement on the sender
    * @param claim the sender's own; null from a release without claims
    * @param knownClaims per name, the highest claim that the sender has received
+   * @param uptimesNanos for the sender and each process that it hears, how long that has run; empty
+   *     from a release without claims
    */
   record Status(
       long incarnation,
@@ -47,12 +49,19 @@ public sealed interface Message {
       double statementRate,
       long latencyNanos,
       @Nullable ProcessClaim claim,
-      Map<String, ProcessClaim> knownClaims)
+      Map<String, ProcessClaim> knownClaims,
+      Map<String, Long> uptimesNanos)
       implements Message {
     public Status {
       knownClaims = Objects.requireNonNullElse(knownClaims, Map.of());
+      uptimesNanos = Objects.requireNonNullElse(uptimesNanos, Map.of());
       generation = Objects.requireNonNullElse(generation, Generation.FIRST);
       readableFormats = Objects.requireNonNullElse(readableFormats, Formats.OLDEST);
+    }
+
+    /** Returns false only if the sender has no recent heartbeat of {@code name}. */
+    boolean canHear(String name) {
+      return uptimesNanos.isEmpty() || uptimesNanos.containsKey(name);
     }
 
     boolean hasJoined() {

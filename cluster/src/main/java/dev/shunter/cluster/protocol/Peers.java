@@ -18,6 +18,9 @@ import org.jspecify.annotations.Nullable;
 public final class Peers {
   private static final int FAILURE_TIMEOUT_TICKS = Ticks.convertMillis(4000);
 
+  /** Outlasts the exchange of heartbeats with peers that gave up on this node while it was paused. */
+  private static final int UNHEARD_TIMEOUT_TICKS = Ticks.convertMillis(750);
+
   private final String localName;
   private final long incarnation;
   private final Formats readableFormats;
@@ -25,6 +28,10 @@ public final class Peers {
   private final List<String> configuredNames;
   private final Map<String, Status> heartbeats = new TreeMap<>();
   private final Map<String, Contact> lastContacts = new HashMap<>();
+
+  /** Per peer, the tick since which its heartbeats report that it does not hear this node. */
+  private final Map<String, Long> unheardSinceTicks = new HashMap<>();
+
   private long token;
   private View view;
   private Map<String, Long> viewIncarnations = Map.of();
@@ -166,17 +173,29 @@ public final class Peers {
         && heartbeats.values().stream().allMatch(status -> status.clusterId() == 0);
   }
 
-  /** Returns the other members that are unreachable or recovering. */
+  /** Returns the other members that are unreachable, recovering, or do not hear this node. */
   List<String> listUnavailableMembers() {
     List<String> names = new ArrayList<>(view.getMemberNames());
     names.remove(localName);
     heartbeats.forEach(
         (name, status) -> {
-          if (status.isRecovered()) {
+          if (status.isRecovered()
+ && tickCount - unheardSinceTicks.getOrDefault(name, tickCount) < UNHEARD_TIMEOUT_TICKS) {
             names.remove(name);
           }
         });
     return names;
+  }
+
+  /** See {@link Status#uptimesNanos}. */
+  Map<String, Long> collectUptimes() {
+    Map<String, Long> uptimes = new HashMap<>();
+    heartbeats.forEach(
+        (name, status) ->
+            uptimes.put(name, status.uptimesNanos().getOrDefault(name, Long.MAX_VALUE)));
+    uptimes.put(
+        localName, environment.getProcessRegistry().getUptimeNanos(environment.getNanoTime()));
+    return uptimes;
   }
 
   Formats getReadableFormats() {
@@ -238,6 +257,11 @@ public final class Peers {
       markUnreachable(sender);
     } else {
       heartbeats.put(sender, status);
+      if (status.canHear(localName)) {
+        unheardSinceTicks.remove(sender);
+      } else {
+        unheardSinceTicks.putIfAbsent(sender, tickCount);
+      }
     }
   }
 
@@ -251,6 +275,10 @@ public final class Peers {
     List<String> changedNames = registry.mergeClaims(status.knownClaims());
     changedNames.addAll(registry.mergeClaims(Map.of(sender, claim)));
     changedNames.remove(localName);
+    if (status.knownClaims().get(localName) instanceof ProcessClaim rival
+        && status.uptimesNanos().get(localName) instanceof Long uptimeNanos) {
+      registry.recordRival(rival, uptimeNanos, environment.getNanoTime());
+    }
     for (String name : changedNames) {
       markUnreachable(name);
       token = environment.nextRandomLong();
@@ -264,6 +292,7 @@ public final class Peers {
 
   void markUnreachable(String name) {
     heartbeats.remove(name);
+    unheardSinceTicks.remove(name);
   }
 
   /** Keeps a peer reachable while its heartbeats wait behind a large message. */

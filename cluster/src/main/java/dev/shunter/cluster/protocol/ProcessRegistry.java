@@ -36,6 +36,11 @@ public final class ProcessRegistry {
   private boolean hasNewReport;
   private int suspendedTicks;
   private long outbidProcessId;
+
+  /** How much longer this process waits for the holder of a higher claim that started later. */
+  private int remainingWaitTicks;
+
+  private @Nullable Long startNanos;
   private volatile boolean isDiskCurrent;
 
   /**
@@ -95,8 +100,27 @@ public final class ProcessRegistry {
     return claims.get(localName) instanceof ProcessClaim highest
         && highest.supersedes(localClaim)
         && (isClaimUsed
+            || remainingWaitTicks > 0
             || (highest.processId() == outbidProcessId
                 && outbidProcessId > localClaim.processId()));
+  }
+
+  /** Returns the time since the first call. */
+  long getUptimeNanos(long nowNanos) {
+    if (startNanos == null) {
+      startNanos = nowNanos;
+    }
+    return nowNanos - startNanos;
+  }
+
+  /**
+   * Records that a peer hears the holder of {@code rival}, a claim to this process's name. While
+   * that holder has run for a shorter time than this process, this one does not outbid it.
+   */
+  void recordRival(ProcessClaim rival, long rivalUptimeNanos, long nowNanos) {
+    if (rival.supersedes(localClaim) && rivalUptimeNanos < getUptimeNanos(nowNanos)) {
+      remainingWaitTicks = SUSPENSION_TICKS;
+    }
   }
 
   /** Returns whether {@code rival} proves that its holder ran after this process had started. */
@@ -140,9 +164,12 @@ public final class ProcessRegistry {
     // A process that is cut off must not overtake a successor of which it has yet to hear.
     boolean isUninformed = isClaimUsed && !hasNewReport;
     hasNewReport = false;
+    boolean isWaiting = remainingWaitTicks > 0;
+    remainingWaitTicks = Math.max(0, remainingWaitTicks - 1);
     ProcessClaim highest = localClaim.selectNewer(claims.getOrDefault(localName, localClaim));
     if (!highest.supersedes(localClaim)
         || isReplaced
+        || isWaiting
         || (isSuspended() && ++suspendedTicks <= SUSPENSION_TICKS)
         || isUninformed) {
       return false;

@@ -34,6 +34,9 @@ final class RaftRecovery {
   /** A stalled node then campaigns again, since it may have the only log that can win. */
   private static final int SUCCESSION_TIMEOUT_TICKS = Ticks.convertMillis(8000);
 
+  /** How long a stalled leader that nobody has replaced replicates its log before it yields again. */
+  private static final int RESUMPTION_TICKS = Ticks.convertMillis(2000);
+
   private static final int JOIN_RETRY_TICKS = Ticks.convertMillis(1000);
   private static final int HASH_KEY_SIZE = 32;
 
@@ -47,6 +50,7 @@ final class RaftRecovery {
   private LogPosition minimumLastEntry = LogPosition.NONE;
   private int votingTicks;
   private int leaderlessTicks;
+  private int stalledLeaderTicks;
   private long nextJoinTick;
 
   RaftRecovery(Peers peers, Environment environment, List<Member> configuredMembers) {
@@ -88,8 +92,13 @@ final class RaftRecovery {
     if (hasJoined) {
       minimumLastEntry = LogPosition.NONE;
       leaderlessTicks = isStalled && peers.findLeader() == null ? leaderlessTicks + 1 : 0;
+      // Ratis keeps a leader that appends, and the others may need its log to elect a successor.
+      stalledLeaderTicks =
+          isStalled && peers.isLeader()
+              ? (stalledLeaderTicks + 1) % (SUCCESSION_TIMEOUT_TICKS + RESUMPTION_TICKS)
+              : 0;
       boolean shouldYield =
-          isStalled && leaderlessTicks < SUCCESSION_TIMEOUT_TICKS && canPeersElect();
+          isStalled && Math.max(leaderlessTicks, stalledLeaderTicks) < SUCCESSION_TIMEOUT_TICKS && canPeersElect();
       mode = shouldYield || !isMajorityReachable() ? Mode.VOTING : Mode.CAMPAIGNING;
     } else {
       if (mode == Mode.CLOSED) {

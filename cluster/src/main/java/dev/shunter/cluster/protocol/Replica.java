@@ -67,6 +67,7 @@ public final class Replica<M> {
   private volatile ReplicaStatus status;
   private @Nullable Barrier barrier;
   private RaftStatus announcedRaftStatus = RaftStatus.EMPTY;
+  private Set<String> announcedPeerNames = Set.of();
   private boolean isRecovered;
   private boolean isDraining;
 
@@ -324,8 +325,10 @@ public final class Replica<M> {
     if (status.state() != previousState
         || !Objects.equals(raft.admission(), announcedRaftStatus.admission())
         || !Objects.equals(raft.leader(), announcedRaftStatus.leader())
+        || !peers.getHeartbeats().keySet().equals(announcedPeerNames)
         || peers.getTickCount() % HEARTBEAT_TICKS == 1) {
       announcedRaftStatus = raft;
+      announcedPeerNames = Set.copyOf(peers.getHeartbeats().keySet());
       sendHeartbeat();
       raiseFormats();
     }
@@ -376,14 +379,15 @@ public final class Replica<M> {
             pacer.getLocalRate(),
             slowNodeDetector.getLatencyNanos(),
             environment.getProcessRegistry().getLocalClaim(),
-            environment.getProcessRegistry().getClaims()));
+            environment.getProcessRegistry().getClaims(),
+ peers.collectUptimes()));
   }
 
   private ReplicaStatus computeStatus() {
     View view = peers.getView();
     String name = peers.getLocalName();
     Map<String, Status> reachable = peers.getReachableMembers();
-    long recoveredCount = peers.countRecoveredPeers() + 1;
+    long recoveredCount = view.members().size() - peers.listUnavailableMembers().size();
     State state = isDraining ? State.DRAINING : State.READY;
     Set<String> missingNames = findMissingNames();
     String refusal = environment.getProcessRegistry().findRefusal();

@@ -1,5 +1,6 @@
 package dev.shunter.cluster.raft;
 
+import org.apache.ratis.util.FileUtils;
 import static org.apache.ratis.server.raftlog.RaftLog.INVALID_LOG_INDEX;
 
 import dev.shunter.cluster.ModelMachine;
@@ -75,6 +76,8 @@ final class ModelStateMachine<M> extends BaseStateMachine {
             .toPath()
             .resolve(RaftDirectoryCheck.VOTER_FILE_NAME);
     rewriteDigests(raftStorage.getStorageDir().getStateMachineDir().toPath());
+    // Ratis leaves the chunks of every snapshot transfer that ended early.
+    FileUtils.deleteFully(raftStorage.getStorageDir().getTmpDir());
     storage.init(raftStorage);
     reinitialize();
   }

@@ -11,9 +11,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class RemovalTest {
-  @Test
-  @KnownBug(id = "KC21", symptom = "only a node that was being added or removed has the latest log")
-  void recoversIfTheLeaderLosesItsDiskWhileOnlyTheRemovedMemberIsCurrent() {
+  static Simulation startThreeNodes() {
     Simulation simulation =
         LongStream.range(0, 100)
             .mapToObj(seed -> new Simulation(seed, PlantedBug.NONE))
@@ -22,6 +20,13 @@ class RemovalTest {
             .orElseThrow();
     simulation.nodes.values().forEach(simulation::startNode);
     simulation.runUntilTrue("the first start", simulation::isEveryMemberServing);
+    return simulation;
+  }
+
+  @Test
+  @KnownBug(id = "KC21", symptom = "only a node that was being added or removed has the latest log")
+  void recoversIfTheLeaderLosesItsDiskWhileOnlyTheRemovedMemberIsCurrent() {
+    Simulation simulation = startThreeNodes();
     SimulatedNode leader = simulation.findLeader();
     List<SimulatedNode> followers = new ArrayList<>(simulation.nodes.values());
     followers.remove(leader);

@@ -144,7 +144,7 @@ final class SimulatedNetwork {
         status.statementRate(),
         status.latencyNanos(),
         status.claim(),
-        status.knownClaims());
+        status.knownClaims(), status.uptimesNanos());
   }
 
   private Message applyBug(SimulatedNode sender, Message message) {

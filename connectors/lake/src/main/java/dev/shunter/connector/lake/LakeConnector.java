@@ -86,6 +86,16 @@ final class LakeConnector implements SplittingConnector, FactRecordingConnector 
         .discoverRelations();
   }
 
+  /** Partitions directly under the location form a table with the backend's name. */
+  @Override
+  public boolean mayHaveRelation(String schema, String name) {
+    return schema.equals(resources.backendName())
+        && (name.equals(schema)
+            || layout.mayHaveTable(name, store)
+            || formats.listCatalogTables().keySet().stream()
+                .anyMatch(path -> path.replace('/', '_').equals(name)));
+  }
+
   @Override
   public @Nullable PreparedFragment prepareFragment(PlanNode fragment) {
     PreparedFragment scan = LakeFragment.translateFragment(fragment);

@@ -366,6 +366,18 @@ final class LayoutTest {
     assertThat(connector.discoverRelations(filter).tables()).extracting(Table::name).containsOnly("orders");
   }
 
+  /** USER20. */
+  @Test
+  void findsTheNameOfANewTableWithoutADiscovery() throws Exception {
+    declarePaths(Map.of("declared", "some/path", "absent", "other/path"));
+    writeFiles("rates.parquet", "my_shop/orders/day=1/a.parquet", "some/path/a.parquet");
+    assertThat(List.of("rates", "my_shop_orders", "declared"))
+        .allMatch(name -> connector.mayHaveRelation("lake", name));
+    assertThat(List.of("orders", "my_shop_items", "absent"))
+        .noneMatch(name -> connector.mayHaveRelation("lake", name));
+    assertThat(connector.mayHaveRelation("lake_other", "rates")).isFalse();
+  }
+
   /** FILE12. */
   @Test
   void servesNeitherOfTwoTablesWithOneName() throws Exception {

@@ -1,5 +1,7 @@
 package dev.shunter.connector.lake.table;
 
+import dev.shunter.connector.lake.store.StoredObject;
+import dev.shunter.connector.lake.store.ObjectStore;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -64,11 +66,39 @@ public final class LakeLayout {
     return path.substring(0, prefixLength);
   }
 
+  /** Tests whether a path in {@code store} could give a table {@code name}, without a full listing. */
+  public boolean mayHaveTable(String name, ObjectStore store) {
+    return declaredNames.entrySet().stream()
+            .anyMatch(
+                entry ->
+                    entry.getValue().equals(name)
+                        && !store.listObjects(entry.getKey(), false).isEmpty())
+        || mayHaveTable(name, store, "");
+  }
+
+  private boolean mayHaveTable(String name, ObjectStore store, String directory) {
+    for (StoredObject object : store.listObjects(directory, false)) {
+      String path = object.path();
+      String pathName = deriveTableName(path);
+      if (!path.equals(directory)
+          && !DataPaths.isHidden(path)
+          && (pathName.equals(name)
+              || (object.isDirectory()
+                  && name.startsWith(path.replace('/', '_'))
+                  && mayHaveTable(name, store, path)))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** Returns the declared name, or else the prefix with underscores; empty for the location. */
   String getTableName(String prefix) {
     String declaredName = declaredNames.get(prefix);
-    return declaredName != null
-        ? declaredName
-        : DataPaths.removeExtension(prefix.replaceFirst("/$", "")).replace('/', '_');
+    return declaredName != null ? declaredName : deriveTableName(prefix);
+  }
+
+  private static String deriveTableName(String prefix) {
+    return DataPaths.removeExtension(prefix.replaceFirst("/$", "")).replace('/', '_');
   }
 }

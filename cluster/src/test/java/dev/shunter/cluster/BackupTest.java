@@ -1,16 +1,16 @@
 package dev.shunter.cluster;
 
-import dev.shunter.testing.KnownBug;
-import org.junit.jupiter.api.Test;
 import static dev.shunter.cluster.LocalCluster.TIMEOUT;
 import static dev.shunter.cluster.LocalCluster.readDefinitionKeys;
 import static dev.shunter.cluster.LocalCluster.storeDefinition;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.shunter.testing.KnownBug;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;

@@ -64,7 +64,9 @@ class DamagedDirectoryTest {
     Files.write(file, content);
   }
 
-  /** KC42. Ratis receives a snapshot in this directory, and leaves it if the transfer ends early. */
+  /**
+   * KC42. Ratis receives a snapshot in this directory, and leaves it if the transfer ends early.
+   */
   @Test
   void deletesAPartlyReceivedSnapshot() throws Exception {
     createDirectories();

@@ -1,11 +1,11 @@
 package dev.shunter.cluster;
 
-import dev.shunter.testing.KnownBug;
 import static dev.shunter.cluster.LocalCluster.TIMEOUT;
 import static dev.shunter.cluster.LocalCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.shunter.testing.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -92,7 +92,9 @@ class SingleNodeTest {
       String failingId = node.beginStatement().commit(CountingMachine.encodeRecord(-1)).recordId();
       String laterId = node.beginStatement().commit(CountingMachine.encodeRecord(1)).recordId();
       waitUntil("the later record is trained", () -> node.findRecordVersion(laterId).isPresent());
-      assertThat(node.findRecordVersion(failingId)).as("version of the confirmed record").isPresent();
+      assertThat(node.findRecordVersion(failingId))
+          .as("version of the confirmed record")
+          .isPresent();
     }
   }
 

@@ -18,7 +18,9 @@ import org.jspecify.annotations.Nullable;
 public final class Peers {
   private static final int FAILURE_TIMEOUT_TICKS = Ticks.convertMillis(4000);
 
-  /** Outlasts the exchange of heartbeats with peers that gave up on this node while it was paused. */
+  /**
+   * Outlasts the exchange of heartbeats with peers that gave up on this node while it was paused.
+   */
   private static final int UNHEARD_TIMEOUT_TICKS = Ticks.convertMillis(750);
 
   private final String localName;
@@ -180,7 +182,8 @@ public final class Peers {
     heartbeats.forEach(
         (name, status) -> {
           if (status.isRecovered()
- && tickCount - unheardSinceTicks.getOrDefault(name, tickCount) < UNHEARD_TIMEOUT_TICKS) {
+              && tickCount - unheardSinceTicks.getOrDefault(name, tickCount)
+                  < UNHEARD_TIMEOUT_TICKS) {
             names.remove(name);
           }
         });

@@ -34,7 +34,9 @@ final class RaftRecovery {
   /** A stalled node then campaigns again, since it may have the only log that can win. */
   private static final int SUCCESSION_TIMEOUT_TICKS = Ticks.convertMillis(8000);
 
-  /** How long a stalled leader that nobody has replaced replicates its log before it yields again. */
+  /**
+   * How long a stalled leader that nobody has replaced replicates its log before it yields again.
+   */
   private static final int RESUMPTION_TICKS = Ticks.convertMillis(2000);
 
   private static final int JOIN_RETRY_TICKS = Ticks.convertMillis(1000);
@@ -98,7 +100,9 @@ final class RaftRecovery {
               ? (stalledLeaderTicks + 1) % (SUCCESSION_TIMEOUT_TICKS + RESUMPTION_TICKS)
               : 0;
       boolean shouldYield =
-          isStalled && Math.max(leaderlessTicks, stalledLeaderTicks) < SUCCESSION_TIMEOUT_TICKS && canPeersElect();
+          isStalled
+              && Math.max(leaderlessTicks, stalledLeaderTicks) < SUCCESSION_TIMEOUT_TICKS
+              && canPeersElect();
       mode = shouldYield || !isMajorityReachable() ? Mode.VOTING : Mode.CAMPAIGNING;
     } else {
       if (mode == Mode.CLOSED) {

@@ -380,14 +380,14 @@ public final class Replica<M> {
             slowNodeDetector.getLatencyNanos(),
             environment.getProcessRegistry().getLocalClaim(),
             environment.getProcessRegistry().getClaims(),
- peers.collectUptimes()));
+            peers.collectUptimes()));
   }
 
   private ReplicaStatus computeStatus() {
     View view = peers.getView();
     String name = peers.getLocalName();
     Map<String, Status> reachable = peers.getReachableMembers();
-    long recoveredCount = view.members().size() - peers.listUnavailableMembers().size();
+    int recoveredCount = view.members().size() - peers.listUnavailableMembers().size();
     State state = isDraining ? State.DRAINING : State.READY;
     Set<String> missingNames = findMissingNames();
     String refusal = environment.getProcessRegistry().findRefusal();

@@ -26,7 +26,8 @@ class SlowNodeDetectorTest {
         0,
         latencyMillis * 1_000_000,
         null,
-        Map.of(), Map.of());
+        Map.of(),
+        Map.of());
   }
 
   private boolean isSlowAfter(long durationMillis, long latencyMillis, Status... peers) {

@@ -144,7 +144,8 @@ final class SimulatedNetwork {
         status.statementRate(),
         status.latencyNanos(),
         status.claim(),
-        status.knownClaims(), status.uptimesNanos());
+        status.knownClaims(),
+        status.uptimesNanos());
   }
 
   private Message applyBug(SimulatedNode sender, Message message) {

@@ -1,8 +1,8 @@
 package dev.shunter.server.backend;
 
-import dev.shunter.core.connector.FactRecordingConnector;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.connector.Discovery;
+import dev.shunter.core.connector.FactRecordingConnector;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.executor.Backend;
 import dev.shunter.server.configuration.BackendConfiguration;

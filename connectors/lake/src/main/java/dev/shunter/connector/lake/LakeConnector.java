@@ -1,6 +1,5 @@
 package dev.shunter.connector.lake;
 
-import dev.shunter.core.connector.FactRecordingConnector;
 import com.google.common.collect.Maps;
 import dev.shunter.connector.lake.iceberg.IcebergCatalog;
 import dev.shunter.connector.lake.parquet.FooterCache;
@@ -20,6 +19,7 @@ import dev.shunter.connector.lake.table.UnfinishedFiles;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.connector.BackendSession;
 import dev.shunter.core.connector.Discovery;
+import dev.shunter.core.connector.FactRecordingConnector;
 import dev.shunter.core.connector.FragmentDistributor;
 import dev.shunter.core.connector.PreparedFragment;
 import dev.shunter.core.connector.RelationFilter;

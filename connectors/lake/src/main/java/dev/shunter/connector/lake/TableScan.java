@@ -39,7 +39,6 @@ final class TableScan {
   /** Files are planned up to this size of their footers and row bitmaps, and then read. */
   private static final long WINDOW_BYTE_COUNT = Runtime.getRuntime().maxMemory() / 128;
 
-
   private record ReadTask(FileScan fileScan, List<FileScan.Selection> selections) {}
 
   private final LakeResources resources;

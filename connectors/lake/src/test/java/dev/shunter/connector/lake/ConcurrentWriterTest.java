@@ -1,8 +1,5 @@
 package dev.shunter.connector.lake;
 
-import dev.shunter.core.connector.SnapshotChangedException;
-import java.nio.file.StandardCopyOption;
-import java.util.ArrayList;
 import static dev.shunter.connector.lake.LakeFixture.compareColumn;
 import static dev.shunter.connector.lake.LakeFixture.createScan;
 import static dev.shunter.connector.lake.LakeFixture.readRows;
@@ -14,16 +11,19 @@ import dev.shunter.connector.lake.parquet.FooterCache;
 import dev.shunter.connector.lake.store.DirectoryStore;
 import dev.shunter.connector.lake.store.ReadScope;
 import dev.shunter.core.connector.Connector;
+import dev.shunter.core.connector.SnapshotChangedException;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.expression.ComparisonOperator;
 import dev.shunter.core.plan.PlanNode.Filter;
 import dev.shunter.core.plan.PlanNode.Scan;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;

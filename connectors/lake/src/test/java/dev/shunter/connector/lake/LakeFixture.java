@@ -1,6 +1,5 @@
 package dev.shunter.connector.lake;
 
-import dev.shunter.core.vector.BatchSink;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.catalog.UnservedRelation;
@@ -23,6 +22,7 @@ import dev.shunter.core.function.EvaluationContext;
 import dev.shunter.core.plan.PlanNode;
 import dev.shunter.core.plan.PlanNode.Scan;
 import dev.shunter.core.type.Type;
+import dev.shunter.core.vector.BatchSink;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

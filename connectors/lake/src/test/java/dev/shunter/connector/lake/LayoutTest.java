@@ -1,8 +1,5 @@
 package dev.shunter.connector.lake;
 
-import dev.shunter.core.connector.FactRecordingConnector;
-import com.google.common.collect.HashMultimap;
-import com.google.common.collect.Multimap;
 import static dev.shunter.connector.lake.LakeFixture.compareColumn;
 import static dev.shunter.connector.lake.LakeFixture.createScan;
 import static dev.shunter.connector.lake.LakeFixture.findReasons;
@@ -11,12 +8,15 @@ import static dev.shunter.connector.lake.LakeFixture.writeQuery;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.HashMultimap;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Multimap;
 import dev.shunter.connector.lake.LakeConfiguration.TableDeclaration;
 import dev.shunter.connector.lake.snapshot.ListingKey;
 import dev.shunter.connector.lake.store.DirectoryStore;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.connector.Connector;
+import dev.shunter.core.connector.FactRecordingConnector;
 import dev.shunter.core.connector.RelationFilter;
 import dev.shunter.core.expression.ComparisonOperator;
 import dev.shunter.core.plan.PlanNode.Filter;
@@ -359,11 +359,15 @@ final class LayoutTest {
     writeFiles("hr/data.parquet", "orders/data.parquet");
     writeQuery(directory.resolve("hr/sites.parquet"), "SELECT 'Hull' AS site");
     ((FactRecordingConnector) connector).setFacts(facts);
-    assertThat(connector.discoverRelations(filter).tables()).extracting(Table::name).containsOnly("hr_sites", "orders");
+    assertThat(connector.discoverRelations(filter).tables())
+        .extracting(Table::name)
+        .containsOnly("hr_sites", "orders");
     Files.delete(directory.resolve("hr/sites.parquet"));
     connector = LakeFixture.openDirectory(directory);
     ((FactRecordingConnector) connector).setFacts(facts);
-    assertThat(connector.discoverRelations(filter).tables()).extracting(Table::name).containsOnly("orders");
+    assertThat(connector.discoverRelations(filter).tables())
+        .extracting(Table::name)
+        .containsOnly("orders");
   }
 
   /** USER20. */

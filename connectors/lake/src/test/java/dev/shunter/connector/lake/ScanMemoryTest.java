@@ -1,7 +1,5 @@
 package dev.shunter.connector.lake;
 
-import dev.shunter.core.vector.BatchSink;
-import java.util.ArrayList;
 import static dev.shunter.connector.lake.LakeFixture.createScan;
 import static dev.shunter.connector.lake.LakeFixture.openSession;
 import static dev.shunter.connector.lake.LakeFixture.writeQuery;
@@ -20,9 +18,11 @@ import dev.shunter.core.plan.PlanNode;
 import dev.shunter.core.plan.PlanNode.Project;
 import dev.shunter.core.plan.PlanNode.Scan;
 import dev.shunter.core.plan.Plans;
+import dev.shunter.core.vector.BatchSink;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.ZoneOffset;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;

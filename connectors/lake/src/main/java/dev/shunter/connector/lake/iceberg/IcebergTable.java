@@ -153,9 +153,7 @@ final class IcebergTable implements FileIO {
 
   private StoredObject describeFile(String location, long size, String commitId) {
     return StoredObject.createImmutable(
-resolvePath(location),
-        size,
-        metadata.uuid() + "@" + commitId);
+        resolvePath(location), size, metadata.uuid() + "@" + commitId);
   }
 
   /**
@@ -190,9 +188,7 @@ resolvePath(location),
   /** Opens a manifest list, whose size the metadata does not record. */
   @Override
   public InputFile newInputFile(String location) {
-    byte[] content =
-        files.readBytes(
-            files.describeFile(resolvePath(location)));
+    byte[] content = files.readBytes(files.describeFile(resolvePath(location)));
     ManifestLists.requireCompleteBlocks(location, content);
     return new InMemoryInputFile(location, content);
   }

@@ -140,7 +140,9 @@ public final class FileColumn {
   public long estimateReaderByteCount(int rowGroupIndex) {
     long byteCount = 0;
     for (int leafIndex : leafIndexes) {
-      byteCount += PageCursor.estimateByteCount(file.getChunk(rowGroupIndex, leafIndex).metaData(), file.hasLargePages());
+      byteCount +=
+          PageCursor.estimateByteCount(
+              file.getChunk(rowGroupIndex, leafIndex).metaData(), file.hasLargePages());
     }
     return byteCount;
   }

@@ -26,7 +26,10 @@ final class PinnedContents {
     return object.version().startsWith(VERSION_PREFIX);
   }
 
-  /** Returns the same content for every call with one {@code object}; see {@link ObjectStore#pinObject}. */
+  /**
+   * Returns the same content for every call with one {@code object}; see {@link
+   * ObjectStore#pinObject}.
+   */
   StoredObject pinObject(StoredObject object, ObjectStore store, ReadScope scope) {
     StoredObject pinned =
         pinnedObjects.computeIfAbsent(

@@ -1,12 +1,12 @@
 package dev.shunter.connector.lake.table;
 
-import org.jspecify.annotations.Nullable;
-import dev.shunter.core.connector.FactRecordingConnector.Facts;
 import dev.shunter.connector.lake.store.StoredObject;
+import dev.shunter.core.connector.FactRecordingConnector.Facts;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** Applies the backend's {@code exclude} to the table name that a file could have. Thread-safe. */
 final class FileExclusions {

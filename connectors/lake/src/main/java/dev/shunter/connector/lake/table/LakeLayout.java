@@ -1,7 +1,7 @@
 package dev.shunter.connector.lake.table;
 
-import dev.shunter.connector.lake.store.StoredObject;
 import dev.shunter.connector.lake.store.ObjectStore;
+import dev.shunter.connector.lake.store.StoredObject;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -66,7 +66,9 @@ public final class LakeLayout {
     return path.substring(0, prefixLength);
   }
 
-  /** Tests whether a path in {@code store} could give a table {@code name}, without a full listing. */
+  /**
+   * Tests whether a path in {@code store} could give a table {@code name}, without a full listing.
+   */
   public boolean mayHaveTable(String name, ObjectStore store) {
     return declaredNames.entrySet().stream()
             .anyMatch(

@@ -1,6 +1,5 @@
 package dev.shunter.connector.lake.table;
 
-import java.util.List;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.base.Throwables;
@@ -12,6 +11,7 @@ import dev.shunter.connector.lake.store.ReadScope;
 import dev.shunter.connector.lake.store.StoredObject;
 import dev.shunter.core.error.SqlException;
 import java.net.URI;
+import java.util.List;
 import java.util.Objects;
 
 /** Reads the logs, manifests and delete files of table formats. Thread-safe. */

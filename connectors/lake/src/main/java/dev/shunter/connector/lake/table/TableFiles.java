@@ -1,6 +1,5 @@
 package dev.shunter.connector.lake.table;
 
-import dev.shunter.core.connector.FactRecordingConnector.Facts;
 import static java.util.Objects.requireNonNull;
 
 import dev.shunter.connector.lake.parquet.ParquetFile;
@@ -10,6 +9,7 @@ import dev.shunter.connector.lake.store.StoredObject;
 import dev.shunter.connector.lake.table.FileSummaries.Summary;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.catalog.TableColumn;
+import dev.shunter.core.connector.FactRecordingConnector.Facts;
 import dev.shunter.core.connector.SnapshotChangedException;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;

@@ -14,6 +14,12 @@ and [locked tables](bug-HIST5-locked-table-stalls-other-tables.md). The runs wer
 - If k plans were measured alike and all but one now stall, one worker needs k times that plan's time in the worst case.
 - A volatile query cannot be tried twice.
 
-The three failing seeds, and the two-core run ([two-core-fault-history](two-core-fault-history.md)), are not traced to one of these, and may have a fix.
+**The three failing seeds** (KC17) were traced, and none is a run above three times a measured plan under equal conditions.
 
-**Tests**, expected to fail: four cases of `RaceSimulationTest`, which otherwise runs 16 seeds, and `FaultHistoryTest.historyKeepsEveryPromiseOnTwoCores`.
+- Seed 7, a stalled join: the hedge starts on time, after 4.4 s, but the simulated noise makes its run of 2.3 s take 4.5 s.
+- Seed 7, a regret of 1.508 against 1.5: one class never tries a plan that is 3.5 times faster, but predicted to be slower.
+- Seed 8, a burst: 300 statements of 5.1 s share 48 slots, which takes 32 s, and the test waits for 30 s.
+
+The two-core run ([two-core-fault-history](two-core-fault-history.md)) is not traced.
+
+**Tests**, expected to fail: four cases of `RaceSimulationTest`, which otherwise runs 16 seeds, and both cases of `FaultHistoryTest`, in which only the named checks may fail.

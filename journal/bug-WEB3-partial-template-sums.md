@@ -7,6 +7,6 @@
 **Cause.** Each planner contributed only its own first 50 templates.
 
 **Fix.** A second call asks every planner for all listed templates, and the page sums the plan changes. Cost: one more
-round trip. A planner of an earlier release does not answer that call, so the list then warns and can take 5 s.
+round trip.
 
 **Test.** `ConsoleClusterTest.listsATemplateWithTheRunsOfEveryPlanner`.

@@ -56,6 +56,12 @@ public final class Sandbox implements AutoCloseable {
     if (state == null) {
       throw new SandboxException("there is no sandbox in " + absoluteDirectory);
     }
+    // A copy names the processes and links of its origin; a moved sandbox can still be stopped.
+    if (state.findOtherOrigin(absoluteDirectory) instanceof Path origin && Files.exists(origin)) {
+      throw new SandboxException(
+          "the sandbox in %s is a copy of the one in %s, whose processes and files it would change"
+              .formatted(absoluteDirectory, origin));
+    }
     return new Sandbox(state.createLayout(absoluteDirectory));
   }
 

@@ -74,6 +74,7 @@ final class SandboxLauncher {
       SandboxLayout previousLayout = previous.createLayout(directory);
       if (previousLayout.getLocalServers().stream()
           .anyMatch(server -> server.getProcess().isRunning())) {
+        requireOriginalDirectory(previous);
         throw new SandboxException(
             "a sandbox is already running in " + directory + "; stop it with \"sandbox down\"");
       }
@@ -127,10 +128,7 @@ final class SandboxLauncher {
   }
 
   private void requireOriginalDirectory(SandboxState state) {
-    if (state.directory() instanceof String original
-        && !(Files.exists(Path.of(original))
-            && Tasks.callStep(
-                "read " + original, () -> Files.isSameFile(Path.of(original), directory)))) {
+    if (state.findOtherOrigin(directory) instanceof Path original) {
       throw new SandboxException(
           "the sandbox in %s was created in %s, whose paths its configuration files name; move it back, or choose another --dir"
               .formatted(directory, original));

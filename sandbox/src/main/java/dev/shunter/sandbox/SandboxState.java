@@ -1,6 +1,7 @@
 package dev.shunter.sandbox;
 
 import dev.shunter.sandbox.support.Json;
+import dev.shunter.sandbox.support.Tasks;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Objects;
@@ -34,6 +35,18 @@ record SandboxState(
           file + " has format version " + state.formatVersion + "; expected " + FORMAT_VERSION);
     }
     return state;
+  }
+
+  /** Returns the directory in which the sandbox was created, if that is another one. */
+  @Nullable Path findOtherOrigin(Path currentDirectory) {
+    if (directory == null) {
+      return null;
+    }
+    Path origin = Path.of(directory);
+    return Files.exists(origin)
+            && Tasks.callStep("read " + origin, () -> Files.isSameFile(origin, currentDirectory))
+        ? null
+        : origin;
   }
 
   void writeTo(Path directory) {

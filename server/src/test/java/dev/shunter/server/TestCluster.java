@@ -1,6 +1,6 @@
 package dev.shunter.server;
 
-import java.net.ServerSocket;
+import dev.shunter.testing.ReservedPorts;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,15 +17,9 @@ public final class TestCluster {
   public static List<TestNode> startNodes(Path directory, String configuration, String... names)
       throws Exception {
     List<String> members = new ArrayList<>();
-    List<ServerSocket> sockets = new ArrayList<>();
     for (String name : names) {
-      sockets.add(new ServerSocket(0));
       members.add(
-          "{name: %s, host: 127.0.0.1, port: %d}"
-              .formatted(name, sockets.getLast().getLocalPort()));
-    }
-    for (ServerSocket socket : sockets) {
-      socket.close();
+          "{name: %s, host: 127.0.0.1, port: %d}".formatted(name, ReservedPorts.reservePort()));
     }
     List<Callable<TestNode>> starts = new ArrayList<>();
     for (String name : names) {

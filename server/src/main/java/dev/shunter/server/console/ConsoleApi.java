@@ -70,6 +70,9 @@ final class ConsoleApi {
 
   private static final int LIST_LENGTH = 50;
 
+  /** A member that cannot read this model format does not answer {@link #templatesById}. */
+  private static final int TEMPLATES_BY_ID_FORMAT = 4;
+
   private final NodeServices services;
   private final NodeMetrics metrics;
   private final ClusterCall<String, NodeLoad> loads;
@@ -180,6 +183,11 @@ final class ConsoleApi {
   private TemplateList listTemplates(String text, Consumer<String> warningListener) {
     warnOfUnreachableMembers(warningListener);
     List<NodeTemplate> matches = templates.gatherRows(text, warningListener);
+    if (services.cluster().getWriteFormat() < TEMPLATES_BY_ID_FORMAT) {
+      warningListener.accept(
+          "until every planner runs this release, a template's figures can lack some planners");
+      return new TemplateList(LIST_LENGTH, matches);
+    }
     String[] ids =
         matches.stream()
             .map(match -> match.template().templateId())

@@ -45,7 +45,9 @@ public final class AuditLog implements AutoCloseable {
   private final Path file;
   private final String nodeName;
 
-  /** Unlike a channel, it survives the interruption of a writing thread. */
+  /** The only thread that uses the fields below, after the constructor. */
+  private final FileThread fileThread = new FileThread("audit-log");
+
   private @Nullable FileOutputStream output;
 
   /** Identifies the open file, which another program may rename. */
@@ -74,7 +76,8 @@ public final class AuditLog implements AutoCloseable {
    */
   public void recordOutcome(StatementOutcome outcome) {
     try {
-      appendLine((formatOutcome(outcome) + "\n").getBytes(UTF_8));
+      byte[] line = (formatOutcome(outcome) + "\n").getBytes(UTF_8);
+      fileThread.runOperation(() -> appendLine(line));
     } catch (IOException failure) {
       throw new SqlException(
           SqlState.IO_ERROR, "could not write the audit log: " + failure.getMessage(), failure);
@@ -82,7 +85,13 @@ public final class AuditLog implements AutoCloseable {
   }
 
   @Override
-  public synchronized void close() throws IOException {
+  public void close() throws IOException {
+    try (fileThread) {
+      fileThread.runOperation(this::closeFile);
+    }
+  }
+
+  private void closeFile() throws IOException {
     FileOutputStream closing = output;
     output = null;
     if (closing != null) {
@@ -115,7 +124,7 @@ public final class AuditLog implements AutoCloseable {
     return errorState == null ? "00000" : errorState.getCode();
   }
 
-  private synchronized void appendLine(byte[] line) throws IOException {
+  private void appendLine(byte[] line) throws IOException {
     BasicFileAttributes attributes = readAttributes();
     FileOutputStream target = output;
     if (target == null || !Objects.equals(attributes.fileKey(), fileKey)) {
@@ -135,7 +144,7 @@ public final class AuditLog implements AutoCloseable {
       try {
         target.getChannel().truncate(length);
       } finally {
-        close();
+        closeFile();
       }
       throw failure;
     }
@@ -153,7 +162,7 @@ public final class AuditLog implements AutoCloseable {
   }
 
   private FileOutputStream openFile() throws IOException {
-    close();
+    closeFile();
     BasicFileAttributes attributes = readAttributes();
     boolean hasTruncatedLine = endsWithinLine(attributes.size());
     FileOutputStream opened = new FileOutputStream(file.toFile(), true);

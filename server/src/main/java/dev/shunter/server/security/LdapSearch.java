@@ -15,7 +15,6 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -57,15 +56,8 @@ final class LdapSearch {
     if (userDn == null) {
       return LdapUsers.NO_GROUP;
     }
-    Set<DN> groups = searchGroups(userDn);
-    List<String> roles = new ArrayList<>();
-    for (Map.Entry<String, String> role : keys.roles().entrySet()) {
-      if (groups.contains(new DN(role.getValue()))) {
-        roles.add(role.getKey());
-      }
-    }
     return new Membership(
-        keys.administratorGroup() instanceof String group && groups.contains(new DN(group)), roles);
+        searchGroups(userDn).stream().map(DN::toNormalizedString).sorted().toList());
   }
 
   /** Takes one search, or one per configured group if that exceeds a limit of the server. */

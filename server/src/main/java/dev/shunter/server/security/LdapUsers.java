@@ -1,5 +1,6 @@
 package dev.shunter.server.security;
 
+import com.unboundid.ldap.sdk.DN;
 import com.unboundid.ldap.sdk.LDAPConnection;
 import com.unboundid.ldap.sdk.LDAPException;
 import dev.shunter.core.error.SqlException;
@@ -17,11 +18,23 @@ import org.slf4j.LoggerFactory;
 public final class LdapUsers {
   private static final Logger LOGGER = LoggerFactory.getLogger(LdapUsers.class);
 
-  /** What a user's groups give. */
-  public record Membership(boolean isAdministrator, List<String> roles) {}
+  /** The normalized distinguished names of a user's groups. */
+  public record Membership(List<String> groups) {
+    private boolean hasGroup(@Nullable String groupDn) {
+      try {
+        return groupDn != null && groups.contains(DN.normalize(groupDn));
+      } catch (LDAPException exception) {
+        throw new IllegalArgumentException(
+            "\"" + groupDn + "\" is not a distinguished name", exception);
+      }
+    }
+  }
+
+  /** What a user's groups give under the current settings. */
+  record Rights(boolean isAdministrator, List<String> roles) {}
 
   /** A known revocation, which differs from a user who was never looked up. */
-  static final Membership NO_GROUP = new Membership(false, List.of());
+  static final Membership NO_GROUP = new Membership(List.of());
 
   private volatile LdapSettings settings;
   private volatile Function<String, @Nullable Membership> peerSearch = _ -> null;
@@ -109,7 +122,7 @@ public final class LdapUsers {
       LdapSearch search = new LdapSearch(connection, current.keys());
       String userDn = search.searchUser(userName);
       Membership membership = search.searchMembership(userDn);
-      if (membership.equals(NO_GROUP)) {
+      if (mapGroups(membership, current.keys()) == null) {
         return false;
       }
       try {
@@ -151,10 +164,18 @@ public final class LdapUsers {
         SqlState.CANNOT_CONNECT_NOW, "the LDAP server is unavailable", exception);
   }
 
-  /** Returns null for a user who is not tracked or has no group. */
-  @Nullable Membership findMembership(String userName) {
-    Membership membership = memberships.get(userName);
-    return NO_GROUP.equals(membership) ? null : membership;
+  /** Returns null for a user who is not tracked or is in no configured group. */
+  @Nullable Rights findRights(String userName) {
+    return mapGroups(memberships.getOrDefault(userName, NO_GROUP), settings.keys());
+  }
+
+  private static @Nullable Rights mapGroups(Membership membership, LdapConfiguration keys) {
+    boolean isAdministrator = membership.hasGroup(keys.administratorGroup());
+    List<String> roles =
+        keys.roles().keySet().stream()
+            .filter(role -> membership.hasGroup(keys.roles().get(role)))
+            .toList();
+    return isAdministrator || !roles.isEmpty() ? new Rights(isAdministrator, roles) : null;
   }
 
   private void storeMembership(String userName, Membership membership) {

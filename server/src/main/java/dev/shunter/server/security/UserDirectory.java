@@ -57,13 +57,13 @@ public final class UserDirectory {
     }
     if (!users.containsKey(name)
         && ldapUsers != null
-        && ldapUsers.findMembership(name) instanceof LdapUsers.Membership membership) {
-      List<String> roleNames = membership.roles().stream().filter(roles::containsKey).toList();
+        && ldapUsers.findRights(name) instanceof LdapUsers.Rights rights) {
+      List<String> roleNames = rights.roles().stream().filter(roles::containsKey).toList();
       return new User(
           name,
           null,
           null,
-          membership.isAdministrator(),
+          rights.isAdministrator(),
           Set.copyOf(roleNames),
           collectGrants(List.of(), roleNames),
           Integer.MAX_VALUE,

@@ -86,9 +86,7 @@ public final class ViewOwnerGroups implements AutoCloseable {
   }
 
   private static Membership intersectMemberships(Membership first, Membership second) {
-    return new Membership(
-        first.isAdministrator() && second.isAdministrator(),
-        first.roles().stream().filter(second.roles()::contains).toList());
+    return new Membership(first.groups().stream().filter(second.groups()::contains).toList());
   }
 
   private void updateGroups() {

@@ -3,6 +3,7 @@ package dev.shunter.server.activity;
 import static dev.shunter.server.TestNode.catchState;
 import static dev.shunter.server.TestNode.runSql;
 import static dev.shunter.server.TestNode.waitUntil;
+import static dev.shunter.testing.ReservedPorts.reservePort;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -11,7 +12,6 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.shunter.core.type.Type;
 import dev.shunter.server.MemoryBackend;
 import dev.shunter.server.TestNode;
-import java.net.ServerSocket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -44,12 +44,9 @@ class ClusterQueriesTest {
   @BeforeAll
   void startCluster(@TempDir Path temporaryDirectory) throws Exception {
     directory = temporaryDirectory;
-    try (var first = new ServerSocket(0);
-        var second = new ServerSocket(0)) {
-      members =
-          "cluster: {members: [{name: observer, host: 127.0.0.1, port: %d}, {name: worker, host: 127.0.0.1, port: %d}]}\n"
-              .formatted(first.getLocalPort(), second.getLocalPort());
-    }
+    members =
+        "cluster: {members: [{name: observer, host: 127.0.0.1, port: %d}, {name: worker, host: 127.0.0.1, port: %d}]}\n"
+            .formatted(reservePort(), reservePort());
     try (ExecutorService threads = Executors.newCachedThreadPool()) {
       Future<TestNode> start = threads.submit(() -> startNode("observer"));
       worker = startNode("worker");

@@ -3,6 +3,7 @@ package dev.shunter.server.monitoring;
 import static dev.shunter.server.TestNode.BASE_CONFIGURATION;
 import static dev.shunter.server.TestNode.catchState;
 import static dev.shunter.server.TestNode.runSql;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -10,8 +11,13 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.shunter.server.MemoryBackend;
 import dev.shunter.server.TestNode;
+import java.io.BufferedReader;
+import java.io.FileInputStream;
+import java.io.InputStreamReader;
+import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.FileTime;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
@@ -58,6 +64,28 @@ class AuditLogTest {
     Files.writeString(file, "");
     runSql(connection, "SELECT 'third'");
     assertThat(file).content().startsWith("{").contains("third");
+  }
+
+  /** ADM43. A write to a named pipe blocks until its reader takes the bytes. */
+  @Test
+  void refusesStatementsWhileAWriteHangs() throws Exception {
+    Path pipe = directory.resolve("pipe");
+    assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor()).isZero();
+    String text = "SELECT length('" + "x".repeat(2 << 20) + "')";
+    try (RandomAccessFile reader = new RandomAccessFile(pipe.toFile(), "rw");
+        Connection client = node.connect("admin", "socketTimeout=60")) {
+      Files.move(pipe, file, StandardCopyOption.REPLACE_EXISTING);
+      assertThat(catchState(client, text)).isEqualTo("58030");
+      assertThat(catchState(client, "SELECT 'refused'")).isEqualTo("58030");
+
+      BufferedReader lines =
+          new BufferedReader(new InputStreamReader(new FileInputStream(reader.getFD()), UTF_8));
+      assertThat(lines.readLine()).contains("SELECT length");
+      Files.delete(file);
+      TestNode.waitUntil(
+          () -> assertThat(runSql(client, "SELECT 'later'")).containsExactly("later"));
+      assertThat(file).content().contains("later").doesNotContain("refused");
+    }
   }
 
   /** ADM11. */

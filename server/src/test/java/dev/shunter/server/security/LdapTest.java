@@ -274,6 +274,28 @@ class LdapTest {
     }
   }
 
+  /** ADM40. */
+  @Test
+  void appliesChangedRoleMappingsDuringAnOutage() throws Exception {
+    String configuration = Files.readString(directory.resolve("shunter.yaml"));
+    try (Connection owner = node.connect("root");
+        Connection analyst = node.connect("bea");
+        Connection reader = node.connect("ana");
+        Connection administrator = node.connect("admin")) {
+      runSql(owner, "CREATE VIEW reports.pay AS TABLE sales.salaries");
+      server.shutDown(true);
+      node.writeConfiguration(
+          configuration
+              .replace(", administrator_group: 'cn=admins,dc=example'", "")
+              .replace("CN=Analysts", "CN=Admins"));
+      assertThat(runSql(administrator, "SELECT pg_reload_conf()")).containsExactly("t");
+      assertThat(analyst.isValid(10)).isFalse();
+      assertThat(runSql(owner, "TABLE sales.orders")).hasSize(10);
+      assertThat(catchState(owner, "TABLE sales.salaries")).isEqualTo("42501");
+      assertThat(catchState(reader, "TABLE reports.pay")).isEqualTo("42501");
+    }
+  }
+
   /** ADM37. */
   @Test
   void refreshesAUserWithTwoSearchesForAnyNumberOfRoles() {

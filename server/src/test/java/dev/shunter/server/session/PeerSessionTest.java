@@ -3,6 +3,7 @@ package dev.shunter.server.session;
 import static dev.shunter.server.TestNode.catchState;
 import static dev.shunter.server.TestNode.runSql;
 import static dev.shunter.server.TestNode.waitUntil;
+import static dev.shunter.testing.ReservedPorts.reservePort;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shunter.server.MemoryBackend;
@@ -10,7 +11,6 @@ import dev.shunter.server.TestNode;
 import java.io.DataOutputStream;
 import java.lang.reflect.Field;
 import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -37,13 +37,9 @@ class PeerSessionTest {
 
   @BeforeEach
   void startCluster() throws Exception {
-    String members;
-    try (var first = new ServerSocket(0);
-        var second = new ServerSocket(0)) {
-      members =
-          "cluster: {members: [{name: owner, host: 127.0.0.1, port: %d}, {name: peer, host: 127.0.0.1, port: %d}]}\n"
-              .formatted(first.getLocalPort(), second.getLocalPort());
-    }
+    String members =
+        "cluster: {members: [{name: owner, host: 127.0.0.1, port: %d}, {name: peer, host: 127.0.0.1, port: %d}]}\n"
+            .formatted(reservePort(), reservePort());
     try (ExecutorService threads = Executors.newCachedThreadPool()) {
       Future<TestNode> start = threads.submit(() -> startNode("peer", members));
       owner = startNode("owner", members);

@@ -2,11 +2,11 @@ package dev.shunter.server.view;
 
 import static dev.shunter.server.TestNode.catchState;
 import static dev.shunter.server.TestNode.runSql;
+import static dev.shunter.testing.ReservedPorts.reservePort;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shunter.server.MemoryBackend;
 import dev.shunter.server.TestNode;
-import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -41,16 +41,12 @@ class CreateViewTest {
   @BeforeAll
   void startCluster(@TempDir Path temporaryDirectory) throws Exception {
     directory = temporaryDirectory;
-    try (var first = new ServerSocket(0);
-        var second = new ServerSocket(0);
-        var third = new ServerSocket(0)) {
-      configuration =
-          TestNode.BASE_CONFIGURATION.replace(
-                  "views:\n",
-                  "views:\n  reports.visible: SELECT s.* FROM sales.salaries s JOIN sales.orders o ON o.id = s.id + 8\n")
-              + "cluster: {members: [{name: p0, host: 127.0.0.1, port: %d}, {name: p1, host: 127.0.0.1, port: %d}, {name: p2, host: 127.0.0.1, port: %d}]}\n"
-                  .formatted(first.getLocalPort(), second.getLocalPort(), third.getLocalPort());
-    }
+    configuration =
+        TestNode.BASE_CONFIGURATION.replace(
+                "views:\n",
+                "views:\n  reports.visible: SELECT s.* FROM sales.salaries s JOIN sales.orders o ON o.id = s.id + 8\n")
+            + "cluster: {members: [{name: p0, host: 127.0.0.1, port: %d}, {name: p1, host: 127.0.0.1, port: %d}, {name: p2, host: 127.0.0.1, port: %d}]}\n"
+                .formatted(reservePort(), reservePort(), reservePort());
     startNodes();
   }
 

@@ -92,7 +92,7 @@ final class SandboxCommandTest {
     assertThat(file).hasContent("mine");
   }
 
-  /** ADM18. */
+  /** ADM18, ADM42. */
   @Test
   void neitherResumesACopyNorDeletesAForeignFile() throws Exception {
     List<Object> up = List.of("up", "--planners", 1, "--port", 0, "--backends", "lake", "--scale");
@@ -100,12 +100,10 @@ final class SandboxCommandTest {
     runCommand("down");
     Path copy = SharedFixtures.createDirectory("copy").resolve("sandbox");
     Commands.runCommand(Commands.createCommand("cp", "-a", directory, copy));
-    try {
-      assertThatThrownBy(() -> runCommandIn(copy, up, "0.001"))
-          .hasMessageContaining("was created in " + directory);
-    } finally {
-      Sandbox.attach(copy).down();
-    }
+    assertThatThrownBy(() -> runCommandIn(copy, "down"))
+        .hasMessageContaining("is a copy of the one in " + directory);
+    assertThatThrownBy(() -> runCommandIn(copy, up, "0.001"))
+        .hasMessageContaining("was created in " + directory);
     Path file = LocalFiles.writeText(directory.resolve("data/mine.parquet"), "mine");
     assertThatThrownBy(() -> runCommand(up, "0.002")).hasMessageContaining("would delete " + file);
     Files.delete(file);

@@ -5,6 +5,7 @@ import dev.shunter.core.connector.PreparedFragment;
 import dev.shunter.core.expression.Column;
 import dev.shunter.core.expression.Expression;
 import dev.shunter.core.function.TableFunction;
+import dev.shunter.core.type.Type;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -123,6 +124,9 @@ public sealed interface PlanNode {
    */
   record Limit(PlanNode input, Expression count, Expression offset, List<Column> tieKeys)
       implements PlanNode {
+    /** The count of a view's barrier, which no input reaches. */
+    public static final Expression BARRIER_COUNT = new Expression.Literal(1L << 60, Type.BIGINT);
+
     @Override
     public List<Column> columns() {
       return input.columns();

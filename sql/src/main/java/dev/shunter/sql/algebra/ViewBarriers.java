@@ -36,20 +36,19 @@ import java.util.Set;
  * #admitsFilter}. See journal/view-barriers.md.
  */
 public final class ViewBarriers {
-  private static final Literal BARRIER_ROW_COUNT = Constants.createBigint(1L << 60);
 
   private ViewBarriers() {}
 
   /** Returns the plan of a view behind a barrier, unless it outputs every row of one table. */
   public static PlanNode addBarrier(PlanNode view) {
     return hidesRows(view)
-        ? new Limit(view, BARRIER_ROW_COUNT, new Literal(null, Type.BIGINT), List.of())
+        ? new Limit(view, Limit.BARRIER_COUNT, new Literal(null, Type.BIGINT), List.of())
         : view;
   }
 
   public static boolean isBarrier(PlanNode node) {
     return node instanceof Limit limit
-        && limit.count().equals(BARRIER_ROW_COUNT)
+        && limit.count().equals(Limit.BARRIER_COUNT)
         && Constants.isNullLiteral(limit.offset());
   }
 

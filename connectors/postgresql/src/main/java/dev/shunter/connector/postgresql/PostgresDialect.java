@@ -23,6 +23,7 @@ import dev.shunter.core.plan.PlanNode.Scan;
 import dev.shunter.core.plan.PlanNode.SentTable;
 import dev.shunter.core.type.Type;
 import dev.shunter.core.type.TypeKind;
+import dev.shunter.core.type.TypeKind.Storage;
 import dev.shunter.core.type.Types;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
@@ -304,6 +305,25 @@ final class PostgresDialect extends SqlDialect {
   @Override
   protected String formatLimit(SqlExpression count, SqlExpression offset) {
     return " LIMIT " + count.text() + (offset.isNullConstant() ? "" : " OFFSET " + offset.text());
+  }
+
+  /**
+   * The estimator looks through a LIMIT, and applies an operator such as LIKE to a column's sampled
+   * values, those of hidden rows included. Numbers and times have no such operator that can fail.
+   */
+  @Override
+  protected SqlExpression hideStatistics(SqlExpression value) {
+    if (value.constant() != null
+        || value.getKind().getStorage() != Storage.OBJECT
+        || value.getKind() == TypeKind.NUMERIC
+        || value.getKind() == TypeKind.UUID) {
+      return value;
+    }
+    SqlExpression hidden = new SqlExpression("coalesce(" + value.text() + ")", value.type());
+    return value.stored() == null
+        ? hidden
+        : hidden.withStored(
+            "coalesce(" + value.getStoredText() + ")", value.stored().storageType());
   }
 
   @Override

@@ -88,6 +88,11 @@ public abstract class SqlDialect {
     return translateComparison(operator, translateCast(local, Type.TIMESTAMPTZ), instant);
   }
 
+  /** Returns an output of a view's barrier in a form that has no statistics in the engine. */
+  protected SqlExpression hideStatistics(SqlExpression value) {
+    return value;
+  }
+
   /** Converts the alternatives of a CASE, COALESCE or UNION to one type of the engine. */
   protected List<SqlExpression> unifyValues(List<SqlExpression> values, Type type) {
     return values.stream().map(value -> value.withType(type)).toList();

@@ -258,6 +258,9 @@ public final class StatementGenerator {
             translator.translateExpression(limit.count()),
             translator.translateExpression(limit.offset()));
     block.stage = Stage.LIMITED;
+    if (limit.count().equals(Limit.BARRIER_COUNT)) {
+      block.columns.replaceAll((_, value) -> dialect.hideStatistics(value));
+    }
     return block;
   }
 

@@ -19,4 +19,4 @@ in functions and policies. A view that is created in Shunter has the query's tim
 
 **Cost.** One query's statements on such relations of one backend run one after the other. Not measured.
 
-**Test.** `QueryLoweringTest.readsABackendViewOnceAndAtOneTime`, and `QueryLoweringTest.showsTheQuerysTimeInABackendView`, an expected failure.
+**Test.** `QueryLoweringTest.readsABackendViewOnceAndAtOneTime`, `GeneratedViewQueryTest`, and `QueryLoweringTest.showsTheQuerysTimeInABackendView`, an expected failure.

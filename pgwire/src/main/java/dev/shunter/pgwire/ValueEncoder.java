@@ -49,7 +49,9 @@ record ValueEncoder(
   private void writeInUtf8(Type type, boolean isBinary, Vector vector, int row, ByteOutput output) {
     if (isBinary) {
       BinaryCodec.write(type, vector, row, output);
-    } else if (Types.isObjectIdentifier(type) || CatalogVectors.isVector(type)) {
+    } else if (Casts.containsObjectAlias(type)
+        || Types.isObjectIdentifier(type)
+        || CatalogVectors.isVector(type)) {
       output.writeUtf8(String.valueOf(Casts.cast(vector.getValue(row), type, Type.TEXT, context)));
     } else {
       TextCodec.write(type, vector, row, context.timeZone(), output);

@@ -137,7 +137,25 @@ public final class Casts {
           type.kind() == TypeKind.REGTYPE ? Types.findByOid(((Long) value).intValue()) : null;
       return namedType == null ? value.toString() : namedType.toString();
     }
+    if (containsObjectAlias(type)) {
+      Type namedType = replaceObjectAliases(type);
+      return TextCodec.format(
+          namedType, castComponents((List<?>) value, type, namedType, context), context.timeZone());
+    }
     return TextCodec.format(type, value, context.timeZone());
+  }
+
+  /** Returns an array or record type with text in place of each OID alias type. */
+  private static Type replaceObjectAliases(Type type) {
+    return isObjectAlias(type)
+        ? Type.TEXT
+        : new Type(
+            type.kind(),
+            type.precision(),
+            type.scale(),
+            type.components().stream().map(Casts::replaceObjectAliases).toList(),
+            type.fieldNames(),
+            type.definition());
   }
 
   private static Object parseText(String text, Type type, EvaluationContext context) {
@@ -149,6 +167,11 @@ public final class Casts {
         && context.session() instanceof ObjectNameResolver resolver) {
       return resolver.resolveName(type.kind(), text);
     }
+    if (!isObjectAlias(type) && containsObjectAlias(type)) {
+      Type namedType = replaceObjectAliases(type);
+      return castComponents(
+          (List<?>) TextCodec.parse(namedType, text, context.timeZone()), namedType, type, context);
+    }
     if (TypeCategory.classify(type) == TypeCategory.DATETIME) {
       return DateTimeParser.parse(type, text, context.timeZone(), context::transactionTimestamp);
     }
@@ -158,6 +181,11 @@ public final class Casts {
   /** Tests for the OID types whose text is a catalog name. */
   public static boolean isObjectAlias(Type type) {
     return Types.isObjectIdentifier(type) && type.kind() != TypeKind.OID;
+  }
+
+  /** Tests whether {@code type}, or an element or field at any depth, is an OID alias type. */
+  public static boolean containsObjectAlias(Type type) {
+    return isObjectAlias(type) || type.components().stream().anyMatch(Casts::containsObjectAlias);
   }
 
   private static List<@Nullable Object> castComponents(

@@ -16,7 +16,6 @@ import dev.shunter.core.plan.PlanNode.Project;
 import dev.shunter.core.plan.PlanNode.Scan;
 import dev.shunter.core.plan.PlanNode.SentTable;
 import dev.shunter.core.plan.Plans;
-import dev.shunter.core.type.Type;
 import dev.shunter.planner.graph.Operators;
 import dev.shunter.planner.graph.PartialAggregation;
 import dev.shunter.sql.algebra.PlanExpressions;
@@ -83,12 +82,7 @@ record SplitPlan(PlanNode scan, PlanNode partial, PlanNode whole) {
         .anyMatch(
             expression ->
                 Expressions.containsMatch(
-                    expression, operand -> containsObjectAlias(operand.type())));
-  }
-
-  private static boolean containsObjectAlias(Type type) {
-    return Casts.isObjectAlias(type)
-        || type.components().stream().anyMatch(SplitPlan::containsObjectAlias);
+                    expression, operand -> Casts.containsObjectAlias(operand.type())));
   }
 
   /**

@@ -187,6 +187,13 @@ public final class PlanProperties {
         .anyMatch(expression -> Expressions.containsMatch(expression, PlanProperties::isCommand));
   }
 
+  /** Tests whether {@code plan} reads a backend's view, which can call a volatile function. */
+  public static boolean readsComputedRows(PlanNode plan) {
+    return plan instanceof Scan
+        ? !isRepeatable(plan)
+        : Plans.getChildren(plan).stream().anyMatch(PlanProperties::readsComputedRows);
+  }
+
   private static boolean isCommand(Expression node) {
     return node instanceof Expression.Call call
         && call.function().getVolatility() == Volatility.VOLATILE

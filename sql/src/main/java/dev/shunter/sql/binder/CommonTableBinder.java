@@ -115,7 +115,7 @@ final class CommonTableBinder {
     int useCount = CommonTables.findReferences(body, definition.relationId()).size();
     boolean isWorthSharing =
         useCount > 1
-            && !definition.isNeverMaterialized()
+            && !(definition.isNeverMaterialized() && !PlanProperties.readsComputedRows(plan))
             && !(plan instanceof Project project && project.input().equals(Nodes.ONE_ROW))
             && !(PlanProperties.isRepeatable(plan)
                 && !PlanExpressions.collectFreeColumns(plan).isEmpty());

@@ -226,14 +226,15 @@ final class GroupingPlanner {
     return index;
   }
 
-  /** A key without columns stands only for its own select-list entry, not for equal constants. */
+  /** A computed key without columns of this block stands only for its own select-list entry. */
   @SuppressWarnings("ReferenceEquality")
   private Expression translate(Expression expression) {
     int index = findKey(expression);
     if (index >= 0
         && (!hasSeveralSets
             || keys.get(index) == expression
-            || scope.block().readsColumns(expression))) {
+            || (expression instanceof ColumnReference && !matcher.hasPlaceholder(expression))
+            || scope.block().readsColumns(expression, scope.source()))) {
       return new ColumnReference(keyOutputs.get(index));
     }
     Field field =

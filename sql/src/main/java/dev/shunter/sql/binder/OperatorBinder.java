@@ -229,20 +229,23 @@ final class OperatorBinder {
                     .map(NamedValue::value)
                     .toList()
             : List.of(operand);
+    // PostgreSQL too expands the test of a row constructor to tests of its fields.
+    boolean isRowTest =
+        operand.type().kind() == TypeKind.RECORD
+            && (!(operand instanceof Expression.Constructor)
+                || terms.context.findRowFields(operand) != null);
     Expression test =
         Expressions.combineConjuncts(
             values.stream()
                 .map(
                     value -> {
                       Expression isNull = new IsNull(value);
-                      if (isNegated || operand.type().kind() == TypeKind.RECORD) {
+                      if (isNegated || isRowTest) {
                         terms.context.markGenerated(isNull);
                       }
                       return isNegated ? Predicates.negate(isNull) : isNull;
                     })
                 .toList());
-    return operand.type().kind() == TypeKind.RECORD
-        ? terms.context.recordOrigin(test, Origin.ROW_NULL_TEST)
-        : test;
+    return isRowTest ? terms.context.recordOrigin(test, Origin.ROW_NULL_TEST) : test;
   }
 }

@@ -91,9 +91,14 @@ final class QueryBlock {
     return sources;
   }
 
-  /** Tests whether {@code expression} has a column, not counting an uncorrelated subquery. */
-  boolean readsColumns(Expression expression) {
-    return !expandSubqueries(Expressions.collectColumns(expression), new HashMap<>()).isEmpty();
+  /**
+   * Tests whether {@code expression}, or a subquery in it, has a column that this block computes or
+   * that is among {@code inputs}, rather than only those of outer queries.
+   */
+  boolean readsColumns(Expression expression, Source inputs) {
+    Set<Column> columns = expandSubqueries(Expressions.collectColumns(expression), new HashMap<>());
+    return columns.stream().anyMatch(pendingParts::containsKey)
+        || inputs.getAllFields().stream().map(Field::column).anyMatch(columns::contains);
   }
 
   /** Returns the pending parts of one kind, in the order in which they were bound. */

@@ -92,7 +92,7 @@ final class SelectList {
               () ->
                   terms.coercer.requireOrderable(
                       terms.bindInClause(Clause.GROUP_BY, term), "equality"));
-      if (hasSeveralSets && !terms.scope.block().readsColumns(key)) {
+      if (hasSeveralSets && !terms.scope.block().readsColumns(key, terms.scope.source())) {
         terms.scope.block().startMatchingLiterals();
         index = findEquivalentEntry(key);
       }

@@ -7,15 +7,9 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
-import dev.shunter.sandbox.Engines;
 import dev.shunter.sandbox.Sandbox;
-import dev.shunter.sandbox.SandboxOptions;
 import dev.shunter.sandbox.SandboxSecrets;
-import dev.shunter.sandbox.data.BackendKind;
-import dev.shunter.sandbox.data.DatasetSchema;
 import dev.shunter.sandbox.data.Sql;
-import dev.shunter.sandbox.engine.ManagedServer;
-import dev.shunter.sandbox.engine.PostgresServer;
 import dev.shunter.systemtest.support.Queries;
 import dev.shunter.systemtest.support.SharedFixtures;
 import java.io.IOException;
@@ -44,6 +38,10 @@ class HiddenValuesTest {
       CREATE TABLE sales.keyless AS TABLE sales.staff;
       CREATE TABLE billing.teams (team integer PRIMARY KEY, name text, is_open boolean);
       INSERT INTO billing.teams VALUES (1, 'a', true), (2, 'b', true), (3, 'c', false), (5, 'e', true);
+      CREATE TABLE sales.deals AS SELECT CASE WHEN n > 100 THEN 'merger' ELSE (n % 5)::text END AS name, n <= 100 AS is_public
+        FROM generate_series(1, 200) n;
+      ALTER TABLE sales.deals ADD code varchar(9);
+      UPDATE sales.deals SET code = name;
       ANALYZE;
       """;
 
@@ -72,29 +70,14 @@ class HiddenValuesTest {
           (name, definition) ->
               VIEWS.put("reports." + name + "_" + table, definition.formatted(table)));
     }
-    sandbox =
-        Sandbox.up(
-            SandboxOptions.createBuilder(SharedFixtures.createDirectory("hidden-values"))
-                .schema(
-                    new DatasetSchema(
-                        Map.of("sales", BackendKind.ROW_STORE, "billing", BackendKind.ROW_STORE),
-                        List.of()))
-                .dataDirectory(SharedFixtures.createDirectory("hidden-values-data"))
-                .engines(Engines.REAL)
-                .plannerCount(1)
-                .build());
-    for (ManagedServer server : sandbox.getServers()) {
-      if (server instanceof PostgresServer backend) {
-        try (Connection connection = backend.openConnection()) {
-          Sql.executeStatement(connection, TABLES);
-        }
-      }
-    }
+    sandbox = TwoBackendFixture.startSandbox("hidden-values", TABLES);
     try (Connection administrator = SharedFixtures.openConnection(sandbox, 0)) {
       for (Map.Entry<String, String> view : VIEWS.entrySet()) {
         Sql.executeStatement(
             administrator, "CREATE VIEW " + view.getKey() + " AS " + view.getValue());
       }
+      Sql.executeStatement(
+          administrator, "CREATE VIEW reports.deals AS SELECT * FROM sales.deals WHERE is_public");
       addViewer();
       Sql.executeStatement(administrator, "SELECT pg_reload_conf()");
     }
@@ -155,6 +138,22 @@ class HiddenValuesTest {
       assertThatThrownBy(() -> Queries.readRows(viewer, "SELECT grades FROM reports.closed"))
           .isInstanceOfSatisfying(
               SQLException.class, error -> assertThat(error.getSQLState()).isEqualTo("0A000"));
+    }
+  }
+
+  /** USER40. PostgreSQL's estimator applies a pattern to the most common values of a column. */
+  @Test
+  void revealsNoHiddenRowThroughTheBackendsStatistics() throws SQLException {
+    try (Connection viewer = connectViewer()) {
+      for (String condition :
+          List.of(
+              "name LIKE 'merg%\\'",
+              "code ILIKE 'merg%\\'",
+              "name LIKE ANY (ARRAY['merg%\\', 'x'])",
+              "NOT (name NOT LIKE 'merg%\\')")) {
+        String text = "SELECT count(*) FROM reports.deals WHERE " + condition;
+        assertThat(Queries.readValue(viewer, text)).as(text).isEqualTo("0");
+      }
     }
   }
 

@@ -29,6 +29,7 @@ final class NestedQueryGenerator {
   private final Random random;
   private final List<String> tables;
   private final boolean hasRepetitions;
+  private final List<String> views;
   private int aliasCount;
 
   /**
@@ -37,6 +38,15 @@ final class NestedQueryGenerator {
    *     equal values of different texts
    */
   NestedQueryGenerator(long seed, List<String> tables, boolean hasRepetitions) {
+    this(seed, tables, hasRepetitions, List.of());
+  }
+
+  /**
+   * @param views have the further columns {@code read_at}, which is stable, and {@code noise},
+   *     which is volatile and between 0 and 1. No result depends on their values
+   */
+  NestedQueryGenerator(long seed, List<String> tables, boolean hasRepetitions, List<String> views) {
+    this.views = views;
     this.hasRepetitions = hasRepetitions;
     random = new Random(seed);
     this.tables = new ArrayList<>(tables);
@@ -163,7 +173,9 @@ final class NestedQueryGenerator {
           List.of(alias + ".a"));
     }
     String source;
-    if (hasRepetitions && flip(0.1)) {
+    if (!views.isEmpty() && flip(0.3)) {
+      source = generateViewQuery();
+    } else if (hasRepetitions && flip(0.1)) {
       source =
           ("(select u.a::int, (select count(*) from %s t where t.b <= u.a), u.b"
                   + " from (select a::numeric(4, 1), b from %s union select a::numeric(5, 2), b from %s) u)")
@@ -186,6 +198,20 @@ final class NestedQueryGenerator {
     }
     return new Relation(
         source + " " + alias + "(a, b, c)", List.of(alias + ".a", alias + ".b", alias + ".c"));
+  }
+
+  /** Generates a relation whose rows change if a rewrite evaluates a view's functions twice. */
+  private String generateViewQuery() {
+    String view = pick(views);
+    return pick(
+            "(select a, (select count(*) from %2$s t where t.b < v.b + v.noise + 0.0001 and t.b <= v.b), c from %1$s v)",
+            "(select a, (select count(*) from %2$s t where v.read_at - t.c * interval '1 day' < v.read_at), b from %1$s v)",
+            "(select u.a, v.b, v.c from %1$s u join %1$s v on u.a = v.a and u.read_at = v.read_at)",
+            "(with drawn as (select * from %1$s) select u.a, v.b, v.c from drawn u join drawn v using (noise))",
+            "(with drawn as not materialized (select * from %1$s) select a, b, c from drawn where noise in (select noise from drawn))",
+            "(select count(distinct noise), count(*), count(distinct read_at) from (select noise, read_at, count(distinct a) from %1$s group by grouping sets ((noise, read_at), (noise, read_at, b))) g)",
+            "(select a, b, c from %1$s where noise < 1 and read_at > '2020-01-01')")
+        .formatted(view, pick(tables.stream().filter(name -> name.contains(".")).toList()));
   }
 
   private String generateSubquery(Scope scope) {

@@ -42,7 +42,7 @@ class NestedQueryTest {
       CREATE SCHEMA routes; -- graph store
       CREATE SCHEMA lake; -- Parquet files
       """;
-  private static final String TABLES =
+  static final String TABLES =
       """
       CREATE TABLE %1$s.keyed (
         a integer PRIMARY KEY,
@@ -55,9 +55,9 @@ class NestedQueryTest {
         c integer
       );
       """;
-  private static final String KEYED_ROWS =
+  static final String KEYED_ROWS =
       "(0, 1, 1), (1, null, 2), (2, 2, 2), (3, 0, 0), (4, 3, 1), (5, null, 4)";
-  private static final String UNKEYED_ROWS =
+  static final String UNKEYED_ROWS =
       "(1, 1, null), (1, 1, null), (null, 2, 3), (2, 0, 1), (3, null, null), (null, null, null), (4, 2, 2)";
 
   private final Queue<String> differences = new ConcurrentLinkedQueue<>();

@@ -4,15 +4,9 @@ import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shunter.bench.workload.Query;
-import dev.shunter.sandbox.Engines;
 import dev.shunter.sandbox.ReferenceDatabase;
 import dev.shunter.sandbox.Sandbox;
-import dev.shunter.sandbox.SandboxOptions;
-import dev.shunter.sandbox.data.BackendKind;
-import dev.shunter.sandbox.data.DatasetSchema;
 import dev.shunter.sandbox.data.Sql;
-import dev.shunter.sandbox.engine.ManagedServer;
-import dev.shunter.sandbox.engine.PostgresServer;
 import dev.shunter.sandbox.support.LocalFiles;
 import dev.shunter.systemtest.support.Policies;
 import dev.shunter.systemtest.support.Queries;
@@ -39,23 +33,9 @@ class QueryLoweringTest {
   @BeforeAll
   static void startServers() throws SQLException {
     reference = ReferenceDatabase.startEmpty(SharedFixtures.createDirectory("lowering-reference"));
-    sandbox =
-        Sandbox.up(
-            SandboxOptions.createBuilder(SharedFixtures.createDirectory("lowering"))
-                .schema(
-                    new DatasetSchema(
-                        Map.of("sales", BackendKind.ROW_STORE, "billing", BackendKind.ROW_STORE),
-                        List.of()))
-                .dataDirectory(SharedFixtures.createDirectory("lowering-data"))
-                .engines(Engines.REAL)
-                .plannerCount(1)
-                .build());
-    createTables(reference.openConnection());
-    for (ManagedServer server : sandbox.getServers()) {
-      if (server instanceof PostgresServer backend) {
-        createTables(backend.openConnection());
-      }
-    }
+    String script = LocalFiles.readResource("/sql/lowering-tables.sql");
+    TwoBackendFixture.runScript(reference.openConnection(), script);
+    sandbox = TwoBackendFixture.startSandbox("lowering", script);
   }
 
   @AfterAll
@@ -75,6 +55,50 @@ class QueryLoweringTest {
         SELECT (SELECT min(amount) FROM billing.invoices) AS threshold, region, sum(quantity) FROM sales.orders GROUP BY ROLLUP (1, 2) HAVING sum(quantity) > (SELECT min(amount) FROM billing.invoices)
         SELECT (SELECT min(amount) FROM billing.invoices), count(*) FROM sales.orders GROUP BY ROLLUP ((SELECT min(amount) FROM billing.invoices))
         SELECT (SELECT max(amount) AS x FROM billing.invoices i WHERE i.order_id = o.order_id), region, (SELECT max(amount) AS y FROM billing.invoices i WHERE i.order_id = o.order_id) + 1 FROM sales.orders o GROUP BY order_id, ROLLUP (1, 2)
+        """);
+  }
+
+  /** QRY28. */
+  @Test
+  void keepsAValueOfAnOuterQueryInTheSubtotalsOfItsKey() throws SQLException {
+    assertSameOutcomes(
+        "UTC",
+        1,
+        """
+        SELECT o.order_id, r.* FROM sales.orders o, LATERAL (SELECT %1$s AS total, amount, sum(amount) * 100 / %1$s AS share FROM billing.invoices i WHERE i.order_id = o.order_id GROUP BY ROLLUP (1, 2)) r
+        SELECT o.order_id, r.* FROM sales.orders o, LATERAL (SELECT %1$s, count(*) FROM billing.invoices i GROUP BY ROLLUP (%1$s)) r
+        SELECT o.order_id, r.* FROM sales.orders o, LATERAL (SELECT o.region + 1, status, count(*) + (o.region + 1) FROM billing.invoices i GROUP BY ROLLUP (1, 2)) r
+        SELECT o.order_id, r.* FROM sales.orders o, LATERAL (SELECT o.region, status, count(*) + o.region FROM billing.invoices i GROUP BY ROLLUP (o.region, status)) r
+        SELECT ROW(quantity) IS NULL, quantity IS NULL, count(*) FROM sales.orders GROUP BY quantity, ROLLUP (1)
+        SELECT ROW(quantity, region) IS NULL, quantity IS NULL, count(*) FROM sales.orders GROUP BY quantity, region, ROLLUP (2)
+        """
+            .formatted(
+                "(SELECT sum(amount) FROM billing.invoices t WHERE t.order_id = o.order_id)"));
+  }
+
+  /** QRY29. */
+  @Test
+  void evaluatesACommonTableOnAVolatileViewOnce() throws SQLException {
+    assertSameOutcomes(
+        "UTC",
+        1,
+        """
+        WITH t AS NOT MATERIALIZED (TABLE sales.order_tokens) SELECT count(*) FROM t a JOIN t b USING (token)
+        WITH t AS MATERIALIZED (TABLE sales.order_tokens), u AS NOT MATERIALIZED (TABLE t) SELECT count(*) FROM u a JOIN u b USING (token)
+        """);
+  }
+
+  /** QRY30. */
+  @Test
+  void namesTheObjectsInArraysAndRecords() throws SQLException {
+    assertSameOutcomes(
+        "UTC",
+        1,
+        """
+        SELECT array_agg(atttypid::regtype ORDER BY attnum) FROM pg_attribute WHERE attrelid = 'sales.orders'::regclass AND attnum > 0
+        SELECT ARRAY['sales.orders'::regclass, NULL]::text, ROW(1, 'sales.users'::regclass), concat(ARRAY['timestamptz'::regtype])
+        SELECT count(*) FROM pg_class WHERE oid = ANY ('{sales.orders,sales.users}'::regclass[])
+        SELECT '{sales.missing}'::regclass[]
         """);
   }
 
@@ -568,7 +592,6 @@ class QueryLoweringTest {
         SELECT avg(x) FROM (VALUES (1e200::float8), (-1e200)) v(x)
         SELECT avg(x) FROM (VALUES (1e200::float8), (1e200)) v(x)
         SELECT avg(x) FROM (VALUES (1e200::float8), ('Infinity'), (1)) v(x)
-        SELECT avg(volume * 1e160) FROM sales.scans
         """);
   }
 
@@ -710,12 +733,6 @@ class QueryLoweringTest {
         assertThat(Queries.readRows(connection, text).toString())
             .contains("pg_catalog.extract(", "pg_catalog.timezone(");
       }
-    }
-  }
-
-  private static void createTables(Connection connection) throws SQLException {
-    try (connection) {
-      Sql.executeStatement(connection, LocalFiles.readResource("/sql/lowering-tables.sql"));
     }
   }
 

@@ -1,0 +1,13 @@
+# QRY29: NOT MATERIALIZED evaluated a volatile backend view once per reference
+
+**Found by.** Independent testing of the SQL fixes, by comparison with PostgreSQL 18.6.
+
+**Symptom.** The self-join of such a common table on the view's `random()` column was empty.
+
+**Cause.** The hint was ignored only for a volatile function that Shunter can see.
+
+**Fix.** It is also ignored for a common table that reads a relation whose rows are not stored.
+
+**Cost.** Filters do not reach a backend's view through a common table that is used twice. Not measured.
+
+**Test.** `QueryLoweringTest.evaluatesACommonTableOnAVolatileViewOnce`, and `GeneratedViewQueryTest`.

@@ -5,6 +5,7 @@
     <skipping><optimize_skip_unused_shards>1</optimize_skip_unused_shards></skipping>
     <shard><max_rows_to_read>100000</max_rows_to_read><read_overflow_mode>break</read_overflow_mode></shard>
     <read_only_shard><profile>shard</profile><readonly>1</readonly></read_only_shard>
+    <merge_join><join_algorithm>full_sorting_merge</join_algorithm><readonly>1</readonly></merge_join>
   </profiles>
   <users>
     <default><password/><profile>default</profile></default>
@@ -15,5 +16,6 @@
     <skipping><password/><profile>skipping</profile></skipping>
     <shard><password/><profile>shard</profile></shard>
     <read_only_shard><password/><profile>read_only_shard</profile></read_only_shard>
+    <merge_join><password/><profile>merge_join</profile></merge_join>
   </users>
 </clickhouse>

@@ -21,6 +21,9 @@
         <replica><host>127.0.0.1</host><port>%5$d</port><user>read_only</user></replica>
       </shard>
     </mixed>
+    <merge_join>
+      <shard><replica><host>127.0.0.1</host><port>%4$d</port><user>merge_join</user></replica></shard>
+    </merge_join>
     <limited>
       <shard><replica><host>127.0.0.1</host><port>%4$d</port><user>read_only_shard</user></replica></shard>
     </limited>

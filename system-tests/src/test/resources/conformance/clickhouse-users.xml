@@ -82,5 +82,16 @@
       <databases><searched><t><filter>id IN (SELECT id FROM searched.notes WHERE hasAllTokens(body, 'late'))</filter></t></searched></databases>
     </searching_without_policies>
     <read_only_direct_join><password/><profile>read_only_direct_join</profile></read_only_direct_join>
+    <merge_policy>
+      <password/>
+      <profile>default</profile>
+      <databases><guarded><merged><filter>k = 2</filter></merged></guarded></databases>
+    </merge_policy>
+    <unlisted_merge_policy>
+      <password/>
+      <profile>default</profile>
+      <grants><query>GRANT SELECT ON guarded.*</query></grants>
+      <databases><guarded><merged><filter>k = 2</filter></merged></guarded></databases>
+    </unlisted_merge_policy>
   </users>
 </clickhouse>

@@ -1,5 +1,6 @@
 package dev.shunter.systemtest.conformance;
 
+import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -191,9 +192,8 @@ final class ClickHouseClusterTest {
     }
   }
 
-  /** Without earlier definitions of the shards' tables, a discovery waits for 30 seconds. */
+  /** REL23: there are no earlier definitions of the shards' tables. */
   @Test
-  @KnownBug(id = "REL23", symptom = "TimeoutException")
   void completesTheFirstDiscoveryWhileAShardIsFrozen() throws Exception {
     try {
       servers.get(1).getProcess().signalTree("STOP");
@@ -400,6 +400,35 @@ final class ClickHouseClusterTest {
     }
   }
 
+  /** REL22. */
+  @Test
+  void servesAShardWhoseProfileLacksTheHashJoin() throws Exception {
+    executeOn(0, "CREATE TABLE @.d2 AS @.d ENGINE = Distributed(merge_join, @, t)");
+    executeOn(1, "INSERT INTO @.t VALUES (1, 1)");
+    try (ConnectorHarness own = createHarness("default")) {
+      assertThat(own.readRows("SELECT k FROM d2")).containsExactly("1");
+    }
+  }
+
+  /** KA24: "origin" shows the server that answers, and has as many rows on both. */
+  @Test
+  void returnsToTheFirstHostOnceItHasCaughtUp() throws Exception {
+    executeOnAll("CREATE TABLE @.origin (k Int32) ORDER BY k");
+    executeOn(1, "INSERT INTO @.origin VALUES (1)");
+    executeOn(2, "INSERT INTO @.origin VALUES (2)", "INSERT INTO @.t VALUES (1, 1)");
+    Map<String, Object> standby = Map.of("host", HOST, "port", servers.get(2).getAddress().port());
+    try (ConnectorHarness own = createHarness(Map.of("port", servers.get(1).getAddress().port(), "failover_hosts", List.of(standby)))) {
+      servers.get(1).getProcess().kill();
+      own.getConnector().checkNewConnection();
+      servers.get(1).start();
+      assertThat(waitUntilFirstHostAnswers(own, Duration.ofSeconds(5))).as("without the row of t").isFalse();
+      executeOn(1, "INSERT INTO @.t VALUES (1, 1)");
+      assertThat(waitUntilFirstHostAnswers(own, Duration.ofSeconds(40))).isTrue();
+    } finally {
+      stopServers();
+    }
+  }
+
   /** KA4. */
   @Test
   void noticesALightweightUpdateOnARemoteShard() throws Exception {
@@ -432,6 +461,24 @@ final class ClickHouseClusterTest {
       assertThat(count.readRows(session)).containsExactly("2");
       session.verifySnapshot();
     }
+  }
+
+  private static boolean waitUntilFirstHostAnswers(ConnectorHarness own, Duration timeout) throws InterruptedException {
+    long startNanos = System.nanoTime();
+    while (System.nanoTime() - startNanos < timeout.toNanos()) {
+      own.getConnector().checkHealth();
+      try {
+        if (own.readRows("SELECT k FROM origin").equals(List.of("1"))) {
+          return true;
+        }
+      } catch (SqlException exception) {
+        // Each server has its own UUID for the table, and a change of host restarts the query.
+        assertThat(exception.getState()).isEqualTo(SqlState.SERIALIZATION_FAILURE);
+        own.discoverTables();
+      }
+      Thread.sleep(100);
+    }
+    return false;
   }
 
   private void createReadOnlyShard() throws Exception {

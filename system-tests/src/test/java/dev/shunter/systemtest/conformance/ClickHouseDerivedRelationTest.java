@@ -1,5 +1,8 @@
 package dev.shunter.systemtest.conformance;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import org.junit.jupiter.params.provider.CsvSource;
+import dev.shunter.core.catalog.UnservedRelation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shunter.core.connector.BackendSession;
@@ -94,9 +97,8 @@ final class ClickHouseDerivedRelationTest extends ClickHouseFixture {
     }
   }
 
-  /** The direct algorithm joins only with a dictionary or a key-value table. */
+  /** REL22: the direct algorithm joins only with a dictionary or a key-value table. */
   @Test
-  @KnownBug(id = "REL22", symptom = "relation \"d\" does not exist")
   void servesADistributedTableIfTheProfileFixesTheDirectJoin() throws Exception {
     servesADistributedTableWithoutHashJoinsInTheProfile("read_only_direct_join");
   }
@@ -174,5 +176,87 @@ final class ClickHouseDerivedRelationTest extends ClickHouseFixture {
     try (ConnectorHarness own = createHarness(Map.of())) {
       assertThat(own.readRows("SELECT count(*) FROM merged")).containsExactly("2");
     }
+  }
+
+  /** REL5: only the sums of the key 2 are all zero. */
+  @ParameterizedTest
+  @CsvSource({"default, merged", "read_only, merged", "default, materialized", "read_only, materialized", "default, sharded", "unprivileged, sharded", "default, nested"})
+  void keepsARowWhoseUndeclaredSumIsNotZero(String user, String relation) throws Exception {
+    createPartialSums();
+    try (ConnectorHarness own = createHarness(Map.of("user", user))) {
+      assertThat(own.readRows("SELECT DISTINCT k, a FROM " + relation + " ORDER BY k")).containsExactly("1|0", "3|1");
+      assertThat(own.readRows("SELECT count(DISTINCT r.k) FROM t JOIN " + relation + " r ON r.a = t.a")).containsExactly("2");
+    }
+  }
+
+  /** REL5. */
+  @Test
+  void refusesUndeclaredSumsOnShardsForAReadOnlyUser() throws Exception {
+    createPartialSums();
+    executeStatements(
+        "CREATE TABLE @.labelled (k Int32, bucket Int32, a Int32, ignored Int32, label String) ENGINE = SummingMergeTree(a) ORDER BY (k, bucket)",
+        "CREATE TABLE @.complete (k Int32, a Int32) ENGINE = Distributed(local_shards, @, labelled)");
+    try (ConnectorHarness own = createHarness(Map.of("user", "read_only"))) {
+      assertThat(own.getConnector().discoverRelations(RelationFilter.ALL).unservedRelations())
+          .allMatch(relation -> relation.toString().contains("`b`"))
+          .extracting(UnservedRelation::name)
+          .containsExactlyInAnyOrder("sharded", "nested");
+    }
+  }
+
+  /** REL5. */
+  @ParameterizedTest
+  @ValueSource(strings = {"Merge(@, '^t$')", "Distributed(local_shards, @, t)"})
+  void noticesANewUndeclaredSum(String engine) throws Exception {
+    createDatabase(
+        "CREATE TABLE @.t (k Int32, a Int32) ENGINE = SummingMergeTree ORDER BY k",
+        "CREATE TABLE @.above AS @.t ENGINE = " + engine);
+    try (ConnectorHarness own = createHarness(Map.of())) {
+      executeStatements("ALTER TABLE @.t ADD COLUMN b Int32", "INSERT INTO @.t VALUES (1, 0, 1)");
+      String query = "SELECT DISTINCT k FROM above";
+      assertThatThrownBy(() -> own.readRows(query)).hasMessageContaining("has changed");
+      assertThat(own.discoverTables().readRows(query)).containsExactly("1");
+    }
+  }
+
+  /** REL19: a scan of the merged tables would not apply the policy of the Merge table. */
+  @ParameterizedTest
+  @ValueSource(strings = {"merge_policy", "unlisted_merge_policy"})
+  void neverBypassesTheRowPolicyOfAMergeTable(String user) throws Exception {
+    executeStatements(
+        "CREATE DATABASE IF NOT EXISTS guarded ENGINE = Atomic",
+        "CREATE OR REPLACE TABLE guarded.t (k Int32) ORDER BY k AS SELECT 1",
+        "CREATE OR REPLACE TABLE guarded.input_old AS guarded.t ENGINE = Distributed(local_shards, guarded, t)",
+        "CREATE OR REPLACE TABLE guarded.input_new (k Int32) ENGINE = ReplacingMergeTree ORDER BY k",
+        "CREATE OR REPLACE TABLE guarded.merged AS guarded.t ENGINE = Merge(guarded, '^input_')");
+    try (ConnectorHarness own = createHarness(Map.of("user", user, "database", "guarded"))) {
+      assertThat(own.getConnector().discoverRelations(RelationFilter.ALL).unservedRelations())
+          .singleElement().asString().contains("merged", "row policy");
+    }
+  }
+
+  /** USER20. */
+  @Test
+  void findsARelationThatIsNewerThanTheDiscovery() throws Exception {
+    createDatabase();
+    try (ConnectorHarness own = createHarness(Map.of("user", "read_only"))) {
+      executeStatement("CREATE TABLE @.added (k Int32) ORDER BY k");
+      assertThat(own.getConnector().mayHaveRelation(ConformanceData.BACKEND, "added")).isTrue();
+      assertThat(own.getConnector().mayHaveRelation(ConformanceData.BACKEND, "it's")).isFalse();
+      assertThat(own.getConnector().mayHaveRelation("other", "added")).isFalse();
+    }
+  }
+
+  private void createPartialSums() throws Exception {
+    createDatabase(
+        "CREATE TABLE @.t (k Int32, a Int32, b Int32) ENGINE = SummingMergeTree ORDER BY k",
+        "SYSTEM STOP MERGES @.t",
+        "INSERT INTO @.t VALUES (1, 5, 1), (2, 3, 1), (3, 1, 1)",
+        "INSERT INTO @.t VALUES (1, -5, 1), (2, -3, -1)",
+        "CREATE TABLE @.input (k Int32, a Int32) ENGINE = Null",
+        "CREATE MATERIALIZED VIEW @.materialized TO @.t AS SELECT k, a FROM @.input",
+        "CREATE TABLE @.merged AS @.input ENGINE = Merge(@, '^t$')",
+        "CREATE TABLE @.sharded AS @.input ENGINE = Distributed(local_shards, @, t)",
+        "CREATE TABLE @.nested AS @.input ENGINE = Merge(@, '^sharded$')");
   }
 }

@@ -6,8 +6,14 @@
 
 **Cause.** The definition is verified after the statement, when the original table is back.
 
-**Fix.** None. `FROM t UUID` is ignored, and no virtual column identifies a table. A subquery on `system.tables` only narrows the interval, and cost 70% of a look-up
-([measurements](clickhouse-snapshot-cuts.md#closing-the-undetected-changes)). Reading all columns of every table would close it.
+**Fix.** None. These attempts were run on 26.7:
+
+- Noticing the exchange afterwards. All columns of `system.tables` and `system.parts` are equal before and after two exchanges.
+- Checking inside the statement. `FROM t UUID` is ignored, and no virtual column identifies a table. Each subquery resolves the name anew: with an exchange during a `sleep`, two subqueries of one statement read different tables.
+  So a subquery on `system.tables` or an `EXPLAIN` only narrows the interval ([its cost](clickhouse-snapshot-cuts.md#closing-the-undetected-changes)).
+- Reading the other columns only under FINAL. Neither `indexHint(ignore(*))` nor an unused `ignore(*)` in a subquery keeps the row.
+- Reading all columns of every table. That keeps the row, but on 10 million rows of 11 integers, on one thread of a loaded machine, a sum took 707 ms instead of 57, and a count 715 ms instead of 4.
+  Every query would pay that, and a read-only user would still read a `ReplacingMergeTree` without FINAL.
 
 **Cost.** None.
 

@@ -6,8 +6,9 @@
 
 **Cause.** Two equal readings prove a common moment only if no token recurs, and an emptied table has its former token.
 
-**Fix.** None. ClickHouse shows no counter of a table's inserts, and inactive parts vanish with their partition. The server's counter of statements needs a grant
-that is optional, and any DDL in any database would then delay every query.
+**Fix.** None is possible with the required grants. ClickHouse takes the snapshots of two tables one after the other, also within one statement, and has no lock for readers.
+After an insert and a `DROP PARTITION`, all columns of `system.tables` and `system.parts` are as before (compared on 26.7). So a writer can make every statement return what it returns for two tables that were always empty,
+for which the same answer is right and promised. More readings only demand more steps of that writer. The server's counter of statements needs an optional grant, and misses rows that expire or collapse.
 
 **Cost.** None.
 

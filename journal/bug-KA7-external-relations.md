@@ -6,8 +6,9 @@
 
 **Cause.** ClickHouse has no snapshot of another system, and shows no version of its data.
 
-**Fix.** None. No reading can prove a common moment with rows whose changes are invisible, except for one such read while all other tables are unchanged.
-Requiring that would fail the queries that `external_tables` exists to serve. `Buffer`, `Join` and `EmbeddedRocksDB` tables do have that rule.
+**Fix.** None is possible but a refusal of queries that are promised. Two reads of invisible changes return the same rows whether or not those rows ever existed together, so no protocol can tell the cases apart.
+One such read is provable only if all other tables stay unchanged around it, as for `Buffer`, `Join` and `EmbeddedRocksDB` tables. That rule would fail every long query with a `dictGet` beside inserts,
+and `external_tables` exists to switch it off. These relations are like another backend, with which no common snapshot is promised either.
 
 **Cost.** None.
 

@@ -7,7 +7,8 @@
 **Cause.** ClickHouse cannot keep a snapshot between statements. A shard's pin does not check its parts, so the final reading cannot tell whether a merge preceded the statement.
 
 **Fix.** None. A pin that fails on shards would allow later merges, but a failure on one shard ended another shard's clickhouse-local within 26 statements,
-in each of eight runs under four settings of connections.
+in each of eight runs under four settings of connections. The sandbox survives that (KA9), but a shard that runs as clickhouse-local 26.7 elsewhere would end under plain inserts.
+The pin would also be evaluated only on rows that pass the filter, so it could not notice a merge that removed them. `version_columns` avoids the conflict.
 
 **Cost.** None.
 

@@ -8,8 +8,8 @@
 
 **Fix.** The statement assigns `join_algorithm = 'hash'`. If the profile fixes another algorithm, the join has a key and an empty `IN` list, under which no row is read either.
 An equality with a constant that no row has read the whole table.
-Still open: a read-only profile with only `direct`, or a read-only profile on a shard that lacks `hash`.
+If a shard rejects the join, the discovery tries the one with a key, and then `cluster()`, which also serves a profile with only `direct`. That function needs a grant; without it, no statement reaches the shards' definitions.
 
 **Cost.** Not measured.
 
-**Test.** `ClickHouseDerivedRelationTest.servesADistributedTableWithoutHashJoinsInTheProfile`. `servesADistributedTableIfTheProfileFixesTheDirectJoin` is expected to fail.
+**Test.** `ClickHouseDerivedRelationTest.servesADistributedTableWithoutHashJoinsInTheProfile`.  `servesADistributedTableIfTheProfileFixesTheDirectJoin` and `ClickHouseClusterTest.servesAShardWhoseProfileLacksTheHashJoin`.

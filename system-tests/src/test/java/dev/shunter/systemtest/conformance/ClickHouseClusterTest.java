@@ -1,6 +1,5 @@
 package dev.shunter.systemtest.conformance;
 
-import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -18,10 +17,10 @@ import dev.shunter.sandbox.process.PortAllocator;
 import dev.shunter.sandbox.support.LocalFiles;
 import dev.shunter.systemtest.conformance.ConnectorHarness.BoundFragment;
 import dev.shunter.systemtest.support.SharedFixtures;
-import dev.shunter.testing.KnownBug;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -417,11 +416,16 @@ final class ClickHouseClusterTest {
     executeOn(1, "INSERT INTO @.origin VALUES (1)");
     executeOn(2, "INSERT INTO @.origin VALUES (2)", "INSERT INTO @.t VALUES (1, 1)");
     Map<String, Object> standby = Map.of("host", HOST, "port", servers.get(2).getAddress().port());
-    try (ConnectorHarness own = createHarness(Map.of("port", servers.get(1).getAddress().port(), "failover_hosts", List.of(standby)))) {
+    try (ConnectorHarness own =
+        createHarness(
+            Map.of(
+                "port", servers.get(1).getAddress().port(), "failover_hosts", List.of(standby)))) {
       servers.get(1).getProcess().kill();
       own.getConnector().checkNewConnection();
       servers.get(1).start();
-      assertThat(waitUntilFirstHostAnswers(own, Duration.ofSeconds(5))).as("without the row of t").isFalse();
+      assertThat(waitUntilFirstHostAnswers(own, Duration.ofSeconds(5)))
+          .as("without the row of t")
+          .isFalse();
       executeOn(1, "INSERT INTO @.t VALUES (1, 1)");
       assertThat(waitUntilFirstHostAnswers(own, Duration.ofSeconds(40))).isTrue();
     } finally {
@@ -463,7 +467,8 @@ final class ClickHouseClusterTest {
     }
   }
 
-  private static boolean waitUntilFirstHostAnswers(ConnectorHarness own, Duration timeout) throws InterruptedException {
+  private static boolean waitUntilFirstHostAnswers(ConnectorHarness own, Duration timeout)
+      throws InterruptedException {
     long startNanos = System.nanoTime();
     while (System.nanoTime() - startNanos < timeout.toNanos()) {
       own.getConnector().checkHealth();

@@ -1,17 +1,16 @@
 package dev.shunter.systemtest.conformance;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import org.junit.jupiter.params.provider.CsvSource;
-import dev.shunter.core.catalog.UnservedRelation;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.shunter.core.catalog.UnservedRelation;
 import dev.shunter.core.connector.BackendSession;
 import dev.shunter.core.connector.RelationFilter;
-import dev.shunter.testing.KnownBug;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Views, Merge tables and Distributed tables, whose shards the server reads in-process. */
@@ -180,12 +179,24 @@ final class ClickHouseDerivedRelationTest extends ClickHouseFixture {
 
   /** REL5: only the sums of the key 2 are all zero. */
   @ParameterizedTest
-  @CsvSource({"default, merged", "read_only, merged", "default, materialized", "read_only, materialized", "default, sharded", "unprivileged, sharded", "default, nested"})
+  @CsvSource({
+    "default, merged",
+    "read_only, merged",
+    "default, materialized",
+    "read_only, materialized",
+    "default, sharded",
+    "unprivileged, sharded",
+    "default, nested"
+  })
   void keepsARowWhoseUndeclaredSumIsNotZero(String user, String relation) throws Exception {
     createPartialSums();
     try (ConnectorHarness own = createHarness(Map.of("user", user))) {
-      assertThat(own.readRows("SELECT DISTINCT k, a FROM " + relation + " ORDER BY k")).containsExactly("1|0", "3|1");
-      assertThat(own.readRows("SELECT count(DISTINCT r.k) FROM t JOIN " + relation + " r ON r.a = t.a")).containsExactly("2");
+      assertThat(own.readRows("SELECT DISTINCT k, a FROM " + relation + " ORDER BY k"))
+          .containsExactly("1|0", "3|1");
+      assertThat(
+              own.readRows(
+                  "SELECT count(DISTINCT r.k) FROM t JOIN " + relation + " r ON r.a = t.a"))
+          .containsExactly("2");
     }
   }
 
@@ -231,7 +242,9 @@ final class ClickHouseDerivedRelationTest extends ClickHouseFixture {
         "CREATE OR REPLACE TABLE guarded.merged AS guarded.t ENGINE = Merge(guarded, '^input_')");
     try (ConnectorHarness own = createHarness(Map.of("user", user, "database", "guarded"))) {
       assertThat(own.getConnector().discoverRelations(RelationFilter.ALL).unservedRelations())
-          .singleElement().asString().contains("merged", "row policy");
+          .singleElement()
+          .asString()
+          .contains("merged", "row policy");
     }
   }
 

@@ -55,6 +55,15 @@ final class ClickHouseConnector implements Connector {
   }
 
   @Override
+  public boolean mayHaveRelation(String schema, String name) {
+    return schema.equals(client.getBackendName()) && catalog.hasRelation(name);
+  }
+
+  ClickHouseClient getClient() {
+    return client;
+  }
+
+  @Override
   public @Nullable PreparedFragment prepareFragment(PlanNode fragment) {
     ServerSettings settings = client.getSettings();
     if (!settings.allowsPushdown() && !(fragment instanceof PlanNode.Scan)) {

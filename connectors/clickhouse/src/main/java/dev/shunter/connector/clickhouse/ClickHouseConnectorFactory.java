@@ -21,6 +21,7 @@ public final class ClickHouseConnectorFactory implements ConnectorFactory<ClickH
     return FailoverConnector.createConnector(
         backendName,
         configuration.createEndpoints(),
-        endpoint -> new ClickHouseConnector(backendName, endpoint, configuration));
+        endpoint -> new ClickHouseConnector(backendName, endpoint, configuration),
+        new ClickHouseFailbackPolicy(configuration.database()));
   }
 }

@@ -100,6 +100,14 @@ public final class ClickHouseCatalog {
     return new Discovery(tables, unservedRelations);
   }
 
+  /** Tests whether the database has a relation {@code name} that the user may see. */
+  public boolean hasRelation(String name) {
+    String query =
+        "SELECT '' FROM system.tables WHERE database = %s AND name = %s"
+            .formatted(quoteText(declarations.database()), quoteText(name));
+    return !client.queryTexts(query, 1).isEmpty();
+  }
+
   private Table createTable(
       TableDefinition definition,
       List<Row> columns,
@@ -157,12 +165,16 @@ public final class ClickHouseCatalog {
                     .filter(row -> !row.getString(3).isEmpty())
                     .map(row -> row.getString(1))
                     .collect(Collectors.toSet()),
+                UndeclaredSums.createShardFilters(definition, resolver, client.getSettings()),
                 accesses,
                 definition.createSource(Aspect.COLUMNS),
                 sources.canListRowPolicies()));
   }
 
-  /** Formats a subquery with the rows of a Merge table, which has FINAL only where it is needed. */
+  /**
+   * Formats a subquery with the rows of a Merge table or a materialized view, which has FINAL only
+   * where it is needed.
+   */
   private static String formatSeparateScans(
       TableDefinition merge, List<Row> columns, TableResolver resolver) {
     StringJoiner union = new StringJoiner(" UNION ALL ", "(", ")");

@@ -4,10 +4,12 @@ import static java.util.Objects.requireNonNull;
 
 import dev.shunter.connector.clickhouse.snapshot.Source;
 import dev.shunter.connector.clickhouse.snapshot.SourceAccess;
+import dev.shunter.connector.clickhouse.snapshot.TableName;
 import dev.shunter.connector.sql.SqlTable;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.connector.RangeCopies;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +19,8 @@ import org.jspecify.annotations.Nullable;
  * @param hasExactIndex whether ClickHouse counts its rows correctly from the primary index alone
  * @param computedColumns those with a default expression, which ClickHouse may evaluate on each
  *     read
+ * @param shardFilters the conditions that make the tables on shards read their {@link
+ *     UndeclaredSums}
  * @param sources everything that its rows depend on
  * @param columnDefinition what a scan of all columns also depends on, since it may stand for {@code
  *     *}
@@ -27,6 +31,7 @@ public record ClickHouseTable(
     boolean hasExactIndex,
     TablePruning pruning,
     Set<String> computedColumns,
+    Map<TableName, String> shardFilters,
     List<SourceAccess> sources,
     Source.Definition columnDefinition,
     boolean canListRowPolicies)

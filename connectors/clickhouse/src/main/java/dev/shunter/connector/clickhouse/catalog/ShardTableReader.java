@@ -13,6 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +23,9 @@ import org.jspecify.annotations.Nullable;
 final class ShardTableReader {
   /** Shorter than the time for which a query waits for a discovery after a schema change. */
   private static final long REFRESH_TIMEOUT_MILLIS = 2_000;
+
+  /** Without earlier definitions, a discovery waits until the shards are silent for this long. */
+  private static final long SILENCE_TIMEOUT_MILLIS = 4_000;
 
   private static final int MAXIMUM_TABLE_COUNT = 10_000;
 
@@ -52,8 +56,10 @@ final class ShardTableReader {
       throw createTimeout(cluster);
     }
     // The reads of a cluster are sequential, so that a frozen shard blocks only one statement.
+    AtomicBoolean hasResponse = new AtomicBoolean();
     CompletableFuture<ShardTables> read =
-        previousRead.handleAsync((_, _) -> refreshTables(distributed), Thread::startVirtualThread);
+        previousRead.handleAsync(
+            (_, _) -> refreshTables(distributed, hasResponse), Thread::startVirtualThread);
     lastReadByCluster.put(cluster, read);
     if (isClusterBusy) {
       throw createTimeout(cluster);
@@ -63,7 +69,9 @@ final class ShardTableReader {
             || (previousRead.isCompletedExceptionally()
                 && previousRead.exceptionNow() instanceof BackendUnavailableException);
     try {
-      return hasTimeout ? read.get(REFRESH_TIMEOUT_MILLIS, MILLISECONDS) : read.get();
+      return hasTimeout
+          ? read.get(REFRESH_TIMEOUT_MILLIS, MILLISECONDS)
+          : waitWhileResponding(read, hasResponse);
     } catch (ExecutionException exception) {
       throw exception.getCause() instanceof RuntimeException cause
           ? cause
@@ -76,9 +84,24 @@ final class ShardTableReader {
     }
   }
 
-  private ShardTables refreshTables(TableDefinition distributed) {
+  private static ShardTables waitWhileResponding(
+      CompletableFuture<ShardTables> read, AtomicBoolean hasResponse)
+      throws ExecutionException, InterruptedException, TimeoutException {
+    while (true) {
+      try {
+        return read.get(SILENCE_TIMEOUT_MILLIS, MILLISECONDS);
+      } catch (TimeoutException exception) {
+        if (!hasResponse.getAndSet(false)) {
+          throw exception;
+        }
+      }
+    }
+  }
+
+  private ShardTables refreshTables(TableDefinition distributed, AtomicBoolean hasResponse) {
     try {
-      ShardTables tables = ShardTables.readFromShards(client, distributed);
+      ShardTables tables =
+          ShardTables.readFromShards(client, distributed, () -> hasResponse.set(true));
       tablesByEngineClause.put(distributed.engineClause(), tables);
       return tables;
     } catch (SqlException exception) {

@@ -22,17 +22,42 @@ import java.util.stream.Stream;
  * @param ignoredSettings those that a shard's user may not change, although statements need it
  */
 record ShardTables(
-    List<TableDefinition> definitions, boolean isReplicaChoiceRandom, Set<String> ignoredSettings) {
+    List<TableDefinition> definitions,
+    boolean isReplicaChoiceRandom,
+    Set<String> ignoredSettings,
+    ShardJoin join) {
   /** Random load balancing chooses the same of two replicas this often in 1 of 32,768 cases. */
   private static final int RANDOM_READING_COUNT = 16;
 
-  static ShardTables readFromShards(ClickHouseClient client, TableDefinition distributed) {
+  /**
+   * @param responseListener runs after each response of all shards
+   */
+  static ShardTables readFromShards(
+      ClickHouseClient client, TableDefinition distributed, Runnable responseListener) {
+    List<ShardJoin> joins = ShardJoin.listCandidates(client.getSettings());
+    for (ShardJoin join : joins.subList(0, joins.size() - 1)) {
+      try {
+        return readFromShards(client, distributed, join, responseListener);
+      } catch (SqlException exception) {
+        if (!String.valueOf(exception.getMessage()).contains(ShardJoin.UNSUPPORTED_ERROR + ": ")) {
+          throw exception;
+        }
+      }
+    }
+    return readFromShards(client, distributed, joins.getLast(), responseListener);
+  }
+
+  private static ShardTables readFromShards(
+      ClickHouseClient client,
+      TableDefinition distributed,
+      ShardJoin join,
+      Runnable responseListener) {
     Set<String> ignoredSettings = new HashSet<>();
     String query =
         "SELECT _shard.*, %s FROM %s%s"
             .formatted(
                 Source.ScannedParts.REPLICA,
-                formatShardJoin(
+                join.formatFromClause(
                     distributed,
                     formatTableQuery(distributed, TableDefinition.SELECT_LIST),
                     client.getSettings()),
@@ -40,15 +65,18 @@ record ShardTables(
     int readingCount = client.getSettings().isReplicaChoiceStable() ? 1 : RANDOM_READING_COUNT;
     List<Row> rows = new ArrayList<>();
     for (int index = 0; index < readingCount; index++) {
-      ignoredSettings.addAll(readIgnoredSettings(client, distributed));
+      ignoredSettings.addAll(readIgnoredSettings(client, distributed, join));
+      responseListener.run();
       rows.addAll(client.queryTexts(query, TableDefinition.COLUMN_COUNT + 1));
+      responseListener.run();
     }
     long replicaCount =
         rows.stream().map(row -> row.getString(TableDefinition.COLUMN_COUNT)).distinct().count();
     return new ShardTables(
         rows.stream().map(TableDefinition::parseRow).distinct().toList(),
         replicaCount * readingCount > rows.size(),
-        Set.copyOf(ignoredSettings));
+        Set.copyOf(ignoredSettings),
+        join);
   }
 
   /** Tests whether a shard may prune, or evaluate a condition, by its own profile. */
@@ -62,10 +90,10 @@ record ShardTables(
 
   /** A shard silently ignores the settings that its user may not change. */
   private static List<String> readIgnoredSettings(
-      ClickHouseClient client, TableDefinition distributed) {
+      ClickHouseClient client, TableDefinition distributed, ShardJoin join) {
     String query =
         "SELECT _shard.name FROM "
-            + formatShardJoin(
+            + join.formatFromClause(
                 distributed, ServerSettings.formatIgnoredSettingsQuery(), client.getSettings())
             + client.getSettings().getOverrideClause();
     List<String> names = client.queryTexts(query, 1).stream().map(row -> row.getString(0)).toList();
@@ -93,7 +121,7 @@ record ShardTables(
                 ServerSettings.formatIgnoredSettingsQuery());
     return new Source.ShardLayouts(
         distributed.name(),
-        formatShardJoin(distributed, query, settings),
+        join.formatFromClause(distributed, query, settings),
         Source.Assumption.createFingerprint(
             Stream.concat(
                 definitions.stream().map(table -> table.createSource(Aspect.LAYOUT).fingerprint()),
@@ -110,23 +138,5 @@ record ShardTables(
             arguments.get(1).isEmpty()
                 ? "has(currentSchemas(materialize(true)), database)"
                 : "database = " + quoteText(arguments.get(1)));
-  }
-
-  /**
-   * Each shard evaluates the right input of a join without GLOBAL, and reads no row of the left one
-   * under a false condition. Every algorithm but the hash join also needs a key.
-   *
-   * @param query must return a column {@code name}
-   */
-  private static String formatShardJoin(
-      TableDefinition distributed, String query, ServerSettings settings) {
-    return "%s AS _rows RIGHT JOIN (%s) AS _shard ON %s SETTINGS final = 0%s"
-        .formatted(
-            distributed.name().formatSql(),
-            query,
-            settings.canChooseJoinAlgorithm() || settings.hasHashJoin()
-                ? "0"
-                : "_rows._table = _shard.name AND _rows._table IN ()",
-            settings.canChooseJoinAlgorithm() ? ", join_algorithm = 'hash'" : "");
   }
 }

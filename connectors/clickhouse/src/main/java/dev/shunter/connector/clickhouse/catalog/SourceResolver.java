@@ -62,10 +62,36 @@ final class SourceResolver {
   }
 
   List<SourceAccess> findSources(TableDefinition relation) {
+    if (tables.needsSeparateScans(relation)) {
+      requireNoRowPolicy(relation);
+    }
     Traversal traversal = new Traversal(relation.name());
     traversal.addRelation(relation.name(), Route.DIRECT);
     traversal.addLayouts(relation);
     return List.copyOf(traversal.sources);
+  }
+
+  /**
+   * A scan of the targets omits the relation's policy, and has the user's in place of a definer's.
+   */
+  private void requireNoRowPolicy(TableDefinition relation) {
+    List<TableDefinition> relations = new ArrayList<>(List.of(relation));
+    if (relation.hasDefiner()) {
+      relations.addAll(tables.listTargets(relation));
+    }
+    for (TableDefinition table : relations) {
+      boolean mayHavePolicy =
+          !canListRowPolicies()
+              || policiesByTable.containsKey(table.name())
+              || policiesByTable.containsKey(new TableName(table.name().database(), ""));
+      if (mayHavePolicy && UnlistedPolicies.hasPolicy(client.createCatalogRunner(), table.name())) {
+        throw new SqlException(
+            SqlState.FDW_ERROR,
+            "FINAL needs separate scans of its tables, which the row policy of "
+                + table.name()
+                + " forbids; query those tables, or a view of them");
+      }
+    }
   }
 
   /** Tests whether a view or a row policy of {@code relation} may search a text index. */
@@ -190,13 +216,14 @@ final class SourceResolver {
 
   /** A materialized view does not pass a condition on parts to shards before FINAL. */
   private boolean isPinnedThroughTargets(TableDefinition relation) {
-    return switch (relation.engine()) {
-      case "Merge" -> !relation.isTableFunction() && !isPinnableMerge(relation);
-      case "MaterializedView" ->
-          tables.listTargets(relation).stream().anyMatch(TableResolver::isForwarding)
-              && tables.findRowMerging(relation) != RowMerging.NONE;
-      default -> false;
-    };
+    return tables.needsSeparateScans(relation)
+        || switch (relation.engine()) {
+          case "Merge" -> !relation.isTableFunction() && !isPinnableMerge(relation);
+          case "MaterializedView" ->
+              tables.listTargets(relation).stream().anyMatch(TableResolver::isForwarding)
+                  && tables.findRowMerging(relation) != RowMerging.NONE;
+          default -> false;
+        };
   }
 
   /** A Merge table applies a condition on its virtual columns only after FINAL. */
@@ -260,12 +287,14 @@ final class SourceResolver {
       } else {
         addStorage(relation, route);
       }
+      boolean isBypassed =
+          name.equals(root) && relation != null && tables.needsSeparateScans(relation);
       for (TableName target : List.of(name, new TableName(name.database(), ""))) {
         List<String> conditions = policiesByTable.getOrDefault(target, List.of());
         if (canListRowPolicies()) {
           addSource(
               new Source.RowPolicies(
-                  target, Source.Assumption.createFingerprint(conditions.stream())),
+                  target, Source.Assumption.createFingerprint(conditions.stream()), isBypassed),
               route);
         }
         for (String condition : conditions) {
@@ -273,7 +302,8 @@ final class SourceResolver {
         }
       }
       if (relation != null && !isExternal && !wasBelowDefiner && !canListRowPolicies()) {
-        Source.UnlistedPolicy policy = new Source.UnlistedPolicy(name, relation.engine());
+        Source.UnlistedPolicy policy =
+            new Source.UnlistedPolicy(name, relation.engine(), isBypassed);
         addSource(hasUnlistedDependency(policy) ? new Source.Untracked(name) : policy, route);
       }
       isBelowDefiner = wasBelowDefiner;
@@ -313,7 +343,8 @@ final class SourceResolver {
       }
       for (TableDefinition target : tables.listTargets(relation)) {
         if (!target.isTableFunction()) {
-          addSource(target.createSource(Aspect.ENGINE), route);
+          boolean isSummed = target.getRowMerging() == RowMerging.FINAL_WITH_ALL_COLUMNS;
+          addSource(target.createSource(isSummed ? Aspect.LAYOUT : Aspect.ENGINE), route);
         }
         addTargets(target, route);
       }

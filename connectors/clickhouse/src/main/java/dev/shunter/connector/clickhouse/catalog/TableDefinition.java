@@ -61,6 +61,16 @@ record TableDefinition(
       Pattern.compile(
           "CREATE MATERIALIZED VIEW %1$s\\.%1$s[^(]* TO %1$s\\.%1$s".formatted(IDENTIFIER));
 
+  private static final Pattern COLUMN_LIST =
+      Pattern.compile(
+          "CREATE TABLE %1$s\\.%1$s[^(]*\\((?<columns>.*?)\\) ENGINE = ".formatted(IDENTIFIER));
+  private static final Pattern SUMMING_ENGINE =
+      Pattern.compile("\\w*SummingMergeTree(.*?)(?: (?:PARTITION BY|PRIMARY KEY|ORDER BY) |$)");
+  private static final Pattern SUMMABLE_COLUMN =
+      Pattern.compile(
+          IDENTIFIER
+              + " (Nullable\\()?(U?Int\\d|B?Float|Decimal|Bool|\\w*AggregateFunction|Array|Nested|Map|Tuple)");
+
   /** Reads the relations of {@code database} that the user may see, by name. */
   static Map<String, TableDefinition> readDefinitions(ClickHouseClient client, String database) {
     Map<String, TableDefinition> definitions = new LinkedHashMap<>();
@@ -150,6 +160,37 @@ record TableDefinition(
     return isMergeTree() && !engine.matches("(Replicated|Shared)?MergeTree")
         ? RowMerging.FINAL
         : RowMerging.NONE;
+  }
+
+  /** Returns the names of the columns whose sums may decide whether FINAL keeps a row. */
+  List<String> listSummedColumns() {
+    Matcher columns = COLUMN_LIST.matcher(createStatement);
+    Matcher arguments =
+        SUMMING_ENGINE.matcher(engineClause.replaceAll("'(?:[^'\\\\]|\\\\.)*'", ""));
+    if (!arguments.lookingAt() || !columns.lookingAt()) {
+      return List.of();
+    }
+    List<String> declaredNames =
+        Pattern.compile(IDENTIFIER)
+            .matcher(arguments.group(1))
+            .results()
+            .map(name -> unquoteName(name.group()))
+            .toList();
+    return NativeType.splitArguments(columns.group("columns")).stream()
+        .map(column -> SUMMABLE_COLUMN.matcher(column.strip()))
+        .filter(Matcher::lookingAt)
+        .map(column -> unquoteName(column.group(1)))
+        .filter(
+            name -> listKeyExpressions(name).isEmpty() && !mayCompute(name) && !isEphemeral(name))
+        .filter(
+            name -> declaredNames.isEmpty() || declaredNames.contains(name) || name.contains("."))
+        .toList();
+  }
+
+  private boolean isEphemeral(String column) {
+    return Pattern.compile(Pattern.quote(quoteName(column)) + " [^`]* EPHEMERAL\\b")
+        .matcher(createStatement)
+        .find();
   }
 
   /** Returns the table that stores the rows of a materialized view. */

@@ -108,7 +108,10 @@ final class TableResolver {
       if (findDefinition(new TableName(arguments.get(1), arguments.get(2)))
           instanceof TableDefinition localShard) {
         return new ShardTables(
-            List.of(localShard), !client.getSettings().isReplicaChoiceStable(), Set.of());
+            List.of(localShard),
+            !client.getSettings().isReplicaChoiceStable(),
+            Set.of(),
+            ShardJoin.listCandidates(client.getSettings()).getFirst());
       }
       throw exception;
     }
@@ -252,14 +255,16 @@ final class TableResolver {
   }
 
   /**
-   * Tests whether {@code relation} is a Merge table that needs FINAL, and would pass it on to a
-   * table that rejects it.
+   * Tests whether the targets of {@code relation} must be read in its place: it lacks one of their
+   * summed columns, or is a Merge table that would pass FINAL on to a table that rejects it.
    */
   boolean needsSeparateScans(TableDefinition relation) {
-    return relation.engine().equals("Merge")
+    return relation.engine().matches("Merge|MaterializedView")
         && findRowMerging(relation) != RowMerging.NONE
-        && listTargets(relation).stream()
-            .anyMatch(target -> isForwarding(target) && findRowMerging(target) == RowMerging.NONE);
+        && (!UndeclaredSums.listColumns(relation, this).isEmpty()
+            || listTargets(relation).stream()
+                .anyMatch(
+                    target -> isForwarding(target) && findRowMerging(target) == RowMerging.NONE));
   }
 
   /** Runs a query of one text column, and returns false if it fails with {@code errorName}. */

@@ -47,8 +47,8 @@ final class CopiedTable {
         new Source.Grant(parts.name(), table.columns().stream().map(TableColumn::name).toList());
     policies =
         List.of(
-            new Source.RowPolicies(parts.name(), ""),
-            new Source.RowPolicies(new TableName(parts.name().database(), ""), ""));
+            new Source.RowPolicies(parts.name(), "", false),
+            new Source.RowPolicies(new TableName(parts.name().database(), ""), "", false));
     keyIndex = KeyLookup.hasUsableSortKey(table) ? KeyLookup.getKeyIndex(table) : null;
   }
 

@@ -14,6 +14,7 @@ import dev.shunter.connector.clickhouse.snapshot.Pin;
 import dev.shunter.connector.clickhouse.snapshot.SessionSnapshot.Restriction;
 import dev.shunter.connector.clickhouse.snapshot.Source;
 import dev.shunter.connector.clickhouse.snapshot.SourceAccess;
+import dev.shunter.connector.clickhouse.snapshot.TableName;
 import dev.shunter.connector.sql.SqlExpression;
 import dev.shunter.core.catalog.TableColumn;
 import dev.shunter.core.expression.ComparisonOperator;
@@ -47,6 +48,7 @@ public final class ScanTranslator {
   private final Map<String, List<String>> outerConditions = new HashMap<>();
   private final Set<String> statementSettings = new LinkedHashSet<>();
   private final Map<Source, String> viewFilters = new LinkedHashMap<>();
+  private final Map<TableName, String> shardFilters = new LinkedHashMap<>();
   private boolean hasShards;
   private @Nullable String sampleCondition;
 
@@ -180,7 +182,7 @@ public final class ScanTranslator {
   String formatSettingsClause() {
     StringJoiner clause = new StringJoiner(", ", " SETTINGS ", "").setEmptyValue("");
     statementSettings.forEach(clause::add);
-    StringJoiner filters = new StringJoiner(", ", "additional_table_filters = {", "}");
+    Map<TableName, String> filters = new LinkedHashMap<>(shardFilters);
     viewFilters.forEach(
         (source, condition) -> {
           // Shards receive the setting too, and can have a table with the name of a local one.
@@ -188,10 +190,13 @@ public final class ScanTranslator {
               hasShards && !source.isOnShards()
                   ? "if(shardNum() = 0, " + condition + ", 1)"
                   : condition;
-          filters.add(quoteText(source.name().toString()) + ": " + quoteText(filter));
+          filters.merge(source.name(), filter, (first, second) -> first + " AND " + second);
         });
-    if (!viewFilters.isEmpty()) {
-      clause.add(filters.toString());
+    if (!filters.isEmpty()) {
+      StringJoiner entries = new StringJoiner(", ", "additional_table_filters = {", "}");
+      filters.forEach(
+          (name, filter) -> entries.add(quoteText(name.toString()) + ": " + quoteText(filter)));
+      clause.add(entries.toString());
     }
     return clause.toString();
   }
@@ -208,6 +213,7 @@ public final class ScanTranslator {
     String restored =
         settings.formatRestoredSettings(!isStored, table.pruning().needsTextIndexes());
     requireExactJson(scan);
+    shardFilters.putAll(table.shardFilters());
     List<String> conditions = listConditions(scan, alias);
     Pin pin = collectPins(table, conditions);
     boolean readsAllColumns = table.merging() == ClickHouseTable.RowMerging.FINAL_WITH_ALL_COLUMNS;

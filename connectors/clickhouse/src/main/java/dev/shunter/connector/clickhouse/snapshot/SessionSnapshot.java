@@ -216,7 +216,9 @@ public final class SessionSnapshot {
   private void verifyDefinitions(Map<Tracked, ChangeToken> current, QueryRunner runner) {
     // A single read applies whatever policies exist.
     for (Source.UnlistedPolicy policy : unlistedPolicies) {
-      if (reads.size() > 1 && UnlistedPolicies.mayReadTables(runner, policy)) {
+      if (policy.isBypassed()
+          ? UnlistedPolicies.hasPolicy(runner, policy.name())
+          : reads.size() > 1 && UnlistedPolicies.mayReadTables(runner, policy)) {
         throw ServerErrorException.createSchemaChange(
             backendName, policy.name() + " has a new row policy");
       }
@@ -243,7 +245,9 @@ public final class SessionSnapshot {
    */
   private boolean isImplied(Source.Assumption assumption, Map<Tracked, ChangeToken> current) {
     if (!(assumption instanceof Source.Definition definition)) {
-      return assumption instanceof Source.RowPolicies && reads.size() <= 1;
+      return assumption instanceof Source.RowPolicies policies
+          && !policies.isBypassed()
+          && reads.size() <= 1;
     }
     if (definition.aspect() == Aspect.COLUMNS || definition.aspect() == Aspect.LAYOUT) {
       return false;

@@ -32,8 +32,13 @@ public sealed interface Source {
   /** Rows from another system, which are outside ClickHouse's snapshot like another backend's. */
   record External(TableName name) implements Source {}
 
-  /** A row policy that the user may not list. If it exists, it must not read any table. */
-  record UnlistedPolicy(TableName name, String engine) implements Source {}
+  /**
+   * A row policy that the user may not list. If it exists, it must not read any table.
+   *
+   * @param isBypassed whether statements read the relation's targets instead, so that none may
+   *     exist
+   */
+  record UnlistedPolicy(TableName name, String engine, boolean isBypassed) implements Source {}
 
   /** A source with a {@link ChangeToken}. */
   sealed interface Tracked extends Source {
@@ -219,8 +224,14 @@ public sealed interface Source {
     }
   }
 
-  /** The row policies of a table, or of a database if the table's name is empty. */
-  record RowPolicies(TableName name, String fingerprint) implements Assumption, Listed {
+  /**
+   * The row policies of a table, or of a database if the table's name is empty.
+   *
+   * @param isBypassed whether statements read the table's targets instead, and so apply no new
+   *     policy
+   */
+  record RowPolicies(TableName name, String fingerprint, boolean isBypassed)
+      implements Assumption, Listed {
     @Override
     public Object getBatchKey() {
       return List.of(getClass(), name.database());
@@ -252,11 +263,15 @@ public sealed interface Source {
     public enum Aspect {
       /** Includes the keys, which decide the conditions that ClickHouse may prune by. */
       ENGINE("toString((engine, sorting_key, partition_key))"),
-      /** As {@link #ENGINE}, and whether indexes, projections or lightweight updates can exist. */
+      /**
+       * As {@link #ENGINE}, whether indexes, projections or lightweight updates can exist, and
+       * which columns are summed.
+       */
       LAYOUT(
           "toString((engine, sorting_key, partition_key, match(create_table_query, '"
               + INDEX_PATTERN
-              + "'), match(engine_full, 'enable_block_offset_column')))"),
+              + "'), match(engine_full, 'enable_block_offset_column'),"
+              + " if(match(engine, 'Summing'), cityHash64(create_table_query), 0)))"),
       /** Differs after a replacement with the same columns and part names. */
       IDENTITY("toString(cityHash64(uuid, engine, as_select))"),
       /** Covers the engine too. */

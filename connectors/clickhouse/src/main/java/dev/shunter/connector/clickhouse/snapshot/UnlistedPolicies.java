@@ -49,6 +49,21 @@ public final class UnlistedPolicies {
         || runner.queryUnlessRefused(query + limit, 1, "TOO_MANY_QUERY_PLAN_OPTIMIZATIONS") == null;
   }
 
+  /**
+   * Tests whether a row policy applies to the user's scan of {@code relation}, or of a table below
+   * it.
+   */
+  public static boolean hasPolicy(QueryRunner runner, TableName relation) {
+    return TABLE_POLICY
+        .matcher(
+            readPlan(
+                runner,
+                "EXPLAIN actions = 1, optimize = 0 SELECT * FROM "
+                    + relation.formatSql()
+                    + " SETTINGS final = 0"))
+        .find();
+  }
+
   /** Returns an empty text for a relation that the user can see but not read. */
   private static String readPlan(QueryRunner runner, String query) {
     return Objects.requireNonNullElse(

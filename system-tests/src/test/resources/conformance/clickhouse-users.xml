@@ -93,5 +93,15 @@
       <grants><query>GRANT SELECT ON guarded.*</query></grants>
       <databases><guarded><merged><filter>k = 2</filter></merged></guarded></databases>
     </unlisted_merge_policy>
+    <unqualified_policy>
+      <password/>
+      <profile>default</profile>
+      <databases>
+        <unqualified>
+          <by_subquery><filter>k IN (SELECT k FROM allowed)</filter></by_subquery>
+          <by_name><filter>k + 0 IN allowed</filter></by_name>
+        </unqualified>
+      </databases>
+    </unqualified_policy>
   </users>
 </clickhouse>

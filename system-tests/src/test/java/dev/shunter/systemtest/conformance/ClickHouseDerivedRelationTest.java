@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.shunter.core.catalog.UnservedRelation;
 import dev.shunter.core.connector.BackendSession;
 import dev.shunter.core.connector.RelationFilter;
+import dev.shunter.core.connector.SnapshotChangedException;
+import dev.shunter.systemtest.conformance.ConnectorHarness.BoundFragment;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -245,6 +247,69 @@ final class ClickHouseDerivedRelationTest extends ClickHouseFixture {
           .singleElement()
           .asString()
           .contains("merged", "row policy");
+    }
+  }
+
+  /** REL25. */
+  @ParameterizedTest
+  @ValueSource(strings = {"@.merged", "merge(@, '^notes$')"})
+  void searchesATextIndexBelowAMergeTable(String source) throws Exception {
+    createDatabase(
+        "CREATE TABLE @.notes" + NOTES,
+        "CREATE TABLE @.merged (id Int32, body String) ENGINE = Merge(@, '^notes$')",
+        "CREATE VIEW @.late AS SELECT id FROM " + source + " WHERE hasAllTokens(body, 'late')");
+    try (ConnectorHarness own = createHarness(Map.of())) {
+      assertThat(own.readRows("SELECT id FROM late ORDER BY id")).containsExactly("1", "2", "3");
+    }
+  }
+
+  /** REL26. */
+  @ParameterizedTest
+  @ValueSource(strings = {"default", "read_only"})
+  void resolvesTheNamesOfAViewInTheConfiguredDatabase(String user) throws Exception {
+    createDatabase(
+        "CREATE TABLE @.t (k Int32) ORDER BY k AS SELECT 7",
+        "CREATE VIEW @.named AS SELECT currentDatabase() AS name",
+        "CREATE VIEW @.merged (k Int32) AS SELECT k FROM merge('^t$')");
+    try (ConnectorHarness own = createHarness(Map.of("user", user))) {
+      assertThat(own.readRows("SELECT name FROM named")).containsExactly(getDatabase());
+      assertThat(own.readRows("SELECT k FROM merged")).containsExactly("7");
+    }
+  }
+
+  /** REL26: both row policies name the table "allowed" without its database. */
+  @ParameterizedTest
+  @ValueSource(strings = {"by_subquery", "by_name"})
+  void noticesAnInsertIntoAnUnqualifiedTableOfARowPolicy(String table) throws Exception {
+    executeStatements(
+        "CREATE DATABASE IF NOT EXISTS unqualified ENGINE = Atomic",
+        "CREATE OR REPLACE TABLE unqualified.allowed (k Int32) ORDER BY k AS SELECT 1",
+        "CREATE OR REPLACE TABLE unqualified."
+            + table
+            + " (k Int32) ORDER BY k AS SELECT number FROM numbers(3)");
+    try (ConnectorHarness own =
+            createHarness(Map.of("user", "unqualified_policy", "database", "unqualified"));
+        BackendSession session = own.openSession(true, 1)) {
+      BoundFragment scan = own.prepareQuery("SELECT k FROM " + table);
+      assertThat(scan.readRows(session)).containsExactly("1");
+      executeStatement("INSERT INTO unqualified.allowed VALUES (2)");
+      assertThatThrownBy(() -> scan.readRows(session)).isInstanceOf(SnapshotChangedException.class);
+    }
+  }
+
+  /** REL26: a parameterized view is no other system, with a snapshot of its own. */
+  @Test
+  void neverReadsAnUnqualifiedParameterizedViewInASecondState() throws Exception {
+    createDatabase(
+        "CREATE TABLE @.t (k Int32) ORDER BY k AS SELECT 1",
+        "CREATE VIEW @.above AS SELECT k FROM @.t WHERE k > {minimum:Int32}",
+        "CREATE VIEW @.positive (k Int32) AS SELECT k FROM above(minimum = 0)");
+    try (ConnectorHarness own = createHarness(Map.of());
+        BackendSession session = own.openSession(true, 1)) {
+      assertThat(own.prepareQuery("SELECT k FROM t").readRows(session)).containsExactly("1");
+      executeStatement("INSERT INTO @.t VALUES (2)");
+      assertThat(own.prepareQuery("SELECT k FROM positive").readRows(session)).hasSize(2);
+      assertThatThrownBy(session::verifySnapshot).isInstanceOf(SnapshotChangedException.class);
     }
   }
 

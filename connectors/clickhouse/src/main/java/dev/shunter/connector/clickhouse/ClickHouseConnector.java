@@ -41,6 +41,7 @@ final class ClickHouseConnector implements Connector {
         new ClickHouseClient(
             backendName,
             endpoint,
+            configuration.database(),
             Objects.requireNonNullElse(configuration.user(), "default"),
             Objects.requireNonNullElse(configuration.password(), ""));
     catalog = new ClickHouseCatalog(client, configuration.getDeclarations());

@@ -17,7 +17,6 @@ import dev.shunter.core.catalog.UnservedRelation;
 import dev.shunter.core.connector.Discovery;
 import dev.shunter.core.connector.RelationFilter;
 import dev.shunter.core.error.SqlException;
-import dev.shunter.core.error.SqlState;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -65,11 +64,6 @@ public final class ClickHouseCatalog {
     String database = declarations.database();
     TableResolver resolver = new TableResolver(client, referencesByQuery::get, shardReader);
     SourceResolver sources = new SourceResolver(client, declarations, resolver);
-    if (!resolver.hasDatabase(database)) {
-      throw new SqlException(
-          SqlState.FDW_ERROR,
-          "database \"" + database + "\" does not exist, or the user has no grant on it");
-    }
     Collection<TableDefinition> definitions = resolver.readDefinitions(database).values();
     Map<String, List<Row>> columnsByTable =
         groupByTable(client.queryTexts(COLUMN_QUERY.formatted(quoteText(database)), 5));

@@ -5,27 +5,42 @@ import static java.util.stream.Collectors.joining;
 import dev.shunter.connector.clickhouse.http.ClickHouseClient;
 import dev.shunter.connector.clickhouse.snapshot.TableName;
 import java.util.List;
+import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
- * What a stored query reads, according to ClickHouse's syntax tree of it.
+ * What a stored query reads, according to ClickHouse's syntax tree of it. An unqualified name has
+ * an empty database.
  *
- * @param fromTables the qualified names in FROM clauses; an unqualified one is a common table
- * @param identifiers other names with a dot: columns, or tables on the right of IN
- * @param readsOtherSystem whether it reads a dictionary, or calls a table function such as {@code
- *     url}
- * @param readsUnnamedTable whether it names a table in a string
+ * @param fromTables the names in FROM clauses, except those of common tables
+ * @param identifiers the names on the right of IN, and others with a dot: columns or tables
+ * @param functions the table functions that read something, and the functions that read a
+ *     dictionary or a Join table
  */
 record QueryReferences(
-    List<TableName> fromTables,
-    List<TableName> identifiers,
-    boolean readsOtherSystem,
-    boolean readsUnnamedTable) {
+    List<TableName> fromTables, List<TableName> identifiers, List<String> functions) {
   private static final String QUALIFIED_NAME = " ([^.\\n]+)\\.(.+?)(?: \\((?:alias|children) .*)?$";
   private static final Pattern FROM_TABLE =
       Pattern.compile("^ *TableIdentifier" + QUALIFIED_NAME, Pattern.MULTILINE);
   private static final Pattern IDENTIFIER =
       Pattern.compile("^ *Identifier" + QUALIFIED_NAME, Pattern.MULTILINE);
+  private static final String UNQUALIFIED_NAME =
+      " (?<name>[^.\\n]+?)(?: \\((?:alias|children) .*)?$";
+  private static final Pattern UNQUALIFIED_TABLE =
+      Pattern.compile("^ *TableIdentifier" + UNQUALIFIED_NAME, Pattern.MULTILINE);
+
+  /**
+   * The tree indents each level by one space. The lookahead leaves the left operand to later
+   * matches.
+   */
+  private static final Pattern UNQUALIFIED_SET =
+      Pattern.compile(
+          "^( *)Function (?i:(?:global)?(?:not)?(?:null)?in) (?=.*\\n.*\\n.*\\n(?:\\1   .*\\n)*+\\1  Identifier"
+              + UNQUALIFIED_NAME
+              + ")",
+          Pattern.MULTILINE);
+
   private static final Pattern READING_FUNCTION =
       Pattern.compile("(?:TableExpression .*\\n *Function |Function (?=dict[A-Z]|joinGet))(\\S+)");
   private static final Pattern SELF_CONTAINED_FUNCTION =
@@ -47,11 +62,58 @@ record QueryReferences(
             .map(call -> call.group(1))
             .filter(SELF_CONTAINED_FUNCTION.asMatchPredicate().negate())
             .toList();
+    Stream<TableName> unqualifiedTables = findUnqualifiedNames(UNQUALIFIED_TABLE, tree, query);
     return new QueryReferences(
-        findNames(FROM_TABLE, tree),
-        findNames(IDENTIFIER, tree),
-        !functions.stream().allMatch(TABLE_READING_FUNCTION.asMatchPredicate()),
-        functions.stream().anyMatch(TABLE_READING_FUNCTION.asMatchPredicate()));
+        Stream.concat(findNames(FROM_TABLE, tree).stream(), unqualifiedTables).toList(),
+        Stream.concat(
+                findNames(IDENTIFIER, tree).stream(),
+                findUnqualifiedNames(UNQUALIFIED_SET, tree, query))
+            .toList(),
+        functions);
+  }
+
+  /** Resolves the unqualified names that are among the {@code relations} of {@code database}. */
+  QueryReferences qualifyNames(String database, Set<String> relations) {
+    return new QueryReferences(
+        qualifyTables(fromTables, database, relations),
+        qualifyTables(identifiers, database, relations),
+        functions.stream()
+            .map(name -> relations.contains(name) ? database + "." + name : name)
+            .toList());
+  }
+
+  /** Tests whether the query reads a dictionary, or calls a table function such as {@code url}. */
+  boolean readsOtherSystem() {
+    return !functions.stream().allMatch(TABLE_READING_FUNCTION.asMatchPredicate());
+  }
+
+  /** Tests whether the query names a table in a string, or calls a parameterized view. */
+  boolean readsUnnamedTable() {
+    return functions.stream().anyMatch(TABLE_READING_FUNCTION.asMatchPredicate());
+  }
+
+  private static List<TableName> qualifyTables(
+      List<TableName> names, String database, Set<String> relations) {
+    return names.stream()
+        .filter(name -> !name.database().isEmpty() || relations.contains(name.table()))
+        .map(name -> name.database().isEmpty() ? new TableName(database, name.table()) : name)
+        .distinct()
+        .toList();
+  }
+
+  /** The tree omits the names of common tables, so they are found in {@code query}. */
+  private static Stream<TableName> findUnqualifiedNames(
+      Pattern pattern, String tree, String query) {
+    return pattern
+        .matcher(tree)
+        .results()
+        .map(match -> match.group("name"))
+        .filter(
+            name ->
+                !Pattern.compile("[ `]" + Pattern.quote(name) + "`? AS (MATERIALIZED )?\\(")
+                    .matcher(query)
+                    .find())
+        .map(name -> new TableName("", name));
   }
 
   private static List<TableName> findNames(Pattern pattern, String tree) {

@@ -57,14 +57,13 @@ final class TableResolver {
             .collect(Collectors.toSet());
   }
 
-  boolean hasDatabase(String database) {
-    return databases.contains(database);
-  }
-
   Map<String, TableDefinition> readDefinitions(String database) {
     return definitionsByDatabase.computeIfAbsent(
         database,
-        _ -> hasDatabase(database) ? TableDefinition.readDefinitions(client, database) : Map.of());
+        _ ->
+            databases.contains(database)
+                ? TableDefinition.readDefinitions(client, database)
+                : Map.of());
   }
 
   @Nullable TableDefinition findDefinition(TableName name) {
@@ -72,7 +71,9 @@ final class TableResolver {
   }
 
   QueryReferences parseQuery(String query) {
-    return parser.apply(query);
+    return parser
+        .apply(query)
+        .qualifyNames(client.getDatabase(), readDefinitions(client.getDatabase()).keySet());
   }
 
   ShardTables readShardTables(TableDefinition distributed) {

@@ -1,5 +1,6 @@
 package dev.shunter.connector.clickhouse.http;
 
+import static dev.shunter.connector.clickhouse.format.Quoting.quoteText;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.shunter.connector.sql.RowCollector.Row;
@@ -8,6 +9,7 @@ import dev.shunter.connector.sql.network.Endpoint;
 import dev.shunter.core.connector.BackendUnavailableException;
 import dev.shunter.core.connector.Connector;
 import dev.shunter.core.error.SqlException;
+import dev.shunter.core.error.SqlState;
 import dev.shunter.core.type.Type;
 import java.time.Duration;
 import java.util.Base64;
@@ -27,6 +29,7 @@ public final class ClickHouseClient implements AutoCloseable {
 
   private final String backendName;
   private final Endpoint endpoint;
+  private final String database;
   private final ConnectionPool<HttpConnection> pool;
   private final String queryIdPrefix = "shunter-" + UUID.randomUUID() + "-";
   private final QueryKiller killer = new QueryKiller(this);
@@ -35,7 +38,9 @@ public final class ClickHouseClient implements AutoCloseable {
   private volatile ServerSettings settings = ServerSettings.UNKNOWN;
   private volatile boolean canKillQueries;
 
-  public ClickHouseClient(String backendName, Endpoint endpoint, String user, String password) {
+  public ClickHouseClient(
+      String backendName, Endpoint endpoint, String database, String user, String password) {
+    this.database = database;
     this.backendName = backendName;
     this.endpoint = endpoint;
     String authorization =
@@ -50,12 +55,22 @@ public final class ClickHouseClient implements AutoCloseable {
     return backendName;
   }
 
+  public String getDatabase() {
+    return database;
+  }
+
   public ServerSettings getSettings() {
     return settings;
   }
 
   /** Reads the user's profile, which decides the settings of all later statements. */
   public void loadSettings() {
+    String databaseQuery = "SELECT name FROM system.databases WHERE name = " + quoteText(database);
+    if (queryTexts(databaseQuery, 1, ServerSettings.BASE_PARAMETERS).isEmpty()) {
+      throw new SqlException(
+          SqlState.FDW_ERROR,
+          "database \"" + database + "\" does not exist, or the user has no grant on it");
+    }
     Map<String, ServerSettings.Setting> profile =
         ServerSettings.parseProfile(
             queryTexts(ServerSettings.PROFILE_QUERY, 5, ServerSettings.BASE_PARAMETERS));
@@ -68,7 +83,7 @@ public final class ClickHouseClient implements AutoCloseable {
       // A server can forbid experimental settings without showing that in the profile.
       profile.remove(ServerSettings.JOIN_PRUNING);
     }
-    settings = new ServerSettings(profile);
+    settings = new ServerSettings(profile, database);
     canKillQueries = isAccepted("SELECT '' FROM system.processes WHERE 0", "ACCESS_DENIED");
   }
 

@@ -8,6 +8,8 @@ import static java.util.stream.Collectors.joining;
 import dev.shunter.connector.sql.RowCollector.Row;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
+import java.net.URLEncoder;
+import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -79,8 +81,12 @@ public final class ServerSettings {
       parseSettings(
           "use_skip_indexes=0 use_skip_indexes_for_top_k=0 query_plan_direct_read_from_text_index=0");
 
-  /** A text search takes its tokenizer and preprocessor from an index only if indexes are used. */
-  private static final Map<String, String> NO_TEXT_INDEXES = parseSettings("use_skip_indexes=0");
+  /**
+   * A text search takes its tokenizer and preprocessor from an index only if indexes are used, and
+   * below a Merge table only if they are read directly.
+   */
+  private static final Map<String, String> NO_TEXT_INDEXES =
+      parseSettings("use_skip_indexes=0 query_plan_direct_read_from_text_index=0");
 
   /** Takes effect in a view whose own SETTINGS clause enables {@code skip_unavailable_shards}. */
   private static final Map<String, String> NO_SKIPPED_SHARDS =
@@ -153,7 +159,7 @@ public final class ServerSettings {
       parseSettings("use_statistics=0 query_plan_remove_unused_columns=0");
 
   /** For a server whose profile was not read yet. */
-  static final ServerSettings UNKNOWN = new ServerSettings(Map.of());
+  static final ServerSettings UNKNOWN = new ServerSettings(Map.of(), "");
 
   /** A row of {@code system.settings}; an absent bound is empty. */
   record Setting(String value, boolean isChangeable, String minimum, String maximum) {}
@@ -165,8 +171,13 @@ public final class ServerSettings {
   private final boolean allowsPushdown;
   private final boolean allowsPartCopies;
 
-  /** Throws if {@code profile} can give incomplete results. */
-  ServerSettings(Map<String, Setting> profile) {
+  /**
+   * Throws if {@code profile} can give incomplete results.
+   *
+   * @param database in which views and row policies resolve unqualified names; empty for the user's
+   *     default
+   */
+  ServerSettings(Map<String, Setting> profile, String database) {
     this.profile = profile;
     for (String name : listDeviations(MANDATORY)) {
       if (!isChangeable(name)) {
@@ -180,6 +191,8 @@ public final class ServerSettings {
     // Values equal to the profile's are sent too, since the profile can change at any time.
     parameters =
         BASE_PARAMETERS
+            + "&database="
+            + URLEncoder.encode(database, StandardCharsets.UTF_8)
             + Stream.concat(OVERRIDES.stream(), Stream.of(ANALYZER, SEMANTICS, JSON_OUTPUT))
                 .flatMap(this::streamAllowedSettings)
                 .map(setting -> "&" + setting.getKey() + "=" + setting.getValue())

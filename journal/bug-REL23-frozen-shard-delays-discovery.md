@@ -8,8 +8,8 @@
 
 **Fix.** `ShardTableReader` reads them in the background, one table of a cluster at a time. A discovery waits for 2 seconds if earlier definitions exist or the cluster was unreachable, and not at all behind an unfinished read.
 Every query verifies the definitions, so outdated ones cause no wrong answer.
-The first discovery of a table waits until its shards are silent for 4 seconds. The probe of a table function or of nested forwarding engines still waits for the full timeout.
+The first discovery of a table waits until its shards are silent for 4 seconds. The probes of table functions and of nested forwarding engines run in the same way.
 
 **Cost.** A change on a slow shard is seen one discovery later. Not measured.
 
-**Test.** `ClickHouseClusterTest.discoversLocalChangesWhileAShardIsFrozen`. `completesTheFirstDiscoveryWhileAShardIsFrozen`.
+**Test.** `ClickHouseClusterTest.discoversLocalChangesWhileAShardIsFrozen`. `completesTheFirstDiscoveryWhileAShardIsFrozen`. `discoversLocalChangesWhileTheShardOfATableFunctionIsFrozen`.

@@ -27,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import org.assertj.core.api.InstanceOfAssertFactories;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -198,6 +199,26 @@ final class ClickHouseClusterTest {
       servers.get(1).getProcess().signalTree("STOP");
       servers.get(2).getProcess().signalTree("STOP");
       CompletableFuture.runAsync(() -> createHarness("default").close()).get(8, TimeUnit.SECONDS);
+    } finally {
+      stopServers();
+    }
+  }
+
+  /** REL23: the discovery probes whether a table function needs FINAL. */
+  @Test
+  void discoversLocalChangesWhileTheShardOfATableFunctionIsFrozen() throws Exception {
+    executeOn(
+        0, "DROP VIEW @.viewed", "DROP TABLE @.d", "CREATE TABLE @.called AS cluster(fixed, @, t)");
+    try (ConnectorHarness own = createHarness("default")) {
+      assertThat(own.readRows("SELECT count(*) FROM called")).containsExactly("0");
+      servers.get(1).getProcess().signalTree("STOP");
+      assertThat(
+              CompletableFuture.supplyAsync(
+                  () ->
+                      own.getConnector().discoverRelations(RelationFilter.ALL).unservedRelations()))
+          .succeedsWithin(20, TimeUnit.SECONDS)
+          .asInstanceOf(InstanceOfAssertFactories.LIST)
+          .isEmpty();
     } finally {
       stopServers();
     }

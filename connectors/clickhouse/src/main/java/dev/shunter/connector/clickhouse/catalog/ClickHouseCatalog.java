@@ -47,12 +47,14 @@ public final class ClickHouseCatalog {
   private final ClickHouseClient client;
   private final Declarations declarations;
   private final LoadingCache<String, QueryReferences> referencesByQuery;
-  private final ShardTableReader shardReader;
+  private final ShardTableReader<ShardTables> shardReader;
+  private final ShardTableReader<Boolean> probeReader;
 
   public ClickHouseCatalog(ClickHouseClient client, Declarations declarations) {
     this.client = client;
     this.declarations = declarations;
-    shardReader = new ShardTableReader(client);
+    shardReader = new ShardTableReader<>(client);
+    probeReader = new ShardTableReader<>(client);
     referencesByQuery =
         Caffeine.newBuilder()
             .maximumSize(MAXIMUM_PARSED_QUERY_COUNT)
@@ -62,7 +64,8 @@ public final class ClickHouseCatalog {
   public Discovery readRelations(RelationFilter filter) {
     String schema = client.getBackendName();
     String database = declarations.database();
-    TableResolver resolver = new TableResolver(client, referencesByQuery::get, shardReader);
+    TableResolver resolver =
+        new TableResolver(client, referencesByQuery::get, shardReader, probeReader);
     SourceResolver sources = new SourceResolver(client, declarations, resolver);
     Collection<TableDefinition> definitions = resolver.readDefinitions(database).values();
     Map<String, List<Row>> columnsByTable =

@@ -14,58 +14,65 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads the definitions on shards in the background, so that an unresponsive shard does not delay
- * the discovery of other tables. A late result serves the next discovery.
+ * Reads facts about the tables on shards in the background, so that an unresponsive shard does not
+ * delay the discovery of other tables. A late result serves the next discovery.
+ *
+ * @param <T> the result of a read
  */
-final class ShardTableReader {
+final class ShardTableReader<T> {
   /** Shorter than the time for which a query waits for a discovery after a schema change. */
   private static final long REFRESH_TIMEOUT_MILLIS = 2_000;
 
-  /** Without earlier definitions, a discovery waits until the shards are silent for this long. */
+  /** Without an earlier result, a discovery waits until the shards are silent for this long. */
   private static final long SILENCE_TIMEOUT_MILLIS = 4_000;
 
   private static final int MAXIMUM_TABLE_COUNT = 10_000;
 
   private final ClickHouseClient client;
-  private final Map<String, ShardTables> tablesByEngineClause =
-      Caffeine.newBuilder().maximumSize(MAXIMUM_TABLE_COUNT).<String, ShardTables>build().asMap();
-  private final Map<String, CompletableFuture<ShardTables>> lastReadByCluster = new HashMap<>();
-  private final Set<String> pendingEngineClauses = ConcurrentHashMap.newKeySet();
+  private final Map<String, T> resultsByKey =
+      Caffeine.newBuilder().maximumSize(MAXIMUM_TABLE_COUNT).<String, T>build().asMap();
+  private final Map<String, CompletableFuture<T>> lastReadByCluster = new HashMap<>();
+  private final Set<String> pendingKeys = ConcurrentHashMap.newKeySet();
 
   ShardTableReader(ClickHouseClient client) {
     this.client = client;
   }
 
   /** Returns the result of the last successful read, which may be outdated. */
-  @Nullable ShardTables findEarlierTables(TableDefinition distributed) {
-    return tablesByEngineClause.get(distributed.engineClause());
+  @Nullable T findEarlierResult(String key) {
+    return resultsByKey.get(key);
   }
 
-  /** Throws {@link BackendUnavailableException} if a shard is unreachable or responds too late. */
-  synchronized ShardTables readShardTables(TableDefinition distributed) {
-    String cluster = distributed.listEngineArguments().getFirst();
+  /**
+   * Throws {@link BackendUnavailableException} if a shard is unreachable or responds too late.
+   *
+   * @param key identifies the result across discoveries
+   * @param reader runs its argument after each response
+   */
+  synchronized T readResult(String key, String cluster, Function<Runnable, T> reader) {
     CompletableFuture<?> previousRead = lastReadByCluster.get(cluster);
     if (previousRead == null) {
       previousRead = CompletableFuture.completedFuture(true);
     }
     boolean isClusterBusy = !previousRead.isDone();
-    if (!pendingEngineClauses.add(distributed.engineClause())) {
+    if (!pendingKeys.add(key)) {
       throw createTimeout(cluster);
     }
     // The reads of a cluster are sequential, so that a frozen shard blocks only one statement.
     AtomicBoolean hasResponse = new AtomicBoolean();
-    CompletableFuture<ShardTables> read =
+    CompletableFuture<T> read =
         previousRead.handleAsync(
-            (_, _) -> refreshTables(distributed, hasResponse), Thread::startVirtualThread);
+            (_, _) -> refreshResult(key, reader, hasResponse), Thread::startVirtualThread);
     lastReadByCluster.put(cluster, read);
     if (isClusterBusy) {
       throw createTimeout(cluster);
     }
     boolean hasTimeout =
-        findEarlierTables(distributed) != null
+        findEarlierResult(key) != null
             || (previousRead.isCompletedExceptionally()
                 && previousRead.exceptionNow() instanceof BackendUnavailableException);
     try {
@@ -84,8 +91,7 @@ final class ShardTableReader {
     }
   }
 
-  private static ShardTables waitWhileResponding(
-      CompletableFuture<ShardTables> read, AtomicBoolean hasResponse)
+  private T waitWhileResponding(CompletableFuture<T> read, AtomicBoolean hasResponse)
       throws ExecutionException, InterruptedException, TimeoutException {
     while (true) {
       try {
@@ -98,25 +104,24 @@ final class ShardTableReader {
     }
   }
 
-  private ShardTables refreshTables(TableDefinition distributed, AtomicBoolean hasResponse) {
+  private T refreshResult(String key, Function<Runnable, T> reader, AtomicBoolean hasResponse) {
     try {
-      ShardTables tables =
-          ShardTables.readFromShards(client, distributed, () -> hasResponse.set(true));
-      tablesByEngineClause.put(distributed.engineClause(), tables);
-      return tables;
+      T result = reader.apply(() -> hasResponse.set(true));
+      resultsByKey.put(key, result);
+      return result;
     } catch (SqlException exception) {
-      // Without earlier tables, the next discovery waits for this error and reports it.
+      // Without an earlier result, the next discovery waits for this error and reports it.
       if (!(exception instanceof BackendUnavailableException)) {
-        tablesByEngineClause.remove(distributed.engineClause());
+        resultsByKey.remove(key);
       }
       throw exception;
     } finally {
-      pendingEngineClauses.remove(distributed.engineClause());
+      pendingKeys.remove(key);
     }
   }
 
   private BackendUnavailableException createTimeout(String cluster) {
     return new BackendUnavailableException(
-        client.getBackendName(), "a shard of the cluster " + cluster + " has not responded", null);
+        client.getBackendName(), "a shard of " + cluster + " has not responded", null);
   }
 }

@@ -204,6 +204,7 @@ final class SourceResolver {
         boolean hasParts =
             targets.stream().allMatch(target -> target.engine().equals("MaterializedView"))
                 ? tables.isAcceptedByShards(
+                    table,
                     "SELECT _part FROM " + table.name().formatSql() + " WHERE 0",
                     "UNKNOWN_IDENTIFIER")
                 : targets.stream().allMatch(SourceResolver::hasOnlyVisibleParts);

@@ -38,16 +38,20 @@ final class TableResolver {
 
   private final ClickHouseClient client;
   private final Function<String, QueryReferences> parser;
-  private final ShardTableReader shardReader;
+  private final ShardTableReader<ShardTables> shardReader;
+  private final ShardTableReader<Boolean> probeReader;
   private final Set<String> databases;
   private final Map<String, Map<String, TableDefinition>> definitionsByDatabase = new HashMap<>();
+  private final Map<String, Boolean> isAcceptedByKey = new HashMap<>();
   private final Map<TableName, ShardTables> shardTablesByName = new HashMap<>();
   private final Map<String, List<TableName>> mergedNamesByCondition = new HashMap<>();
 
   TableResolver(
       ClickHouseClient client,
       Function<String, QueryReferences> parser,
-      ShardTableReader shardReader) {
+      ShardTableReader<ShardTables> shardReader,
+      ShardTableReader<Boolean> probeReader) {
+    this.probeReader = probeReader;
     this.client = client;
     this.parser = parser;
     this.shardReader = shardReader;
@@ -101,9 +105,12 @@ final class TableResolver {
   private ShardTables readOrRecallShardTables(TableDefinition distributed) {
     List<String> arguments = distributed.listEngineArguments();
     try {
-      return shardReader.readShardTables(distributed);
+      return shardReader.readResult(
+          distributed.engineClause(),
+          "the cluster " + arguments.getFirst(),
+          listener -> ShardTables.readFromShards(client, distributed, listener));
     } catch (BackendUnavailableException exception) {
-      if (shardReader.findEarlierTables(distributed) instanceof ShardTables tables) {
+      if (shardReader.findEarlierResult(distributed.engineClause()) instanceof ShardTables tables) {
         return tables;
       }
       if (findDefinition(new TableName(arguments.get(1), arguments.get(2)))
@@ -249,6 +256,7 @@ final class TableResolver {
           .orElse(RowMerging.NONE);
     }
     return isAcceptedByShards(
+            relation,
             "SELECT materialize('') FROM " + relation.name().formatSql() + " FINAL WHERE 0",
             "ILLEGAL_FINAL")
         ? RowMerging.FINAL_WITH_ALL_COLUMNS
@@ -269,8 +277,21 @@ final class TableResolver {
   }
 
   /** Runs a query of one text column, and returns false if it fails with {@code errorName}. */
-  boolean isAcceptedByShards(String query, String errorName) {
-    return client.isAccepted(
-        query + client.getSettings().formatSettingsClause(SEQUENTIAL_SHARDS), errorName);
+  boolean isAcceptedByShards(TableDefinition relation, String query, String errorName) {
+    String key = query + "\n" + relation.createStatement();
+    String statement = query + client.getSettings().formatSettingsClause(SEQUENTIAL_SHARDS);
+    return isAcceptedByKey.computeIfAbsent(
+        key,
+        _ -> {
+          try {
+            return probeReader.readResult(
+                key, relation.name().toString(), _ -> client.isAccepted(statement, errorName));
+          } catch (BackendUnavailableException exception) {
+            if (probeReader.findEarlierResult(key) instanceof Boolean isAccepted) {
+              return isAccepted;
+            }
+            throw exception;
+          }
+        });
   }
 }

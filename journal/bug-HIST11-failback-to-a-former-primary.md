@@ -8,9 +8,15 @@ moved there, and gave answers without the later commits.
 **Cause.** The failback only tested that the current host was in recovery and that `host` was not.
 
 **Fix.** `PostgresFailbackPolicy` also requires that `host` has at least the standby's timeline and WAL position, that it
-sends WAL if the standby receives any, and that no other of `failover_hosts` is a primary on a later timeline. Left: an
-unprivileged role sees a standby's new timeline only after a delay. Until then, a former primary is accepted if it has
-more WAL, the promoted server is down or not listed, and the test of the replication connection passes too. Cost: a new
-connection to `host` every 2 s while a planner reads a standby; not measured.
+sends WAL if the standby receives any, and that no other of `failover_hosts` is a primary on a later timeline. An
+unprivileged role sees a standby's new timeline only after a delay, so those tests passed while the promoted server was
+down or unlisted. A standby that has received any WAL since the failover must therefore also reach the position that
+`host` had at its return, which only a follower of `host` does, short of a coincidence of positions.
 
-**Test.** `PostgresStandbyTest.keepsAStandbyOfAnotherPrimary`.
+**Cost.** A new connection to `host` every 2 s while a planner reads a standby. A planner stays on a standby whose
+replication broke after the failover, until that is repaired.
+
+**No fix is possible** for a planner that starts while only the unfenced former primary responds: that server's state is
+the same as if nobody had been promoted.
+
+**Test.** `PostgresStandbyTest.keepsAStandbyOfAnotherPrimary`, also with the promoted server down.

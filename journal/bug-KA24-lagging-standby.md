@@ -7,9 +7,13 @@
 **Cause.** Nothing ever moved a planner back to `host`.
 
 **Fix.** While its server is in recovery, a planner checks `host` every 2 s, and returns if that is a primary. A
-promoted standby stays. Cost: running queries restart once. Still open: the answers while the primary is down, and
-ClickHouse and Neo4j, which do not move back. Refusing a standby that is behind the last position seen was rejected
-without a trial: an asynchronous standby may never reach it, and its answers are documented behaviour.
+promoted standby stays. Cost: running queries restart once. ClickHouse and Neo4j do not move back.
+
+**No fix is possible** for the answers while the primary is down. A commit that an asynchronous standby has not received
+is on no reachable server, so the only other outcome is a refusal. A planner cannot know when to refuse: commits that it
+never read, or that another planner read, leave no trace that it can reach, and a standby with nothing missing looks the
+same. Always refusing a standby would remove the failover that the manual promises, with answers from "the data that it has
+replayed so far". `synchronous_commit = remote_apply` prevents the lag at its source.
 
 **Test.** `PostgresStandbyTest.returnsFromALaggingStandbyToThePrimary` and `keepsAPromotedStandby`.
 `neverAnswersWithOlderDataAfterAFailover` is expected to fail.

@@ -12,4 +12,5 @@ outage of it must not end all sessions.
 **Fix.** These stay. The delays beyond the documented ones are fixed (ADM5, ADM10, ADM19, ADM20, ADM25, ADM26, ADM29,
 ADM30), and `user remove` followed by `user add` evicts a stolen session (ADM31).
 
-**Test.** Those of the bugs named above.
+**Test.** `DocumentedDefaultsTest.keepsSessionsButRefusesTheOldPasswordAfterAChange`,
+`LdapTest.keepsTheLastKnownGroupsUntilTheServerAnswers`, and those of the bugs named above.

@@ -12,4 +12,4 @@ gives a user of the file rows or access: names are public in PostgreSQL too; the
 planner's operating system user, its author and administrators; and a planner without a users file refuses to listen
 beyond loopback.
 
-**Test.** `HiddenRowsTest.showsTheMetricsOfStatementsOnlyWithAGrant`.
+**Test.** `HiddenRowsTest.showsTheMetricsOfStatementsOnlyWithAGrant`, and `DocumentedDefaultsTest` for the others.

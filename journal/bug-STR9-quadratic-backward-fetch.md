@@ -8,6 +8,7 @@ slowed other users.
 **Cause.** `Cursor` restarted at the first batch for each step backward, and decoded every batch on the way.
 
 **Fix.** `BatchSource.readBatchesFrom` starts at the batch of a row, so each batch is decoded once, as in a
-forward fetch. The transfer of rows is still outside the timeout in both directions. Cost: none.
+forward fetch. `ResultWriter` checks the timeout between batches. Cost: as in PostgreSQL, a client that reads
+for longer than `statement_timeout` gets 57014; the default is 10 minutes.
 
-**Test.** `CursorTest.readsEachBatchOnceForABackwardFetch`.
+**Test.** `CursorTest.readsEachBatchOnceForABackwardFetch` and `SessionTest.appliesTheStatementTimeoutToTheSendingOfRows`.

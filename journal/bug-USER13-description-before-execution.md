@@ -14,5 +14,6 @@ described earlier still gets 0A000, as in PostgreSQL. Cost: none.
 **Test.** `StaleCatalogTest.describesAnUnpreparedQueryWithTheColumnsOfItsResult`.
 
 **Open.** A Describe of the statement, rather than its portal, is answered from the cached catalog, so its first
-execution after DDL gets 0A000. An exact answer needs a discovery at every such Describe
+execution after DDL gets 0A000. An exact answer needs a discovery at every such Describe, which would add up to 2 s to each new
+statement of a driver such as asyncpg, and was not tried
 (`StaleCatalogTest.describesANewStatementWithTheCurrentColumns`, an expected failure).

@@ -49,7 +49,7 @@ final class CommandProcessor {
     this.reader = reader;
     this.writer = writer;
     registry = connection.getRegistry();
-    resultWriter = new ResultWriter(writer, session);
+    resultWriter = new ResultWriter(writer, session, connection::getStatementStartNanos);
   }
 
   /** Returns after Terminate. A {@code SqlException} that escapes is fatal for the connection. */
@@ -93,6 +93,14 @@ final class CommandProcessor {
       session.beginMessage();
     }
     statementText = "";
+    if (message.findRejection() instanceof SqlException error) {
+      // The message may have replaced these, so a later one must not run their earlier content.
+      registry.closePortal("");
+      if (message.getType() != 'B') {
+        registry.removeStatement("");
+      }
+      throw error;
+    }
     switch (message.getType()) {
       case 'Q' -> processQuery(message);
       case 'P' -> processParse(message);

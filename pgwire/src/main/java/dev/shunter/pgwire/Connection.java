@@ -267,6 +267,10 @@ final class Connection implements ClientConnection {
     }
   }
 
+  synchronized long getStatementStartNanos() {
+    return statementStartNanos;
+  }
+
   synchronized void endStatement() {
     runningStatement = null;
   }

@@ -1,5 +1,6 @@
 package dev.shunter.pgwire;
 
+import org.jspecify.annotations.Nullable;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
 import java.util.Arrays;
@@ -12,6 +13,7 @@ final class Message {
   private final int byteCount;
   private final ClientEncoding encoding;
   private int position;
+  private @Nullable SqlException rejection;
 
   Message(int type, byte[] bytes, int start, int end, ClientEncoding encoding) {
     this.encoding = encoding;
@@ -20,6 +22,17 @@ final class Message {
     this.bytes = bytes;
     this.end = end;
     position = start;
+  }
+
+  /** Returns a message whose content was discarded because of {@code error}. */
+  static Message createRejected(int type, SqlException error) {
+    Message message = new Message(type, new byte[0], 0, 0, ClientEncoding.UTF8);
+    message.rejection = error;
+    return message;
+  }
+
+  @Nullable SqlException findRejection() {
+    return rejection;
   }
 
   static SqlException createViolation(String message) {

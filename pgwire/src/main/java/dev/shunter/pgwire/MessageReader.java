@@ -93,9 +93,24 @@ final class MessageReader {
           SqlState.PROGRAM_LIMIT_EXCEEDED,
           "message of %s bytes exceeds the limit of %s bytes".formatted(length, byteLimit));
     }
-    requireBytes(length);
+    try {
+      requireBytes(length);
+    } catch (SqlException budgetError) {
+      skipBytes(length);
+      return Message.createRejected(type, budgetError);
+    }
     position += length;
     return new Message(type, buffer, position - length + Integer.BYTES, position, encoding);
+  }
+
+  /** Discards the next {@code byteCount} bytes, and releases a large buffer meanwhile. */
+  private void skipBytes(int byteCount) throws IOException {
+    for (int remainingCount = byteCount; remainingCount > 0; ) {
+      requireBytes(1);
+      int skippedCount = Math.min(remainingCount, limit - position);
+      position += skippedCount;
+      remainingCount -= skippedCount;
+    }
   }
 
   /** The buffer grows with the bytes that arrive, not with the length that a client declares. */

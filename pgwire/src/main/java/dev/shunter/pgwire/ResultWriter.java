@@ -1,5 +1,8 @@
 package dev.shunter.pgwire;
 
+import dev.shunter.core.error.SqlException;
+import java.util.function.LongSupplier;
+import java.time.Duration;
 import dev.shunter.core.concurrent.CancellationToken;
 import dev.shunter.core.type.Type;
 import dev.shunter.core.type.Types;
@@ -19,8 +22,10 @@ final class ResultWriter {
 
   private final MessageWriter writer;
   private final Session session;
+  private final LongSupplier statementStartNanos;
 
-  ResultWriter(MessageWriter writer, Session session) {
+  ResultWriter(MessageWriter writer, Session session, LongSupplier statementStartNanos) {
+    this.statementStartNanos = statementStartNanos;
     this.writer = writer;
     this.session = session;
   }
@@ -102,6 +107,9 @@ final class ResultWriter {
     long rowCount = 0;
     while (batches.hasNext()) {
       cancellation.throwIfCancelled();
+      if (rowCount > 0) {
+        checkTimeout();
+      }
       Batch batch = batches.next();
       for (int row = 0; row < batch.rowCount(); row++) {
         rowWriter.writeRow(batch, row);
@@ -114,5 +122,13 @@ final class ResultWriter {
       }
     }
     return rowCount;
+  }
+
+  private void checkTimeout() {
+    Duration timeout = session.getStatementTimeout();
+    if (!timeout.isZero()
+        && System.nanoTime() - statementStartNanos.getAsLong() > timeout.toNanos()) {
+      throw SqlException.createStatementTimeout();
+    }
   }
 }

@@ -1,5 +1,6 @@
 package dev.shunter.pgwire;
 
+import java.time.Duration;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.function.EvaluationContext;
 import dev.shunter.core.type.Type;
@@ -43,6 +44,11 @@ public interface Session extends AutoCloseable {
   /** Returns the encoding for the following messages. */
   default ClientEncoding getClientEncoding() {
     return ClientEncoding.UTF8;
+  }
+
+  /** Returns the timeout of a statement, which includes the sending of its rows; zero for none. */
+  default Duration getStatementTimeout() {
+    return Duration.ZERO;
   }
 
   default TransactionStatus getTransactionStatus() {

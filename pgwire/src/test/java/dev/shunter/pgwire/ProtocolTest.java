@@ -101,6 +101,22 @@ class ProtocolTest {
     assertThat(client.exchange(encodeMessage('Q', "series 1"))).isEqualTo("T D C Z");
   }
 
+  /** A close with unread input would reset the connection, and discard the error. */
+  @Test
+  void keepsTheConnectionOfAMessageThatExceedsTheBudget() throws Exception {
+    String text = "series 1" + " ".repeat(30_000);
+    client.exchange(encodeParse("", "series 1"), SYNC);
+    for (int count = 0; client.exchange(encodeParse("s" + count, text), SYNC).equals("1 Z"); ) {
+      count++;
+    }
+    String largeText = "series 2" + " ".repeat(TestServer.MESSAGE_BYTE_LIMIT / 2);
+    assertThat(client.exchange(encodeParse("", largeText), encodeBind("", ""), SYNC))
+        .isEqualTo("E53200 Z");
+    assertThat(client.exchange(encodeBind("", ""), SYNC)).isEqualTo("E26000 Z");
+    assertThat(client.exchange(encodeMessage('Q', largeText))).isEqualTo("E53200 Z");
+    assertThat(client.exchange(encodeMessage('Q', "series 1"))).isEqualTo("T D C Z");
+  }
+
   @Test
   void boundsTheMemoryOfSmallStatements() throws Exception {
     String text = "series 1" + " ".repeat(30_000);

@@ -72,7 +72,7 @@ public final class InferredSchema {
   /** Half of what the cluster stores. Below it, a table that returns finds its facts again. */
   private static final int REMOVAL_THRESHOLD = 1 << 16;
 
-  private final Set<String> removedPrefixes = ConcurrentHashMap.newKeySet();
+  private volatile Set<String> removedPrefixes = ConcurrentHashMap.newKeySet();
   private volatile NavigableSet<String> facts = new ConcurrentSkipListSet<>();
   private final ColumnSearch columnSearch;
 
@@ -87,6 +87,7 @@ public final class InferredSchema {
   /** Replaces this schema's set of facts by that of {@code other}, so that both always agree. */
   public void shareFacts(InferredSchema other) {
     facts = other.facts;
+    removedPrefixes = other.removedPrefixes;
   }
 
   /** Returns all facts in their stored form. */

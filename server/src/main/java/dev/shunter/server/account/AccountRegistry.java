@@ -94,10 +94,12 @@ public final class AccountRegistry implements AutoCloseable {
   }
 
   /** Tests whether {@code user} may see a query of its name that ended at {@code finishedAt}. */
-  public boolean canSeeQuery(User user, Instant finishedAt) {
+  public boolean canSeeQuery(User user, Instant finishedAt, double elapsedMs) {
+    // The removal of an account ends its running statements.
+    Instant startedAt = finishedAt.minusNanos((long) (elapsedMs * 1e6));
     return user.isAdministrator()
         || ((user.createdAt() == null || finishedAt.isAfter(user.createdAt()))
-            && !history.precedesReuse(user.name(), finishedAt));
+            && !history.precedesReuse(user.name(), startedAt));
   }
 
   /** Asks the peers for their histories if one of them has connected since the last call. */

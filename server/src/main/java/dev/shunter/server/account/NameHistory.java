@@ -50,8 +50,12 @@ record NameHistory(
       Instant changeTime = isStart ? Objects.requireNonNullElse(user.createdAt(), now) : now;
       String previousId = accountIds.get(user.name());
       if (previousId == null) {
-        nextRemovals.computeIfPresent(
-            user.name(), (_, removal) -> new Removal(removal.removedAt(), changeTime));
+        if (removals.get(user.name()) instanceof Removal removal) {
+          nextRemovals.put(user.name(), new Removal(removal.removedAt(), changeTime));
+        } else if (!accountIds.isEmpty() && users.hasLdap()) {
+          // The name may have been an LDAP user's, whose views stay with it.
+          nextRemovals.put(user.name(), new Removal(Instant.EPOCH, changeTime));
+        }
       } else if (!previousId.equals(user.getAccountId()) && !isRestored(user)) {
         nextRemovals.put(user.name(), new Removal(changeTime, changeTime));
       }
@@ -109,9 +113,9 @@ record NameHistory(
         : owner;
   }
 
-  /** Tests whether a query that ended at {@code finishedAt} may be one of an earlier account. */
-  boolean precedesReuse(String userName, Instant finishedAt) {
+  /** Tests whether a query that began at {@code startedAt} may be one of an earlier account. */
+  boolean precedesReuse(String userName, Instant startedAt) {
     return removals.get(userName) instanceof Removal removal
-        && !finishedAt.isAfter(Objects.requireNonNullElse(removal.reusedAt(), removal.removedAt()));
+        && !startedAt.isAfter(Objects.requireNonNullElse(removal.reusedAt(), removal.removedAt()));
   }
 }

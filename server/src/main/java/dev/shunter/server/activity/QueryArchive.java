@@ -1,5 +1,6 @@
 package dev.shunter.server.activity;
 
+import dev.shunter.server.FileWorker;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Joiner;
@@ -41,6 +42,7 @@ final class QueryArchive {
 
   private static final Logger LOGGER = LoggerFactory.getLogger(QueryArchive.class);
   private static final long FILE_PERIOD_SECONDS = 600;
+  private static final Duration FLUSH_TIMEOUT = Duration.ofSeconds(1);
   private static final int QUEUE_LENGTH = 1000;
   private static final int DETAIL_BYTE_LIMIT = 128 << 10;
 
@@ -48,16 +50,26 @@ final class QueryArchive {
   private final Duration retention;
   private final BlockingQueue<PendingEntry> pendingEntries = new ArrayBlockingQueue<>(QUEUE_LENGTH);
   private final LongAdder droppedCount = new LongAdder();
+  private final FileWorker writer = new FileWorker("query-history-writer", FLUSH_TIMEOUT);
 
   QueryArchive(Path directory, Duration retention) {
     this.directory = directory;
     this.retention = retention;
   }
 
-  /** Queues an entry for {@link #flushEntries}, without blocking. */
+  /** Writes an entry. A stalled disk delays only the callers of its first second. */
   void addEntry(FinishedQuery summary, Supplier<QueryDetail> describer) {
-    if (retention.isPositive() && !pendingEntries.offer(new PendingEntry(summary, describer))) {
+    if (!retention.isPositive()) {
+      return;
+    }
+    if (!pendingEntries.offer(new PendingEntry(summary, describer))) {
       droppedCount.increment();
+      return;
+    }
+    try {
+      writer.runOperation(this::flushEntries);
+    } catch (IOException timeout) {
+      LOGGER.debug("Query {} stays queued for the history", summary.queryId(), timeout);
     }
   }
 

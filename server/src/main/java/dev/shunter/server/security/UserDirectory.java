@@ -41,6 +41,10 @@ public final class UserDirectory {
     return isPasswordRequired;
   }
 
+  public boolean hasLdap() {
+    return ldapUsers != null;
+  }
+
   /** Finds a user of the file, or else one who has signed in through LDAP. */
   public @Nullable User findUser(String name) {
     if (!isPasswordRequired) {

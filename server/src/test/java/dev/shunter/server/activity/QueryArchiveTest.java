@@ -3,7 +3,6 @@ package dev.shunter.server.activity;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shunter.server.query.report.QueryIds;
-import dev.shunter.testing.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -72,8 +71,8 @@ class QueryArchiveTest {
     assertThat(listTexts()).containsExactly("next", "deep");
   }
 
+  /** KC28. */
   @Test
-  @KnownBug(id = "KC28", symptom = "the entries after a crash")
   void keepsAnEntryAcrossACrash() {
     var summary = new FinishedQuery(1, "planner1", Instant.now(), "ana", "last", 1, 0, null, null);
     archive.addEntry(summary, () -> new QueryDetail(summary));

@@ -139,6 +139,41 @@ class LdapTest {
     }
   }
 
+  /** ADM41. The name passes from the file to LDAP, and another one the other way. */
+  @Test
+  void hidesTheHistoryOfAnAccountFromAnotherSource() throws Exception {
+    server.modify(ANALYSTS, new Modification(ModificationType.ADD, "member", "uid=ana,dc=example"));
+    server.modify(
+        "cn=admins,dc=example",
+        new Modification(ModificationType.DELETE, "member", "uid=ana,dc=example"));
+    for (String name : List.of("ana", "bea")) {
+      try (Connection predecessor = node.connect(name)) {
+        assertThat(catchState(predecessor, "SELECT 'confidential'::int")).isEqualTo("22P02");
+      }
+    }
+    node.writeUsers(TestNode.BASE_USERS.replace("ana:", "bea:"));
+    try (Connection administrator = node.connect("admin")) {
+      runSql(administrator, "SELECT pg_reload_conf()");
+    }
+    for (String name : List.of("ana", "bea")) {
+      try (Connection successor = node.connect(name)) {
+        assertThat(runSql(successor, "SELECT text FROM shunter.query_history")).as(name).isEmpty();
+      }
+    }
+  }
+
+  /** KA42: a revocation in LDAP has no effect while the server is down. */
+  @Test
+  void keepsTheLastKnownGroupsUntilTheServerAnswers() throws Exception {
+    try (Connection analyst = node.connect("bea");
+        Connection administrator = node.connect("admin")) {
+      server.shutDown(true);
+      server.modify(ANALYSTS, new Modification(ModificationType.DELETE, "member"));
+      runSql(administrator, "SELECT pg_reload_conf()");
+      assertThat(runSql(analyst, "TABLE sales.orders")).hasSize(10);
+    }
+  }
+
   /** ADM31. */
   @Test
   void closesASessionWhoseNameEntersTheUsersFile() throws Exception {

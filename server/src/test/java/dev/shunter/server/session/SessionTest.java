@@ -58,6 +58,15 @@ class SessionTest {
     connection.close();
   }
 
+  /** STR9. The cursor's rows exist already, so only their transfer takes time. */
+  @Test
+  void appliesTheStatementTimeoutToTheSendingOfRows() throws SQLException {
+    connection.setAutoCommit(false);
+    run("DECLARE numbers CURSOR FOR SELECT generate_series(1, 1000000)");
+    run("SET statement_timeout = 5");
+    assertThat(TestNode.catchState(connection, "FETCH ALL FROM numbers")).isEqualTo("57014");
+  }
+
   @Test
   void explainsAsJson() throws Exception {
     JsonNode root =

@@ -1,5 +1,9 @@
 package dev.shunter.systemtest.conformance;
 
+import java.util.regex.Pattern;
+import java.util.regex.Matcher;
+import java.util.HashSet;
+import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -98,6 +102,20 @@ final class PostgresCopyTest {
       server.executeStatement("DELETE FROM other");
       server.executeStatement("VACUUM FREEZE item");
       assertThat(readVersions(harness)).isEqualTo(versions);
+    }
+  }
+
+  /** KA26. A sum of 64-bit hashes can be equal for two sets of rows. */
+  @Test
+  void givesEachStateItsOwnCryptographicDigest() throws SQLException {
+    Set<String> digests = new HashSet<>();
+    try (ConnectorHarness harness = createHarness()) {
+      for (int id = 1; id <= 20; id++) {
+        server.executeStatement("UPDATE item SET price = price WHERE id = " + id);
+        Matcher digest = Pattern.compile("[0-9a-f]{64}").matcher(readVersions(harness).toString());
+        assertThat(digest.find()).as("the version has a SHA-256 digest").isTrue();
+        assertThat(digests.add(digest.group())).isTrue();
+      }
     }
   }
 

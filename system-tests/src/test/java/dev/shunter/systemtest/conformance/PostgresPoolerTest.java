@@ -1,5 +1,8 @@
 package dev.shunter.systemtest.conformance;
 
+import dev.shunter.core.connector.SnapshotChangedException;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static dev.shunter.systemtest.support.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -161,16 +164,20 @@ final class PostgresPoolerTest {
     }
   }
 
-  @Test
-  @KnownBug(id = "HIST14", symptom = "the statement on the dropped connection ends")
-  void recoversFromOneDroppedConnection() throws Exception {
-    server.executeStatement("CREATE VIEW dropped_once AS SELECT 1 AS id");
+  /** HIST14. The proxy drops the request, or the response that follows the view's delay. */
+  @ParameterizedTest
+  @CsvSource({"postgres, dropped_once", "postgres, lost_row", "sessions, lost_row"})
+  void recoversFromOneDroppedConnection(String database, String droppedText) throws Exception {
+    server.executeStatement(
+        "CREATE OR REPLACE VIEW dropped_once AS SELECT 'lost_row' AS id FROM pg_sleep(0.2)");
     try (CuttingProxy proxy = new CuttingProxy(ServerSocketFactory.getDefault(), poolerPort);
         ConnectorHarness harness =
-            server.createHarness(Map.of("port", proxy.getPort())).discoverTables();
+            server
+                .createHarness(Map.of("port", proxy.getPort(), "database", database))
+                .discoverTables();
         BackendSession session = harness.openSession(false, 1)) {
       AtomicBoolean isDropped = new AtomicBoolean();
-      proxy.setInterceptor(chunk -> !chunk.contains("dropped_once") || isDropped.getAndSet(true));
+      proxy.setInterceptor(chunk -> !chunk.contains(droppedText) || isDropped.getAndSet(true));
       FutureTask<?> query =
           ConnectorConformance.startTask(
               () -> harness.prepareQuery("TABLE dropped_once").readRows(session));
@@ -181,6 +188,58 @@ final class PostgresPoolerTest {
             harness.getConnector().checkHealth();
             return query.isDone();
           });
+      assertThat(isDropped).isTrue();
+      if (query.state() == Future.State.FAILED) {
+        assertThat(query.exceptionNow()).isInstanceOf(SnapshotChangedException.class);
+      }
+      assertThat(harness.readRows("TABLE dropped_once")).containsExactly("lost_row");
+    }
+  }
+
+  /** HIST14. */
+  @Test
+  void keepsTheConnectionOfASlowStatement() throws Exception {
+    server.executeStatement("CREATE VIEW slow AS SELECT 1 AS id FROM pg_sleep(7)");
+    try (ConnectorHarness harness =
+        server.createHarness(Map.of("port", poolerPort)).discoverTables()) {
+      FutureTask<?> query = ConnectorConformance.startTask(() -> harness.readRows("TABLE slow"));
+      waitUntil(
+          "the statement ends",
+          TIMEOUT.multipliedBy(2),
+          () -> {
+            harness.getConnector().checkHealth();
+            return query.isDone();
+          });
+      assertThat(query.get()).isEqualTo(List.of("1"));
+    }
+  }
+
+  /** HIST12. */
+  @Test
+  void staysHealthyWhileItsOwnStatementsFillThePooler() throws Exception {
+    server.executeStatement("CREATE TABLE locked AS SELECT 1 AS id");
+    try (ConnectorHarness harness =
+        server.createHarness(Map.of("port", poolerPort)).discoverTables()) {
+      harness.getConnector().checkHealth();
+      List<FutureTask<?>> queries = new ArrayList<>();
+      server.executeStatement("BEGIN; LOCK locked");
+      try {
+        for (int count = 0; count < CLIENT_COUNT; count++) {
+          queries.add(ConnectorConformance.startTask(() -> harness.readRows("TABLE locked")));
+        }
+        waitUntil(
+            "all server connections wait for the lock",
+            TIMEOUT,
+            () -> countLockWaits() == POOL_SIZE);
+        for (int count = 0; count < 3; count++) {
+          harness.getConnector().checkHealth();
+        }
+      } finally {
+        server.executeStatement("COMMIT");
+      }
+      for (FutureTask<?> query : queries) {
+        assertThat(query.get()).isEqualTo(List.of("1"));
+      }
     }
   }
 
@@ -195,6 +254,55 @@ final class PostgresPoolerTest {
       Sql.executeStatement(first, "BEGIN");
       Sql.executeStatement(second, "BEGIN");
       harness.getConnector().checkHealth();
+    }
+  }
+
+  /** HIST17. The pool has three server connections: one for each planner's checks, and one more. */
+  @Test
+  void keepsItsReservedConnectionWhileAnotherPlannerFillsThePooler() throws Exception {
+    server.executeStatement("CREATE TABLE migrated AS SELECT 1 AS id");
+    Map<String, Object> options = Map.of("port", poolerPort, "database", "sessions");
+    try (ConnectorHarness first = server.createHarness(options).discoverTables();
+        ConnectorHarness second = server.createHarness(options).discoverTables()) {
+      List<FutureTask<?>> queries = new ArrayList<>();
+      first.getConnector().checkHealth();
+      second.getConnector().checkHealth();
+      server.executeStatement("BEGIN; LOCK migrated");
+      try {
+        queries.add(ConnectorConformance.startTask(() -> first.readRows("TABLE migrated")));
+        waitUntil("one statement waits for the lock", TIMEOUT, () -> countLockWaits() == 1);
+        queries.add(ConnectorConformance.startTask(() -> second.readRows("TABLE migrated")));
+        for (int count = 0; count < 4; count++) {
+          Thread.sleep(300);
+          second.getConnector().checkHealth();
+        }
+      } finally {
+        server.executeStatement("COMMIT");
+      }
+      for (FutureTask<?> query : queries) {
+        assertThat(query.get()).isEqualTo(List.of("1"));
+      }
+    }
+  }
+
+  /** HIST17. */
+  @Test
+  void yieldsItsReservedConnectionIfHealthChecksFillThePooler() throws Exception {
+    Map<String, Object> options = Map.of("port", poolerPort, "database", "sessions");
+    server.executeStatement("CREATE TABLE starved AS SELECT 1 AS id");
+    try (ConnectorHarness first = server.createHarness(options).discoverTables();
+        ConnectorHarness second = server.createHarness(options);
+        ConnectorHarness third = server.createHarness(options)) {
+      List.of(first, second, third).forEach(planner -> planner.getConnector().checkHealth());
+      FutureTask<?> query = ConnectorConformance.startTask(() -> first.readRows("TABLE starved"));
+      waitUntil(
+          "the statement gets a server connection",
+          TIMEOUT,
+          () -> {
+            first.getConnector().checkHealth();
+            return query.isDone();
+          });
+      assertThat(query.get()).isEqualTo(List.of("1"));
     }
   }
 
@@ -220,6 +328,10 @@ final class PostgresPoolerTest {
       assertThat(harness.runPushed(query, ZoneOffset.ofHours(index)).outcome()).isEqualTo(expected);
       assertThat(harness.runUnpushed(query, ZoneOffset.ofHours(index))).isEqualTo(expected);
     }
+  }
+
+  private static long countLockWaits() throws SQLException {
+    return Sql.queryLong(server.getConnection(), "SELECT count(*) FROM pg_locks WHERE NOT granted");
   }
 
   private static long countSleepers() throws SQLException {

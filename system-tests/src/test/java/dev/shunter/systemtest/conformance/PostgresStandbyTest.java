@@ -1,5 +1,7 @@
 package dev.shunter.systemtest.conformance;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static dev.shunter.systemtest.support.Conditions.waitUntil;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -84,8 +86,9 @@ final class PostgresStandbyTest {
   }
 
   /** HIST11. The former primary has more WAL than the standby, but of a diverged history. */
-  @Test
-  void keepsAStandbyOfAnotherPrimary() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsAStandbyOfAnotherPrimary(boolean isPromotedServerDown) throws Exception {
     Server promoted = servers.startStandby(SharedFixtures.createDirectory("promoted"));
     try (ConnectorHarness harness = createHarness(servers.primary, servers.standby)) {
       try (Connection connection = servers.primary.openConnection()) {
@@ -108,6 +111,9 @@ final class PostgresStandbyTest {
       executeOn(servers.standby, "SELECT pg_reload_conf()");
       executeOn(promoted, "UPDATE balances SET amount = 3");
       waitForStandby("balances WHERE amount = 3");
+      if (isPromotedServerDown) {
+        promoted.stop();
+      }
       servers.primary.start();
       executeOn(servers.primary, "SELECT pg_switch_wal(); CREATE TABLE diverged ()");
       for (int count = 0; count < 12; count++) {
@@ -176,8 +182,8 @@ final class PostgresStandbyTest {
     }
   }
 
+  /** KA27. */
   @Test
-  @KnownBug(id = "KA27", symptom = "TimeoutException")
   void ignoresALockOnAPartitionThatIsNotRead() throws Exception {
     try (ConnectorHarness harness = createHarness(servers.standby, servers.primary);
         Connection writer = servers.primary.openConnection()) {

@@ -68,11 +68,20 @@ final class DefinitionCheck implements StatementCheck {
    * Waits for the transactions that attached a source of relation {@code %3$s}, and that have
    * committed but still hold their locks. They send their invalidations between those two moments,
    * and their lock on the parent blocks no reader, so a statement could miss a partition that its
-   * snapshot sees.
+   * snapshot sees. A standby does not show whose locks it replays, but replays all three steps as one
+   * record, so there the query waits for the end of the current record, if there may be one.
    */
   private static final String AWAIT_ATTACHMENTS =
       """
-      SELECT pg_catalog.pg_relation_size(l.relation) FROM pg_catalog.pg_locks l, %1$s
+      SELECT CASE WHEN NOT pg_catalog.pg_is_in_recovery() THEN pg_catalog.pg_relation_size(l.relation) ELSE (
+        WITH RECURSIVE polls(replayed) AS (
+          SELECT pg_catalog.pg_last_wal_replay_lsn() UNION ALL SELECT replayed FROM polls WHERE CASE
+            WHEN replayed = pg_catalog.pg_last_wal_receive_lsn()
+              AND EXISTS (SELECT FROM pg_catalog.pg_stat_wal_receiver) THEN false
+            WHEN replayed = pg_catalog.pg_last_wal_replay_lsn() AND pg_catalog.pg_is_in_recovery()
+              THEN pg_catalog.pg_get_wal_replay_pause_state() <> 'paused' AND pg_catalog.pg_sleep(0.01) IS NOT NULL END)
+        SELECT pg_catalog.count(*) FROM polls) END
+      FROM pg_catalog.pg_locks l, %1$s
       WHERE CASE WHEN l.mode = 'AccessExclusiveLock' AND l.granted
           AND EXISTS (SELECT FROM pg_catalog.pg_inherits WHERE inhrelid = l.relation OFFSET 0)
         THEN NOT EXISTS (

@@ -1,5 +1,8 @@
 package dev.shunter.connector.postgresql;
 
+import dev.shunter.core.error.SqlException;
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
 import dev.shunter.connector.sql.network.FailoverConnector;
 import dev.shunter.core.connector.BackendUnavailableException;
 import dev.shunter.core.connector.Connector;
@@ -10,6 +13,28 @@ import java.util.List;
  * commits, although it may restart as a primary.
  */
 final class PostgresFailbackPolicy implements FailoverConnector.FailbackPolicy {
+  private static final Logger LOGGER = LoggerFactory.getLogger(PostgresFailbackPolicy.class);
+  private static final long UNKNOWN_POSITION = -1;
+
+  /** The standby's WAL position when the first host failed. */
+  private volatile long failoverPosition = UNKNOWN_POSITION;
+
+  /** The first host's WAL position when it responded again. */
+  private volatile long returnPosition = UNKNOWN_POSITION;
+
+  @Override
+  public void recordFailover(Connector current, boolean hasLeftFirstHost) {
+    failoverPosition = UNKNOWN_POSITION;
+    returnPosition = UNKNOWN_POSITION;
+    try {
+      if (hasLeftFirstHost) {
+        failoverPosition = readState(current).walPosition();
+      }
+    } catch (SqlException failure) {
+      LOGGER.debug("Could not read the WAL position after a failover", failure);
+    }
+  }
+
   @Override
   public boolean allowsFailback(Connector current, Connector first, List<Connector> others) {
     ReplicationState currentState = readState(current);
@@ -18,7 +43,15 @@ final class PostgresFailbackPolicy implements FailoverConnector.FailbackPolicy {
     }
     first.checkNewConnection();
     ReplicationState firstState = readState(first);
-    return firstState.canBePrimaryOf(currentState)
+    if (returnPosition == UNKNOWN_POSITION) {
+      returnPosition = firstState.walPosition();
+    }
+    // WAL that arrived after the failover may be of a promoted server, whose timeline shows late.
+    boolean hasOnlyWalOfFirstHost =
+        currentState.walPosition() == failoverPosition
+            || currentState.walPosition() >= returnPosition;
+    return hasOnlyWalOfFirstHost
+        && firstState.canBePrimaryOf(currentState)
         && others.stream().noneMatch(other -> isPromoted(other, firstState.timeline()));
   }
 

@@ -22,19 +22,20 @@ import org.jspecify.annotations.Nullable;
 final class TableVersions {
   /**
    * A rewrite moves rows, a default can define a virtual column, and transaction ids can recur
-   * after a restore or a crash, which resets the statistics. The difference of two ages is the
-   * number of {@code xmin}, without a conversion to text.
+   * after a restore or a crash, which resets the statistics. They also recur after a wraparound, which changes the sign of an age or the high bits of the snapshot.
    */
   private static final String VERSION =
       """
-      (SELECT pg_catalog.concat_ws(' ', pg_catalog.count(*), pg_catalog.sum(digest),
+      (SELECT pg_catalog.concat_ws(' ', pg_catalog.encode(pg_catalog.sha256(
+           pg_catalog.array_send(pg_catalog.array_agg(address))
+           || pg_catalog.array_send(pg_catalog.array_agg(writer))
+           || pg_catalog.array_send(pg_catalog.array_agg(pg_catalog.age(writer) > 0))), 'hex'),
+         pg_catalog.pg_snapshot_xmax(pg_catalog.pg_current_snapshot())::text::int8 >> 30,
          pg_catalog.pg_relation_filenode(%2$s::regclass),
          ARRAY(SELECT oid FROM pg_catalog.pg_attrdef WHERE adrelid = %2$s::regclass),
          pg_catalog.date_part('epoch', pg_catalog.pg_postmaster_start_time()),
          pg_catalog.date_part('epoch', pg_catalog.pg_stat_get_bgwriter_stat_reset_time()))
-       FROM (SELECT pg_catalog.hashtidextended(ctid,
-               ((SELECT pg_catalog.age('3'::xid)::int8) - pg_catalog.age(xmin)) & 4294967295)
-             FROM %1$s LIMIT %3$d) r(digest))
+       FROM (SELECT ctid, xmin FROM %1$s LIMIT %3$d) r(address, writer))
       """;
 
   private record VersionQuery(WireStatement statement, WireSession.RunOptions options) {}

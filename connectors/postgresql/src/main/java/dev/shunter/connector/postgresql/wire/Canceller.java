@@ -1,5 +1,9 @@
 package dev.shunter.connector.postgresql.wire;
 
+import java.util.concurrent.locks.LockSupport;
+import java.time.Duration;
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
 import dev.shunter.connector.sql.network.Endpoint;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -7,6 +11,8 @@ import java.net.Socket;
 
 /** Aborts the statement of one connection, without retaining that connection's buffers. */
 final class Canceller {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Canceller.class);
+  private static final Duration REPEAT_DELAY = Duration.ofMillis(250);
   private static final int CANCEL_REQUEST = (1234 << 16) | 5678;
 
   private final Endpoint endpoint;
@@ -15,6 +21,21 @@ final class Canceller {
   Canceller(Endpoint endpoint, byte[] key) {
     this.endpoint = endpoint;
     this.key = key;
+  }
+
+  /** Sends {@code requestCount} CancelRequests in the background. */
+  void startRequests(int requestCount) {
+    Thread.startVirtualThread(
+        () -> {
+          try {
+            for (int index = 0; index < requestCount; index++) {
+              LockSupport.parkNanos(index == 0 ? 0 : REPEAT_DELAY.toNanos());
+              sendRequest();
+            }
+          } catch (IOException exception) {
+            LOGGER.debug("Could not cancel a statement on {}", endpoint, exception);
+          }
+        });
   }
 
   /** Sends a CancelRequest, and waits until the server has processed it. */

@@ -22,9 +22,10 @@ final class DropDetector {
   /** Returns at least the row of the asking process. */
   private static final WireStatement BUSY_PROCESSES =
       WireStatement.createPrepared(
-          "SELECT pid, %s FROM pg_catalog.pg_stat_get_activity(NULL) WHERE wait_event_type IS DISTINCT FROM 'Client'"
-              .formatted(ServerProcess.SERVER_START),
+          "SELECT pid, %s, coalesce(%s, 0) FROM pg_catalog.pg_stat_get_activity(NULL) WHERE wait_event_type IS DISTINCT FROM 'Client'"
+              .formatted(ServerProcess.SERVER_START, ServerProcess.formatMicroseconds("xact_start")),
           Type.INTEGER,
+          Type.BIGINT,
           Type.BIGINT);
 
   private Set<WireConnection> suspects = Set.of();
@@ -49,12 +50,10 @@ final class DropDetector {
     suspects = new HashSet<>();
     List<ServerProcess> busyProcesses =
         queryRunner.apply(BUSY_PROCESSES).stream()
-            .map(row -> new ServerProcess(row.getLong(0), row.getLong(1)))
+            .map(row -> new ServerProcess(row.getLong(0), row.getLong(1), row.getLong(2)))
             .toList();
     for (WireConnection connection : silent) {
-      if (connection.findServerProcess() instanceof ServerProcess process
-          && process.serverStart() == busyProcesses.getFirst().serverStart()
-          && !busyProcesses.contains(process)) {
+      if (isAbandoned(connection, busyProcesses)) {
         if (previousSuspects.contains(connection)
             && connection.getBlockedNanos() > System.nanoTime() - previousQueryNanos) {
           connection.closeAsDropped();
@@ -65,9 +64,16 @@ final class DropDetector {
     }
   }
 
+  /** A pooler serves its queue in order, so a request that a later one has overtaken is lost. */
+  private static boolean isAbandoned(WireConnection connection, List<ServerProcess> busyProcesses) {
+    return !(connection.findServerProcess() instanceof ServerProcess process)
+        || (process.serverStart() == busyProcesses.getFirst().serverStart()
+            && busyProcesses.stream().noneMatch(process::matchesProcess));
+  }
+
   private static boolean isSilent(WireConnection connection) {
     int intervalCount = 1 + connection.getRequestByteCount() / REQUEST_BYTES_PER_INTERVAL;
-    return connection.findServerProcess() != null
+    return (connection.isPooler() || connection.findServerProcess() != null)
         && connection.getBlockedNanos() > intervalCount * INTERVAL_NANOS;
   }
 }

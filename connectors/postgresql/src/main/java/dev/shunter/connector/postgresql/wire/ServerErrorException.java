@@ -5,6 +5,7 @@ import java.util.Set;
 
 /** An ErrorResponse. The connection is closed after it, which also ends its transaction. */
 public final class ServerErrorException extends IOException {
+  static final String QUERY_CANCELED = "57014";
   static final String TOO_MANY_CONNECTIONS = "53300";
 
   private static final Set<String> CONNECTION_CLASSES = Set.of("08", "28", "3D");

@@ -28,15 +28,28 @@ public final class WireBackend implements AutoCloseable {
   private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(60);
   private static final Duration SHARING_SUSPENSION = Duration.ofSeconds(5);
   private static final int CATALOG_TIMEOUT_MILLIS = 30_000;
-  private static final String QUERY_CANCELED = "57014";
+
+  private static final WireStatement RUNNING_STATEMENTS =
+      WireStatement.createPrepared(
+          """
+          SELECT FROM pg_catalog.pg_stat_activity WHERE pid <> pg_catalog.pg_backend_pid()
+            AND datname = pg_catalog.current_database() AND application_name = 'shunter'
+            AND xact_start < pg_catalog.now() - interval '100 ms' LIMIT 1
+          """);
 
   /** These end the session; on a pooled connection, they concern its previous user. */
   private static final Set<String> TRANSACTION_TIMEOUT_CODES = Set.of("25P03", "25P04");
+
+  /** Ends a health check that waits in a pooler's queue, because the server has proved alive. */
+  private static final class ServerAliveException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+  }
 
   private final String name;
   private final Login login;
   private final WireEngine engine;
   private final ConnectionPool<WireConnection> pool;
+  private final PoolerMonitor poolerMonitor = new PoolerMonitor();
   private final DropDetector dropDetector = new DropDetector();
   private final Lock dropDetectorLock = new ReentrantLock();
   private volatile long sharingResumeNanos = System.nanoTime();
@@ -51,6 +64,7 @@ public final class WireBackend implements AutoCloseable {
                 new WireConnection(
                     login,
                     engine,
+                    poolerMonitor,
                     this::releaseServerConnections,
                     () -> getPool().closeExpiredConnections()),
             IDLE_TIMEOUT);
@@ -68,7 +82,7 @@ public final class WireBackend implements AutoCloseable {
   /** Runs catalog queries on one snapshot, and returns the rows of each. */
   public List<List<RowCollector.Row>> queryAll(List<WireStatement> statements) {
     try {
-      return queryAll(statements, CATALOG_TIMEOUT_MILLIS);
+      return queryAll(statements, CATALOG_TIMEOUT_MILLIS, () -> {});
     } catch (IOException exception) {
       throw translateFailure(exception);
     }
@@ -103,11 +117,33 @@ public final class WireBackend implements AutoCloseable {
   }
 
   private void checkReservedConnection() {
+    AtomicBoolean isStarved = new AtomicBoolean();
     pool.runHealthCheck(
         () -> {
-          pingServer();
-          detectDroppedConnections();
+          if (pingServer()) {
+            detectDroppedConnections();
+            isStarved.set(isPoolerStarved());
+          }
         });
+    if (isStarved.get()) {
+      pool.closeHealthConnectionIfOnly(WireConnection::isPooler);
+    }
+  }
+
+  /**
+   * Tests whether a login waits for a pooler in which no planner's statement will free a server
+   * connection, so that health checks may occupy all of them.
+   */
+  private boolean isPoolerStarved() {
+    List<WireConnection> connections = pool.listConnections();
+    try {
+      return connections.stream().anyMatch(WireConnection::isLoginQueued)
+          && connections.stream().filter(WireConnection::isPooler).count() == 1
+          && queryRowsBriefly(RUNNING_STATEMENTS).isEmpty();
+    } catch (UncheckedIOException exception) {
+      LOGGER.debug("Could not list the statements of backend {}", name, exception);
+      return true;
+    }
   }
 
   private void detectDroppedConnections() {
@@ -125,15 +161,27 @@ public final class WireBackend implements AutoCloseable {
 
   private List<RowCollector.Row> queryRowsBriefly(WireStatement statement) {
     try {
-      return queryAll(List.of(statement), Endpoint.RESPONSE_TIMEOUT_MILLIS).getFirst();
+      return queryAll(List.of(statement), Endpoint.RESPONSE_TIMEOUT_MILLIS, () -> {}).getFirst();
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
     }
   }
 
-  private void pingServer() {
+  /** Returns false if the server is alive, but a further request would have to wait. */
+  private boolean pingServer() {
+    long startNanos = System.nanoTime();
     try {
-      queryAll(List.of(), (int) Connector.HEALTH_TIMEOUT.toMillis());
+      queryAll(
+          List.of(),
+          (int) Connector.HEALTH_TIMEOUT.toMillis(),
+          () -> {
+            if (poolerMonitor.hasResponseSince(startNanos)) {
+              throw new ServerAliveException();
+            }
+            poolerMonitor.preemptIfDue(startNanos, pool.listConnections());
+          });
+    } catch (ServerAliveException _) {
+      return false;
     } catch (IOException exception) {
       // A server without free connections still serves those that are open.
       if (!(exception instanceof ServerErrorException error
@@ -141,6 +189,7 @@ public final class WireBackend implements AutoCloseable {
         throw createUnavailable(exception);
       }
     }
+    return true;
   }
 
   @Override
@@ -177,13 +226,19 @@ public final class WireBackend implements AutoCloseable {
     };
   }
 
+  /** Tests whether a login at {@code startNanos} has timed out only because a pooler is full. */
+  boolean isQueuedForLiveServer(IOException exception, long startNanos) {
+    return exception instanceof WireConnection.QueueTimeoutException
+        && poolerMonitor.hasResponseSince(startNanos);
+  }
+
   SqlException translateFailure(IOException exception) {
     return switch (exception) {
       case ResultTypeException _ -> new SnapshotChangedException(name);
       case ServerErrorException error when error.isStalePreparedStatement() ->
           new SnapshotChangedException(name);
       case ServerErrorException error
-          when error.getCode().equals(QUERY_CANCELED)
+          when error.getCode().equals(ServerErrorException.QUERY_CANCELED)
               || TRANSACTION_TIMEOUT_CODES.contains(error.getCode()) ->
           new SqlException(SqlState.QUERY_CANCELED, String.valueOf(error.getMessage()), error);
       case ServerErrorException error when error.getErrorClass().equals("53") ->
@@ -200,7 +255,6 @@ public final class WireBackend implements AutoCloseable {
   /** Returns the server connections that idle connections occupy in a pooler's session mode. */
   private void releaseServerConnections() {
     pool.closeIdleConnections(WireConnection::isPooler);
-    pool.closeHealthConnectionIfOnly(WireConnection::isPooler);
   }
 
   private BackendUnavailableException createUnavailable(IOException exception) {
@@ -209,14 +263,14 @@ public final class WireBackend implements AutoCloseable {
   }
 
   /** Without a statement, sends only Sync, which an overloaded engine answers too. */
-  private List<List<RowCollector.Row>> queryAll(List<WireStatement> statements, int timeoutMillis)
+  private List<List<RowCollector.Row>> queryAll(List<WireStatement> statements, int timeoutMillis, Runnable onWait)
       throws IOException {
     while (true) {
       WireConnection connection = pool.acquireConnection();
       boolean isReused = connection.isOpened();
       List<RowCollector> results = new ArrayList<>();
       try {
-        connection.ensureOpened(timeoutMillis);
+        connection.ensureOpened(timeoutMillis, onWait);
         connection.setReadTimeout(timeoutMillis);
         if (connection.isPooler()) {
           connection.readResults();
@@ -232,13 +286,18 @@ public final class WireBackend implements AutoCloseable {
           connection.queueStatement(WireStatement.createPrepared(engine.getEndCommand()), null);
         }
         connection.sendPipeline();
-        connection.readResults();
+        if (connection.isPooler() && statements.isEmpty()) {
+          connection.waitForServer(timeoutMillis, onWait);
+        } else {
+          connection.readResults();
+        }
         connection.setReadTimeout(0);
         pool.releaseConnection(connection);
         return results.stream().map(RowCollector::getRows).toList();
       } catch (IOException | RuntimeException | Error exception) {
         connection.close();
-        if (!(isReused && exception instanceof IOException failure && isStaleConnection(failure))) {
+        if (!(exception instanceof IOException failure
+            && (connection.isPreemption(failure) || (isReused && isStaleConnection(failure))))) {
           throw exception;
         }
       }

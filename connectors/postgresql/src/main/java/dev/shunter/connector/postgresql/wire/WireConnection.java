@@ -1,5 +1,6 @@
 package dev.shunter.connector.postgresql.wire;
 
+import dev.shunter.core.vector.Batch;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -62,6 +63,15 @@ final class WireConnection extends BackendConnection {
               Type.BIGINT)
           .withoutPreparation();
 
+  private static final WireStatement TRANSACTION_QUERY =
+      WireStatement.createPrepared(
+          "%s, %s"
+              .formatted(
+                  PROCESS_ID_QUERY.text(), ServerProcess.formatMicroseconds("pg_catalog.now()")),
+          Type.INTEGER,
+          Type.BIGINT,
+          Type.BIGINT);
+
   /** A pooler drops a closed client's CancelRequest, but closes its server connection. */
   private static final WireStatement DETECT_DISCONNECTION =
       WireStatement.createPrepared(
@@ -83,6 +93,7 @@ final class WireConnection extends BackendConnection {
   private final WireEngine engine;
   private final Runnable onPoolerWait;
   private final Runnable onExpiry;
+  private final PoolerMonitor poolerMonitor;
   private final MessageWriter writer = new MessageWriter();
   private final SequencedMap<StatementKey, String> preparedNames =
       new LinkedHashMap<>(16, 0.75f, true);
@@ -105,6 +116,8 @@ final class WireConnection extends BackendConnection {
   private long loginNanos;
   private volatile boolean isPooler;
   private volatile boolean isReady;
+  private volatile boolean isPreempted;
+  private volatile boolean hasQueuedLogin;
   private volatile @Nullable ServerProcess serverProcess;
   private volatile int requestByteCount;
 
@@ -112,15 +125,16 @@ final class WireConnection extends BackendConnection {
    * @param onPoolerWait runs periodically while a pooler has no server connection for this one
    * @param onExpiry runs when the lifetime of a connection to a pooler has ended
    */
-  WireConnection(Login login, WireEngine engine, Runnable onPoolerWait, Runnable onExpiry) {
+  WireConnection(Login login, WireEngine engine, PoolerMonitor poolerMonitor, Runnable onPoolerWait, Runnable onExpiry) {
+    this.poolerMonitor = poolerMonitor;
     this.onExpiry = onExpiry;
     this.onPoolerWait = onPoolerWait;
     this.login = login;
     this.engine = engine;
   }
 
-  /** Connects and authenticates, unless that has happened. */
-  void ensureOpened(int connectTimeoutMillis) throws IOException {
+  /** Connects and authenticates, unless that has happened. {@code onWait} is as in {@link #waitForServer}. */
+  void ensureOpened(int connectTimeoutMillis, Runnable onWait) throws IOException {
     if (isOpened()) {
       return;
     }
@@ -151,7 +165,7 @@ final class WireConnection extends BackendConnection {
         default -> {}
       }
     }
-    isPooler = engine.isPostgres() && !isServerProcess(connectTimeoutMillis);
+    isPooler = engine.isPostgres() && !isServerProcess(connectTimeoutMillis, onWait);
     loginNanos = System.nanoTime();
     isReady = true;
     setReadTimeout(0);
@@ -163,20 +177,27 @@ final class WireConnection extends BackendConnection {
   }
 
   /** A pooler makes up the process ID of its cancellation key. */
-  private boolean isServerProcess(int waitMillis) throws IOException {
+  private boolean isServerProcess(int waitMillis, Runnable onWait) throws IOException {
     RowCollector rows = new RowCollector();
     queueStatement(PROCESS_ID_QUERY, new ResultReader(PROCESS_ID_QUERY.resultTypes(), rows));
     sendPipeline();
-    waitForServer(waitMillis);
+    waitForServer(
+        waitMillis,
+        () -> {
+          hasQueuedLogin = true;
+          onPoolerWait.run();
+          onWait.run();
+        });
     byte[] key = cancelKey;
     RowCollector.Row row = rows.getRows().getFirst();
     if (key != null && ByteBuffer.wrap(key).getInt() == row.getLong(0)) {
-      serverProcess = new ServerProcess(row.getLong(0), row.getLong(1));
+      serverProcess = new ServerProcess(row.getLong(0), row.getLong(1), 0);
     }
     return serverProcess != null;
   }
 
-  private void waitForServer(int waitMillis) throws IOException {
+  /** As {@link #readResults}, but runs {@code onWait} periodically until the server responds. */
+  void waitForServer(int waitMillis, Runnable onWait) throws IOException {
     long deadlineNanos = System.nanoTime() + MILLISECONDS.toNanos(waitMillis);
     setReadTimeout(POOLER_POLL_MILLIS);
     while (true) {
@@ -187,12 +208,12 @@ final class WireConnection extends BackendConnection {
         if (System.nanoTime() - deadlineNanos > 0) {
           throw new QueueTimeoutException(timeout);
         }
-        onPoolerWait.run();
+        onWait.run();
       }
     }
   }
 
-  /** Returns null behind a pooler, and for another engine than PostgreSQL. */
+  /** Returns null until a pooler has assigned one, and for another engine than PostgreSQL. */
   @Nullable ServerProcess findServerProcess() {
     return serverProcess;
   }
@@ -200,6 +221,11 @@ final class WireConnection extends BackendConnection {
   /** Tests whether the server has left the connection's first request unanswered for a second. */
   boolean isLoginStalled() {
     return !hasReceivedSince(getCreationNanos()) && getBlockedNanos() > STALLED_LOGIN_NANOS;
+  }
+
+  /** Tests whether the login has succeeded, and its first statement waits for a server. */
+  boolean isLoginQueued() {
+    return hasQueuedLogin && !isReady;
   }
 
   /** Returns the size of the latest request. */
@@ -213,7 +239,7 @@ final class WireConnection extends BackendConnection {
 
   @Override
   protected boolean isExpired(long nowNanos) {
-    return isPooler && nowNanos - loginNanos >= POOLER_LIFETIME_NANOS;
+    return isPreempted || (isPooler && nowNanos - loginNanos >= POOLER_LIFETIME_NANOS);
   }
 
   /** A pooler discards its server connection if the client leaves before the last response. */
@@ -254,11 +280,15 @@ final class WireConnection extends BackendConnection {
     if (isPooler && beginCommand != null) {
       // The pooler reassigns the server session when the previous transaction ends.
       readResults();
+      serverProcess = null;
       queueStatement(WireStatement.createPrepared(beginCommand), null);
       timeoutMillis = 0;
       timeZone = "";
       queueSettings(engine.getSettings());
       queueStatement(DETECT_DISCONNECTION, null);
+      queueStatement(
+          TRANSACTION_QUERY, new ResultReader(TRANSACTION_QUERY.resultTypes(), this::setProcess));
+      queueFlush();
     }
     queueTimeout(remainingMillis);
     if (newTimeZone != null && !timeZone.equals(newTimeZone)) {
@@ -268,6 +298,29 @@ final class WireConnection extends BackendConnection {
     if (!isPooler && beginCommand != null) {
       queueStatement(WireStatement.createPrepared(beginCommand), null);
     }
+  }
+
+  private void setProcess(Batch batch) {
+    RowCollector rows = new RowCollector();
+    rows.accept(batch);
+    RowCollector.Row row = rows.getRows().getFirst();
+    serverProcess = new ServerProcess(row.getLong(0), row.getLong(1), row.getLong(2));
+    poolerMonitor.recordResponse();
+  }
+
+  /** Cancels the running statement, which its session then repeats. Callable from any thread. */
+  void preemptStatement() {
+    isPreempted = true;
+    if (findCanceller() instanceof Canceller canceller) {
+      canceller.startRequests(1);
+    }
+  }
+
+  /** Tests whether {@code failure} may be the result of {@link #preemptStatement}. */
+  boolean isPreemption(IOException failure) {
+    return isPreempted
+        && failure instanceof ServerErrorException error
+        && error.getCode().equals(ServerErrorException.QUERY_CANCELED);
   }
 
   /** Sets the time that a read may block, or 0 for no limit. */
@@ -388,7 +441,13 @@ final class WireConnection extends BackendConnection {
         case 'T' -> pendingResults.getFirst().orElseThrow().checkDescription(reader);
         case 'C' -> pendingResults.removeFirst().ifPresent(ResultReader::finishResult);
         case 'Z' -> pendingSyncCount--;
-        case 'E' -> throw reader.readError();
+        case 'E' -> {
+          ServerErrorException error = reader.readError();
+          if (isPreemption(error)) {
+            poolerMonitor.recordResponse();
+          }
+          throw error;
+        }
         default -> {}
       }
     }

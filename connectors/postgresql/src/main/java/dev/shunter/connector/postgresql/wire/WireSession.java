@@ -32,7 +32,6 @@ import org.slf4j.LoggerFactory;
  */
 public final class WireSession implements BackendSession {
   private static final Logger LOGGER = LoggerFactory.getLogger(WireSession.class);
-  private static final Duration CANCEL_REPEAT_DELAY = Duration.ofMillis(250);
   private static final WireStatement EXPORT_SNAPSHOT =
       WireStatement.createPrepared("SELECT pg_catalog.pg_export_snapshot()", Type.TEXT);
 
@@ -142,7 +141,9 @@ public final class WireSession implements BackendSession {
     try {
       boolean isRepetitionAllowed = !runOptions.isSlow();
       while (true) {
-        boolean isRetryable = member.connection.isOpened() && !member.isInTransaction;
+        boolean isReused = member.connection.isOpened();
+        boolean wasInTransaction = member.isInTransaction;
+        long startNanos = System.nanoTime();
         ResultReader result = new ResultReader(statement.resultTypes(), sink);
         try {
           runPipeline(member, statement, runOptions, result, isRepetitionAllowed);
@@ -153,10 +154,15 @@ public final class WireSession implements BackendSession {
           isRepetitionAllowed = false;
         } catch (IOException exception) {
           member.connection.close();
-          if (!isRetryable
-              || result.hasRows()
-              || !(result.isDiscarded() || WireBackend.isStaleConnection(exception))
-              || !replaceConnection(member)) {
+          if (member.connection.isDropped()) {
+            cancelConnection(member.connection);
+          }
+          boolean isRetryable =
+              member.connection.isPreemption(exception)
+                  || backend.isQueuedForLiveServer(exception, startNanos)
+                  || (isReused
+                      && (result.isDiscarded() || WireBackend.isStaleConnection(exception)));
+          if (!isRetryable || wasInTransaction || result.hasRows() || !replaceConnection(member)) {
             throw recordFailure(
                 isCancelled ? createCancelled() : translateFailure(member, exception));
           }
@@ -213,7 +219,7 @@ public final class WireSession implements BackendSession {
   }
 
   private SqlException translateFailure(Member member, IOException exception) {
-    if (member.connection.isDropped()) {
+    if (member.connection.isDropped() || member.connection.isPreemption(exception)) {
       return new SnapshotChangedException(backend.getName());
     }
     if (snapshotId != null
@@ -233,7 +239,7 @@ public final class WireSession implements BackendSession {
       boolean isRepetitionAllowed)
       throws IOException {
     WireConnection connection = member.connection;
-    connection.ensureOpened(Endpoint.SESSION_CONNECT_TIMEOUT_MILLIS);
+    connection.ensureOpened(Endpoint.SESSION_CONNECT_TIMEOUT_MILLIS, () -> {});
     boolean isExporting =
         isTransactional
             && runOptions.isSlow()
@@ -320,23 +326,12 @@ public final class WireSession implements BackendSession {
   }
 
   /** Closes the connection, so that a late CancelRequest cannot hit another query. */
-  private void cancelConnection(WireConnection connection) {
+  private static void cancelConnection(WireConnection connection) {
     connection.close();
-    if (!(connection.findCanceller() instanceof Canceller canceller)) {
-      return;
+    if (connection.findCanceller() instanceof Canceller canceller) {
+      // The server ignores a request that overtakes the statement, so a second one follows.
+      canceller.startRequests(2);
     }
-    String backendName = backend.getName();
-    Thread.startVirtualThread(
-        () -> {
-          try {
-            // The server ignores a request that overtakes the statement, so a second one follows.
-            canceller.sendRequest();
-            LockSupport.parkNanos(CANCEL_REPEAT_DELAY.toNanos());
-            canceller.sendRequest();
-          } catch (IOException exception) {
-            LOGGER.debug("Could not cancel in backend {}", backendName, exception);
-          }
-        });
   }
 
   /** Sessions that each await a second connection from a pooler could exhaust it and deadlock. */

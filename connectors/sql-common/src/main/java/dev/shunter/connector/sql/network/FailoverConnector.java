@@ -1,5 +1,10 @@
 package dev.shunter.connector.sql.network;
 
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.Future;
+import dev.shunter.core.error.SqlState;
+import java.util.Map;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.connector.BackendOverloadedException;
 import dev.shunter.core.connector.BackendSession;
@@ -51,10 +56,22 @@ public final class FailoverConnector implements Connector {
   private static final Duration FAILBACK_INTERVAL = Duration.ofSeconds(2);
 
   /** Decides whether a connector returns to its first host. */
-  @FunctionalInterface
   public interface FailbackPolicy {
     /** Tests whether {@code current} replays the data of {@code first}, and so may lag. */
     boolean allowsFailback(Connector current, Connector first, List<Connector> others);
+
+    /** Runs after each move to {@code current} that a failure has caused. */
+    void recordFailover(Connector current, boolean hasLeftFirstHost);
+  }
+
+  private static final class NoFailback implements FailbackPolicy {
+    @Override
+    public boolean allowsFailback(Connector current, Connector first, List<Connector> others) {
+      return false;
+    }
+
+    @Override
+    public void recordFailover(Connector current, boolean hasLeftFirstHost) {}
   }
 
   private record Host(Endpoint endpoint, Connector connector, AtomicLong lastResponseNanos) {}
@@ -65,6 +82,8 @@ public final class FailoverConnector implements Connector {
   private final AtomicReference<Host> currentHost;
 
   private final FailbackPolicy failbackPolicy;
+  private final @Nullable InferredSchema inferredSchema;
+  private final Map<Future<?>, Host> runningCalls = new ConcurrentHashMap<>();
   private CompletableFuture<?> latestCheck = CompletableFuture.completedFuture(null);
   private CompletableFuture<?> latestFailback = CompletableFuture.completedFuture(null);
   private boolean hasPreviousCheckFailed;
@@ -74,8 +93,11 @@ public final class FailoverConnector implements Connector {
     this.backendName = backendName;
     this.hosts = hosts;
     currentHost = new AtomicReference<>(hosts.getFirst());
-    // The server replicates the facts of the first host's schema.
-    if (hosts.getFirst().connector().findInferredSchema() instanceof InferredSchema schema) {
+    inferredSchema =
+        getConnector().findInferredSchema() == null
+            ? null
+            : new InferredSchema(new FailoverSearch(this));
+    if (inferredSchema instanceof InferredSchema schema) {
       hosts.forEach(
           host -> Objects.requireNonNull(host.connector().findInferredSchema()).shareFacts(schema));
     }
@@ -90,7 +112,7 @@ public final class FailoverConnector implements Connector {
       String backendName,
       List<Endpoint> endpoints,
       Function<Endpoint, Connector> connectorFactory) {
-    return createConnector(backendName, endpoints, connectorFactory, (_, _, _) -> false);
+    return createConnector(backendName, endpoints, connectorFactory, new NoFailback());
   }
 
   /**
@@ -118,21 +140,21 @@ public final class FailoverConnector implements Connector {
   @Override
   public Discovery discoverRelations(RelationFilter filter) {
     try {
-      return getConnector().discoverRelations(filter);
+      return callCurrentHost(connector -> connector.discoverRelations(filter));
     } catch (BackendUnavailableException _) {
       checkNewConnection();
-      return getConnector().discoverRelations(filter);
+      return callCurrentHost(connector -> connector.discoverRelations(filter));
     }
   }
 
   @Override
   public boolean mayHaveRelation(String schema, String name) {
-    return getConnector().mayHaveRelation(schema, name);
+    return callCurrentHost(connector -> connector.mayHaveRelation(schema, name));
   }
 
   @Override
   public @Nullable InferredSchema findInferredSchema() {
-    return getConnector().findInferredSchema();
+    return inferredSchema;
   }
 
   @Override
@@ -265,17 +287,23 @@ public final class FailoverConnector implements Connector {
       if (isBusy(host, startNanos, failure)) {
         throw failure;
       }
-      replaceHost(host, findReplacement(host, failure), String.valueOf(failure.getMessage()));
+      Host replacement = findReplacement(host, failure);
+      if (replaceHost(host, replacement, String.valueOf(failure.getMessage()))) {
+        failbackPolicy.recordFailover(replacement.connector(), host.equals(hosts.getFirst()));
+      }
     }
   }
 
-  private void replaceHost(Host host, Host replacement, String reason) {
-    if (currentHost.compareAndSet(host, replacement)) {
+  private boolean replaceHost(Host host, Host replacement, String reason) {
+    boolean isReplaced = currentHost.compareAndSet(host, replacement);
+    if (isReplaced) {
       LOGGER.warn("Backend {} fails over to {}: {}", backendName, replacement.endpoint(), reason);
       sessions.stream()
           .filter(session -> session.host.equals(host))
           .forEach(PinnedSession::abandon);
+      runningCalls.entrySet().stream().filter(call -> call.getValue().equals(host)).forEach(call -> call.getKey().cancel(true));
     }
+    return isReplaced;
   }
 
   @Override
@@ -292,6 +320,35 @@ public final class FailoverConnector implements Connector {
   @Override
   public void close() {
     hosts.forEach(host -> host.connector().close());
+  }
+
+  /** Runs work outside a session, and repeats it if its host is replaced meanwhile. */
+  <T> T callCurrentHost(Function<Connector, T> action) {
+    while (true) {
+      Host host = getHost();
+      FutureTask<T> call = new FutureTask<>(() -> action.apply(host.connector()));
+      runningCalls.put(call, host);
+      try {
+        if (host.equals(getHost())) {
+          Thread.startVirtualThread(call);
+          return call.get();
+        }
+      } catch (CancellationException _) {
+        // The next iteration calls the replacement.
+      } catch (ExecutionException exception) {
+        if (host.equals(getHost())) {
+          throw exception.getCause() instanceof RuntimeException cause
+              ? cause
+              : new IllegalStateException("a call of " + host.endpoint() + " failed", exception);
+        }
+      } catch (InterruptedException exception) {
+        call.cancel(true);
+        Thread.currentThread().interrupt();
+        throw new SqlException(SqlState.QUERY_CANCELED, "the call was interrupted", exception);
+      } finally {
+        runningCalls.remove(call);
+      }
+    }
   }
 
   private Host getHost() {

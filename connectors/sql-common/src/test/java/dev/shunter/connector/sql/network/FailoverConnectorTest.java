@@ -1,5 +1,10 @@
 package dev.shunter.connector.sql.network;
 
+import dev.shunter.core.connector.InferredSchema.ColumnSearch;
+import dev.shunter.core.connector.InferredSchema;
+import dev.shunter.core.connector.Discovery;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.FutureTask;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -107,5 +112,47 @@ final class FailoverConnectorTest {
                 method.getName().equals("equals")
                     ? System.identityHashCode(proxy) == System.identityHashCode(arguments[0])
                     : handler.invoke(proxy, method, arguments)));
+  }
+
+  /** HIST18. */
+  @Test
+  @Timeout(20)
+  void repeatsASearchAndADiscoveryThatWaitForAReplacedHost() throws Exception {
+    CountDownLatch blockedCalls = new CountDownLatch(2);
+    Connector connector =
+        FailoverConnector.createConnector(
+            "shop",
+            List.of(new Endpoint("localhost", 1, null), new Endpoint("localhost", 2, null)),
+            endpoint ->
+                createSilentOrLiveHost(endpoint.toString().equals(FIRST_HOST), blockedCalls));
+    ColumnSearch search = connector.findInferredSchema().getColumnSearch();
+    FutureTask<?> fractions = new FutureTask<>(() -> search.searchFractions(null, null, null));
+    FutureTask<?> discovery = new FutureTask<>(() -> connector.discoverRelations((_, _) -> true));
+    List.of(fractions, discovery).forEach(Thread::startVirtualThread);
+    blockedCalls.await();
+    connector.checkNewConnection();
+    assertThat(fractions.get()).isEqualTo(true);
+    assertThat(discovery.get()).isEqualTo(new Discovery(List.of()));
+  }
+
+  private static Connector createSilentOrLiveHost(boolean isSilent, CountDownLatch blockedCalls) {
+    InvocationHandler handler =
+        (_, method, _) -> {
+          if (isSilent && method.getName().startsWith("check")) {
+            throw new BackendUnavailableException("shop", "timed out", null);
+          }
+          if (isSilent) {
+            blockedCalls.countDown();
+            new Semaphore(0).acquireUninterruptibly();
+          }
+          return method.getName().equals("searchFractions") ? true : new Discovery(List.of());
+        };
+    InferredSchema schema = new InferredSchema(createProxy(ColumnSearch.class, handler));
+    return createProxy(
+        Connector.class,
+        (proxy, method, arguments) ->
+            method.getName().equals("findInferredSchema")
+                ? schema
+                : handler.invoke(proxy, method, arguments));
   }
 }

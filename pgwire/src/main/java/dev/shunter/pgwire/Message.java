@@ -1,9 +1,9 @@
 package dev.shunter.pgwire;
 
-import org.jspecify.annotations.Nullable;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** The body of one frontend message. Valid until the next message is read. */
 final class Message {

@@ -1,16 +1,16 @@
 package dev.shunter.pgwire;
 
-import dev.shunter.core.error.SqlException;
-import java.util.function.LongSupplier;
-import java.time.Duration;
 import dev.shunter.core.concurrent.CancellationToken;
+import dev.shunter.core.error.SqlException;
 import dev.shunter.core.type.Type;
 import dev.shunter.core.type.Types;
 import dev.shunter.core.vector.Batch;
 import dev.shunter.core.vector.BatchSource;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Writes the messages that carry a statement's result. */

@@ -1,9 +1,9 @@
 package dev.shunter.pgwire;
 
-import java.time.Duration;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.function.EvaluationContext;
 import dev.shunter.core.type.Type;
+import java.time.Duration;
 import java.time.ZoneOffset;
 import java.util.List;
 import java.util.function.Supplier;

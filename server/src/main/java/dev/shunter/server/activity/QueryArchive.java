@@ -1,6 +1,5 @@
 package dev.shunter.server.activity;
 
-import dev.shunter.server.FileWorker;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Joiner;
@@ -8,6 +7,7 @@ import com.google.common.collect.FluentIterable;
 import com.google.common.primitives.Bytes;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
+import dev.shunter.server.FileWorker;
 import dev.shunter.server.peer.Json;
 import java.io.IOException;
 import java.io.UncheckedIOException;

@@ -35,7 +35,12 @@ final class QueryRows {
   static Stream<Row> createFinishedRows(SessionContext session, List<QueryRecord> queries) {
     User user = session.getUser();
     return queries.stream()
-        .filter(query -> session.getServices().accounts().canSeeQuery(user, query.finishedAt(), query.elapsedMs()))
+        .filter(
+            query ->
+                session
+                    .getServices()
+                    .accounts()
+                    .canSeeQuery(user, query.finishedAt(), query.elapsedMs()))
         .filter(
             query ->
                 user.isAdministrator()

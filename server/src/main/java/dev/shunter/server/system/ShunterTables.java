@@ -68,7 +68,8 @@ final class ShunterTables {
                             session
                                 .getServices()
                                 .accounts()
-                                .canSeeQuery(session.getUser(), query.finishedAt(), query.elapsedMs()))
+                                .canSeeQuery(
+                                    session.getUser(), query.finishedAt(), query.elapsedMs()))
                     .toList()),
         createTable("plans", 14_002, PlanRow.class, node -> node.engine().listPlans()),
         createTable("costs", 14_003, CostRow.class, node -> node.engine().listCosts()),

@@ -1,13 +1,11 @@
 package dev.shunter.systemtest.conformance;
 
-import dev.shunter.core.connector.SnapshotChangedException;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static dev.shunter.systemtest.support.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.shunter.core.connector.BackendSession;
+import dev.shunter.core.connector.SnapshotChangedException;
 import dev.shunter.sandbox.data.Sql;
 import dev.shunter.sandbox.engine.EngineInstaller;
 import dev.shunter.sandbox.process.Commands;
@@ -36,6 +34,8 @@ import javax.net.ServerSocketFactory;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The PostgreSQL connector behind a real PgBouncer in transaction and session mode. */
 final class PostgresPoolerTest {

@@ -68,8 +68,8 @@ final class DefinitionCheck implements StatementCheck {
    * Waits for the transactions that attached a source of relation {@code %3$s}, and that have
    * committed but still hold their locks. They send their invalidations between those two moments,
    * and their lock on the parent blocks no reader, so a statement could miss a partition that its
-   * snapshot sees. A standby does not show whose locks it replays, but replays all three steps as one
-   * record, so there the query waits for the end of the current record, if there may be one.
+   * snapshot sees. A standby does not show whose locks it replays, but replays all three steps as
+   * one record, so there the query waits for the end of the current record, if there may be one.
    */
   private static final String AWAIT_ATTACHMENTS =
       """

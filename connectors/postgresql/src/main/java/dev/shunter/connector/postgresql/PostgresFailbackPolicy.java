@@ -1,12 +1,12 @@
 package dev.shunter.connector.postgresql;
 
-import dev.shunter.core.error.SqlException;
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
 import dev.shunter.connector.sql.network.FailoverConnector;
 import dev.shunter.core.connector.BackendUnavailableException;
 import dev.shunter.core.connector.Connector;
+import dev.shunter.core.error.SqlException;
 import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Allows the return from a standby to its primary. After a promotion, the former primary lacks

@@ -22,7 +22,8 @@ import org.jspecify.annotations.Nullable;
 final class TableVersions {
   /**
    * A rewrite moves rows, a default can define a virtual column, and transaction ids can recur
-   * after a restore or a crash, which resets the statistics. They also recur after a wraparound, which changes the sign of an age or the high bits of the snapshot.
+   * after a restore or a crash, which resets the statistics. They also recur after a wraparound,
+   * which changes the sign of an age or the high bits of the snapshot.
    */
   private static final String VERSION =
       """

@@ -1,13 +1,13 @@
 package dev.shunter.connector.postgresql.wire;
 
-import java.util.concurrent.locks.LockSupport;
-import java.time.Duration;
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
 import dev.shunter.connector.sql.network.Endpoint;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.net.Socket;
+import java.time.Duration;
+import java.util.concurrent.locks.LockSupport;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Aborts the statement of one connection, without retaining that connection's buffers. */
 final class Canceller {

@@ -23,7 +23,8 @@ final class DropDetector {
   private static final WireStatement BUSY_PROCESSES =
       WireStatement.createPrepared(
           "SELECT pid, %s, coalesce(%s, 0) FROM pg_catalog.pg_stat_get_activity(NULL) WHERE wait_event_type IS DISTINCT FROM 'Client'"
-              .formatted(ServerProcess.SERVER_START, ServerProcess.formatMicroseconds("xact_start")),
+              .formatted(
+                  ServerProcess.SERVER_START, ServerProcess.formatMicroseconds("xact_start")),
           Type.INTEGER,
           Type.BIGINT,
           Type.BIGINT);

@@ -263,8 +263,8 @@ public final class WireBackend implements AutoCloseable {
   }
 
   /** Without a statement, sends only Sync, which an overloaded engine answers too. */
-  private List<List<RowCollector.Row>> queryAll(List<WireStatement> statements, int timeoutMillis, Runnable onWait)
-      throws IOException {
+  private List<List<RowCollector.Row>> queryAll(
+      List<WireStatement> statements, int timeoutMillis, Runnable onWait) throws IOException {
     while (true) {
       WireConnection connection = pool.acquireConnection();
       boolean isReused = connection.isOpened();

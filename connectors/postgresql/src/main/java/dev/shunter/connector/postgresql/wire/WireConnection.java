@@ -1,6 +1,5 @@
 package dev.shunter.connector.postgresql.wire;
 
-import dev.shunter.core.vector.Batch;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -12,6 +11,7 @@ import dev.shunter.core.concurrent.Timeouts;
 import dev.shunter.core.conversion.BinaryCodec;
 import dev.shunter.core.conversion.TextCodec;
 import dev.shunter.core.type.Type;
+import dev.shunter.core.vector.Batch;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -125,7 +125,12 @@ final class WireConnection extends BackendConnection {
    * @param onPoolerWait runs periodically while a pooler has no server connection for this one
    * @param onExpiry runs when the lifetime of a connection to a pooler has ended
    */
-  WireConnection(Login login, WireEngine engine, PoolerMonitor poolerMonitor, Runnable onPoolerWait, Runnable onExpiry) {
+  WireConnection(
+      Login login,
+      WireEngine engine,
+      PoolerMonitor poolerMonitor,
+      Runnable onPoolerWait,
+      Runnable onExpiry) {
     this.poolerMonitor = poolerMonitor;
     this.onExpiry = onExpiry;
     this.onPoolerWait = onPoolerWait;
@@ -133,7 +138,10 @@ final class WireConnection extends BackendConnection {
     this.engine = engine;
   }
 
-  /** Connects and authenticates, unless that has happened. {@code onWait} is as in {@link #waitForServer}. */
+  /**
+   * Connects and authenticates, unless that has happened. {@code onWait} is as in {@link
+   * #waitForServer}.
+   */
   void ensureOpened(int connectTimeoutMillis, Runnable onWait) throws IOException {
     if (isOpened()) {
       return;

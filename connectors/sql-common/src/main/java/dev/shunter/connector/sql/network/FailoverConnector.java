@@ -1,10 +1,5 @@
 package dev.shunter.connector.sql.network;
 
-import java.util.concurrent.CancellationException;
-import java.util.concurrent.FutureTask;
-import java.util.concurrent.Future;
-import dev.shunter.core.error.SqlState;
-import java.util.Map;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.connector.BackendOverloadedException;
 import dev.shunter.core.connector.BackendSession;
@@ -20,13 +15,16 @@ import dev.shunter.core.connector.RelationFilter;
 import dev.shunter.core.connector.SessionOptions;
 import dev.shunter.core.connector.SnapshotChangedException;
 import dev.shunter.core.error.SqlException;
+import dev.shunter.core.error.SqlState;
 import dev.shunter.core.plan.PlanNode;
 import dev.shunter.core.vector.BatchSink;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
@@ -34,6 +32,8 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
@@ -301,7 +301,9 @@ public final class FailoverConnector implements Connector {
       sessions.stream()
           .filter(session -> session.host.equals(host))
           .forEach(PinnedSession::abandon);
-      runningCalls.entrySet().stream().filter(call -> call.getValue().equals(host)).forEach(call -> call.getKey().cancel(true));
+      runningCalls.entrySet().stream()
+          .filter(call -> call.getValue().equals(host))
+          .forEach(call -> call.getKey().cancel(true));
     }
     return isReplaced;
   }

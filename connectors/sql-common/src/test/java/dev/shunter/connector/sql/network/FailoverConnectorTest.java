@@ -1,22 +1,22 @@
 package dev.shunter.connector.sql.network;
 
-import dev.shunter.core.connector.InferredSchema.ColumnSearch;
-import dev.shunter.core.connector.InferredSchema;
-import dev.shunter.core.connector.Discovery;
-import java.util.concurrent.Semaphore;
-import java.util.concurrent.FutureTask;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.shunter.core.connector.BackendSession;
 import dev.shunter.core.connector.BackendUnavailableException;
 import dev.shunter.core.connector.Connector;
+import dev.shunter.core.connector.Discovery;
+import dev.shunter.core.connector.InferredSchema;
+import dev.shunter.core.connector.InferredSchema.ColumnSearch;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Method;
 import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;

@@ -143,6 +143,7 @@ public final class NodeQueries implements AutoCloseable {
   public void close() {
     archive.flushEntries();
     writer.close();
+    archive.stopWriter();
   }
 
   private QueryDetail describeEntry(

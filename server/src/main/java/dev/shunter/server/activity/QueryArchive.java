@@ -7,7 +7,7 @@ import com.google.common.collect.FluentIterable;
 import com.google.common.primitives.Bytes;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
-import dev.shunter.server.FileWorker;
+import dev.shunter.server.FileThread;
 import dev.shunter.server.peer.Json;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -42,7 +42,7 @@ final class QueryArchive {
 
   private static final Logger LOGGER = LoggerFactory.getLogger(QueryArchive.class);
   private static final long FILE_PERIOD_SECONDS = 600;
-  private static final Duration FLUSH_TIMEOUT = Duration.ofSeconds(1);
+  private static final int FLUSH_TIMEOUT_SECONDS = 1;
   private static final int QUEUE_LENGTH = 1000;
   private static final int DETAIL_BYTE_LIMIT = 128 << 10;
 
@@ -50,7 +50,7 @@ final class QueryArchive {
   private final Duration retention;
   private final BlockingQueue<PendingEntry> pendingEntries = new ArrayBlockingQueue<>(QUEUE_LENGTH);
   private final LongAdder droppedCount = new LongAdder();
-  private final FileWorker writer = new FileWorker("query-history-writer", FLUSH_TIMEOUT);
+  private final FileThread writer = new FileThread("query-history-writer", FLUSH_TIMEOUT_SECONDS);
 
   QueryArchive(Path directory, Duration retention) {
     this.directory = directory;
@@ -71,6 +71,11 @@ final class QueryArchive {
     } catch (IOException timeout) {
       LOGGER.debug("Query {} stays queued for the history", summary.queryId(), timeout);
     }
+  }
+
+  /** Ends the writer thread; {@link #flushEntries} still writes on the caller's. */
+  void stopWriter() {
+    writer.close();
   }
 
   long getDroppedCount() {

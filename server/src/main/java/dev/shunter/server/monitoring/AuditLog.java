@@ -1,5 +1,6 @@
 package dev.shunter.server.monitoring;
 
+import dev.shunter.server.FileThread;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -39,6 +40,7 @@ public final class AuditLog implements AutoCloseable {
   private static final DateTimeFormatter ROTATION_SUFFIX =
       DateTimeFormatter.ofPattern(".uuuu-MM-dd.HHmmss").withZone(ZoneOffset.UTC);
   private static final Duration ROTATION_RETRY_INTERVAL = Duration.ofMinutes(10);
+  private static final int WRITE_TIMEOUT_SECONDS = 5;
   private static final int FORMAT_VERSION = 1;
   private static final long ROTATION_BYTE_COUNT = 1L << 30;
 
@@ -46,7 +48,7 @@ public final class AuditLog implements AutoCloseable {
   private final String nodeName;
 
   /** The only thread that uses the fields below, after the constructor. */
-  private final FileThread fileThread = new FileThread("audit-log");
+  private final FileThread fileThread = new FileThread("audit-log", WRITE_TIMEOUT_SECONDS);
 
   private @Nullable FileOutputStream output;
 

@@ -1,4 +1,4 @@
-package dev.shunter.server.monitoring;
+package dev.shunter.server;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
@@ -15,25 +15,26 @@ import java.util.concurrent.TimeoutException;
  * Runs file operations in order on one thread, so that a file system that hangs blocks no caller
  * beyond a timeout. Thread-safe.
  */
-final class FileThread implements AutoCloseable {
-  private static final int TIMEOUT_SECONDS = 5;
-
-  interface Operation {
+public final class FileThread implements AutoCloseable {
+  /** An access to a file. */
+  public interface Operation {
     void run() throws IOException;
   }
 
   private final ExecutorService executor;
+  private final int timeoutSeconds;
 
   /** Completes when the thread is free again after the latest timeout. */
   private volatile Future<?> recovery;
 
-  FileThread(String name) {
+  public FileThread(String name, int timeoutSeconds) {
+    this.timeoutSeconds = timeoutSeconds;
     executor = Executors.newSingleThreadExecutor(Thread.ofPlatform().name(name).daemon().factory());
     recovery = CompletableFuture.completedFuture(true);
   }
 
   /** Waits for {@code operation}. After a timeout, it still takes effect if it has started. */
-  void runOperation(Operation operation) throws IOException {
+  public void runOperation(Operation operation) throws IOException {
     try {
       if (recovery.isDone()) {
         Future<?> result =
@@ -51,7 +52,7 @@ final class FileThread implements AutoCloseable {
     } catch (RejectedExecutionException exception) {
       throw new IOException("the file is closed", exception);
     }
-    throw new IOException("the file system has not responded for " + TIMEOUT_SECONDS + " s");
+    throw new IOException("the file system has not responded for " + timeoutSeconds + " s");
   }
 
   @Override
@@ -60,8 +61,8 @@ final class FileThread implements AutoCloseable {
   }
 
   /** Waits in steps, so that a pause of this process counts as one step. */
-  private static boolean awaitResult(Future<?> result) throws IOException {
-    for (int second = 0; second < TIMEOUT_SECONDS; second++) {
+  private boolean awaitResult(Future<?> result) throws IOException {
+    for (int second = 0; second < timeoutSeconds; second++) {
       try {
         Uninterruptibles.getUninterruptibly(result, Duration.ofSeconds(1));
         return true;

@@ -1,6 +1,5 @@
 package dev.shunter.server.monitoring;
 
-import dev.shunter.server.FileThread;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -9,6 +8,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.primitives.Bytes;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
+import dev.shunter.server.FileThread;
 import dev.shunter.server.configuration.ConfigurationException;
 import dev.shunter.server.session.StatementOutcome;
 import java.io.FileOutputStream;

@@ -12,7 +12,7 @@ import org.slf4j.LoggerFactory;
  * Allows the return from a standby to its primary. After a promotion, the former primary lacks
  * commits, although it may restart as a primary.
  */
-final class PostgresFailbackPolicy implements FailoverConnector.FailbackPolicy {
+final class PostgresFailbackPolicy implements FailoverConnector.StatefulFailbackPolicy {
   private static final Logger LOGGER = LoggerFactory.getLogger(PostgresFailbackPolicy.class);
   private static final long UNKNOWN_POSITION = -1;
 

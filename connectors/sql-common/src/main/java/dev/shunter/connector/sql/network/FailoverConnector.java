@@ -56,22 +56,16 @@ public final class FailoverConnector implements Connector {
   private static final Duration FAILBACK_INTERVAL = Duration.ofSeconds(2);
 
   /** Decides whether a connector returns to its first host. */
+  @FunctionalInterface
   public interface FailbackPolicy {
     /** Tests whether {@code current} replays the data of {@code first}, and so may lag. */
     boolean allowsFailback(Connector current, Connector first, List<Connector> others);
-
-    /** Runs after each move to {@code current} that a failure has caused. */
-    void recordFailover(Connector current, boolean hasLeftFirstHost);
   }
 
-  private static final class NoFailback implements FailbackPolicy {
-    @Override
-    public boolean allowsFailback(Connector current, Connector first, List<Connector> others) {
-      return false;
-    }
-
-    @Override
-    public void recordFailover(Connector current, boolean hasLeftFirstHost) {}
+  /** A policy that also needs the state of a host at the failover. */
+  public interface StatefulFailbackPolicy extends FailbackPolicy {
+    /** Runs after each move to {@code current} that a failure has caused. */
+    void recordFailover(Connector current, boolean hasLeftFirstHost);
   }
 
   private record Host(Endpoint endpoint, Connector connector, AtomicLong lastResponseNanos) {}
@@ -112,7 +106,7 @@ public final class FailoverConnector implements Connector {
       String backendName,
       List<Endpoint> endpoints,
       Function<Endpoint, Connector> connectorFactory) {
-    return createConnector(backendName, endpoints, connectorFactory, new NoFailback());
+    return createConnector(backendName, endpoints, connectorFactory, (_, _, _) -> false);
   }
 
   /**
@@ -288,8 +282,9 @@ public final class FailoverConnector implements Connector {
         throw failure;
       }
       Host replacement = findReplacement(host, failure);
-      if (replaceHost(host, replacement, String.valueOf(failure.getMessage()))) {
-        failbackPolicy.recordFailover(replacement.connector(), host.equals(hosts.getFirst()));
+      if (replaceHost(host, replacement, String.valueOf(failure.getMessage()))
+          && failbackPolicy instanceof StatefulFailbackPolicy policy) {
+        policy.recordFailover(replacement.connector(), host.equals(hosts.getFirst()));
       }
     }
   }

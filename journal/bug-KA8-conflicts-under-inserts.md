@@ -3,6 +3,7 @@
 **Found by** a review of the snapshot protocol.
 
 **Symptom.** A query fails after its retries if merges keep mixing pinned parts with later ones. On shards, any merge is a conflict.
+A query also fails if 100 readings of several changing tables or shards never agree: nothing shows the order of inserts into two of them, so a common moment needs a pause.
 
 **Cause.** ClickHouse cannot keep a snapshot between statements. A shard's pin does not check its parts, so the final reading cannot tell whether a merge preceded the statement.
 
@@ -12,4 +13,4 @@ The pin would also be evaluated only on rows that pass the filter, so it could n
 
 **Cost.** None.
 
-**Test.** `ClickHouseRaceTest.acceptsAMergeOnAShardAfterTheLastStatement`, which is expected to fail.
+**Test.** `ClickHouseRaceTest.acceptsAMergeOnAShardAfterTheLastStatement`, which is expected to fail. `ClickHouseSnapshotTest.readsTwoChangingTablesAtOneMoment` finds no pause at times, on a busy machine.

@@ -112,12 +112,14 @@ final class ClickHouseDerivedRelationTest extends ClickHouseFixture {
     createDatabase(
         "CREATE TABLE @.t (id Int32) ORDER BY id",
         "CREATE VIEW @.complete" + query + "0",
-        "CREATE VIEW @.skipping" + query + "1");
+        "CREATE VIEW @.skipping" + query + "1",
+        "CREATE TABLE @.d AS @.t ENGINE = Distributed(local_shards, @, t)",
+        "CREATE VIEW @.skipping_table AS SELECT id FROM @.d SETTINGS skip_unavailable_shards = 1");
     try (ConnectorHarness own = createHarness(Map.of("user", "read_only"))) {
       assertThat(own.getConnector().discoverRelations(RelationFilter.ALL).unservedRelations())
-          .singleElement()
-          .asString()
-          .contains("skipping", "skip_unavailable_shards");
+          .allMatch(relation -> relation.toString().contains("enables skip_unavailable_shards"))
+          .extracting(UnservedRelation::name)
+          .containsExactly("skipping", "skipping_table");
     }
   }
 
@@ -309,6 +311,24 @@ final class ClickHouseDerivedRelationTest extends ClickHouseFixture {
       assertThat(own.prepareQuery("SELECT k FROM t").readRows(session)).containsExactly("1");
       executeStatement("INSERT INTO @.t VALUES (2)");
       assertThat(own.prepareQuery("SELECT k FROM positive").readRows(session)).hasSize(2);
+      assertThatThrownBy(session::verifySnapshot).isInstanceOf(SnapshotChangedException.class);
+    }
+  }
+
+  /**
+   * REL27: the clause must neither be refused, nor shorten the syntax tree that shows the table.
+   */
+  @ParameterizedTest
+  @CsvSource({"read_only, max_threads = 1", "default, limit = 2"})
+  void followsAViewWithASettingsClause(String user, String assignment) throws Exception {
+    createDatabase(
+        "CREATE TABLE @.t (k Int32) ORDER BY k AS SELECT 1",
+        "CREATE VIEW @.total AS SELECT sum(k) AS k FROM @.t SETTINGS " + assignment);
+    try (ConnectorHarness own = createHarness(Map.of("user", user));
+        BackendSession session = own.openSession(true, 1)) {
+      BoundFragment scan = own.prepareQuery("SELECT k FROM total");
+      assertThat(scan.readRows(session)).containsExactly("1");
+      executeStatement("TRUNCATE TABLE @.t");
       assertThatThrownBy(session::verifySnapshot).isInstanceOf(SnapshotChangedException.class);
     }
   }

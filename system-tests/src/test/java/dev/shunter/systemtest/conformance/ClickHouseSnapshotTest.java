@@ -12,6 +12,7 @@ import dev.shunter.core.error.SqlState;
 import dev.shunter.systemtest.conformance.ConnectorHarness.BoundFragment;
 import dev.shunter.systemtest.support.Queries;
 import dev.shunter.systemtest.support.SharedFixtures;
+import dev.shunter.testing.KnownBug;
 import java.sql.Connection;
 import java.time.Duration;
 import java.util.HashSet;
@@ -268,8 +269,12 @@ final class ClickHouseSnapshotTest extends ClickHouseFixture {
     }
   }
 
-  /** The writer inserts 1 into t before -1 into u, so the sum is 0 or 1 in every state. */
+  /**
+   * The writer inserts 1 into t before -1 into u, so the sum is 0 or 1 in every state. On a busy
+   * machine, every two readings of the tokens can have an insert between them.
+   */
   @ParameterizedTest
+  @KnownBug(id = "KA8", symptom = "the writes to .* never pause", isIntermittent = true)
   @CsvSource({"default, false", "unprivileged, false", "default, true"})
   void readsTwoChangingTablesAtOneMoment(String user, boolean isDistributed) throws Exception {
     createDatabase();

@@ -51,8 +51,9 @@ record QueryReferences(
       Pattern.compile("merge|cluster.*|joinGet.*|.*\\..*");
 
   static QueryReferences parseQuery(ClickHouseClient client, String query) {
+    // Outside a subquery, a SETTINGS clause would apply to the EXPLAIN itself.
     String tree =
-        client.queryTexts("EXPLAIN AST " + query, 1).stream()
+        client.queryTexts("EXPLAIN AST SELECT 1 FROM (" + query + ")", 1).stream()
             .map(row -> row.getString(0))
             .collect(joining("\n"));
     List<String> functions =

@@ -364,10 +364,7 @@ final class SourceResolver {
 
     private void addQuery(String query, Route route) {
       QueryReferences references = tables.parseQuery(query);
-      // No token query reaches the shards of a table function.
-      if ((references.readsUnnamedTable() || references.readsOtherSystem())
-          && SHARD_SKIPPING.matcher(query).find()
-          && !client.getSettings().canForbidSkippedShards()) {
+      if (SHARD_SKIPPING.matcher(query).find() && !client.getSettings().canForbidSkippedShards()) {
         throw new SqlException(
             SqlState.FDW_ERROR,
             "results could be incomplete, because its query enables skip_unavailable_shards, and the ClickHouse user cannot set max_skip_unavailable_shards_ratio");

@@ -5,7 +5,7 @@
 | Id | Symptom | Cause | Fix | Test |
 |---|---|---|---|---|
 | KA29 | `cbrt` and `cosh` differed in the last digit | Java's functions are not the C library's | `CMath` calls the platform's, as PostgreSQL does | `computesTheLastDigitOfTheCLibrary` |
-| KA30 | Comparisons of a date after 294246 with a timestamp failed; conflicting `COLLATE` clauses passed | The date was cast first | The cast saturates: for a column, in a second run. The clauses get 42P21 | `comparesADateBeyondTheLastTimestamp`, `rejectsConflictingExplicitCollations` |
+| KA30 | Comparisons of a date after 294246 with a timestamp failed; conflicting `COLLATE` clauses, and an aggregate in a window call's `FILTER`, passed | The date was cast first | The cast saturates: for a column, in a second run. The clauses get 42P21, and the aggregate 42803 | `comparesADateBeyondTheLastTimestamp`, `rejectsConflictingExplicitCollations`, `rejectsAnAggregateInTheFilterOfAWindowCall` |
 | KA33 | `avg` succeeded where PostgreSQL overflows | It kept no sum of squares | It checks each squared deviation | `overflowsInTheAverageOfHugeFloats` |
 | KA35 | 0A000 under a nondeterministic collation depended on the plan | Only a filter is always pushed | A second run searches the value among those that pass such filters (`CollatedLookup`) | `comparesUnderANondeterministicCollationInASelectList` |
 | KA37 | `pg_typeof` gave `record` for a table's row | Record types had no name | A relation's row type has its name and OID | `namesTheRowTypeOfATable` |

@@ -10,6 +10,7 @@ enum Clause {
   WINDOW_ARGUMENT("window function arguments"),
   AGGREGATE_ARGUMENT("aggregate function arguments"),
   FILTER("FILTER"),
+ WINDOW_FILTER("FILTER"),
   WHERE("WHERE"),
   JOIN_CONDITION("JOIN conditions"),
   FROM_FUNCTION("functions in FROM"),
@@ -24,7 +25,10 @@ enum Clause {
     this.description = description;
   }
 
-  /** Tests whether the clause is evaluated after grouping. */
+  boolean isAfterGrouping() {
+    return allowsAggregates() || this == WINDOW_FILTER;
+  }
+
   boolean allowsAggregates() {
     return this == SELECT_LIST
         || this == HAVING

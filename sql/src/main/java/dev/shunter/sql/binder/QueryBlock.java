@@ -126,7 +126,7 @@ final class QueryBlock {
 
   /** Records a use of a column of this block's FROM clause in the current clause. */
   void recordUse(Column column) {
-    if (clause.allowsAggregates()) {
+    if (clause.isAfterGrouping()) {
       columnsUsedAfterGrouping.add(column);
     }
   }

@@ -77,7 +77,7 @@ final class WindowBinder {
         aggregate == null
             ? resolveWindowFunction(name, Coercer.getTypes(given))
             : new Signature(aggregate.argumentTypes(), aggregate.resultType());
-    Expression filter = aggregates.bindFilter(call, Clause.WINDOW_ARGUMENT);
+    Expression filter = aggregates.bindFilter(call, Clause.WINDOW_FILTER);
     List<Expression> arguments =
         new CallBinder(terms)
             .coerceArguments(given, signature.argumentTypes()).stream()

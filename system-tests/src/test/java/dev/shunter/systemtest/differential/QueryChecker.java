@@ -62,7 +62,7 @@ final class QueryChecker implements AutoCloseable {
     // The same text runs several times; results must stay in text format to be comparable.
     shunter.unwrap(PGConnection.class).setPrepareThreshold(0);
     reference.unwrap(PGConnection.class).setPrepareThreshold(0);
-    Sql.executeStatement(reference, "SET statement_timeout = '300ms'");
+    Sql.executeStatement(reference, "SET statement_timeout = '60s'");
     Sql.executeStatement(shunter, "SET statement_timeout = '60s'");
   }
 
@@ -126,25 +126,30 @@ final class QueryChecker implements AutoCloseable {
     Outcome expected = Outcome.execute(reference, query);
     if (expected.sqlState() != null && !(query.isFallible() && expected.isDataException())) {
       totals.referenceRejections().increment();
-      return Optional.empty();
     }
     for (int index = 0; index < policies.size(); index++) {
       String policy = Policies.applyPolicy(shunter, policies.get(index), query.sql(), index);
       Outcome actual = Outcome.execute(shunter, query);
       totals.executions().increment();
       totals.nonEmptyResults().add(expected.getRowCount() > 0 ? 1 : 0);
-      // Which row fails first depends on the plan, and PostgreSQL folds constants even without
-      // rows.
-      boolean isEquivalent =
-          expected.isDataException()
-              ? actual.isDataException() || (actual.sqlState() == null && actual.getRowCount() == 0)
-              : expected.equals(actual);
-      if (!isEquivalent) {
+
+      if (!isEquivalent(expected, actual)) {
         return Optional.of(
             new Mismatch(replay, literalOffset, query.sql(), policy, expected, actual));
       }
     }
     return Optional.empty();
+  }
+
+  private static boolean isEquivalent(Outcome expected, Outcome actual) {
+    if (expected.isDataException()) {
+      // Which row fails first depends on the plan, and PostgreSQL folds constants even without
+      // rows.
+      return actual.isDataException() || (actual.sqlState() == null && actual.getRowCount() == 0);
+    }
+    return expected.sqlState() == null
+        ? expected.equals(actual)
+        : expected.sqlState().equals(actual.sqlState());
   }
 
   @Override

@@ -102,6 +102,18 @@ class QueryLoweringTest {
         """);
   }
 
+  /** KA30. */
+  @Test
+  void rejectsAnAggregateInTheFilterOfAWindowCall() throws SQLException {
+    assertSameOutcomes(
+        "UTC",
+        1,
+        """
+        SELECT count(*) FILTER (WHERE sum(quantity) > 1) OVER () FROM sales.orders GROUP BY region
+        SELECT sum(sum(quantity)) FILTER (WHERE region > 1) OVER () FROM sales.orders GROUP BY order_id
+        """);
+  }
+
   /** QRY21. */
   @Test
   void matchesAKeyOfOneElementOrFieldWithItself() throws SQLException {

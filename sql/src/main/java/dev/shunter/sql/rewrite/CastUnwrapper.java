@@ -7,14 +7,17 @@ import static dev.shunter.core.expression.ComparisonOperator.LESS;
 import static dev.shunter.core.expression.ComparisonOperator.LESS_OR_EQUAL;
 
 import dev.shunter.core.connector.InferredSchema;
+import dev.shunter.core.expression.Column;
 import dev.shunter.core.expression.ComparisonOperator;
 import dev.shunter.core.expression.Expression;
 import dev.shunter.core.expression.Expression.Cast;
+import dev.shunter.core.expression.Expression.ColumnReference;
 import dev.shunter.core.expression.Expression.Comparison;
 import dev.shunter.core.expression.Expression.Literal;
 import dev.shunter.core.expression.ExpressionProperties;
 import dev.shunter.core.expression.Expressions;
 import dev.shunter.core.plan.PlanNode;
+import dev.shunter.core.plan.Plans;
 import dev.shunter.core.type.Interval;
 import dev.shunter.core.type.Type;
 import dev.shunter.core.type.TypeKind;
@@ -24,8 +27,10 @@ import dev.shunter.sql.algebra.PlanFactory;
 import dev.shunter.sql.algebra.Predicates;
 import dev.shunter.sql.parameter.Constants;
 import java.math.BigDecimal;
+import java.util.HashSet;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Rewrites {@code CAST(column) operator constant} to comparisons of the bare column with derived
@@ -46,8 +51,18 @@ final class CastUnwrapper {
   private final boolean hasFixedOffset;
   private final boolean derivesIntegerBounds;
 
-  private CastUnwrapper(PlanFactory factory, boolean hasFixedOffset, boolean derivesIntegerBounds) {
-    this.derivesIntegerBounds = derivesIntegerBounds;
+  /** The scanned columns whose types are not inferred. */
+  private final Set<Column> declaredColumns = new HashSet<>();
+
+  private CastUnwrapper(PlanNode plan, PlanFactory factory, boolean hasFixedOffset) {
+    derivesIntegerBounds = !InferredSchema.mayHoldFractions(plan);
+    Plans.visitAll(
+        plan,
+        node -> {
+          if (node instanceof PlanNode.Scan scan && !InferredSchema.isInferred(scan.table())) {
+            declaredColumns.addAll(scan.columns());
+          }
+        });
     this.factory = factory;
     this.hasFixedOffset = hasFixedOffset;
   }
@@ -56,12 +71,14 @@ final class CastUnwrapper {
    * Rewrites all comparisons; {@code hasFixedOffset} if the session's time zone has no transitions.
    */
   static PlanNode unwrapCasts(PlanNode plan, PlanFactory factory, boolean hasFixedOffset) {
-    boolean derivesIntegerBounds = !InferredSchema.mayHoldFractions(plan);
-    return PlanExpressions.mapAll(
-        plan, new CastUnwrapper(factory, hasFixedOffset, derivesIntegerBounds)::unwrap);
+    return PlanExpressions.mapAll(plan, new CastUnwrapper(plan, factory, hasFixedOffset)::unwrap);
   }
 
   private Expression unwrap(Expression expression) {
+    if (findRoundedColumn(expression) instanceof ColumnReference reference
+        && declaredColumns.contains(reference.column())) {
+      return reference;
+    }
     if (expression instanceof Comparison(var operator, Cast(var operand, var type), var constant)
         && RANGE_OPERATORS.contains(operator)
         && type.precision() == Type.UNCONSTRAINED
@@ -80,6 +97,15 @@ final class CastUnwrapper {
       if (source == TypeKind.TIMESTAMP && type.kind() == TypeKind.TIMESTAMPTZ) {
         return compareLocalTime(operator, operand, new Cast(constant, Type.TIMESTAMP), expression);
       }
+      if (findRoundedColumn(((Comparison) expression).left()) instanceof ColumnReference reference
+          && !declaredColumns.contains(reference.column())) {
+        Expression number = new Cast(constant, Type.NUMERIC);
+        Expression one = new Literal(BigDecimal.ONE, Type.NUMERIC);
+        Expression lowest = roundToBigint(factory.createCall("-", number, one));
+        Expression highest = roundToBigint(factory.createCall("+", number, one));
+        return Predicates.conjoin(
+            compareRange(includeBound(operator), reference, lowest, highest), expression);
+      }
       if (derivesIntegerBounds
           && Types.isInteger(operand.type())
           && type.kind() == TypeKind.NUMERIC) {
@@ -88,6 +114,16 @@ final class CastUnwrapper {
       }
     }
     return Expressions.mapChildren(expression, this::unwrap);
+  }
+
+  /** Matches the binder's form of a cast to bigint of a bigint column that may be inferred. */
+  private static @Nullable ColumnReference findRoundedColumn(Expression expression) {
+    return expression instanceof Cast(Cast(ColumnReference reference, var innerType), var type)
+            && type.equals(Type.BIGINT)
+            && innerType.equals(Type.NUMERIC)
+            && reference.type().equals(Type.BIGINT)
+        ? reference
+        : null;
   }
 
   private Expression compareDate(

@@ -14,7 +14,6 @@ import dev.shunter.sandbox.Sandbox;
 import dev.shunter.sandbox.engine.MongoDbServer;
 import dev.shunter.systemtest.support.Queries;
 import dev.shunter.systemtest.support.SharedFixtures;
-import dev.shunter.testing.KnownBug;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
@@ -132,15 +131,20 @@ final class InferredQueriesTest {
   }
 
   /** DOC1. */
-  @Test
-  @KnownBug(id = "DOC1", symptom = "but was: \"30\"")
-  void roundsAFractionThatACastToBigintSelects() throws Exception {
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT count(*) FROM %s WHERE price::bigint = 10",
+        "SELECT count(*) FROM %s WHERE int8(price) IN (10, 1000)",
+        "SELECT count(*) FROM %s WHERE price::bigint BETWEEN 10 AND 10",
+        "WITH p AS (SELECT price AS n FROM %s) SELECT count(*) FROM p WHERE n::bigint = 10",
+        "SELECT count(*) FROM %1$s p JOIN %1$s q ON p.price::bigint = q._id WHERE q._id = 10"
+      })
+  void roundsAFractionThatACastToBigintSelects(String template) throws Exception {
     String name = createPrices(3000);
     getCollection(name).updateOne(Filters.eq(1500), Updates.set("price", 10.4));
 
-    assertThat(
-            readValue("push", "SELECT count(*) FROM store." + name + " WHERE price::bigint = 10"))
-        .isEqualTo("31");
+    assertThat(readValue("push", template.formatted(BACKEND + "." + name))).isEqualTo("31");
   }
 
   /** STR2. A shape for each of the 6 million paths would exceed the planner's heap. */

@@ -4,7 +4,8 @@
 
 **Symptom.** 28 statements with huge numerics, texts, arrays or plans ran again under a timeout of 100 ms, on a
 busy machine. `initcap` of 15 million characters ended after 349 to 665 ms, and `upper` after 296 to 378 ms.
-All others ended within 301 ms, or with another error. The generated queries were not measured again.
+All others ended within 301 ms, or with another error. Ten generated queries with 100 or 1,500 concatenations or windows, each
+alone under a timeout of 1 s on a busy machine, ended at most 70 ms late; the first of a new process was 350 ms late.
 
 **Cause.** The case functions converted a whole value without charging the thread's meter. `initcap` also copied
 it into an array of code points, whose memory was not reserved.

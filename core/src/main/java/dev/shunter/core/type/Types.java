@@ -346,15 +346,19 @@ public final class Types {
       throw new SqlException(
           DATATYPE_MISMATCH, construct + " records have different numbers of columns");
     }
-    return Type.createRecord(
-        IntStream.range(0, left.components().size())
-            .mapToObj(
-                index ->
-                    findCommonType(
-                        List.of(left.components().get(index), right.components().get(index)),
-                        construct))
-            .toList(),
-        left.fieldNames());
+    Type merged =
+        Type.createRecord(
+            IntStream.range(0, left.components().size())
+                .mapToObj(
+                    index ->
+                        findCommonType(
+                            List.of(left.components().get(index), right.components().get(index)),
+                            construct))
+                .toList(),
+            left.fieldNames());
+    return left.definition() instanceof TypeDefinition.RelationRow(var relation)
+        ? merged.withRelation(relation)
+        : merged;
   }
 
   /**

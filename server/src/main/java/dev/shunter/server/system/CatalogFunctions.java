@@ -161,6 +161,9 @@ final class CatalogFunctions {
     if (type != null && modifier == null) {
       return Types.formatName(type).replaceFirst("^bpchar\\b", "character");
     }
+    if (type == null && session.getCatalog().findOwningRelation(oid) != null) {
+      return session.formatName(TypeKind.REGTYPE, oid);
+    }
     return type != null ? Types.formatName(type) : oid == 0 ? "-" : "???";
   }
 

@@ -10,7 +10,7 @@ enum Clause {
   WINDOW_ARGUMENT("window function arguments"),
   AGGREGATE_ARGUMENT("aggregate function arguments"),
   FILTER("FILTER"),
- WINDOW_FILTER("FILTER"),
+  WINDOW_FILTER("FILTER"),
   WHERE("WHERE"),
   JOIN_CONDITION("JOIN conditions"),
   FROM_FUNCTION("functions in FROM"),

@@ -22,6 +22,7 @@ import dev.shunter.core.type.Interval;
 import dev.shunter.core.type.Type;
 import dev.shunter.core.type.TypeKind;
 import dev.shunter.core.type.Types;
+import dev.shunter.sql.Laziness;
 import dev.shunter.sql.algebra.PlanExpressions;
 import dev.shunter.sql.algebra.PlanFactory;
 import dev.shunter.sql.algebra.Predicates;
@@ -71,6 +72,10 @@ final class CastUnwrapper {
    * Rewrites all comparisons; {@code hasFixedOffset} if the session's time zone has no transitions.
    */
   static PlanNode unwrapCasts(PlanNode plan, PlanFactory factory, boolean hasFixedOffset) {
+    if (factory.getLaziness() == Laziness.CONSTANTS) {
+      // A constant has failed, and it may be one that this rewrite derived.
+      return plan;
+    }
     return PlanExpressions.mapAll(plan, new CastUnwrapper(plan, factory, hasFixedOffset)::unwrap);
   }
 

@@ -590,6 +590,7 @@ class QueryLoweringTest {
         SELECT date '300000-01-01' < timestamp 'infinity', timestamptz '2020-01-01' < date '5874897-12-31'
         SELECT order_id FROM sales.orders WHERE ordered_at < date '5874897-12-31'
         SELECT order_id, ordered_on + quantity * 100000000 > ordered_at FROM sales.orders
+        SELECT order_id FROM sales.orders WHERE ordered_at::timestamp::date <= date '300000-01-01'
         SELECT date '300000-01-01'::timestamp > timestamp '2020-01-01'
         """);
   }
@@ -630,7 +631,8 @@ class QueryLoweringTest {
         "UTC",
         1,
         """
-        SELECT pg_typeof(o)::text FROM sales.orders o
+        SELECT pg_typeof(o)::text, format_type(pg_typeof(o), NULL), pg_typeof(coalesce(o, o))::text FROM sales.orders o
+        WITH RECURSIVE r(i, n) AS (SELECT i, 1 FROM billing.invoices i UNION ALL SELECT j, n + 1 FROM r, billing.invoices j WHERE n < 2) SELECT i::text, n FROM r
         SELECT pg_typeof(orders)::text, pg_typeof(orders) = 'sales.orders'::regtype FROM sales.orders
         SELECT pg_typeof(s)::text, pg_typeof(r)::text, pg_typeof(ROW(r))::text FROM (SELECT o AS r FROM sales.order_tokens o) s
         SELECT pg_typeof(s)::text, pg_typeof(ROW(s.*))::text FROM (SELECT * FROM sales.orders) s

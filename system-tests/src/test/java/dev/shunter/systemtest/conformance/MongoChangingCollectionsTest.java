@@ -1,5 +1,11 @@
 package dev.shunter.systemtest.conformance;
 
+import dev.shunter.core.error.SqlState;
+import dev.shunter.core.error.SqlException;
+import dev.shunter.core.connector.InferredSchema.ColumnSearch;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Set;
 import static dev.shunter.systemtest.support.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -335,12 +341,82 @@ final class MongoChangingCollectionsTest extends MongoStandaloneFixture {
         .isEqualTo(Type.BIGINT);
   }
 
+  /** KA19. */
   @Test
-  @KnownBug(id = "KA19", symptom = "Expected size: 3 but was: 1")
   void servesFieldsWithADotOrADollarSign() {
-    server.insertDocuments("items", "{_id: 1, 'a.b': 1, '$c': 2}");
+    server.insertDocuments(
+        "items", "{_id: 1, 'a.b': 1, '$c': {d: 2}, a: {b: 5}, 'e.%2E': null}", "{_id: 2, 'a.b': 3}");
 
-    assertThat(harness.discoverTables().getTable("items").columns()).hasSize(3);
+    harness.discoverTables();
+
+    assertThat(listColumnNames("items")).containsExactly("_id", "a.b", "$c", "a_b", "e.%2E");
+    assertThat(harness.readRows("SELECT \"$c\"->>'d' FROM items WHERE _id = 1")).containsExactly("2");
+    assertThat(harness.readRows("SELECT _id FROM items WHERE \"a.b\" = 3")).containsExactly("2");
+    assertThat(harness.readRows("SELECT _id FROM items ORDER BY \"a.b\" DESC LIMIT 1")).containsExactly("2");
+    assertThat(harness.readRows("SELECT sum(\"a.b\" + a_b) FROM items")).containsExactly("6");
+    assertThat(getSchema().getFacts())
+        .as("the facts that release 0.1.0 reads as paths")
+        .filteredOn(fact -> !fact.contains(":"))
+        .noneMatch(fact -> fact.contains("$"));
+  }
+
+  /** KA19. */
+  @Test
+  void searchesAFieldWithADotAndItsFractions() {
+    server.insertSeries("items", 3000, "{_id: %d, 'a.b': 1}");
+    harness.discoverTables();
+    server.getDatabase().getCollection("items").deleteOne(new Document("_id", 1500));
+    server.insertDocuments("items", "{_id: 1500, 'a.b': 0.5, '$rare': 'x'}");
+    ColumnSearch search = getSchema().getColumnSearch();
+
+    search.searchFractions(harness.getTable("items"), Set.of(1), Duration.ofMinutes(1));
+    search.searchColumn(
+        harness.getTable("items"), "$rare", System.nanoTime() + Duration.ofMinutes(1).toNanos());
+
+    assertThat(search.isOutdated(harness.getTable("items"))).isTrue();
+    assertThat(harness.discoverTables().readRows("SELECT \"$rare\" || \"a.b\" FROM items WHERE _id = 1500"))
+        .containsExactly("x0.5");
+  }
+
+  /** USER20. */
+  @Test
+  void findsACollectionBeforeItsDiscovery() {
+    String longName = "n".repeat(70);
+    List.of("late", longName).forEach(name -> server.insertDocuments(name, "{n: 1}"));
+
+    assertThat(harness.getConnector().mayHaveRelation("store", "late")).isTrue();
+    assertThat(harness.getConnector().mayHaveRelation("store", longName.substring(0, 63))).isTrue();
+    assertThat(harness.getConnector().mayHaveRelation("store", "absent")).isFalse();
+    assertThat(harness.getConnector().mayHaveRelation("store_other", "late")).isFalse();
+  }
+
+  /** KC15. The response of 12 MB must be refused before the driver allocates its buffer. */
+  @Test
+  void chargesAResponseBeforeItIsAllocated() {
+    server.insertSeries("items", 12, "{_id: %d, padding: '" + "x".repeat(1 << 20) + "'}");
+    var query = harness.discoverTables().prepareQuery("SELECT padding FROM items");
+    List<String> callerNames = new ArrayList<>();
+    class FullMeter extends WorkMeter {
+      @Override
+      protected void reserveMemory(long byteCount) {
+        if (byteCount > 1 << 20) {
+          StackWalker.getInstance().forEach(frame -> callerNames.add(frame.getMethodName()));
+          throw new SqlException(SqlState.OUT_OF_MEMORY, "the query has no memory left");
+        }
+      }
+
+      void readRows(BackendSession session) {
+        runAsCurrent(() -> query.readRows(session));
+      }
+    }
+
+    try (BackendSession session = harness.openSession(false, 1)) {
+      assertThatThrownBy(() -> new FullMeter().readRows(session))
+          .hasFieldOrPropertyWithValue("state", SqlState.OUT_OF_MEMORY);
+    }
+
+    assertThat(callerNames).contains("allocateBuffer");
+    assertThat(harness.readRows("SELECT padding FROM items")).hasSize(12);
   }
 
   /** DOC4. */

@@ -162,6 +162,46 @@ final class MongoReplicaSetTest {
     }
   }
 
+  /** HIST15. The secondary has no vote, and is locked as for a backup. */
+  @Test
+  void readsThePrimaryOnlyWhileThePreferredSecondaryLags() throws Exception {
+    Server primary = deployment.startPrimary("test", PortAllocator.allocateRange(1));
+    Server secondary = deployment.startServer("--replSet", "test");
+    BsonDocument configuration = primary.runAdminCommand("{replSetGetConfig: 1}").getDocument("config");
+    configuration.put("version", new BsonInt32(configuration.getInt32("version").getValue() + 1));
+    configuration
+        .getArray("members")
+        .add(BsonDocument.parse("{_id: 1, host: '%s', votes: 0, priority: 0}".formatted(secondary.getAddress())));
+    primary.runAdminCommand(new BsonDocument("replSetReconfig", configuration).toJson());
+    primary.insertDocuments("items", "{n: 1}");
+    waitUntil(
+        "the member is a secondary",
+        MongoDeployment.TIMEOUT,
+        () -> secondary.runAdminCommand("{hello: 1}").getBoolean("secondary").getValue());
+    secondary.runCommand("{profile: 2}");
+    try (ConnectorHarness harness =
+        createHarness(primary.getUri() + "?replicaSet=test&readPreference=secondaryPreferred")) {
+      harness.discoverTables();
+      waitUntil(
+          "the secondary has run the query",
+          MongoDeployment.TIMEOUT,
+          () ->
+              harness.readRows("SELECT sum(n) FROM items").equals(List.of("1"))
+                  && secondary
+                          .getDatabase()
+                          .getCollection("system.profile")
+                          .find(BsonDocument.parse("{'command.aggregate': 'items', 'command.readConcern.level': 'snapshot'}"))
+                          .first()
+                      != null);
+
+      secondary.runCommand("{profile: 0}");
+      secondary.runAdminCommand("{fsync: 1, lock: true}");
+      primary.insertDocuments("items", "{n: 2}");
+
+      assertThat(harness.readRows("SELECT sum(n) FROM items")).containsExactly("3");
+    }
+  }
+
   /** KC7 = KA22: the check of a session's assumptions runs once, under one timeout. */
   @Test
   void checksAnIndexOnceIfTheServerDoesNotRespond() throws Exception {

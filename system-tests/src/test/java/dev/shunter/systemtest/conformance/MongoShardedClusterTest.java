@@ -309,6 +309,24 @@ final class MongoShardedClusterTest {
         .longValue();
   }
 
+  /** HIST16. The fail point keeps the shard's majority commit point behind the write. */
+  @ParameterizedTest
+  @ValueSource(strings = {"readings", "log"})
+  void refusesAReadWhileItsShardHasNoCurrentSnapshot(String table) {
+    String failPoint = "{configureFailPoint: 'disableSnapshotting', mode: '%s'}";
+    try (ConnectorHarness harness = createHarness(router.getUri()).discoverTables()) {
+      router.insertDocuments("closed_later", "{}");
+      shards.getFirst().runAdminCommand(failPoint.formatted("alwaysOn"));
+      router.runCommand("{insert: 'closed_later', documents: [{}], writeConcern: {w: 1}}");
+
+      assertThatThrownBy(() -> harness.readRows("SELECT account FROM " + table))
+          .isInstanceOf(BackendUnavailableException.class);
+    } finally {
+      shards.getFirst().runAdminCommand(failPoint.formatted("off"));
+      router.insertDocuments("closed_later", "{}");
+    }
+  }
+
   /** HIST14. One router runs a long command, while the other's command is lost. */
   @Test
   void abortsOnlyTheLostCommandAmongSeveralRouters() throws Exception {

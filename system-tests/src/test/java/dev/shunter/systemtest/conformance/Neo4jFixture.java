@@ -26,17 +26,20 @@ abstract class Neo4jFixture {
 
   @BeforeAll
   void startBackend() {
-    sandbox =
-        Sandbox.up(
+    sandbox = startSandbox();
+    driver = ((Neo4jServer) sandbox.getServers().getFirst()).openDriver();
+    harness = new ConnectorHarness(BACKEND, sandbox.getBackendConfiguration(BACKEND));
+  }
+
+  protected static Sandbox startSandbox() {
+ return Sandbox.up(
             SandboxOptions.createBuilder(SharedFixtures.createDirectory("graph"))
                 .schema(new DatasetSchema(Map.of(BACKEND, BackendKind.GRAPH_STORE), List.of()))
                 .dataDirectory(SharedFixtures.createDirectory("graph-data"))
                 .engines(Engines.REAL)
                 .plannerCount(0)
                 .build());
-    driver = ((Neo4jServer) sandbox.getServers().getFirst()).openDriver();
-    harness = new ConnectorHarness(BACKEND, sandbox.getBackendConfiguration(BACKEND));
-  }
+}
 
   @AfterAll
   void stopBackend() {

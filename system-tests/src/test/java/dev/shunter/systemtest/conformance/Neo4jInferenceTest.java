@@ -30,6 +30,31 @@ final class Neo4jInferenceTest extends Neo4jFixture {
     assertThat(getSearch().isOutdated(harness.getTable("account"))).isFalse();
   }
 
+  /** USER20. */
+  @Test
+  void findsALabelOrTypeBeforeItsDiscovery() {
+    runCypher("CREATE (:late)-[:lately]->()");
+
+    assertThat(harness.getConnector().mayHaveRelation("store", "late")).isTrue();
+    assertThat(harness.getConnector().mayHaveRelation("store", "lately")).isTrue();
+    assertThat(harness.getConnector().mayHaveRelation("store", "absent")).isFalse();
+    assertThat(harness.getConnector().mayHaveRelation("store_other", "late")).isFalse();
+  }
+
+  /** KA19. */
+  @Test
+  void servesAZonedTimeAsAJsonString() {
+    runCypher("CREATE (:shift {opens: time('08:30:00.25+01:00'), breaks: [time('12:00Z')]})");
+    createIndex("shift", "opens");
+
+    assertThat(
+            harness
+                .discoverTables()
+                .readRows(
+                    "SELECT breaks[1] #>> '{}' FROM shift WHERE opens = '\"08:30:00.25+01:00\"'"))
+        .containsExactly("12:00:00Z");
+  }
+
   /** QRY26. */
   @Test
   void declaresItsRowsStored() {

@@ -1,0 +1,71 @@
+package dev.shunter.systemtest.conformance;
+
+import static org.assertj.core.api.Assertions.catchThrowable;
+import java.time.ZoneOffset;
+import java.util.concurrent.CompletableFuture;
+import dev.shunter.sandbox.Engines;
+import dev.shunter.sandbox.Sandbox;
+import dev.shunter.sandbox.SandboxOptions;
+import dev.shunter.sandbox.data.BackendKind;
+import dev.shunter.sandbox.data.DatasetSchema;
+import dev.shunter.sandbox.engine.Neo4jServer;
+import dev.shunter.systemtest.support.SharedFixtures;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.TestInstance;
+import org.neo4j.driver.Driver;
+import static org.assertj.core.api.Assertions.assertThat;
+import static dev.shunter.systemtest.support.Conditions.waitUntil;
+import java.nio.file.Files;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+/** KA24. The second server is a read-only copy that lacks the first one's latest write. */
+final class Neo4jFailbackTest extends Neo4jFixture {
+  private static final String QUERY = "SELECT count(*) FROM parcel";
+
+  @Test
+  void returnsFromAReadOnlyCopyToTheFirstHost() throws Exception {
+    runCypher("CREATE (:parcel), (:parcel)");
+    try (Sandbox copy = startSandbox();
+        DroppingProxy proxy = new DroppingProxy((Integer) copyConfiguration().get("port"))) {
+      Neo4jServer server = (Neo4jServer) copy.getBackendServer("store");
+      try (Driver driver = server.openDriver()) {
+        driver.executableQuery("CREATE (:parcel)").execute();
+      }
+      Files.writeString(
+          server.getConfigurationFile(),
+          "server.databases.default_to_read_only=true\n",
+          StandardOpenOption.APPEND);
+      copy.stop("store");
+      copy.start("store");
+      Map<String, Object> configuration = copyConfiguration();
+      configuration.put("port", proxy.getPort());
+      configuration.put(
+          "failover_hosts",
+          List.of(Map.of("host", "127.0.0.1", "port", copy.getBackendConfiguration("store").get("port"))));
+      CompletableFuture<Boolean> recovery = new CompletableFuture<>();
+      var _ = proxy.delayRequests("", recovery::join);
+      try (ConnectorHarness failover = new ConnectorHarness("store", configuration)) {
+        MongoDeployment.waitUntilServed(failover::discoverTables);
+        assertThat(failover.readRows(QUERY)).containsExactly("1");
+
+        recovery.complete(true);
+
+        waitUntil(
+            "the first host answers",
+            Duration.ofSeconds(30),
+            () -> {
+              var _ = catchThrowable(failover.getConnector()::checkHealth);
+              return failover.runPushed(QUERY, ZoneOffset.UTC).outcome().rows().equals(List.of("2"));
+            });
+      } finally {
+        recovery.complete(true);
+      }
+    }
+  }
+}

@@ -1,11 +1,5 @@
 package dev.shunter.systemtest.conformance;
 
-import dev.shunter.core.error.SqlState;
-import dev.shunter.core.error.SqlException;
-import dev.shunter.core.connector.InferredSchema.ColumnSearch;
-import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Set;
 import static dev.shunter.systemtest.support.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -16,13 +10,19 @@ import dev.shunter.core.catalog.TableColumn;
 import dev.shunter.core.concurrent.WorkMeter;
 import dev.shunter.core.connector.BackendSession;
 import dev.shunter.core.connector.InferredSchema;
+import dev.shunter.core.connector.InferredSchema.ColumnSearch;
 import dev.shunter.core.connector.SnapshotChangedException;
+import dev.shunter.core.error.SqlException;
+import dev.shunter.core.error.SqlState;
 import dev.shunter.core.type.Type;
 import dev.shunter.testing.KnownBug;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.time.ZoneOffset;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.bson.Document;
 import org.junit.jupiter.api.Test;
@@ -345,14 +345,18 @@ final class MongoChangingCollectionsTest extends MongoStandaloneFixture {
   @Test
   void servesFieldsWithADotOrADollarSign() {
     server.insertDocuments(
-        "items", "{_id: 1, 'a.b': 1, '$c': {d: 2}, a: {b: 5}, 'e.%2E': null}", "{_id: 2, 'a.b': 3}");
+        "items",
+        "{_id: 1, 'a.b': 1, '$c': {d: 2}, a: {b: 5}, 'e.%2E': null}",
+        "{_id: 2, 'a.b': 3}");
 
     harness.discoverTables();
 
     assertThat(listColumnNames("items")).containsExactly("_id", "a.b", "$c", "a_b", "e.%2E");
-    assertThat(harness.readRows("SELECT \"$c\"->>'d' FROM items WHERE _id = 1")).containsExactly("2");
+    assertThat(harness.readRows("SELECT \"$c\"->>'d' FROM items WHERE _id = 1"))
+        .containsExactly("2");
     assertThat(harness.readRows("SELECT _id FROM items WHERE \"a.b\" = 3")).containsExactly("2");
-    assertThat(harness.readRows("SELECT _id FROM items ORDER BY \"a.b\" DESC LIMIT 1")).containsExactly("2");
+    assertThat(harness.readRows("SELECT _id FROM items ORDER BY \"a.b\" DESC LIMIT 1"))
+        .containsExactly("2");
     assertThat(harness.readRows("SELECT sum(\"a.b\" + a_b) FROM items")).containsExactly("6");
     assertThat(getSchema().getFacts())
         .as("the facts that release 0.1.0 reads as paths")
@@ -374,7 +378,10 @@ final class MongoChangingCollectionsTest extends MongoStandaloneFixture {
         harness.getTable("items"), "$rare", System.nanoTime() + Duration.ofMinutes(1).toNanos());
 
     assertThat(search.isOutdated(harness.getTable("items"))).isTrue();
-    assertThat(harness.discoverTables().readRows("SELECT \"$rare\" || \"a.b\" FROM items WHERE _id = 1500"))
+    assertThat(
+            harness
+                .discoverTables()
+                .readRows("SELECT \"$rare\" || \"a.b\" FROM items WHERE _id = 1500"))
         .containsExactly("x0.5");
   }
 

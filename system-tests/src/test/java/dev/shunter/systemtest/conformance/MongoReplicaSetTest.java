@@ -167,11 +167,14 @@ final class MongoReplicaSetTest {
   void readsThePrimaryOnlyWhileThePreferredSecondaryLags() throws Exception {
     Server primary = deployment.startPrimary("test", PortAllocator.allocateRange(1));
     Server secondary = deployment.startServer("--replSet", "test");
-    BsonDocument configuration = primary.runAdminCommand("{replSetGetConfig: 1}").getDocument("config");
+    BsonDocument configuration =
+        primary.runAdminCommand("{replSetGetConfig: 1}").getDocument("config");
     configuration.put("version", new BsonInt32(configuration.getInt32("version").getValue() + 1));
     configuration
         .getArray("members")
-        .add(BsonDocument.parse("{_id: 1, host: '%s', votes: 0, priority: 0}".formatted(secondary.getAddress())));
+        .add(
+            BsonDocument.parse(
+                "{_id: 1, host: '%s', votes: 0, priority: 0}".formatted(secondary.getAddress())));
     primary.runAdminCommand(new BsonDocument("replSetReconfig", configuration).toJson());
     primary.insertDocuments("items", "{n: 1}");
     waitUntil(
@@ -190,7 +193,9 @@ final class MongoReplicaSetTest {
                   && secondary
                           .getDatabase()
                           .getCollection("system.profile")
-                          .find(BsonDocument.parse("{'command.aggregate': 'items', 'command.readConcern.level': 'snapshot'}"))
+                          .find(
+                              BsonDocument.parse(
+                                  "{'command.aggregate': 'items', 'command.readConcern.level': 'snapshot'}"))
                           .first()
                       != null);
 

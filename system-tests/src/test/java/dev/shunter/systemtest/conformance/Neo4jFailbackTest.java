@@ -1,28 +1,20 @@
 package dev.shunter.systemtest.conformance;
 
-import static org.assertj.core.api.Assertions.catchThrowable;
-import java.time.ZoneOffset;
-import java.util.concurrent.CompletableFuture;
-import dev.shunter.sandbox.Engines;
-import dev.shunter.sandbox.Sandbox;
-import dev.shunter.sandbox.SandboxOptions;
-import dev.shunter.sandbox.data.BackendKind;
-import dev.shunter.sandbox.data.DatasetSchema;
-import dev.shunter.sandbox.engine.Neo4jServer;
-import dev.shunter.systemtest.support.SharedFixtures;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.TestInstance;
-import org.neo4j.driver.Driver;
-import static org.assertj.core.api.Assertions.assertThat;
 import static dev.shunter.systemtest.support.Conditions.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import dev.shunter.sandbox.Sandbox;
+import dev.shunter.sandbox.engine.Neo4jServer;
 import java.nio.file.Files;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
+import java.time.ZoneOffset;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.neo4j.driver.Driver;
 
 /** KA24. The second server is a read-only copy that lacks the first one's latest write. */
 final class Neo4jFailbackTest extends Neo4jFixture {
@@ -47,7 +39,9 @@ final class Neo4jFailbackTest extends Neo4jFixture {
       configuration.put("port", proxy.getPort());
       configuration.put(
           "failover_hosts",
-          List.of(Map.of("host", "127.0.0.1", "port", copy.getBackendConfiguration("store").get("port"))));
+          List.of(
+              Map.of(
+                  "host", "127.0.0.1", "port", copy.getBackendConfiguration("store").get("port"))));
       CompletableFuture<Boolean> recovery = new CompletableFuture<>();
       var _ = proxy.delayRequests("", recovery::join);
       try (ConnectorHarness failover = new ConnectorHarness("store", configuration)) {
@@ -61,7 +55,11 @@ final class Neo4jFailbackTest extends Neo4jFixture {
             Duration.ofSeconds(30),
             () -> {
               var _ = catchThrowable(failover.getConnector()::checkHealth);
-              return failover.runPushed(QUERY, ZoneOffset.UTC).outcome().rows().equals(List.of("2"));
+              return failover
+                  .runPushed(QUERY, ZoneOffset.UTC)
+                  .outcome()
+                  .rows()
+                  .equals(List.of("2"));
             });
       } finally {
         recovery.complete(true);

@@ -32,14 +32,14 @@ abstract class Neo4jFixture {
   }
 
   protected static Sandbox startSandbox() {
- return Sandbox.up(
-            SandboxOptions.createBuilder(SharedFixtures.createDirectory("graph"))
-                .schema(new DatasetSchema(Map.of(BACKEND, BackendKind.GRAPH_STORE), List.of()))
-                .dataDirectory(SharedFixtures.createDirectory("graph-data"))
-                .engines(Engines.REAL)
-                .plannerCount(0)
-                .build());
-}
+    return Sandbox.up(
+        SandboxOptions.createBuilder(SharedFixtures.createDirectory("graph"))
+            .schema(new DatasetSchema(Map.of(BACKEND, BackendKind.GRAPH_STORE), List.of()))
+            .dataDirectory(SharedFixtures.createDirectory("graph-data"))
+            .engines(Engines.REAL)
+            .plannerCount(0)
+            .build());
+  }
 
   @AfterAll
   void stopBackend() {

@@ -5,7 +5,6 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import com.google.common.collect.Maps;
 import com.mongodb.ReadConcern;
-import com.mongodb.ReadPreference;
 import com.mongodb.client.MongoDatabase;
 import dev.shunter.connector.mongodb.codec.MismatchException;
 import dev.shunter.connector.mongodb.schema.CollectionHandle;
@@ -86,16 +85,33 @@ final class IndexChecks {
 
   /** A snapshot between the two renames of a replacement reads the collection as empty. */
   private void verifyExistence(String name, BsonTimestamp snapshotTime) {
+    if (readPrimary(database -> readFirstId(database, name, snapshotTime)).isEmpty()) {
+      throw new SnapshotChangedException(backend);
+    }
+  }
+
+  /**
+   * Waits until a majority of each shard of {@code name} has reached {@code snapshotTime}. A
+   * command would wait for that until its query's timeout.
+   */
+  void waitForSnapshot(String name, BsonTimestamp snapshotTime, Runnable cancellationCheck) {
+    BoundedRead.runAttempts(
+        backend,
+        "a current snapshot of \"%s\", which needs a majority of each of its shards,"
+            .formatted(name),
+        cancellationCheck,
+        () -> readFirstId(client.getDatabase(BoundedRead.TIMEOUT), name, snapshotTime));
+  }
+
+  private static List<BsonDocument> readFirstId(
+      MongoDatabase database, String name, BsonTimestamp snapshotTime) {
     BsonDocument command =
         new BsonDocument("find", new BsonString(name))
             .append(
                 "readConcern",
                 ReadConcern.SNAPSHOT.asDocument().append("atClusterTime", snapshotTime));
     command.putAll(BsonDocument.parse("{limit: 1, singleBatch: true, projection: {_id: 1}}"));
-    if (readPrimary(database -> CollectionDescriptions.readFirstBatch(database, command))
-        .isEmpty()) {
-      throw new SnapshotChangedException(backend);
-    }
+    return CollectionDescriptions.readFirstBatch(database, command);
   }
 
   private void verifyAssumption(IndexAssumption assumption) {
@@ -111,11 +127,7 @@ final class IndexChecks {
         backend,
         "a collection's definition",
         () -> {},
-        () ->
-            reader.apply(
-                client
-                    .getDatabase(BoundedRead.TIMEOUT)
-                    .withReadPreference(ReadPreference.primary())));
+        () -> reader.apply(client.getDatabase(BoundedRead.TIMEOUT)));
   }
 
   /** A replacement with the same options and columns, as by {@code $out}, needs no discovery. */

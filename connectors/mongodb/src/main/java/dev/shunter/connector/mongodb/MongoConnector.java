@@ -17,7 +17,9 @@ import dev.shunter.core.connector.PreparedFragment;
 import dev.shunter.core.connector.RelationFilter;
 import dev.shunter.core.connector.SessionOptions;
 import dev.shunter.core.plan.PlanNode;
+import dev.shunter.core.text.Texts;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -75,6 +77,29 @@ final class MongoConnector implements Connector {
     } catch (MongoException exception) {
       throw new BackendUnavailableException(backend, MongoErrors.describe(exception), exception);
     }
+  }
+
+  @Override
+  public boolean mayHaveRelation(String schema, String name) {
+    if (!schema.equals(backend)) {
+      return false;
+    }
+    String collection =
+        declarations.get(name) instanceof TableDeclaration declaration
+            ? Objects.requireNonNullElse(declaration.collection(), name)
+            : name;
+    return BoundedRead.runAttempts(
+        backend,
+        "the names of its collections",
+        () -> {},
+        () ->
+            client
+                .getDatabase(BoundedRead.TIMEOUT)
+                .listCollectionNames()
+                .authorizedCollections(true)
+                .into(new ArrayList<>())
+                .stream()
+                .anyMatch(one -> one.equals(collection) || Texts.truncateName(one).equals(name)));
   }
 
   @Override

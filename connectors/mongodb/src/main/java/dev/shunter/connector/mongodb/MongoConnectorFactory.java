@@ -34,7 +34,7 @@ public final class MongoConnectorFactory implements ConnectorFactory<MongoConfig
                 cluster ->
                     cluster
                         .serverSelectionTimeout(CONNECT_TIMEOUT_SECONDS, TimeUnit.SECONDS)
-                        .serverSelector(OwnOperations::selectServers))
+                        .serverSelector(ServerPin::selectServers))
             .applyToSocketSettings(
                 socket -> socket.connectTimeout(CONNECT_TIMEOUT_SECONDS, TimeUnit.SECONDS))
             .applyConnectionString(configuration.parseUri())

@@ -56,6 +56,10 @@ final class MongoErrors {
   /** {@code fragment} is null for a command that reads no documents. */
   static SqlException translate(
       String backend, @Nullable MongoFragment fragment, MongoException exception) {
+    if (exception.getCause() instanceof SqlException refusal) {
+      // The query's memory did not admit a response.
+      return refusal;
+    }
     if (exception instanceof MongoExecutionTimeoutException) {
       return createTimeout();
     }

@@ -1,5 +1,6 @@
 package dev.shunter.connector.mongodb;
 
+import com.google.common.collect.Sets;
 import com.mongodb.MongoCommandException;
 import com.mongodb.MongoException;
 import com.mongodb.MongoExecutionTimeoutException;
@@ -19,6 +20,7 @@ import dev.shunter.core.connector.RowEstimates;
 import dev.shunter.core.connector.SessionOptions;
 import dev.shunter.core.connector.SnapshotChangedException;
 import dev.shunter.core.error.SqlException;
+import dev.shunter.core.error.SqlState;
 import dev.shunter.core.vector.BatchSink;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -60,6 +62,7 @@ final class MongoSession implements BackendSession {
       BsonDocument.parse("{$expr: {$eq: ['$_id', '$$ROOT']}}");
 
   private final MongoBackend backend;
+  private final Set<String> replicatedCollections = ConcurrentHashMap.newKeySet();
   private final Set<String> scannedCollections = ConcurrentHashMap.newKeySet();
   private final Map<IndexAssumption, CompletableFuture<?>> verifications =
       new ConcurrentHashMap<>();
@@ -315,6 +318,9 @@ final class MongoSession implements BackendSession {
       Consumer<MongoStatement> observer,
       Consumer<RawBsonDocument> consumer) {
     List<CollectionHandle> collections = fragment.getCollections();
+    if (transaction == Transaction.NONE) {
+      waitForShards(collections);
+    }
     MongoStatement statement = startStatement(transaction);
     try {
       observer.accept(statement);
@@ -326,6 +332,25 @@ final class MongoSession implements BackendSession {
       statement.readDocuments(fragment.getBatchSize(), consumer);
     } finally {
       endStatement(statement);
+    }
+  }
+
+  /** On a replica set, the {@link ClusterClock} notices a majority that does not replicate. */
+  private void waitForShards(List<CollectionHandle> collections) {
+    if (snapshotTime instanceof BsonTimestamp time && backend.client().usesRouters()) {
+      for (CollectionHandle collection : collections) {
+        for (String name : Sets.difference(collection.sourceNames(), replicatedCollections)) {
+          try {
+            backend.indexChecks().waitForSnapshot(name, time, this::throwIfCancelled);
+          } catch (SqlException exception) {
+            // The user may be allowed to read only a view of this collection.
+            if (exception.getState() != SqlState.FDW_ERROR) {
+              throw exception;
+            }
+          }
+          replicatedCollections.add(name);
+        }
+      }
     }
   }
 

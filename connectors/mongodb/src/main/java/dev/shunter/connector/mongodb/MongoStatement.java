@@ -6,6 +6,7 @@ import com.mongodb.MongoException;
 import com.mongodb.MongoExecutionTimeoutException;
 import com.mongodb.ReadConcern;
 import com.mongodb.ReadPreference;
+import com.mongodb.ServerAddress;
 import com.mongodb.TransactionOptions;
 import com.mongodb.WriteConcern;
 import com.mongodb.client.AggregateIterable;
@@ -15,6 +16,7 @@ import com.mongodb.client.MongoClient;
 import com.mongodb.client.MongoCursor;
 import com.mongodb.client.MongoDatabase;
 import com.mongodb.client.model.Collation;
+import com.mongodb.connection.ClusterType;
 import dev.shunter.connector.mongodb.pipeline.BatchSize;
 import dev.shunter.connector.mongodb.pipeline.Command;
 import dev.shunter.connector.mongodb.pipeline.Command.Aggregation;
@@ -66,6 +68,7 @@ final class MongoStatement implements AutoCloseable {
    */
   static final Duration TRANSACTION_TIMEOUT = Duration.ofMillis(400);
 
+  private static final Duration SECONDARY_TIMEOUT = Duration.ofSeconds(1);
   private static final Duration WATCH_INTERVAL = Duration.ofMillis(200);
   private static final int KILL_TIMEOUT_SECONDS = 10;
   private static final Collation BYTEWISE = Collation.builder().locale("simple").build();
@@ -182,23 +185,51 @@ final class MongoStatement implements AutoCloseable {
             : Integer.MAX_VALUE;
     long timeout = Math.min(maximumMillis, TimeUnit.NANOSECONDS.toMillis(remainingNanos) + 1);
     Collation collation = overridesCollation ? BYTEWISE : null;
+    ServerAddress member = callInterruptibly(() -> findCurrentMember(collection));
+    MongoDatabase source =
+        database.withReadPreference(
+            member == null ? ReadPreference.primary() : ReadPreference.nearest());
+    Supplier<MongoCursor<RawBsonDocument>> opener =
+        () ->
+            switch (command) {
+              case Find find ->
+                  createFind(source, find)
+                      .collation(collation)
+                      .maxTime(timeout, TimeUnit.MILLISECONDS)
+                      .batchSize(batchSize)
+                      .cursor();
+              case Aggregation aggregation ->
+                  createAggregation(source, aggregation)
+                      .collation(collation)
+                      .maxTime(timeout, TimeUnit.MILLISECONDS)
+                      .batchSize(batchSize)
+                      .cursor();
+            };
     cursor =
-        callInterruptibly(
-            () ->
-                switch (command) {
-                  case Find find ->
-                      createFind(find)
-                          .collation(collation)
-                          .maxTime(timeout, TimeUnit.MILLISECONDS)
-                          .batchSize(batchSize)
-                          .cursor();
-                  case Aggregation aggregation ->
-                      createAggregation(aggregation)
-                          .collation(collation)
-                          .maxTime(timeout, TimeUnit.MILLISECONDS)
-                          .batchSize(batchSize)
-                          .cursor();
-                });
+        callInterruptibly(member == null ? opener : () -> ServerPin.runOnServer(member, opener));
+  }
+
+  /**
+   * Returns a member that the read preference selects and that has the snapshot, or null for the
+   * primary. A lagging secondary would wait for the snapshot until the query's timeout. Behind a
+   * router, no member can be chosen.
+   */
+  private @Nullable ServerAddress findCurrentMember(String collection) {
+    if (!database.getReadPreference().isSecondaryOk()
+        || client.getClusterDescription().getType() != ClusterType.REPLICA_SET) {
+      return null;
+    }
+    try (MongoCursor<BsonDocument> probe =
+        database
+            .withTimeout(SECONDARY_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+            .getCollection(collection, BsonDocument.class)
+            .find(session, BsonDocument.parse("{_id: {$in: []}}"))
+            .cursor()) {
+      return probe.getServerAddress();
+    } catch (MongoException exception) {
+      LOGGER.debug("The preferred member lacks the snapshot, so the primary is read", exception);
+      return null;
+    }
   }
 
   /**
@@ -252,6 +283,8 @@ final class MongoStatement implements AutoCloseable {
       long byteCount = batch.stream().mapToLong(one -> one.getByteBuffer().remaining()).sum();
       batchSize.recordBatch(batch.size(), byteCount);
       try {
+        // This charge replaces the temporary one of the response's buffer.
+        meter.releaseBytes(0);
         meter.chargeBytes(2 * byteCount);
         batch.forEach(consumer);
       } finally {
@@ -321,8 +354,8 @@ final class MongoStatement implements AutoCloseable {
     return new SqlException(SqlState.QUERY_CANCELED, "canceling statement due to user request");
   }
 
-  private FindIterable<RawBsonDocument> createFind(Find find) {
-    return database
+  private FindIterable<RawBsonDocument> createFind(MongoDatabase source, Find find) {
+    return source
         .getCollection(find.collection(), RawBsonDocument.class)
         .find(session, find.filter())
         .projection(find.projection())
@@ -331,15 +364,16 @@ final class MongoStatement implements AutoCloseable {
         .limit(find.limit());
   }
 
-  private AggregateIterable<RawBsonDocument> createAggregation(Aggregation aggregation) {
+  private AggregateIterable<RawBsonDocument> createAggregation(
+      MongoDatabase source, Aggregation aggregation) {
     return aggregation.collection() == null
-        ? database.aggregate(session, aggregation.stages(), RawBsonDocument.class)
-        : database
+        ? source.aggregate(session, aggregation.stages(), RawBsonDocument.class)
+        : source
             .getCollection(aggregation.collection(), RawBsonDocument.class)
             .aggregate(session, aggregation.stages());
   }
 
-  private <T> T callInterruptibly(Supplier<T> call) {
+  private <T extends @Nullable Object> T callInterruptibly(Supplier<T> call) {
     sessionLock.lock();
     try {
       return runCall(call);
@@ -349,7 +383,7 @@ final class MongoStatement implements AutoCloseable {
   }
 
   /** Confines interrupts to the driver: one that reached the sink would close a spill file. */
-  private <T> T runCall(Supplier<T> call) {
+  private <T extends @Nullable Object> T runCall(Supplier<T> call) {
     synchronized (this) {
       if (abortReason != null) {
         throw abortReason;

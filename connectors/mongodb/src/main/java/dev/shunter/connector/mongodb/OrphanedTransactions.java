@@ -4,7 +4,6 @@ import com.mongodb.MongoException;
 import com.mongodb.ServerAddress;
 import com.mongodb.client.ClientSession;
 import com.mongodb.client.MongoClient;
-import com.mongodb.connection.ClusterType;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -51,10 +50,7 @@ final class OrphanedTransactions {
 
   /** Lists the idle transactions in the background, unless that was done recently. */
   void startSearch(MongoClient client) {
-    ClusterType type = client.getClusterDescription().getType();
-    if ((type == ClusterType.SHARDED || type == ClusterType.LOAD_BALANCED)
-        && System.nanoTime() - nextSearchNanos > 0
-        && isSearching.compareAndSet(false, true)) {
+    if (System.nanoTime() - nextSearchNanos > 0 && isSearching.compareAndSet(false, true)) {
       Thread.startVirtualThread(
           () -> {
             try {

@@ -4,7 +4,6 @@ import com.mongodb.ReadPreference;
 import com.mongodb.ServerAddress;
 import com.mongodb.client.ClientSession;
 import com.mongodb.client.MongoClient;
-import com.mongodb.connection.ClusterDescription;
 import com.mongodb.connection.ServerDescription;
 import dev.shunter.core.connector.Connector;
 import java.util.ArrayList;
@@ -14,17 +13,7 @@ import org.bson.BsonDocument;
 
 /** Lists the user's own operations in one chosen server, which needs no privilege. */
 final class OwnOperations {
-  private static final ScopedValue<ServerAddress> TARGET = ScopedValue.newInstance();
-
   private OwnOperations() {}
-
-  /** The server selector that {@link #runPipeline} needs in the settings of its client. */
-  static List<ServerDescription> selectServers(ClusterDescription cluster) {
-    List<ServerDescription> servers = cluster.getServerDescriptions();
-    return TARGET.isBound()
-        ? servers.stream().filter(server -> server.getAddress().equals(TARGET.get())).toList()
-        : servers;
-  }
 
   /** Returns the reachable servers to which {@code client} may send a read. */
   static List<ServerAddress> listServers(MongoClient client) {
@@ -38,14 +27,14 @@ final class OwnOperations {
   /** {@code stages} start with {@code $currentOp}. */
   static List<BsonDocument> runPipeline(
       MongoClient client, ClientSession session, ServerAddress server, List<BsonDocument> stages) {
-    return ScopedValue.where(TARGET, server)
-        .call(
-            () ->
-                client
-                    .getDatabase("admin")
-                    .withReadPreference(ReadPreference.nearest())
-                    .withTimeout(Connector.HEALTH_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
-                    .aggregate(session, stages, BsonDocument.class)
-                    .into(new ArrayList<>()));
+    return ServerPin.runOnServer(
+        server,
+        () ->
+            client
+                .getDatabase("admin")
+                .withReadPreference(ReadPreference.nearest())
+                .withTimeout(Connector.HEALTH_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+                .aggregate(session, stages, BsonDocument.class)
+                .into(new ArrayList<>()));
   }
 }

@@ -2,8 +2,10 @@ package dev.shunter.connector.mongodb;
 
 import com.mongodb.MongoClientSettings;
 import com.mongodb.MongoTimeoutException;
+import com.mongodb.ReadPreference;
 import com.mongodb.client.MongoClient;
 import com.mongodb.client.MongoDatabase;
+import com.mongodb.connection.ClusterType;
 import dev.shunter.core.connector.SnapshotChangedException;
 import java.time.Duration;
 import java.util.Map;
@@ -50,9 +52,16 @@ final class ReplaceableClient implements AutoCloseable {
     return client;
   }
 
+  boolean usesRouters() {
+    ClusterType type = client.getClusterDescription().getType();
+    return type == ClusterType.SHARDED || type == ClusterType.LOAD_BALANCED;
+  }
+
+  /** Reads the primary, since a secondary may lag behind the snapshots of queries. */
   MongoDatabase getDatabase(Duration timeout) {
     return client
         .getDatabase(databaseName)
+        .withReadPreference(ReadPreference.primary())
         .withTimeout(Math.max(1, timeout.toMillis()), TimeUnit.MILLISECONDS);
   }
 
@@ -77,7 +86,9 @@ final class ReplaceableClient implements AutoCloseable {
   /** Runs {@code probe}, which needs a timeout of its own, and throws its failure. */
   void checkClient(Function<MongoClient, ?> probe) {
     MongoClient current = client;
-    orphanedTransactions.startSearch(current);
+    if (usesRouters()) {
+      orphanedTransactions.startSearch(current);
+    }
     CompletableFuture<?> response = Futures.startTask(() -> probe.apply(current));
     if (Futures.waitUntilDone(response, RESPONSE_TIMEOUT, () -> {})
         && !(response.isCompletedExceptionally()

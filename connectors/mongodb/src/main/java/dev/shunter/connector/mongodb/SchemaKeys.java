@@ -2,6 +2,7 @@ package dev.shunter.connector.mongodb;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.shunter.connector.mongodb.schema.InferredFields;
 import dev.shunter.core.connector.InferredNames;
 import dev.shunter.core.connector.InferredSchema;
 import java.util.Collections;
@@ -53,7 +54,10 @@ record SchemaKeys(InferredSchema schema, String database, Map<String, BsonDocume
     Set<String> obsoleteKeys = new HashSet<>(candidates);
     obsoleteKeys.removeAll(Set.of(ALIASES_KEY, InferredNames.formatFactKey(database)));
     currentKeys.forEach(
-        key -> obsoleteKeys.removeAll(Set.of(key, InferredNames.formatFactKey(key))));
+        key ->
+            obsoleteKeys.removeAll(
+                Set.of(
+                    key, InferredNames.formatFactKey(key), InferredFields.formatLiteralKey(key))));
     obsoleteKeys.forEach(schema::removeTable);
   }
 

@@ -15,6 +15,7 @@ import com.mongodb.internal.connection.StreamFactory;
 import com.mongodb.internal.connection.StreamFactoryFactory;
 import com.mongodb.internal.thread.AsyncClientExecutor;
 import com.mongodb.spi.dns.InetAddressResolver;
+import dev.shunter.core.concurrent.WorkMeter;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.security.NoSuchAlgorithmException;
@@ -67,7 +68,9 @@ final class SocketTransport implements StreamFactoryFactory {
   @Override
   public void close() {}
 
+  /** Charges a large message to the query's memory, twice: the driver copies it from its buffer. */
   private static ByteBuf allocateBuffer(int byteCount) {
+    WorkMeter.requireTemporaryBytes(2L * byteCount);
     return byteCount <= MAXIMUM_POOLED_BYTE_COUNT
         ? PowerOfTwoBufferPool.DEFAULT.getBuffer(byteCount)
         : new ByteBufNIO(ByteBuffer.allocate(byteCount).order(ByteOrder.LITTLE_ENDIAN));

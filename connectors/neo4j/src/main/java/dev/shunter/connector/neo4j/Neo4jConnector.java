@@ -49,6 +49,16 @@ final class Neo4jConnector implements Connector {
   }
 
   @Override
+  public boolean mayHaveRelation(String schema, String name) {
+    return schema.equals(backend.getName())
+        && SchemaReader.hasUndeclaredTable(backend::queryRows, declarations, name);
+  }
+
+  Neo4jBackend getBackend() {
+    return backend;
+  }
+
+  @Override
   public InferredSchema findInferredSchema() {
     return backend.getSampler().getSchema();
   }

@@ -80,6 +80,8 @@ public final class MongoFragment implements PreparedFragment {
       fields.forEach(field -> projection.put(field.splitPath().getFirst(), new BsonInt32(1)));
       if (fields.isEmpty()) {
         projection.put("__shunter_nothing", new BsonInt32(1));
+      } else if (fields.stream().anyMatch(Field::hasLiteralName)) {
+        projection.clear();
       }
       outputIndexes = outputs.stream().map(Operand::field).mapToInt(fields::indexOf).toArray();
     } else {

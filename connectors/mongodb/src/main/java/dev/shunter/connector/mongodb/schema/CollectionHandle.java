@@ -73,6 +73,8 @@ public record CollectionHandle(
     BsonDocument command =
         new BsonDocument("createIndexes", new BsonString(name))
             .append("indexes", new BsonArray(List.of(index)));
-    return isView ? null : "db.runCommand(" + command.toJson() + ")";
+    return isView || keys.keySet().stream().anyMatch(Field::isLiteral)
+        ? null
+        : "db.runCommand(" + command.toJson() + ")";
   }
 }

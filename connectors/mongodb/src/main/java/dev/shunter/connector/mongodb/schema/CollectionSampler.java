@@ -22,12 +22,9 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
-import org.bson.BsonArray;
 import org.bson.BsonDocument;
 import org.bson.BsonInt64;
-import org.bson.BsonNull;
 import org.bson.BsonValue;
-import org.bson.Document;
 import org.bson.RawBsonDocument;
 import org.bson.conversions.Bson;
 import org.jspecify.annotations.Nullable;
@@ -235,8 +232,7 @@ public final class CollectionSampler implements InferredSchema.ColumnSearch {
   private void searchFirstValues(String name, InferredFields fields, Duration timeout) {
     Set<String> paths = new HashSet<>(fields.findUntypedPaths());
     while (!paths.isEmpty()) {
-      List<Bson> tests =
-          paths.stream().map(path -> Filters.nin(path, BsonNull.VALUE, new BsonArray())).toList();
+      List<Bson> tests = paths.stream().map(SampleFilters::selectValues).toList();
       Shape sample = fields.createSample(List.of());
       readMatches(name, Filters.or(tests), timeout, sample);
       fields.addSample(sample);
@@ -292,7 +288,7 @@ public final class CollectionSampler implements InferredSchema.ColumnSearch {
           List.of(
               new BsonDocument("$limit", new BsonInt64(documentCount)),
               Aggregates.match(
-                  Filters.or(paths.stream().map(CollectionSampler::selectFractions).toList())),
+                  Filters.or(paths.stream().map(SampleFilters::selectFractions).toList())),
               Aggregates.limit(1));
       Shape sample = fields.createSample(List.of());
       if (!readSample(
@@ -311,21 +307,6 @@ public final class CollectionSampler implements InferredSchema.ColumnSearch {
     return true;
   }
 
-  /** Selects the documents with a fraction at {@code path}, or in an array there. */
-  private static Bson selectFractions(String path) {
-    String value = "$" + path;
-    Document elements =
-        new Document("$cond", List.of(new Document("$isArray", value), value, List.of(value)));
-    Document remainder =
-        Document.parse("{$cond: [{$isNumber: '$$this'}, {$mod: ['$$this', 1]}, false]}");
-    return Filters.and(
-        new Document(path, new Document("$type", List.of("double", "decimal"))),
-        Filters.expr(
-            new Document(
-                "$anyElementTrue",
-                new Document("$map", new Document("input", elements).append("in", remainder)))));
-  }
-
   @Override
   public void searchColumn(Table table, String columnName, long deadlineNanos) {
     CollectionHandle handle = getHandle(table);
@@ -337,7 +318,7 @@ public final class CollectionSampler implements InferredSchema.ColumnSearch {
     try {
       readMatches(
           handle.name(),
-          Filters.or(paths.stream().map(Filters::exists).toList()),
+          Filters.or(paths.stream().map(SampleFilters::selectPresence).toList()),
           Duration.ofNanos(deadlineNanos - System.nanoTime()),
           sample);
     } catch (MongoException exception) {
@@ -351,6 +332,9 @@ public final class CollectionSampler implements InferredSchema.ColumnSearch {
 
   /** Returns the paths that flatten to {@code columnName}: any underscore may stand for a dot. */
   private static List<String> listCandidatePaths(String columnName) {
+    if (!Shape.isAddressable(columnName)) {
+      return List.of(Shape.formatTopLevelPath(columnName));
+    }
     List<String> paths = new ArrayList<>(List.of(columnName));
     for (int index = columnName.indexOf('_');
         index >= 0 && paths.size() < MAXIMUM_CANDIDATE_PATH_COUNT;

@@ -12,7 +12,7 @@ import org.bson.BsonValue;
 /**
  * Where a column lies in a document, and how it is stored there.
  *
- * @param path field names separated by dots
+ * @param path field names separated by dots, or the result of {@link #encodeLiteralName}
  * @param type the SQL type; a numeric scale is that of the returned values
  * @param isNullable false if a null or missing field is an error
  */
@@ -58,7 +58,28 @@ public record Field(
   }
 
   public List<String> splitPath() {
-    return List.of(path.split("\\.", -1));
+    return isLiteral(path) ? List.of(decodeLiteralName(path)) : List.of(path.split("\\.", -1));
+  }
+
+  /**
+   * Returns the stand-in for the path of a top-level field whose {@code name} has a dot or a
+   * leading dollar sign. It has no dot, and no query can use it.
+   */
+  static String encodeLiteralName(String name) {
+    return "$" + name.replace("%", "%25").replace(".", "%2E");
+  }
+
+  static String decodeLiteralName(String path) {
+    return path.substring(1).replace("%2E", ".").replace("%25", "%");
+  }
+
+  static boolean isLiteral(String path) {
+    return path.startsWith("$");
+  }
+
+  /** Tests whether only Shunter can read the field, from the whole document. */
+  public boolean hasLiteralName() {
+    return isLiteral(path);
   }
 
   /** Tests whether MongoDB can compare the values; the others only pass through a pipeline. */

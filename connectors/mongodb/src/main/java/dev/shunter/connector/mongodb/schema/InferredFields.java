@@ -45,6 +45,12 @@ public final class InferredFields {
     this.schema = schema;
     this.schemaKey = schemaKey;
     attributesByPath = schema.getAttributes(schemaKey);
+    attributesByPath.putAll(schema.getAttributes(formatLiteralKey(schemaKey)));
+  }
+
+  /** Fields with literal names have their own key, because an older planner would query them. */
+  public static String formatLiteralKey(String schemaKey) {
+    return "literal:" + schemaKey;
   }
 
   /** Widens the column at {@code path}, if a wider type holds {@code value}. */
@@ -129,13 +135,15 @@ public final class InferredFields {
       fields.add(
           getTypeName(path).equals(Shape.UNKNOWN_TYPE)
               ? new Field(table, name, path, Type.JSONB, Field.Encoding.UNTYPED, true)
-              : new ColumnDeclaration(name, type, path, isNullable).createField(table, false));
+              : new ColumnDeclaration(name, type, ID_PATH, isNullable)
+                  .createField(table, false)
+                  .withPath(path));
     }
     return List.copyOf(fields);
   }
 
   private static String formatName(String path) {
-    return path.replace('.', '_');
+    return Field.isLiteral(path) ? Field.decodeLiteralName(path) : path.replace('.', '_');
   }
 
   /** Tests whether columns hold a parent or children of {@code path}, or its parent is a map. */
@@ -202,7 +210,8 @@ public final class InferredFields {
   }
 
   private void addAttribute(String path, String attribute) {
-    schema.addAttribute(schemaKey, path, attribute);
+    schema.addAttribute(
+        Field.isLiteral(path) ? formatLiteralKey(schemaKey) : schemaKey, path, attribute);
     attributesByPath.computeIfAbsent(path, _ -> new TreeSet<>()).add(attribute);
   }
 }

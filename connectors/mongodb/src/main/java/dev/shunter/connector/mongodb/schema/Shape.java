@@ -93,6 +93,10 @@ final class Shape {
     return !name.isEmpty() && !name.startsWith("$") && !name.contains(".") && !name.contains("\0");
   }
 
+  static String formatTopLevelPath(String name) {
+    return isAddressable(name) ? name : Field.encodeLiteralName(name);
+  }
+
   /** Reads the bytes of {@code document}, whose decoded form could be many times as large. */
   void addDocument(RawBsonDocument document) {
     try (BsonReader reader = document.asBsonReader()) {
@@ -195,7 +199,7 @@ final class Shape {
       if (field == null) {
         reader.skipValue();
       } else {
-        field.addValue(reader, depth + 1);
+        field.addValue(reader, Field.isLiteral(field.path) ? MAXIMUM_DEPTH : depth + 1);
       }
     }
     reader.readEndDocument();
@@ -204,9 +208,10 @@ final class Shape {
   /** Returns null for a field that the sample omits. */
   private @Nullable Shape createField(String name) {
     boolean isRoot = path.isEmpty();
-    String fieldPath = isRoot ? name : path + '.' + name;
+    boolean hasPath = isRoot ? !name.isEmpty() : isAddressable(name);
+    String fieldPath = isRoot ? formatTopLevelPath(name) : path + '.' + name;
     boolean isRecorded =
-        isAddressable(name)
+        hasPath
             && fieldPath.length() <= MAXIMUM_PATH_LENGTH
             && (isRoot
                 ? fields.size() < MAXIMUM_COLUMN_COUNT
@@ -216,7 +221,7 @@ final class Shape {
     if (!isRecorded && !isRoot && !isMap) {
       convertToMap();
     }
-    if (!isRecorded && !(isAddressable(name) && tree.isRetained(fieldPath))) {
+    if (!isRecorded && !(hasPath && tree.isRetained(fieldPath))) {
       return null;
     }
     Shape field = new Shape(tree, fieldPath);

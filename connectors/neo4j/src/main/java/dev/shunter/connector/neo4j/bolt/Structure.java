@@ -14,6 +14,9 @@ public record Structure(int tag, List<@Nullable Object> fields) {
   /** Nanoseconds since midnight. */
   public static final int LOCAL_TIME = 't';
 
+  /** Nanoseconds since local midnight, and the offset in seconds. */
+  public static final int ZONED_TIME = 'T';
+
   /** Seconds since 1970, and nanoseconds. */
   public static final int LOCAL_DATE_TIME = 'd';
 

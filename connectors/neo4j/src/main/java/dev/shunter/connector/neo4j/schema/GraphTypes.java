@@ -98,8 +98,12 @@ public final class GraphTypes {
       }
     }
     WIDER_TYPES.forEach((integerType, floatType) -> widenIntegers(counts, integerType, floatType));
+    // An older planner ignores zoned times, and must choose the same type for a mixed property.
     return counts.keySet().stream()
-        .max(Comparator.<Type, Long>comparing(counts::get).thenComparing(Type::toString))
+        .max(
+            Comparator.comparing((Type type) -> !type.containsKind(TypeKind.JSONB))
+                .thenComparing(counts::get)
+                .thenComparing(Type::toString))
         .orElse(null);
   }
 
@@ -140,6 +144,7 @@ public final class GraphTypes {
           switch (structure.tag()) {
             case Structure.DATE -> Type.DATE;
             case Structure.LOCAL_TIME -> Type.TIME;
+            case Structure.ZONED_TIME -> Type.JSONB;
             case Structure.LOCAL_DATE_TIME -> Type.TIMESTAMP;
             case Structure.OFFSET_DATE_TIME, Structure.ZONED_DATE_TIME -> Type.TIMESTAMPTZ;
             case Structure.DURATION -> Type.INTERVAL;

@@ -10,7 +10,10 @@ import dev.shunter.core.type.TypeKind;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.time.LocalDate;
+import java.time.LocalTime;
+import java.time.OffsetTime;
 import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -91,6 +94,7 @@ public final class GraphValues {
           kind == TypeKind.DATE && isValidDay(value.getLong(0)) ? value.fields().getFirst() : null;
       case Structure.LOCAL_TIME ->
           kind == TypeKind.TIME ? Long.valueOf(value.getLong(0) / NANOS_PER_MICRO) : null;
+      case Structure.ZONED_TIME -> kind == TypeKind.JSONB ? convertZonedTime(value) : null;
       case Structure.LOCAL_DATE_TIME -> kind == TypeKind.TIMESTAMP ? convertTimestamp(value) : null;
       case Structure.OFFSET_DATE_TIME, Structure.ZONED_DATE_TIME ->
           kind == TypeKind.TIMESTAMPTZ ? convertTimestamp(value) : null;
@@ -118,6 +122,15 @@ public final class GraphValues {
       converted.add(value);
     }
     return converted;
+  }
+
+  /** No SQL type of Shunter holds a time with an offset, so it becomes a JSON string. */
+  private static String convertZonedTime(Structure value) {
+    OffsetTime time =
+        OffsetTime.of(
+            LocalTime.ofNanoOfDay(value.getLong(0)),
+            ZoneOffset.ofTotalSeconds(Math.toIntExact(value.getLong(1))));
+    return '"' + DateTimeFormatter.ISO_OFFSET_TIME.format(time) + '"';
   }
 
   private static @Nullable Long convertTimestamp(Structure value) {

@@ -9,6 +9,7 @@ import dev.shunter.core.connector.SnapshotChangedException;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
 import dev.shunter.core.type.Type;
+import dev.shunter.core.type.TypeKind;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -52,6 +53,9 @@ public final class PropertySampler implements InferredSchema.ColumnSearch {
   /** PostgreSQL's limit, less the element ids. */
   private static final int MAXIMUM_PROPERTY_COUNT = 1597;
 
+  /** Zoned times have their own key among the facts, because an older planner cannot read them. */
+  private static final String ZONED_TIME_PREFIX = "zoned:";
+
   private final GraphQueries queries;
   private final InferredSchema schema = new InferredSchema(this);
   private final Map<String, Long> sampledCounts = new ConcurrentHashMap<>();
@@ -90,7 +94,10 @@ public final class PropertySampler implements InferredSchema.ColumnSearch {
           if (type != null
               && !property.equals(ColumnDeclaration.ELEMENT_ID)
               && (knownType != null || types.size() < MAXIMUM_PROPERTY_COUNT)) {
-            schema.addAttribute(schemaKey, property, type.toString());
+            schema.addAttribute(
+                type.containsKind(TypeKind.JSONB) ? ZONED_TIME_PREFIX + schemaKey : schemaKey,
+                property,
+                type.toString());
             types.put(property, type);
           }
         });
@@ -99,14 +106,14 @@ public final class PropertySampler implements InferredSchema.ColumnSearch {
   /** Unrelated types compete only if planners saw different ones first at the same time. */
   SortedMap<String, Type> getTypes(String schemaKey) {
     SortedMap<String, Type> types = new TreeMap<>();
-    schema
-        .getAttributes(schemaKey)
-        .forEach(
-            (property, typeNames) ->
-                typeNames.stream()
-                    // "double precision" follows "bigint".
-                    .max(Comparator.naturalOrder())
-                    .ifPresent(name -> types.put(property, GraphTypes.parseType(name))));
+    Map<String, Set<String>> attributes = schema.getAttributes(ZONED_TIME_PREFIX + schemaKey);
+    attributes.putAll(schema.getAttributes(schemaKey));
+    attributes.forEach(
+        (property, typeNames) ->
+            typeNames.stream()
+                // "double precision" follows "bigint".
+                .max(Comparator.naturalOrder())
+                .ifPresent(name -> types.put(property, GraphTypes.parseType(name))));
     return types;
   }
 

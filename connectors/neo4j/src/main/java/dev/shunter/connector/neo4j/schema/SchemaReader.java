@@ -6,12 +6,14 @@ import dev.shunter.connector.neo4j.schema.GraphTable.StoredColumn;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.catalog.TableColumn;
 import dev.shunter.core.catalog.UnservedRelation;
+import dev.shunter.core.connector.Connector;
 import dev.shunter.core.connector.Discovery;
 import dev.shunter.core.connector.InferredNames;
 import dev.shunter.core.connector.RelationFilter;
 import dev.shunter.core.connector.SnapshotChangedException;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
+import dev.shunter.core.text.Texts;
 import dev.shunter.core.type.Type;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -43,6 +45,14 @@ public final class SchemaReader {
       SHOW RANGE INDEXES YIELD entityType, labelsOrTypes, properties, owningConstraint, state
       WHERE state = 'ONLINE' AND size(properties) = 1
       RETURN entityType = 'NODE', labelsOrTypes[0], properties[0], owningConstraint IS NOT NULL
+      """;
+
+  private static final String NAME_QUERY =
+      """
+      CALL db.labels() YIELD label AS name WHERE name STARTS WITH $name RETURN name, true AS isLabel
+      UNION ALL
+      CALL db.relationshipTypes() YIELD relationshipType AS name WHERE name STARTS WITH $name
+      RETURN name, false AS isLabel
       """;
 
   private static final String LABEL_PREFIX = "label:";
@@ -78,15 +88,8 @@ public final class SchemaReader {
           new IndexKey((Boolean) row.get(0), (String) row.get(1), (String) row.get(2)),
           (Boolean) row.get(3));
     }
-    Set<@Nullable String> mentionedLabels = new HashSet<>();
-    Set<@Nullable String> mentionedTypes = new HashSet<>();
-    for (TableDeclaration table : declared.values()) {
-      mentionedLabels.add(table.label());
-      mentionedLabels.add(table.excludedLabel());
-      mentionedLabels.add(table.startLabel());
-      mentionedLabels.add(table.endLabel());
-      mentionedTypes.add(table.relationship());
-    }
+    Set<@Nullable String> mentionedLabels = collectLabels(declared);
+    Set<@Nullable String> mentionedTypes = collectTypes(declared);
     InferredNames names = new InferredNames(sampler.getSchema(), databaseId);
     SequencedMap<String, String> preferredNames = new LinkedHashMap<>();
     for (String label : listNames("CALL db.labels()", names, LABEL_PREFIX, mentionedLabels)) {
@@ -128,6 +131,33 @@ public final class SchemaReader {
           }
         });
     return new Discovery(tables, unservedRelations);
+  }
+
+  /** Tests whether a label or type that {@code declared} omits would be the table {@code name}. */
+  public static boolean hasUndeclaredTable(
+      GraphQueries queries, Map<String, TableDeclaration> declared, String name) {
+    Set<@Nullable String> labels = collectLabels(declared);
+    Set<@Nullable String> types = collectTypes(declared);
+    return queries.queryRows(NAME_QUERY, Map.of("name", name), Connector.HEALTH_TIMEOUT).stream()
+        .filter(row -> !((Boolean) row.getLast() ? labels : types).contains(row.getFirst()))
+        .anyMatch(row -> Texts.truncateName((String) row.getFirst()).equals(name));
+  }
+
+  private static Set<@Nullable String> collectLabels(Map<String, TableDeclaration> declared) {
+    Set<@Nullable String> labels = new HashSet<>();
+    for (TableDeclaration table : declared.values()) {
+      labels.add(table.label());
+      labels.add(table.excludedLabel());
+      labels.add(table.startLabel());
+      labels.add(table.endLabel());
+    }
+    return labels;
+  }
+
+  private static Set<@Nullable String> collectTypes(Map<String, TableDeclaration> declared) {
+    Set<@Nullable String> types = new HashSet<>();
+    declared.values().forEach(table -> types.add(table.relationship()));
+    return types;
   }
 
   /** {@code query} lists only the names in use, but a table outlasts its last element. */

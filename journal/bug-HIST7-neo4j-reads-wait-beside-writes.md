@@ -22,7 +22,11 @@ A budget of 5 s also failed 106 of 269 reports and 14 look-ups after a restart o
 So the budget is suspended for 25 s after a refused connection, and a short read gets one immediate repeat. Treating every read of small tables as
 short during that time was tried and removed: on a busy machine it filled the queue.
 
+The budget also cut the documented 30 repeats of a short read, and the run with less pushed. A query counts its short repeats,
+leaves the queue when the rest of them needs the rest of its time, and gets them even beyond the 5 s, unless they have run for 4.5 s in all.
+Reserving only the fastest run's duration for each left 4 of 1,122 reads at up to 11.7 s, so four times that is reserved.
+
 **Result and cost.** In the first case no read took over 5.5 s, and 195 of 1,074 got 40001. After a restart, 7 of 277 reports still got 40001,
 so KC3's case, which allows no error, does not pass. These are single runs on a busy machine.
 
-**Tests.** `Neo4jWriterTest`, `SiteQueueTest.lendsALongSlotDuringTheWait`.
+**Tests.** `Neo4jWriterTest`, `Neo4jSnapshotTest.repeatsAShortReadThirtyTimesBeyondTheTimeBudget`, `SiteQueueTest.lendsALongSlotDuringTheWait`.

@@ -7,8 +7,10 @@
 **Cause.** Batches had a fixed number of documents, and nothing charged them.
 
 **Fix.** A batch is charged to its query while it is decoded. `BatchSize` aims at 2 MB, by the documents that the fragment
-has returned before, and starts at 1,024 documents. Left: a batch is counted only once it has arrived, and the driver cannot
-resize an open cursor's batches, so many concurrent first executions over large documents are not bounded. Cost: more round
+has returned before, and starts at 1,024 documents. The driver cannot resize an open cursor's batches, so concurrent first
+executions over large documents still got 16 MB each, counted only after their arrival. `SocketTransport` therefore charges a
+response before it allocates its buffer, and concurrent `SELECT *` queries of one collection share one sample. Cost: more round
 trips; not measured.
 
-**Test.** `MongoChangingCollectionsTest.chargesTheDriversBatchesAndShrinksThemForLargeDocuments`.
+**Test.** `MongoChangingCollectionsTest.chargesTheDriversBatchesAndShrinksThemForLargeDocuments` and
+`chargesAResponseBeforeItIsAllocated`.

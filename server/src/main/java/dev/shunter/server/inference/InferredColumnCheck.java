@@ -57,6 +57,15 @@ public final class InferredColumnCheck {
     return !assumption.dividedColumnIndexes().isEmpty();
   }
 
+  /** Tests whether a query that has just run may have used outdated columns. */
+  public boolean needsSecondCheck(BackendRegistry backends) {
+    Table table = assumption.table();
+    return hasIntegerDivision()
+        || (backends.getBackend(table.backend()).getConnector().findInferredSchema()
+                instanceof InferredSchema schema
+            && schema.getColumnSearch().isOutdated(table));
+  }
+
   /**
    * Returns once the catalog has the columns that the table's current rows imply.
    *

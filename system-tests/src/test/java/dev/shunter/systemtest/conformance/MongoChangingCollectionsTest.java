@@ -298,18 +298,32 @@ final class MongoChangingCollectionsTest extends MongoStandaloneFixture {
     assertThat(harness.discoverTables().readRows(query)).containsExactly("1500");
   }
 
+  /** KA15. */
+  @ParameterizedTest
+  @CsvSource({"rare, rare", "place.rare, place_rare"})
+  void findsAFieldThatOneOldDocumentHasGained(String path, String columnName) {
+    assertThat(readRareField(path, "SELECT * FROM items WHERE _id = 1500")).contains(columnName);
+  }
+
   @Test
   @KnownBug(id = "KA15", symptom = "could not find.*\\s+\\[\"rare\"]")
-  void findsAFieldThatOneOldDocumentHasGained() {
-    server.insertSeries("items", 3000, "{_id: %d}");
+  void findsARareFieldThroughAnAggregation() {
+    assertThat(readRareField("rare", "SELECT *, _id + 1 FROM items WHERE _id = 1500"))
+        .contains("rare");
+  }
+
+  /** Returns the names of the columns after {@code query} has read a field that no sample has. */
+  private List<String> readRareField(String path, String query) {
+    server.insertSeries("items", 3000, "{_id: %d, place: {n: 1}}");
     harness.discoverTables();
-    server.runCommand("{update: 'items', updates: [{q: {_id: 1500}, u: {rare: 1}}]}");
+    server.runCommand(
+        "{update: 'items', updates: [{q: {_id: 1500}, u: {$set: {'%s': 1}}}]}".formatted(path));
 
     getSchema().getColumnSearch().sampleNewRows(harness.getTable("items"));
-    harness.readRows("SELECT * FROM items WHERE _id = 1500");
+    harness.readRows(query);
 
     harness.discoverTables();
-    assertThat(listColumnNames("items")).contains("rare");
+    return listColumnNames("items");
   }
 
   @Test

@@ -10,6 +10,7 @@ import dev.shunter.connector.mongodb.pipeline.Command;
 import dev.shunter.connector.mongodb.pipeline.CommandRunner;
 import dev.shunter.connector.mongodb.pipeline.MongoFragment;
 import dev.shunter.connector.mongodb.schema.CollectionHandle;
+import dev.shunter.connector.mongodb.schema.CollectionSampler;
 import dev.shunter.connector.mongodb.schema.Field;
 import dev.shunter.connector.mongodb.schema.IndexAssumption;
 import dev.shunter.core.connector.BackendSession;
@@ -140,14 +141,23 @@ final class MongoSession implements BackendSession {
 
   private void readRows(
       MongoFragment fragment, List<Command> commands, FragmentArguments arguments, BatchSink sink) {
+    CollectionSampler.UnknownFieldSample sample =
+        backend.sampler().startUnknownFieldSample(fragment.getCollections().getFirst());
     if (arguments.splitCount() > 1) {
-      new ParallelRead(fragment, arguments, observer -> createRunner(fragment, observer), sink)
+      new ParallelRead(
+              fragment,
+              arguments,
+              observer -> createRunner(fragment, observer),
+              sample::addDocument,
+              sink)
           .readRows(commands.getFirst());
     } else {
       for (Command command : commands) {
-        fragment.readRows(command, arguments, createRunner(fragment, _ -> {}), sink);
+        fragment.readRows(
+            command, arguments, createRunner(fragment, _ -> {}), sample::addDocument, sink);
       }
     }
+    sample.addColumns();
   }
 
   private long countDocuments(String collection) {

@@ -391,7 +391,7 @@ final class MongoStatement implements AutoCloseable {
       runningCall = new Call(this, Thread.currentThread(), System.nanoTime());
     }
     try {
-      return call.get();
+      return SocketTransport.runCharged(call);
     } catch (MongoException exception) {
       synchronized (this) {
         throw abortReason != null ? abortReason : exception;

@@ -14,6 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.bson.RawBsonDocument;
 import org.jspecify.annotations.Nullable;
 
 /** Reads a fragment as concurrent parts. The first failure cancels the other parts. */
@@ -21,6 +22,7 @@ final class ParallelRead {
   private final MongoFragment fragment;
   private final FragmentArguments arguments;
   private final Function<Consumer<MongoStatement>, CommandRunner> runnerFactory;
+  private final Consumer<RawBsonDocument> unknownFieldConsumer;
   private final BatchSink sink;
   private @Nullable RuntimeException sinkFailure;
 
@@ -29,10 +31,12 @@ final class ParallelRead {
       MongoFragment fragment,
       FragmentArguments arguments,
       Function<Consumer<MongoStatement>, CommandRunner> runnerFactory,
+      Consumer<RawBsonDocument> unknownFieldConsumer,
       BatchSink sink) {
     this.fragment = fragment;
     this.arguments = arguments;
     this.runnerFactory = runnerFactory;
+    this.unknownFieldConsumer = unknownFieldConsumer;
     this.sink = sink;
   }
 
@@ -41,13 +45,16 @@ final class ParallelRead {
     CommandRunner runner = runnerFactory.apply(_ -> {});
     List<Command> parts = fragment.splitCommand(arguments, runner);
     if (parts.size() == 1) {
-      fragment.readRows(command, arguments, runner, sink);
+      fragment.readRows(command, arguments, runner, unknownFieldConsumer, sink);
     } else if (fragment.needsGroupMerge()) {
-      fragment.readRows(groupParts((Aggregation) command, parts), arguments, runner, sink);
+      fragment.readRows(
+          groupParts((Aggregation) command, parts), arguments, runner, unknownFieldConsumer, sink);
     } else {
       runParts(
           parts,
-          (part, partRunner) -> fragment.readRows(part, arguments, partRunner, this::emitBatch));
+          (part, partRunner) ->
+              fragment.readRows(
+                  part, arguments, partRunner, unknownFieldConsumer, this::emitBatch));
     }
   }
 

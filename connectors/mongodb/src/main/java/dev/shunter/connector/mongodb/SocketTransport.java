@@ -20,10 +20,12 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.security.NoSuchAlgorithmException;
 import java.util.concurrent.Executor;
+import java.util.function.Supplier;
 import javax.net.SocketFactory;
 import javax.net.ssl.SSLContext;
 import org.bson.ByteBuf;
 import org.bson.ByteBufNIO;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The driver's blocking sockets, with only small buffers pooled. The driver's own transport retains
@@ -33,6 +35,8 @@ final class SocketTransport implements StreamFactoryFactory {
   static final String DRIVER_NAME = "shunter";
 
   private static final int MAXIMUM_POOLED_BYTE_COUNT = 64 << 10;
+
+  private static final ScopedValue<Boolean> IS_CHARGED = ScopedValue.newInstance();
 
   private final InetAddressResolver resolver;
 
@@ -68,9 +72,18 @@ final class SocketTransport implements StreamFactoryFactory {
   @Override
   public void close() {}
 
-  /** Charges a large message to the query's memory, twice: the driver copies it from its buffer. */
+  /**
+   * Charges each large message of {@code call} to the query's memory before its buffer is
+   * allocated, and twice: the driver copies it from there.
+   */
+  static <T extends @Nullable Object> T runCharged(Supplier<T> call) {
+    return ScopedValue.where(IS_CHARGED, true).call(call::get);
+  }
+
   private static ByteBuf allocateBuffer(int byteCount) {
-    WorkMeter.requireTemporaryBytes(2L * byteCount);
+    if (IS_CHARGED.isBound()) {
+      WorkMeter.requireTemporaryBytes(2L * byteCount);
+    }
     return byteCount <= MAXIMUM_POOLED_BYTE_COUNT
         ? PowerOfTwoBufferPool.DEFAULT.getBuffer(byteCount)
         : new ByteBufNIO(ByteBuffer.allocate(byteCount).order(ByteOrder.LITTLE_ENDIAN));

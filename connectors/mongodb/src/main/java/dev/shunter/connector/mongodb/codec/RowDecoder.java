@@ -87,12 +87,15 @@ public final class RowDecoder {
   public final class Writer {
     private final BatchWriter output;
     private final boolean[] isWritten = new boolean[fields.size()];
+    private boolean hasUnreadField;
 
     private Writer(BatchWriter output) {
       this.output = output;
     }
 
-    public void writeDocument(RawBsonDocument document) {
+    /** Returns whether {@code document} has a field that no column reads. */
+    public boolean writeDocument(RawBsonDocument document) {
+      hasUnreadField = false;
       ByteBuffer buffer = document.getByteBuffer().asNIO().order(ByteOrder.LITTLE_ENDIAN);
       Arrays.fill(isWritten, false);
       writeFields(buffer, buffer.position(), root);
@@ -102,6 +105,7 @@ public final class RowDecoder {
         }
       }
       output.endRow();
+      return hasUnreadField;
     }
 
     public void finish() {
@@ -116,6 +120,7 @@ public final class RowDecoder {
         int nameEnd = findTerminator(bytes, offset + 1);
         PathNode node = parent.findChild(bytes, offset + 1, nameEnd);
         offset = nameEnd + 1;
+        hasUnreadField |= node == null;
         if (node != null) {
           for (int column : node.columns) {
             // Like MongoDB, this takes the first of several fields with one name.

@@ -20,11 +20,14 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.bson.BsonDocument;
 import org.bson.BsonInt32;
 import org.bson.BsonValue;
+import org.bson.RawBsonDocument;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,6 +42,10 @@ public final class MongoFragment implements PreparedFragment {
   private final boolean isBareScan;
   private final @Nullable String source;
   private final boolean isFind;
+
+  /** Whether it finds all columns of an inferred table, as {@code SELECT *} does. */
+  private final boolean readsAllFields;
+
   private final @Nullable Splitter splitter;
   private final boolean needsGroupMerge;
   private final boolean isFirstSortKeyIndexed;
@@ -71,6 +78,11 @@ public final class MongoFragment implements PreparedFragment {
     List<Operand> outputs =
         fragment.columns().stream().map(pipeline.createTranslator()::getColumn).toList();
     isFind = pipeline.getForm() != Form.GENERAL && outputs.stream().allMatch(Operand::hasPath);
+    readsAllFields =
+        isFind
+            && collections.getFirst().schemaKey() != null
+            && Set.copyOf(pipeline.getScannedFields()).size()
+                == collections.getFirst().fields().size();
     splitter = collections.getFirst().supportsSnapshots() ? pipeline.findSplitter() : null;
     isFirstSortKeyIndexed = pipeline.isFirstSortKeyIndexed();
     if (isFind) {
@@ -80,7 +92,7 @@ public final class MongoFragment implements PreparedFragment {
       fields.forEach(field -> projection.put(field.splitPath().getFirst(), new BsonInt32(1)));
       if (fields.isEmpty()) {
         projection.put("__shunter_nothing", new BsonInt32(1));
-      } else if (fields.stream().anyMatch(Field::hasLiteralName)) {
+      } else if (readsAllFields || fields.stream().anyMatch(Field::hasLiteralName)) {
         projection.clear();
       }
       outputIndexes = outputs.stream().map(Operand::field).mapToInt(fields::indexOf).toArray();
@@ -153,9 +165,17 @@ public final class MongoFragment implements PreparedFragment {
             new Splitter.Request(this::createCommand, bindings, runner), arguments.splitCount());
   }
 
-  /** Produces the rows of one of the fragment's commands. */
+  /**
+   * Produces the rows of one of the fragment's commands.
+   *
+   * @param unknownFieldConsumer receives the documents for which an inferred table lacks a column
+   */
   public void readRows(
-      Command command, FragmentArguments arguments, CommandRunner runner, BatchSink sink) {
+      Command command,
+      FragmentArguments arguments,
+      CommandRunner runner,
+      Consumer<RawBsonDocument> unknownFieldConsumer,
+      BatchSink sink) {
     BatchSink outputSink =
         batch -> {
           Batch selected = residual == null ? batch : residual.filter(batch, arguments.context());
@@ -171,6 +191,7 @@ public final class MongoFragment implements PreparedFragment {
       decodeRows(
           prefixSort.createCommand(),
           runner,
+          unknownFieldConsumer,
           batch -> {
             if (batches.size() < 2) {
               batches.add(batch);
@@ -185,7 +206,7 @@ public final class MongoFragment implements PreparedFragment {
         return;
       }
     }
-    decodeRows(command, runner, outputSink);
+    decodeRows(command, runner, unknownFieldConsumer, outputSink);
   }
 
   /** Returns the mismatch that a server's error message reports, if it reports one. */
@@ -193,9 +214,19 @@ public final class MongoFragment implements PreparedFragment {
     return TypeChecks.parseFailure(backend, errorMessage, checkedFields);
   }
 
-  private void decodeRows(Command command, CommandRunner runner, BatchSink sink) {
+  private void decodeRows(
+      Command command,
+      CommandRunner runner,
+      Consumer<RawBsonDocument> unknownFieldConsumer,
+      BatchSink sink) {
     RowDecoder.Writer writer = decoder.createWriter(sink);
-    runner.runCommand(command, writer::writeDocument);
+    runner.runCommand(
+        command,
+        document -> {
+          if (writer.writeDocument(document) && readsAllFields) {
+            unknownFieldConsumer.accept(document);
+          }
+        });
     writer.finish();
   }
 

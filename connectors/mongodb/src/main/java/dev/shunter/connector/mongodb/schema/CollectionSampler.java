@@ -13,6 +13,7 @@ import com.mongodb.client.model.Filters;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.connector.BackendUnavailableException;
 import dev.shunter.core.connector.InferredSchema;
+import dev.shunter.core.connector.SharedCheck;
 import dev.shunter.core.error.SqlException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -46,6 +47,9 @@ public final class CollectionSampler implements InferredSchema.ColumnSearch {
   private final Function<MongoException, SqlException> errorTranslator;
   private final InferredSchema schema = new InferredSchema(this);
   private final Cache<String, Long> documentCounts =
+      Caffeine.newBuilder().expireAfterAccess(Duration.ofDays(1)).build();
+
+  private final Cache<String, SharedCheck> sharedSamples =
       Caffeine.newBuilder().expireAfterAccess(Duration.ofDays(1)).build();
 
   /** Whether each slow view's sample completed. Such a view would delay every discovery. */
@@ -182,9 +186,60 @@ public final class CollectionSampler implements InferredSchema.ColumnSearch {
     return fields.createSample(List.of());
   }
 
+  /** Concurrent queries share one sample, whose batches no query's memory covers. */
   @Override
   public void sampleNewRows(Table table) {
     CollectionHandle handle = getHandle(table);
+    sharedSamples
+        .get(Objects.requireNonNull(handle.schemaKey()), _ -> new SharedCheck())
+        .runUnlessCovered(
+            new SharedCheck.Reading(null, System.nanoTime()),
+            () -> {},
+            () -> sampleNewDocuments(handle));
+  }
+
+  /** Returns a sample for the documents of a query that have a field without a column. */
+  public UnknownFieldSample startUnknownFieldSample(CollectionHandle handle) {
+    return new UnknownFieldSample(handle);
+  }
+
+  /** The fields that a read of all columns has met, and no sample before it. Thread-safe. */
+  public final class UnknownFieldSample {
+    private final CollectionHandle handle;
+    private @Nullable Shape sample;
+    private int documentCount;
+
+    private UnknownFieldSample(CollectionHandle handle) {
+      this.handle = handle;
+    }
+
+    public synchronized void addDocument(RawBsonDocument document) {
+      if (sample == null) {
+        sample = getFields(handle).createSample(List.of());
+      }
+      if (documentCount < sampleSize) {
+        documentCount++;
+        sample.addDocument(document);
+      }
+    }
+
+    /**
+     * Adds the new columns. Further documents with these fields take part in deciding their types.
+     */
+    public synchronized void addColumns() {
+      List<String> paths = sample == null ? List.of() : getFields(handle).listNewPaths(sample);
+      if (sample != null && !paths.isEmpty()) {
+        readSample(
+            findDocuments(handle.name(), NewDocumentSampler.TIMEOUT)
+                .filter(Filters.or(paths.stream().map(SampleFilters::selectPresence).toList()))
+                .limit(sampleSize),
+            sample);
+        getFields(handle).addSample(sample);
+      }
+    }
+  }
+
+  private void sampleNewDocuments(CollectionHandle handle) {
     String schemaKey = Objects.requireNonNull(handle.schemaKey());
     InferredFields fields = getFields(handle);
     Shape sample = fields.createSample(List.of());

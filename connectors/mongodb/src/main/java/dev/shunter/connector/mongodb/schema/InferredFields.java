@@ -105,6 +105,14 @@ public final class InferredFields {
     documents.listPaths().forEach(this::widenColumn);
   }
 
+  /** Returns the paths for which {@link #addSample} would add a column. */
+  List<String> listNewPaths(Shape documents) {
+    return documents.listLeaves().keySet().stream()
+        .filter(path -> !attributesByPath.containsKey(path) && !isCovered(path))
+        .limit(Math.max(0, Shape.MAXIMUM_COLUMN_COUNT - attributesByPath.size()))
+        .toList();
+  }
+
   /** Adds the column {@code name}, even if another column holds its parent or its children. */
   void addNamedColumn(Shape documents, String name) {
     documents.listPaths().entrySet().stream()

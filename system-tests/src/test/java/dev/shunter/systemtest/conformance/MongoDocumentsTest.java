@@ -122,6 +122,7 @@ final class MongoDocumentsTest {
               "lines jsonb",
               "mixed jsonb",
               "at timestamp with time zone",
+              "a.b bigint",
               "ship_city boolean",
               "token uuid",
               "blob bytea");
@@ -129,8 +130,8 @@ final class MongoDocumentsTest {
       assertThat(readBothWays(harness, "SELECT * FROM \"Orders\" ORDER BY ship_geo_lat"))
           .containsExactly(
               "65a000000000000000000001|1|1.50|Köln|1|{a,NULL}|[{\"n\": 1}]|7"
-                  + "|2024-01-02 03:04:05.006+00|<null>|<null>|<null>",
-              "65a000000000000000000002|<null>|2|<null>|1.5|<null>|<null>|\"7\"|<null>|t"
+                  + "|2024-01-02 03:04:05.006+00|1|<null>|<null>|<null>",
+              "65a000000000000000000002|<null>|2|<null>|1.5|<null>|<null>|\"7\"|<null>|<null>|t"
                   + "|00000000-0000-0000-0000-00000000000a|\\x0102");
       for (String condition :
           List.of(

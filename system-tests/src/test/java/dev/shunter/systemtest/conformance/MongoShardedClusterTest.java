@@ -332,7 +332,10 @@ final class MongoShardedClusterTest {
   void abortsOnlyTheLostCommandAmongSeveralRouters() throws Exception {
     router.insertDocuments("items", "{label: 'none'}");
     String failPoint =
-        "{configureFailPoint: 'shardWaitInFindBeforeMakingBatch', mode: '%s', data: {nss: 'store.items'}}";
+        """
+        {configureFailPoint: 'waitAfterPinningCursorBeforeGetMoreBatch', mode: '%s',
+         data: {shouldCheckForInterrupt: true, nss: 'store.accounts'}}
+        """;
     try (DroppingProxy first = new DroppingProxy(router.port());
         DroppingProxy second = new DroppingProxy(secondRouter.port());
         ConnectorHarness harness =
@@ -341,15 +344,17 @@ final class MongoShardedClusterTest {
                         .formatted(first.getPort(), second.getPort()))
                 .discoverTables()) {
       Function<String, CompletableFuture<List<String>>> startQuery =
-          label ->
+          query ->
               CompletableFuture.supplyAsync(
-                  () -> harness.readRows("SELECT label FROM items WHERE label = '" + label + "'"),
-                  Thread::startVirtualThread);
+                  () -> harness.readRows(query), Thread::startVirtualThread);
       List.of(first, second).forEach(proxy -> proxy.dropNextRequest("marker"));
       shards.getFirst().runAdminCommand(failPoint.formatted("alwaysOn"));
       List<CompletableFuture<List<String>>> slowQueries =
-          Stream.generate(() -> startQuery.apply("none")).limit(6).toList();
-      CompletableFuture<List<String>> lostQuery = startQuery.apply("marker");
+          Stream.generate(() -> startQuery.apply("SELECT sum(balance) FROM accounts"))
+              .limit(6)
+              .toList();
+      CompletableFuture<List<String>> lostQuery =
+          startQuery.apply("SELECT label FROM items WHERE label = 'marker'");
 
       waitUntil(
           "the lost query has ended",
@@ -361,7 +366,9 @@ final class MongoShardedClusterTest {
       shards.getFirst().runAdminCommand(failPoint.formatted("off"));
 
       assertThatThrownBy(lostQuery::join).hasCauseInstanceOf(SnapshotChangedException.class);
-      assertThat(slowQueries).map(CompletableFuture::join).containsOnly(List.of("none"));
+      assertThat(slowQueries)
+          .map(CompletableFuture::join)
+          .containsOnly(List.of(Integer.toString(ACCOUNT_COUNT)));
     } finally {
       shards.getFirst().runAdminCommand(failPoint.formatted("off"));
     }

@@ -6,11 +6,10 @@
 
 **Cause.** Such a name cannot be part of a MongoDB path, and the two types have no counterpart in Shunter.
 
-**Fix.** Such a field has an encoded path that no query uses: a `find` returns the whole document, and Shunter evaluates
-all operations on the column. Samples search it with `$getField`. A ZONED TIME is a `jsonb` string; as `text`, a search of
+**Fix.** Such a field has an encoded path that no query uses: pipelines, type checks and samples read it with `$getField`.
+Evaluating all its operations in Shunter was tried first, and lost the pushdown of sorts for `SELECT *`. A ZONED TIME is a `jsonb` string; as `text`, a search of
 an index would miss it. Both kinds of facts have their own key, which an older planner ignores: it would query the encoded path,
-and fail on the time. Open: VECTOR, which only Enterprise Edition stores, so that no test could be written. Cost: a query that
-reads such a MongoDB field pushes only filters, sorts and limits on other fields; not measured.
+and fail on the time. Open: VECTOR, which only Enterprise Edition stores, so that no test could be written. Cost: not measured.
 
 **Test.** `MongoChangingCollectionsTest.servesFieldsWithADotOrADollarSign` and `searchesAFieldWithADotAndItsFractions`,
 `Neo4jInferenceTest.servesAZonedTimeAsAJsonString`.

@@ -392,6 +392,8 @@ final class MongoChangingCollectionsTest extends MongoStandaloneFixture {
         harness.getTable("items"), "$rare", System.nanoTime() + Duration.ofMinutes(1).toNanos());
 
     assertThat(search.isOutdated(harness.getTable("items"))).isTrue();
+    assertThatThrownBy(() -> harness.readRows("SELECT count(*) FROM items WHERE \"a.b\" = 7"))
+        .hasMessageContaining("BSON double");
     assertThat(
             harness
                 .discoverTables()

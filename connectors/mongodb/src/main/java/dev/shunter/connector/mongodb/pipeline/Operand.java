@@ -15,7 +15,8 @@ import dev.shunter.core.type.TypeKind;
  */
 record Operand(Template raw, Field field, boolean hasPath) {
   static Operand createStored(Field field) {
-    return new Operand(Template.create("$" + field.path()), field, true);
+    return new Operand(
+        Template.create(Field.createExpression(field.path())), field, !field.hasLiteralName());
   }
 
   static Operand createComputed(Template expression, Type type, boolean isNullable) {

@@ -30,7 +30,6 @@ final class OrderTranslator {
   /** Sorts by stored fields where their order is SQL's, so that an index can provide it. */
   static void addSort(Pipeline pipeline, List<SortKey> keys) {
     require(!keys.isEmpty() && keys.size() <= MAXIMUM_KEY_COUNT);
-    pipeline.requireAddressable(keys.stream().map(SortKey::column).toList());
     OrderTranslator translator = new OrderTranslator();
     for (SortKey key : keys) {
       translator.addKey(key, pipeline.createTranslator().getColumn(key.column()));

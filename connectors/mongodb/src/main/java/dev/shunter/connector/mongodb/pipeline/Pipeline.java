@@ -11,7 +11,6 @@ import dev.shunter.core.expression.ExpressionCompiler;
 import dev.shunter.core.expression.Expressions;
 import dev.shunter.core.type.TypeKind;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -58,11 +57,7 @@ final class Pipeline {
     this.collection = collection;
     this.sourceColumns = sourceColumns;
     scannedFields = collection == null ? List.of() : fields;
-    filter =
-        collection == null
-            ? null
-            : new SourceFilter(
-                collection, fields.stream().filter(field -> !field.hasLiteralName()).toList());
+    filter = collection == null ? null : new SourceFilter(collection, fields);
     for (int index = 0; index < fields.size(); index++) {
       columns.put(sourceColumns.get(index), Operand.createStored(fields.get(index)));
     }
@@ -138,18 +133,7 @@ final class Pipeline {
     stages.addAll(newStages);
   }
 
-  /** Declines an operation on a field with a literal name, which only a find command returns. */
-  void requireAddressable(Collection<Column> inputs) {
-    UnsupportedException.require(
-        inputs.stream()
-            .noneMatch(
-                column ->
-                    columns.get(column) instanceof Operand operand
-                        && operand.field().hasLiteralName()));
-  }
-
   void addFilter(Expression predicate) {
-    requireAddressable(Expressions.collectColumns(predicate));
     for (Expression conjunct : Expressions.splitConjuncts(predicate)) {
       if (form == Form.FILTERED
           && filter != null
@@ -201,8 +185,7 @@ final class Pipeline {
 
   /** Returns all stages, with a validation of the scanned fields, which it adds to the list. */
   Template finishChecked(List<Field> checkedFields) {
-    UnsupportedException.require(
-        residualConjuncts.isEmpty() && scannedFields.stream().noneMatch(Field::hasLiteralName));
+    UnsupportedException.require(residualConjuncts.isEmpty());
     List<Template> queries = new ArrayList<>(getConditions());
     List<Field> fields = scannedFields.stream().filter(TypeChecks::isCheckable).toList();
     if (!fields.isEmpty()) {

@@ -6,8 +6,6 @@ import static dev.shunter.connector.mongodb.pipeline.UnsupportedException.requir
 import dev.shunter.connector.mongodb.schema.CollectionHandle;
 import dev.shunter.connector.mongodb.schema.Field;
 import dev.shunter.core.expression.Column;
-import dev.shunter.core.expression.Expression;
-import dev.shunter.core.expression.Expressions;
 import dev.shunter.core.plan.Assignment;
 import dev.shunter.core.plan.PlanNode;
 import dev.shunter.core.plan.PlanNode.Aggregate;
@@ -103,9 +101,6 @@ public final class PlanTranslator {
         Pipeline pipeline = translate(project.input());
         Map<Column, Operand> columns = new LinkedHashMap<>();
         for (Assignment assignment : project.assignments()) {
-          if (!(assignment.expression() instanceof Expression.ColumnReference)) {
-            pipeline.requireAddressable(Expressions.collectColumns(assignment.expression()));
-          }
           columns.put(
               assignment.column(),
               pipeline.createTranslator().translateValue(assignment.expression()));

@@ -76,7 +76,7 @@ final class TypeChecks {
           createCall(
               "$cond",
               testParents(field),
-              createCall("$type", "$" + field.path()),
+              createCall("$type", Field.createExpression(field.path())),
               MismatchException.INVALID_PARENT);
       // MongoDB has no operator that raises an error, but a failed conversion quotes its input.
       Template failure =
@@ -91,7 +91,13 @@ final class TypeChecks {
 
   /** Returns a query for the documents in which {@code field} is NaN or infinite. */
   static Template selectNonFinite(Field field) {
-    return createDocument(field.path(), createDocument("$in", NON_FINITE_NUMBERS));
+    return field.hasLiteralName()
+        ? createDocument("$expr", testNonFinite(field))
+        : createDocument(field.path(), createDocument("$in", NON_FINITE_NUMBERS));
+  }
+
+  private static Template testNonFinite(Field field) {
+    return createCall("$in", Field.createExpression(field.path()), NON_FINITE_NUMBERS);
   }
 
   /**
@@ -100,10 +106,9 @@ final class TypeChecks {
    * pushed.
    */
   static Template requireFinite(Field field) {
-    Template isNonFinite = createCall("$in", "$" + field.path(), NON_FINITE_NUMBERS);
     return selectValid(
         List.of(selectNonFinite(field)),
-        createCall("$toInt", createCall("$cond", isNonFinite, "not finite", "1")));
+        createCall("$toInt", createCall("$cond", testNonFinite(field), "not finite", "1")));
   }
 
   /** Tests whether MongoDB can find any mismatch of {@code field}. */
@@ -120,6 +125,9 @@ final class TypeChecks {
 
   /** Returns queries, of which every document with a mismatch in {@code field} matches one. */
   private static List<Template> findSuspectTypes(Field field) {
+    if (field.hasLiteralName()) {
+      return List.of(createDocument("$expr", true));
+    }
     List<Template> queries = new ArrayList<>();
     if (field.isComparable()) {
       queries.add(selectOtherTypes(field.path(), field.getExactTypes()));
@@ -158,7 +166,7 @@ final class TypeChecks {
     if (!field.isComparable()) {
       return testParents(field);
     }
-    Template typeName = createCall("$type", "$" + field.path());
+    Template typeName = createCall("$type", Field.createExpression(field.path()));
     Template isNull = createCall("$in", typeName, List.of("null", "missing"));
     Template isAccepted =
         createCall("$in", typeName, BsonTypes.listNames(field.getAcceptedTypes()));
@@ -170,7 +178,7 @@ final class TypeChecks {
 
   /** Tests a value of an accepted type. NaN sorts first, so it fails only a lower bound. */
   private static Template testRange(Field field) {
-    String value = "$" + field.path();
+    BsonValue value = Field.createExpression(field.path());
     Type type = field.type();
     return switch (type.kind()) {
       case SMALLINT, INTEGER, BIGINT ->

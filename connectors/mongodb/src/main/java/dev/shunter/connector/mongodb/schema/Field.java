@@ -6,6 +6,7 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
 import org.bson.BsonDocument;
+import org.bson.BsonString;
 import org.bson.BsonType;
 import org.bson.BsonValue;
 
@@ -73,11 +74,21 @@ public record Field(
     return path.substring(1).replace("%2E", ".").replace("%25", "%");
   }
 
+  /** Returns the aggregation expression of the value at {@code path}. */
+  public static BsonValue createExpression(String path) {
+    return isLiteral(path)
+        ? new BsonDocument(
+            "$getField", new BsonDocument("$literal", new BsonString(decodeLiteralName(path))))
+        : new BsonString("$" + path);
+  }
+
   static boolean isLiteral(String path) {
     return path.startsWith("$");
   }
 
-  /** Tests whether only Shunter can read the field, from the whole document. */
+  /**
+   * Tests whether only an aggregation expression, and no query or projection, can name the field.
+   */
   public boolean hasLiteralName() {
     return isLiteral(path);
   }

@@ -14,13 +14,14 @@ final class SampleFilters {
   static Bson selectPresence(String path) {
     return Field.isLiteral(path)
         ? Filters.expr(
-            new Document("$ne", List.of(new Document("$type", readValue(path)), "missing")))
+            new Document(
+                "$ne", List.of(new Document("$type", Field.createExpression(path)), "missing")))
         : Filters.exists(path);
   }
 
   /** Selects the documents with something other than null or an empty array at {@code path}. */
   static Bson selectValues(String path) {
-    Document value = new Document("$ifNull", List.of(readValue(path), List.of()));
+    Document value = new Document("$ifNull", List.of(Field.createExpression(path), List.of()));
     return Field.isLiteral(path)
         ? Filters.expr(new Document("$ne", List.of(value, List.of())))
         : Filters.nin(path, BsonNull.VALUE, new BsonArray());
@@ -28,7 +29,7 @@ final class SampleFilters {
 
   /** Selects the documents with a fraction at {@code path}, or in an array there. */
   static Bson selectFractions(String path) {
-    Object value = readValue(path);
+    Object value = Field.createExpression(path);
     Document elements =
         new Document("$cond", List.of(new Document("$isArray", value), value, List.of(value)));
     Document remainder =
@@ -42,11 +43,5 @@ final class SampleFilters {
         ? hasFraction
         : Filters.and(
             new Document(path, new Document("$type", List.of("double", "decimal"))), hasFraction);
-  }
-
-  private static Object readValue(String path) {
-    return Field.isLiteral(path)
-        ? new Document("$getField", new Document("$literal", Field.decodeLiteralName(path)))
-        : "$" + path;
   }
 }

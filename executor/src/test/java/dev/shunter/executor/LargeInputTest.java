@@ -1,5 +1,12 @@
 package dev.shunter.executor;
 
+import dev.shunter.testing.KnownBug;
+import java.lang.reflect.Proxy;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import dev.shunter.core.concurrent.CancellationToken;
+import dev.shunter.core.error.SqlException;
 import static dev.shunter.executor.PlanBuilder.createJoin;
 import static dev.shunter.executor.Rows.createRow;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -230,6 +237,38 @@ class LargeInputTest {
       assertThat(node.lastStatistics.spilledByteCount()).isZero();
       assertThat(node.lastStatistics.findNode(sort))
           .isEqualTo(new NodeStatistics(ROW_COUNT, 1, true));
+    }
+  }
+
+  /** Every access to the spill directory blocks, as on a file system that hangs. */
+  @Test
+  @KnownBug(id = "ADM48", symptom = "the end of the cancelled query")
+  void cancelsAQueryWhoseSpillHangs() throws Exception {
+    CountDownLatch access = new CountDownLatch(1);
+    CompletableFuture<Boolean> repair = new CompletableFuture<>();
+    Path hungDirectory =
+        (Path) Proxy.newProxyInstance(getClass().getClassLoader(), new Class<?>[] {Path.class},
+            (_, method, _) -> {
+              access.countDown();
+              repair.join();
+              throw new SqlException(SqlState.IO_ERROR, method.getName() + " failed");
+            });
+    TestNode node = new TestNode(hungDirectory, SMALL_MEMORY);
+    Remote input = builder.createSeries("a", ROW_COUNT, LargeInputTest::permute);
+    CancellationToken cancellation = new CancellationToken();
+    Execution execution = node.createExecution(cancellation, TestNode.LONG_TIMEOUT, Long.MAX_VALUE, false);
+    CompletableFuture<?> query =
+        CompletableFuture.runAsync(
+            () -> node.runAndClose(execution, new Sort(input, createKeys(input)), FragmentControl.DEFAULT),
+            Thread::startVirtualThread);
+    try {
+      assertThat(access.await(1, TimeUnit.MINUTES)).isTrue();
+      cancellation.cancel(new SqlException(SqlState.QUERY_CANCELED, "cancelled by the test"));
+      assertThat(query.handle((_, _) -> true).completeOnTimeout(false, 2, TimeUnit.SECONDS).get())
+          .as("the end of the cancelled query")
+          .isTrue();
+    } finally {
+      repair.complete(true);
     }
   }
 

@@ -22,19 +22,19 @@ final class GrantSyntax {
             .formatted(grant);
   }
 
-  /** Tests whether the parentheses are balanced and enclose no comma. */
+  /** Tests whether the grant is no part of a list of columns: every opening parenthesis is closed and encloses no comma, and a final one follows an opening one. */
   private static boolean hasValidParentheses(String grant) {
     int depth = 0;
-    for (int index = 0; index < grant.length() && depth >= 0; index++) {
+    for (int index = 0; index < grant.length(); index++) {
       char character = grant.charAt(index);
       if (character == '(') {
         depth++;
       } else if (character == ')') {
-        depth--;
+        depth = Math.max(0, depth - 1);
       } else if (character == ',' && depth > 0) {
         return false;
       }
     }
-    return depth == 0;
+    return depth == 0 && (grant.contains("(") || !grant.endsWith(")"));
   }
 }

@@ -1,5 +1,6 @@
 package dev.shunter.server.security;
 
+import dev.shunter.testing.KnownBug;
 import static dev.shunter.server.TestNode.BASE_CONFIGURATION;
 import static dev.shunter.server.TestNode.PASSWORD;
 import static dev.shunter.server.TestNode.catchState;
@@ -392,6 +393,35 @@ class LdapTest {
           waitUntil(() -> assertThat(catchState(reader, "TABLE reports.pay")).isEqualTo("42501"));
         }
         assertThat(catchState(analyst, "TABLE reports.pay")).isEqualTo("42501");
+      }
+    }
+  }
+
+  @Test
+  @KnownBug(id = "ADM45", symptom = "view owner .root. no longer exists", isIntermittent = true)
+  void keepsAViewOwnersNewGroupWhenAnOutdatedPlannerStartsDuringAnOutage() throws Exception {
+    String configuration =
+        Files.readString(directory.resolve("shunter.yaml")).replace("ldap.crt", "../ldap.crt");
+    List<TestNode> nodes = TestCluster.startNodes(directory, configuration, "first", "second", "third");
+    try (TestNode first = nodes.get(0);
+        TestNode second = nodes.get(1)) {
+      try (TestNode third = nodes.get(2);
+          Connection owner = third.connect("root")) {
+        runSql(owner, "CREATE VIEW reports.copy AS TABLE sales.orders");
+      }
+      server.modify("cn=admins,dc=example", new Modification(ModificationType.DELETE, "member"));
+      server.modify(ANALYSTS, new Modification(ModificationType.ADD, "member", "uid=root,dc=example"));
+      for (TestNode member : List.of(first, second)) {
+        try (Connection administrator = member.connect("admin")) {
+          assertThat(runSql(administrator, "SELECT pg_reload_conf()", "TABLE reports.copy")).hasSize(10);
+        }
+      }
+      server.shutDown(true);
+      Path thirdDirectory = directory.resolve("third");
+      String thirdConfiguration = Files.readString(thirdDirectory.resolve("shunter.yaml"));
+      try (TestNode third = new TestNode(thirdDirectory, thirdConfiguration, new MemoryBackend());
+          Connection reader = third.connect("ana")) {
+        assertThat(runSql(reader, "TABLE reports.copy")).hasSize(10);
       }
     }
   }

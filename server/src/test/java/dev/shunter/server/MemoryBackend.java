@@ -71,6 +71,7 @@ public final class MemoryBackend implements ConnectorFactory<MemoryBackend.Keys>
       CompletableFuture.completedFuture(true);
 
   public volatile @Nullable MaintenanceTask maintenanceTask;
+  public volatile String noteColumnName = "note";
   public volatile Type idType = Type.INTEGER;
   public volatile List<String> tableNames = List.of("orders", "salaries");
 
@@ -107,7 +108,7 @@ public final class MemoryBackend implements ConnectorFactory<MemoryBackend.Keys>
       List<TableColumn> columns =
           List.of(
                   new TableColumn("id", idType, false),
-                  new TableColumn("note", Type.TEXT, true),
+                  new TableColumn(noteColumnName, Type.TEXT, true),
                   new TableColumn("amount", Type.createNumeric(12, 2), true),
                   new TableColumn("added", Type.INTEGER, true))
               .subList(0, hasAddedColumn ? 4 : 3);

@@ -10,24 +10,34 @@ import org.junit.jupiter.api.Test;
 /** CORE18: 98c91eca stored inferred column names of over 63 bytes in created views. */
 class StoredViewTest {
   private static final String TRUNCATED_NAME = "x".repeat(63);
+  private static final String BOTH_COLUMNS = "id AS " + "x".repeat(61) + "_1, note AS " + TRUNCATED_NAME;
 
   private final TestDatabase database = new TestDatabase();
 
   @Test
   void findsAColumnByItsTruncatedName() {
-    defineViews(List.of("id", TRUNCATED_NAME + "a"));
+    defineViews(List.of("id", TRUNCATED_NAME + "a"), "id, note AS " + TRUNCATED_NAME);
     assertThat(database.getTemplate("TABLE stored").getOutputNames())
         .containsExactly("id", TRUNCATED_NAME + "a");
   }
 
+  /** CORE19. */
   @Test
-  void refusesTwoColumnsWithOneTruncatedName() {
-    defineViews(List.of(TRUNCATED_NAME + "a", TRUNCATED_NAME + "b"));
+  void findsTwoColumnsWithOneTruncatedNameByTheirOrder() {
+    defineViews(List.of(TRUNCATED_NAME + "b", TRUNCATED_NAME + "a"), BOTH_COLUMNS);
+    assertThat(database.getTemplate("TABLE stored").getOutputTypes())
+        .isEqualTo(database.getTemplate("SELECT id, note FROM sales.orders").getOutputTypes());
+  }
+
+  /** CORE19. Either column could be the stored one. */
+  @Test
+  void refusesALongNameThatHasGainedASimilarOne() {
+    defineViews(List.of(TRUNCATED_NAME + "a"), BOTH_COLUMNS);
     assertThat(database.catchError("TABLE stored").getState()).isEqualTo(SqlState.UNDEFINED_COLUMN);
   }
 
-  private void defineViews(List<String> storedNames) {
-    database.defineView("source", "SELECT id, note AS " + TRUNCATED_NAME + " FROM sales.orders");
+  private void defineViews(List<String> storedNames, String sourceColumns) {
+    database.defineView("source", "SELECT " + sourceColumns + " FROM sales.orders");
     var dependency = new View.Dependency("sales", "source", storedNames);
     var creation =
         new View.Creation("owner", storedNames, List.of("sales"), List.of(dependency), "UTC", 0);

@@ -1,5 +1,6 @@
 package dev.shunter.sql.binder;
 
+import dev.shunter.core.catalog.LongColumnNames;
 import static dev.shunter.sql.lexer.SqlErrors.createError;
 import static dev.shunter.sql.lexer.SqlErrors.locateErrors;
 import static dev.shunter.sql.lexer.SqlErrors.quote;
@@ -210,15 +211,9 @@ final class FromBinder {
           SqlState.DUPLICATE_COLUMN,
           "view " + quote(dependency.name()) + " has several columns with one name");
     }
-    // Release 98c91eca stored inferred names of over 63 bytes, which the catalog truncates.
-    dependency.columnNames().stream()
-        .collect(Collectors.groupingBy(Texts::truncateName))
-        .forEach(
-            (truncatedName, names) -> {
-              if (names.size() == 1 && columnsByName.get(truncatedName) instanceof Column column) {
-                columnsByName.putIfAbsent(names.getFirst(), column);
-              }
-            });
+    LongColumnNames.findCurrentNames(
+            dependency.columnNames(), source.fields().stream().map(field -> field.name()).toList())
+        .forEach((storedName, name) -> columnsByName.putIfAbsent(storedName, columnsByName.get(name)));
     List<Column> columns =
         dependency.columnNames().stream()
             .map(name -> columnsByName.computeIfAbsent(name, context::createDroppedColumn))

@@ -6,7 +6,6 @@
 
 **Cause.** The view had stored the full name, and the catalog truncates it.
 
-**Fix.** A stored name is also found by its truncation, unless two stored names share that. Such a view still fails, and `CREATE OR REPLACE`
-of any of these views gets 42P16; drop it and create it again. The cost was not measured.
+**Fix.** A stored name is [mapped to the current one](bug-CORE19-views-over-similar-long-names.md). The cost was not measured.
 
 **Test.** `StoredViewTest`.

@@ -1,17 +1,12 @@
 package dev.shunter.executor;
 
-import dev.shunter.testing.KnownBug;
-import java.lang.reflect.Proxy;
-import java.util.concurrent.CountDownLatch;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
-import dev.shunter.core.concurrent.CancellationToken;
-import dev.shunter.core.error.SqlException;
 import static dev.shunter.executor.PlanBuilder.createJoin;
 import static dev.shunter.executor.Rows.createRow;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.shunter.core.concurrent.CancellationToken;
+import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
 import dev.shunter.core.expression.Column;
 import dev.shunter.core.expression.Expression.Literal;
@@ -33,12 +28,17 @@ import dev.shunter.core.plan.WindowCall.Exclusion;
 import dev.shunter.core.plan.WindowCall.Frame;
 import dev.shunter.core.plan.WindowCall.Unit;
 import dev.shunter.core.type.Type;
+import dev.shunter.testing.KnownBug;
 import java.io.IOException;
+import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -247,19 +247,25 @@ class LargeInputTest {
     CountDownLatch access = new CountDownLatch(1);
     CompletableFuture<Boolean> repair = new CompletableFuture<>();
     Path hungDirectory =
-        (Path) Proxy.newProxyInstance(getClass().getClassLoader(), new Class<?>[] {Path.class},
-            (_, method, _) -> {
-              access.countDown();
-              repair.join();
-              throw new SqlException(SqlState.IO_ERROR, method.getName() + " failed");
-            });
+        (Path)
+            Proxy.newProxyInstance(
+                getClass().getClassLoader(),
+                new Class<?>[] {Path.class},
+                (_, method, _) -> {
+                  access.countDown();
+                  repair.join();
+                  throw new SqlException(SqlState.IO_ERROR, method.getName() + " failed");
+                });
     TestNode node = new TestNode(hungDirectory, SMALL_MEMORY);
     Remote input = builder.createSeries("a", ROW_COUNT, LargeInputTest::permute);
     CancellationToken cancellation = new CancellationToken();
-    Execution execution = node.createExecution(cancellation, TestNode.LONG_TIMEOUT, Long.MAX_VALUE, false);
+    Execution execution =
+        node.createExecution(cancellation, TestNode.LONG_TIMEOUT, Long.MAX_VALUE, false);
     CompletableFuture<?> query =
         CompletableFuture.runAsync(
-            () -> node.runAndClose(execution, new Sort(input, createKeys(input)), FragmentControl.DEFAULT),
+            () ->
+                node.runAndClose(
+                    execution, new Sort(input, createKeys(input)), FragmentControl.DEFAULT),
             Thread::startVirtualThread);
     try {
       assertThat(access.await(1, TimeUnit.MINUTES)).isTrue();

@@ -10,7 +10,8 @@ import org.junit.jupiter.api.Test;
 /** CORE18: 98c91eca stored inferred column names of over 63 bytes in created views. */
 class StoredViewTest {
   private static final String TRUNCATED_NAME = "x".repeat(63);
-  private static final String BOTH_COLUMNS = "id AS " + "x".repeat(61) + "_1, note AS " + TRUNCATED_NAME;
+  private static final String BOTH_COLUMNS =
+      "id AS " + "x".repeat(61) + "_1, note AS " + TRUNCATED_NAME;
 
   private final TestDatabase database = new TestDatabase();
 

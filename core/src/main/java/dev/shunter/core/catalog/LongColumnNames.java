@@ -28,7 +28,9 @@ public final class LongColumnNames {
         .forEach(
             (prefix, stored) -> {
               List<String> current = currentGroups.getOrDefault(prefix, List.of());
-              for (int index = 0; stored.size() == current.size() && index < stored.size(); index++) {
+              for (int index = 0;
+                  stored.size() == current.size() && index < stored.size();
+                  index++) {
                 if (!Texts.truncateName(stored.get(index)).equals(stored.get(index))) {
                   result.put(stored.get(index), current.get(index));
                 }

@@ -22,7 +22,10 @@ final class GrantSyntax {
             .formatted(grant);
   }
 
-  /** Tests whether the grant is no part of a list of columns: every opening parenthesis is closed and encloses no comma, and a final one follows an opening one. */
+  /**
+   * Tests whether the grant is no part of a list of columns: every opening parenthesis is closed
+   * and encloses no comma, and a final one follows an opening one.
+   */
   private static boolean hasValidParentheses(String grant) {
     int depth = 0;
     for (int index = 0; index < grant.length(); index++) {

@@ -1,5 +1,6 @@
 package dev.shunter.server.view;
 
+import dev.shunter.core.catalog.LongColumnNames;
 import dev.shunter.core.catalog.TableColumn;
 import dev.shunter.core.catalog.View;
 import dev.shunter.core.error.SqlException;
@@ -216,12 +217,16 @@ public final class ViewCommands {
   /** {@code previousColumns} is empty for a view that has become invalid. */
   private static void requireSameColumns(
       List<String> previousNames, List<TableColumn> previousColumns, List<TableColumn> columns) {
+    Map<String, String> currentNames =
+        LongColumnNames.findCurrentNames(
+            previousNames,
+            columns.stream().limit(previousNames.size()).map(TableColumn::name).toList());
     for (int index = 0; index < previousNames.size(); index++) {
       String name = previousNames.get(index);
       if (index >= columns.size()
-          || !name.equals(columns.get(index).name())
+          || !currentNames.getOrDefault(name, name).equals(columns.get(index).name())
           || (index < previousColumns.size()
-              && !previousColumns.get(index).equals(columns.get(index)))) {
+              && !previousColumns.get(index).type().equals(columns.get(index).type()))) {
         throw new SqlException(
                 SqlState.INVALID_TABLE_DEFINITION,
                 "cannot drop, rename or change the type of view column \"" + name + "\"")

@@ -1,6 +1,5 @@
 package dev.shunter.server.security;
 
-import dev.shunter.testing.KnownBug;
 import static dev.shunter.server.TestNode.BASE_CONFIGURATION;
 import static dev.shunter.server.TestNode.PASSWORD;
 import static dev.shunter.server.TestNode.catchState;
@@ -21,6 +20,7 @@ import dev.shunter.server.TestCluster;
 import dev.shunter.server.TestNode;
 import dev.shunter.server.configuration.LdapConfiguration;
 import dev.shunter.server.configuration.ServerConfiguration;
+import dev.shunter.testing.KnownBug;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.URI;
@@ -402,7 +402,8 @@ class LdapTest {
   void keepsAViewOwnersNewGroupWhenAnOutdatedPlannerStartsDuringAnOutage() throws Exception {
     String configuration =
         Files.readString(directory.resolve("shunter.yaml")).replace("ldap.crt", "../ldap.crt");
-    List<TestNode> nodes = TestCluster.startNodes(directory, configuration, "first", "second", "third");
+    List<TestNode> nodes =
+        TestCluster.startNodes(directory, configuration, "first", "second", "third");
     try (TestNode first = nodes.get(0);
         TestNode second = nodes.get(1)) {
       try (TestNode third = nodes.get(2);
@@ -410,10 +411,12 @@ class LdapTest {
         runSql(owner, "CREATE VIEW reports.copy AS TABLE sales.orders");
       }
       server.modify("cn=admins,dc=example", new Modification(ModificationType.DELETE, "member"));
-      server.modify(ANALYSTS, new Modification(ModificationType.ADD, "member", "uid=root,dc=example"));
+      server.modify(
+          ANALYSTS, new Modification(ModificationType.ADD, "member", "uid=root,dc=example"));
       for (TestNode member : List.of(first, second)) {
         try (Connection administrator = member.connect("admin")) {
-          assertThat(runSql(administrator, "SELECT pg_reload_conf()", "TABLE reports.copy")).hasSize(10);
+          assertThat(runSql(administrator, "SELECT pg_reload_conf()", "TABLE reports.copy"))
+              .hasSize(10);
         }
       }
       server.shutDown(true);

@@ -122,7 +122,15 @@ class UserCommandTest {
 
   /** USER19 = ADM16. */
   @ParameterizedTest
-  @ValueSource(strings = {"hr.staff(id,sales,name)", "hr.staff(id, name)", "hr(id)", "scan.hub)", "hr.", "a:b"})
+  @ValueSource(
+      strings = {
+        "hr.staff(id,sales,name)",
+        "hr.staff(id, name)",
+        "hr(id)",
+        "scan.hub)",
+        "hr.",
+        "a:b"
+      })
   void refusesAMalformedGrant(String grant) throws Exception {
     assertThat(runCommand("secret\n", "user", "add", "ana", "--grant", grant)).isOne();
     assertThat(runCommand("", "role", "set", "analysts", "--grant", grant)).isOne();
@@ -138,7 +146,8 @@ class UserCommandTest {
   /** ADM46. */
   @Test
   void acceptsGrantsOnNamesWithPunctuation() {
-    String grants = "hr:create,lake.sales (2024) v1.2,lake.prices(net (EUR)),lake.survey(1) name),lake.2) b";
+    String grants =
+        "hr:create,lake.sales (2024) v1.2,lake.prices(net (EUR)),lake.survey(1) name),lake.2) b";
     assertThat(runCommand("secret\n", "user", "add", "ana", "--grant", grants)).isZero();
     User user = UserDirectory.load(new RecordBinder(getFile()), null).findUser("ana");
     assertThat(user.canCreateIn("hr")).isTrue();

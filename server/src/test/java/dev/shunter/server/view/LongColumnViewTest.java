@@ -28,7 +28,8 @@ class LongColumnViewTest {
     try (TestNode node = new TestNode(directory, TestNode.BASE_CONFIGURATION, backend);
         Connection connection = node.connect("admin")) {
       String replacement = "CREATE OR REPLACE VIEW reports.copy AS ";
-      assertThat(catchState(connection, replacement + "SELECT id, 'a' AS b, amount FROM sales.orders"))
+      assertThat(
+              catchState(connection, replacement + "SELECT id, 'a' AS b, amount FROM sales.orders"))
           .isEqualTo("42P16");
       assertThat(runSql(connection, replacement + "TABLE sales.orders", "TABLE reports.dependent"))
           .isEqualTo(runSql(connection, "TABLE sales.orders"));

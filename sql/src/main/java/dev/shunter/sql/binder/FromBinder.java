@@ -1,11 +1,11 @@
 package dev.shunter.sql.binder;
 
-import dev.shunter.core.catalog.LongColumnNames;
 import static dev.shunter.sql.lexer.SqlErrors.createError;
 import static dev.shunter.sql.lexer.SqlErrors.locateErrors;
 import static dev.shunter.sql.lexer.SqlErrors.quote;
 
 import dev.shunter.core.catalog.Catalog;
+import dev.shunter.core.catalog.LongColumnNames;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.catalog.TableColumn;
 import dev.shunter.core.catalog.View;
@@ -20,7 +20,6 @@ import dev.shunter.core.plan.JoinKind;
 import dev.shunter.core.plan.PlanNode;
 import dev.shunter.core.plan.PlanNode.Join;
 import dev.shunter.core.plan.PlanNode.Scan;
-import dev.shunter.core.text.Texts;
 import dev.shunter.core.type.Type;
 import dev.shunter.sql.RelationName;
 import dev.shunter.sql.algebra.CommonTables;
@@ -33,7 +32,6 @@ import dev.shunter.sql.syntax.FromItem.NamedRelation;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -213,7 +211,8 @@ final class FromBinder {
     }
     LongColumnNames.findCurrentNames(
             dependency.columnNames(), source.fields().stream().map(field -> field.name()).toList())
-        .forEach((storedName, name) -> columnsByName.putIfAbsent(storedName, columnsByName.get(name)));
+        .forEach(
+            (storedName, name) -> columnsByName.putIfAbsent(storedName, columnsByName.get(name)));
     List<Column> columns =
         dependency.columnNames().stream()
             .map(name -> columnsByName.computeIfAbsent(name, context::createDroppedColumn))

@@ -31,7 +31,11 @@ final class CopyOptions {
     boolean isCsv = kind == Kind.CSV;
     char delimiter = getCharacter(options, "delimiter", isCsv ? ',' : '\t');
     char quote = getCharacter(options, "quote", '"');
-    String nullText = options.getOrDefault("null", isCsv ? "" : "\\N");
+    // PostgreSQL reads a list as a qualified name.
+    String nullText =
+        options
+            .getOrDefault("null", isCsv ? "" : "\\N")
+            .replace(Statement.OPTION_LIST_SEPARATOR, ".");
     if (isCsv ? delimiter == quote : Character.toString(delimiter).matches("[\\\\.a-z0-9]")) {
       throw createInvalidOption("COPY delimiter cannot be \"" + delimiter + "\"");
     }

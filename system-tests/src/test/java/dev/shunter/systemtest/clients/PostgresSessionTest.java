@@ -110,6 +110,8 @@ class PostgresSessionTest {
             List.of(
                 "COPY store.loads TO STDOUT",
                 "COPY store.loads (id) TO STDOUT",
+                // USER30.
+                "COPY (SELECT NULL::int FROM store.loads) TO STDOUT (NULL (a, b))",
                 "COPY store.loads TO STDOUT (FORMAT csv, FORCE_QUOTE (\"a,b\"))",
                 "COPY BINARY store.loads TO STDOUT")) {
           assertThat(copyOut(connection, command)).as(command).isEqualTo(copyOut(backend, command));

@@ -17,4 +17,4 @@ visibility is undefined; below a `UNION` or a common table; and in a backend's v
 
 **Cost.** One statement per visible row in the second run. A view with such an expression is read whole by readers without table grants. Not measured.
 
-**Test.** `HiddenValuesTest`, and `HiddenRowsTest.revealsNoHiddenRowThroughAnErrorBelowTheBarrier`.
+**Test.** `HiddenValuesTest`, whose `revealsNoHiddenRowThroughAColumnOfTheViewsCondition` is an expected failure, and `HiddenRowsTest.revealsNoHiddenRowThroughAnErrorBelowTheBarrier`.

@@ -12,6 +12,7 @@ import dev.shunter.sandbox.SandboxSecrets;
 import dev.shunter.sandbox.data.Sql;
 import dev.shunter.systemtest.support.Queries;
 import dev.shunter.systemtest.support.SharedFixtures;
+import dev.shunter.testing.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -138,6 +139,21 @@ class HiddenValuesTest {
       assertThatThrownBy(() -> Queries.readRows(viewer, "SELECT grades FROM reports.closed"))
           .isInstanceOfSatisfying(
               SQLException.class, error -> assertThat(error.getSQLState()).isEqualTo("0A000"));
+    }
+  }
+
+  @Test
+  @KnownBug(id = "USER22", symptom = "dimension")
+  void revealsNoHiddenRowThroughAColumnOfTheViewsCondition() throws SQLException {
+    try (Connection viewer = connectViewer();
+        Connection administrator = SharedFixtures.openConnection(sandbox, 0)) {
+      Sql.executeStatement(
+          administrator,
+          "CREATE VIEW reports.graded AS SELECT id, salary FROM sales.staff WHERE to_json(grades)::text = '[1]'");
+      assertThat(
+              Queries.readRows(
+                  viewer, "SELECT id FROM reports.graded WHERE id = 9 AND salary > 89"))
+          .isEmpty();
     }
   }
 

@@ -642,6 +642,28 @@ class QueryLoweringTest {
         """);
   }
 
+  @Test
+  @KnownBug(id = "KA30", symptom = "got 22008")
+  void comparesAnArrayOfDatesBeyondTheLastTimestamp() throws SQLException {
+    assertSameOutcomes(
+        "UTC", 1, "SELECT timestamp '2020-01-01' = ANY (ARRAY[date '300000-01-01'])");
+  }
+
+  @Test
+  @KnownBug(id = "KA33", symptom = "expected 22012")
+  void failsOnAnOutputThatTheResultDoesNotNeed() throws SQLException {
+    assertSameOutcomes(
+        "UTC",
+        1,
+        "WITH r AS MATERIALIZED (SELECT 1 / quantity FROM sales.orders) SELECT count(*) FROM r");
+  }
+
+  @Test
+  @KnownBug(id = "KA37", symptom = "record")
+  void namesTheTypeOfAnArrayOfRows() throws SQLException {
+    assertSameOutcomes("UTC", 1, "SELECT pg_typeof(ARRAY[o])::text FROM sales.orders o");
+  }
+
   /** QRY6. */
   @Test
   void printsTheAbbreviationOfAZoneWithAFixedOffset() throws SQLException {

@@ -54,11 +54,7 @@ public final class NumberTemplateWriter {
     boolean isInteger = type.kind() == TypeKind.INTEGER;
     BigDecimal exact =
         isFloat
-            ? new BigDecimal(
-                Math.clamp(
-                    value.doubleValue() * Math.pow(10, template.shiftDigitCount),
-                    -Double.MAX_VALUE,
-                    Double.MAX_VALUE))
+            ? shiftFloat(type, value.doubleValue(), template.shiftDigitCount)
             : isInteger
                 ? shiftInteger(value.intValue(), template.shiftDigitCount)
                 : (value instanceof BigDecimal number
@@ -86,6 +82,16 @@ public final class NumberTemplateWriter {
     boolean isNegative = isFloat ? Math.copySign(1, value.doubleValue()) < 0 : rounded.signum() < 0;
     return new NumberTemplateWriter(template, BigDigits.formatDecimal(rounded.abs()), isNegative)
         .write(rounded);
+  }
+
+  /** PostgreSQL multiplies in the precision of {@code type}. */
+  private static BigDecimal shiftFloat(Type type, double value, int digitCount) {
+    double factor = Math.pow(10, digitCount);
+    double product =
+        type.kind() == TypeKind.REAL && Float.isFinite((float) value * (float) factor)
+            ? (float) value * (float) factor
+            : value * factor;
+    return new BigDecimal(Math.clamp(product, -Double.MAX_VALUE, Double.MAX_VALUE));
   }
 
   /** PostgreSQL multiplies in 32 bits, without a check for overflow. */
@@ -142,7 +148,8 @@ public final class NumberTemplateWriter {
     for (int index = 0; index < template.items.size(); index++) {
       NumberTemplate.Item item = template.items.get(index);
       if (isAfterLastDigit(item.keyword())) {
-        return output.append(fractionDigits.isEmpty() ? "" : getTrailingSign()).toString();
+        boolean hasPoint = !fractionDigits.isEmpty() || integerDigits.contains("#");
+        return output.append(hasPoint ? getTrailingSign() : "").toString();
       }
       switch (item.keyword()) {
         case "" -> output.append(item.text());

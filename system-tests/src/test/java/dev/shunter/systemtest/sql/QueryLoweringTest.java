@@ -489,6 +489,18 @@ class QueryLoweringTest {
         """);
   }
 
+  /** QRY31. */
+  @Test
+  void keepsTheTrailingSignOfAnOverflowingFloat() throws SQLException {
+    assertSameOutcomes(
+        "UTC",
+        1,
+        """
+        SELECT n, t, to_char(n::real, t), to_char(n * 1e9::float8, t) FROM unnest(ARRAY[-1e10, 1e10, -1234567, -12345, 1.5]) n, unnest(ARRAY['999.99PR', '999.99S', '999.00S', 'FM999.99S', 'FM999.00PR', '999.S', '999S', '999.99MI', '999.99S "x"']) t
+        SELECT n, to_char(n::real, '999V99'), to_char(n::real, '9999V999') FROM unnest(ARRAY[12.345, 0.125, -1.005, 2.675]) n
+        """);
+  }
+
   /** KA32. */
   @Test
   void rejectsUntypedArgumentsThatAreAmbiguousInPostgres() throws SQLException {

@@ -401,6 +401,35 @@ final class MongoChangingCollectionsTest extends MongoStandaloneFixture {
         .containsExactly("x0.5");
   }
 
+  /** DOC25. */
+  @Test
+  void samplesAViewAgainOnlyAfterItsSourceHasGainedADocument() {
+    server.insertSeries("items", 3000, "{_id: %d}");
+    server.runCommand("{create: 'open', viewOn: 'items', pipeline: [{$match: {isOpen: true}}]}");
+    server.insertDocuments("items", "{_id: 3000, isOpen: true}");
+    Table view = harness.discoverTables().getTable("open");
+    ColumnSearch search = getSchema().getColumnSearch();
+    search.sampleNewRows(view);
+    long scannedCount = countScannedDocuments();
+
+    search.sampleNewRows(view);
+
+    assertThat(countScannedDocuments() - scannedCount).isLessThan(100);
+    server.getDatabase().getCollection("items").deleteOne(new Document("_id", 0));
+    server.insertDocuments("items", "{_id: 3001, isOpen: true, late: 1}");
+    search.sampleNewRows(view);
+    assertThat(search.isOutdated(view)).isTrue();
+  }
+
+  private long countScannedDocuments() {
+    return server
+        .runAdminCommand("{serverStatus: 1}")
+        .getDocument("metrics")
+        .getDocument("queryExecutor")
+        .getNumber("scannedObjects")
+        .longValue();
+  }
+
   /** USER20. */
   @Test
   void findsACollectionBeforeItsDiscovery() {

@@ -1,5 +1,6 @@
 package dev.shunter.systemtest.conformance;
 
+import java.util.Set;
 import static dev.shunter.systemtest.conformance.MongoDeployment.TIMEOUT;
 import static dev.shunter.systemtest.conformance.MongoDeployment.createHarness;
 import static dev.shunter.systemtest.support.Conditions.waitUntil;
@@ -159,6 +160,44 @@ final class MongoReplicaSetTest {
                                   : error.getCause().getClass().getSimpleName())
                       .join())
           .containsExactlyInAnyOrder("[1]", "SnapshotChangedException");
+    }
+  }
+
+  /** HIST19. */
+  @Test
+  void repeatsASearchForFractionsAfterTheConnectionsAreDropped() throws Exception {
+    Server server = deployment.startPrimary("test", PortAllocator.allocateRange(1));
+    server.insertDocuments("items", "{n: 1}");
+    try (DroppingProxy proxy = new DroppingProxy(server.port());
+        ConnectorHarness harness =
+            createHarness("mongodb://127.0.0.1:" + proxy.getPort()).discoverTables()) {
+      CompletableFuture<?> request = proxy.delayRequests("anyElementTrue", () -> {});
+      proxy.dropNextRequest("anyElementTrue");
+      CompletableFuture<Boolean> search =
+          CompletableFuture.supplyAsync(
+              () ->
+                  harness
+                      .getConnector()
+                      .findInferredSchema()
+                      .getColumnSearch()
+                      .searchFractions(harness.getTable("items"), Set.of(1), Duration.ofSeconds(30)),
+              Thread::startVirtualThread);
+      request.join();
+
+      waitUntil(
+          "the search has ended",
+          MongoDeployment.TIMEOUT,
+          () -> {
+            var _ = catchThrowable(harness.getConnector()::checkHealth);
+            if (!search.isDone()) {
+              proxy.dropConnections();
+              var _ = catchThrowable(harness.getConnector()::checkHealth);
+              var _ = catchThrowable(() -> search.get(5, TimeUnit.SECONDS));
+            }
+            return search.isDone();
+          });
+
+      assertThat(search.join()).isTrue();
     }
   }
 

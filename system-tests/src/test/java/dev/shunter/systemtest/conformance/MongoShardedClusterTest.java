@@ -286,7 +286,33 @@ final class MongoShardedClusterTest {
     }
   }
 
-  /** DOC20. */
+  /** DOC26. */
+  @Test
+  void servesAUriWithATimeout() {
+    try (ConnectorHarness harness =
+        createHarness(router.getUri() + "?timeoutMS=30000&appName=reports").discoverTables()) {
+      assertThat(harness.readRows("SELECT sum(balance) FROM closed")).containsExactly("0");
+    }
+  }
+
+  /** DOC20. The proxy delays the end of the transaction, which the statement does not wait for. */
+  @Test
+  void endsItsTransactionsBeforeItCloses() throws Exception {
+    router.insertDocuments("receipts", "{n: 1}");
+    try (DroppingProxy proxy = new DroppingProxy(router.port());
+        ConnectorHarness harness = createHarness("mongodb://127.0.0.1:" + proxy.getPort())) {
+      CompletableFuture<?> delivery =
+          proxy.delayRequests(
+              "abortTransaction", () -> Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(1)));
+      assertThat(harness.discoverTables().readRows("SELECT sum(n) FROM receipts")).containsExactly("1");
+
+      harness.getConnector().close();
+
+      assertThat(delivery).isDone();
+    }
+  }
+
+  /** STR16 = DOC27. */
   @Test
   void leavesNoCursorOfATransactionOpen() throws Exception {
     try (ConnectorHarness harness = createHarness(secondRouter.getUri()).discoverTables()) {

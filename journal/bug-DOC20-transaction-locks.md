@@ -17,9 +17,11 @@ collections. A `find` without a limit uses the scan instead, which reads no more
 also killed ended transactions, which a router goes on listing. If no planner runs, nobody can end it: the locks stay for 60 s.
 
 **Views.** A view whose sources the user cannot list or read allows no scan, so its transaction stays unlimited. Every 200 ms a
-new transaction probes its locks, and a lock timeout ends it. The cursor of a transaction's first command also stayed open in
-the router, and is killed. Cost: one `$currentOp` per router every 2 s, and one more command per transaction; not measured.
+new transaction probes its locks, and a lock timeout ends it. Cost: one `$currentOp` per router every 2 s; not measured.
+
+**Closing.** A transaction ends in the background, which a closing connector cut off; it waits up to 5 s for that. A command
+that timed out in a transaction also has its session killed. Either may have caused one failure of `holdsNoTransactionDuringASlowCommand`.
 
 **Test.** In `MongoShardedClusterTest`: `holdsNoTransactionWhileRowsAreConsumed`, `holdsNoTransactionDuringASlowCommand`,
 `readsALargeViewWhoseSourceTheUserCannotRead`, `holdsNoLockAfterItsPlannerIsLost`, `endsTheTransactionOfALostPlannerAndNoOther`,
-`keepsALongTransactionUntilACommandWaitsForItsLocks` and `leavesNoCursorOfATransactionOpen`.
+`keepsALongTransactionUntilACommandWaitsForItsLocks` and `endsItsTransactionsBeforeItCloses`.

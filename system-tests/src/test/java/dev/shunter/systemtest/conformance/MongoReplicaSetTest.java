@@ -1,6 +1,5 @@
 package dev.shunter.systemtest.conformance;
 
-import java.util.Set;
 import static dev.shunter.systemtest.conformance.MongoDeployment.TIMEOUT;
 import static dev.shunter.systemtest.conformance.MongoDeployment.createHarness;
 import static dev.shunter.systemtest.support.Conditions.waitUntil;
@@ -15,6 +14,7 @@ import dev.shunter.sandbox.process.PortAllocator;
 import dev.shunter.systemtest.conformance.MongoDeployment.Server;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
@@ -180,7 +180,8 @@ final class MongoReplicaSetTest {
                       .getConnector()
                       .findInferredSchema()
                       .getColumnSearch()
-                      .searchFractions(harness.getTable("items"), Set.of(1), Duration.ofSeconds(30)),
+                      .searchFractions(
+                          harness.getTable("items"), Set.of(1), Duration.ofSeconds(30)),
               Thread::startVirtualThread);
       request.join();
 

@@ -303,8 +303,10 @@ final class MongoShardedClusterTest {
         ConnectorHarness harness = createHarness("mongodb://127.0.0.1:" + proxy.getPort())) {
       CompletableFuture<?> delivery =
           proxy.delayRequests(
-              "abortTransaction", () -> Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(1)));
-      assertThat(harness.discoverTables().readRows("SELECT sum(n) FROM receipts")).containsExactly("1");
+              "abortTransaction",
+              () -> Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(1)));
+      assertThat(harness.discoverTables().readRows("SELECT sum(n) FROM receipts"))
+          .containsExactly("1");
 
       harness.getConnector().close();
 

@@ -44,8 +44,15 @@ public record MongoConfiguration(
     }
   }
 
+  /**
+   * Omits {@code timeoutMS}, which would replace the timeout of each command, and which the
+   * driver's settings cannot unset.
+   */
   ConnectionString parseUri() {
-    return new ConnectionString(uri);
+    int optionsStart = Math.max(0, uri.indexOf('?'));
+    return new ConnectionString(
+        uri.substring(0, optionsStart)
+            + uri.substring(optionsStart).replaceAll("(?i)(?<=[?&;])timeoutMS=\\d*[&;]?", ""));
   }
 
   /** Omits the connection string and the password, which are secret. */

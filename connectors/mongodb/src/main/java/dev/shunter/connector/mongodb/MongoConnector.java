@@ -44,7 +44,7 @@ final class MongoConnector implements Connector {
     declarations = configuration.tables();
     sampler =
         new CollectionSampler(
-            new DocumentReader(client::getDatabase, this::checkHealth),
+            new DocumentReader(client::getDatabase, this::checkHealth, client::runUntilAnswered),
             Objects.requireNonNullElse(configuration.sampleSize(), DEFAULT_SAMPLE_SIZE),
             exception -> MongoErrors.translate(backend, null, exception));
     sharedState =

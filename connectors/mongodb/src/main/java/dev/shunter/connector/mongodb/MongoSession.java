@@ -340,6 +340,12 @@ final class MongoSession implements BackendSession {
           fragment.getBatchSize().getDocumentCount(),
           collections.stream().anyMatch(one -> one.hasCollation() && !one.isView()));
       statement.readDocuments(fragment.getBatchSize(), consumer);
+    } catch (MongoExecutionTimeoutException exception) {
+      if (transaction != Transaction.NONE) {
+        // The router's timeout may leave a shard's operation running, with the transaction's locks.
+        statement.cancel();
+      }
+      throw exception;
     } finally {
       endStatement(statement);
     }

@@ -29,6 +29,7 @@ import dev.shunter.core.error.SqlState;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
@@ -105,6 +106,7 @@ final class MongoStatement implements AutoCloseable {
   /** A session allows one command at a time. */
   private final Lock sessionLock = new ReentrantLock();
 
+  private final CompletableFuture<Boolean> release = new CompletableFuture<>();
   private @Nullable MongoCursor<RawBsonDocument> cursor;
 
   /** Closes the cursor of a transaction's first command, which outlives the transaction. */
@@ -297,6 +299,11 @@ final class MongoStatement implements AutoCloseable {
     }
   }
 
+  /** Completes after {@link #close}, once the server has no cursor or transaction of it. */
+  CompletableFuture<?> getRelease() {
+    return release;
+  }
+
   BsonValue getSessionId() {
     return sessionId.getBinary("id");
   }
@@ -334,6 +341,7 @@ final class MongoStatement implements AutoCloseable {
     MongoCursor<RawBsonDocument> openCursor = cursor;
     if (openCursor == null && !mode.usesTransaction()) {
       session.close();
+      release.complete(true);
     } else {
       Thread.startVirtualThread(
           () -> {
@@ -344,8 +352,9 @@ final class MongoStatement implements AutoCloseable {
               }
             } finally {
               sessionLock.unlock();
+              killFirstCursor();
+              release.complete(true);
             }
-            killFirstCursor();
           });
     }
   }

@@ -13,6 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -29,6 +30,9 @@ final class ReplaceableClient implements AutoCloseable {
 
   /** Exceeds the timeouts of the reads that are not registered as statements. */
   private static final Duration CLOSE_DELAY = Duration.ofSeconds(30);
+
+  private static final Duration REPLACEMENT_POLL_INTERVAL = Duration.ofMillis(100);
+  private static final Duration RELEASE_TIMEOUT = Duration.ofSeconds(5);
 
   private final String backend;
   private final MongoClientSettings settings;
@@ -79,8 +83,25 @@ final class ReplaceableClient implements AutoCloseable {
   }
 
   void closeStatement(MongoStatement statement) {
-    clientsByStatement.remove(statement);
+    var _ = statement.getRelease().thenRun(() -> clientsByStatement.remove(statement));
     statement.close();
+  }
+
+  /**
+   * Runs {@code reads}, which are no statement, and again if the client is replaced before they
+   * end. The abandoned run continues until its own timeout.
+   */
+  <T> T runUntilAnswered(Supplier<T> reads) {
+    while (true) {
+      MongoClient current = client;
+      CompletableFuture<T> result = Futures.startTask(reads);
+      while (current.equals(client)) {
+        if (Futures.waitUntilDone(result, REPLACEMENT_POLL_INTERVAL, () -> {})
+            && current.equals(client)) {
+          return Futures.getResult(result);
+        }
+      }
+    }
   }
 
   /** Runs {@code probe}, which needs a timeout of its own, and throws its failure. */
@@ -136,9 +157,18 @@ final class ReplaceableClient implements AutoCloseable {
         .execute(previous::close);
   }
 
+  /** First lets the statements end their transactions, whose locks would outlast the client. */
   @Override
   public synchronized void close() {
     isClosed = true;
+    clientsByStatement.keySet().forEach(MongoStatement::cancel);
+    Futures.waitUntilDone(
+        CompletableFuture.allOf(
+            clientsByStatement.keySet().stream()
+                .map(MongoStatement::getRelease)
+                .toArray(CompletableFuture<?>[]::new)),
+        RELEASE_TIMEOUT,
+        () -> {});
     client.close();
   }
 }

@@ -52,6 +52,10 @@ public final class CollectionSampler implements InferredSchema.ColumnSearch {
   private final Cache<String, SharedCheck> sharedSamples =
       Caffeine.newBuilder().expireAfterAccess(Duration.ofDays(1)).build();
 
+  /** A sample of a view can scan its sources, so it is repeated only if they have changed. */
+  private final Cache<String, List<?>> sampledSourceEnds =
+      Caffeine.newBuilder().expireAfterAccess(Duration.ofDays(1)).build();
+
   /** Whether each slow view's sample completed. Such a view would delay every discovery. */
   private final Cache<String, Boolean> slowViews =
       Caffeine.newBuilder().expireAfterWrite(SLOW_VIEW_INTERVAL).build();
@@ -195,7 +199,14 @@ public final class CollectionSampler implements InferredSchema.ColumnSearch {
         .runUnlessCovered(
             new SharedCheck.Reading(null, System.nanoTime()),
             () -> {},
-            () -> sampleNewDocuments(handle));
+            () ->
+                reader
+                    .repeater()
+                    .apply(
+                        () -> {
+                          sampleNewDocuments(handle);
+                          return true;
+                        }));
   }
 
   /** Returns a sample for the documents of a query that have a field without a column. */
@@ -249,8 +260,12 @@ public final class CollectionSampler implements InferredSchema.ColumnSearch {
           sampleView(handle.name(), schemaKey, handle.timeField(), handle.isReversible(), true);
           return;
         }
-        sampleNewViewDocuments(
-            handle.name(), schemaKey, handle.timeField(), handle.isReversible(), sample);
+        List<?> sourceEnds = newDocuments.readSourceEnds(handle);
+        if (sourceEnds.isEmpty() || !sourceEnds.equals(sampledSourceEnds.getIfPresent(schemaKey))) {
+          sampleNewViewDocuments(
+              handle.name(), schemaKey, handle.timeField(), handle.isReversible(), sample);
+          sampledSourceEnds.put(schemaKey, sourceEnds);
+        }
       } else if (fields.isEmpty()) {
         sampleCollection(handle.name(), schemaKey, true);
       } else {
@@ -317,7 +332,12 @@ public final class CollectionSampler implements InferredSchema.ColumnSearch {
     List<String> paths =
         columnIndexes.stream().map(index -> handle.fields().get(index).path()).toList();
     try {
-      return searchFractions(handle.name(), getFields(handle), paths, Long.MAX_VALUE, timeout);
+      return reader
+          .repeater()
+          .apply(
+              () ->
+                  searchFractions(
+                      handle.name(), getFields(handle), paths, Long.MAX_VALUE, timeout));
     } catch (MongoException exception) {
       throw errorTranslator.apply(exception);
     }

@@ -9,6 +9,7 @@ import com.mongodb.client.MongoIterable;
 import java.time.Duration;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.bson.RawBsonDocument;
 
 /**
@@ -16,9 +17,12 @@ import org.bson.RawBsonDocument;
  *
  * @param databaseFactory returns the database with a timeout
  * @param healthCheck throws if the backend is unreachable
+ * @param repeater runs a search, and again if its connections are dropped
  */
 public record DocumentReader(
-    Function<Duration, MongoDatabase> databaseFactory, Runnable healthCheck) {
+    Function<Duration, MongoDatabase> databaseFactory,
+    Runnable healthCheck,
+    Function<Supplier<Boolean>, Boolean> repeater) {
   private static final int BATCH_SIZE = 5000;
   private static final long MAXIMUM_BYTE_COUNT = 64 << 20;
 

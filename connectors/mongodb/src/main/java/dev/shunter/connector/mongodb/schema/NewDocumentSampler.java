@@ -2,7 +2,9 @@ package dev.shunter.connector.mongodb.schema;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import com.mongodb.MongoException;
 import com.mongodb.client.FindIterable;
+import com.mongodb.client.MongoCollection;
 import dev.shunter.connector.mongodb.schema.DocumentReader.Outcome;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -10,6 +12,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeSet;
 import org.bson.BsonDocument;
 import org.bson.BsonInt32;
 import org.bson.RawBsonDocument;
@@ -86,6 +89,29 @@ final class NewDocumentSampler {
       newestHashesByKey.put(schemaKey, Set.copyOf(newestHashes));
     }
     return outcome != Outcome.TIMEOUT || !newestHashes.isEmpty();
+  }
+
+  /**
+   * Returns the size and the newest document of each source of {@code view}, or nothing if one of
+   * them is a time series, is unknown, or cannot be read.
+   */
+  List<?> readSourceEnds(CollectionHandle view) {
+    List<Object> ends = new ArrayList<>();
+    try {
+      for (String name : new TreeSet<>(view.sourceNames())) {
+        if (!(view.identities().get(name) instanceof BsonDocument identity
+            && identity.getString("type").getValue().equals("collection"))) {
+          return List.of();
+        }
+        MongoCollection<RawBsonDocument> source = reader.openCollection(name, TIMEOUT);
+        ends.add(source.estimatedDocumentCount());
+        source.find().hint(NEWEST_FIRST).limit(1).forEach(one -> ends.add(hashIdentity(one)));
+      }
+      return ends;
+    } catch (MongoException _) {
+      // The sample of the view reports an outage.
+      return List.of();
+    }
   }
 
   /** Reads a view from its start. Returns false if the timeout passed before its end. */

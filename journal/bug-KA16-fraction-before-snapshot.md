@@ -11,3 +11,5 @@ removed between the two searches, in a row that the query does not read, is stil
 inferred `bigint`.
 
 **Test.** `InferredQueriesTest.dividesAsFloatsIfTheSnapshotHasAFraction`.
+`MongoChangingCollectionsTest.findsAFractionThatOnlyTheSnapshotHas` is expected to fail. Its fix, which was not built, is a
+search inside the query's own session; sessions do not know which columns their query divides.

@@ -430,6 +430,24 @@ final class MongoChangingCollectionsTest extends MongoStandaloneFixture {
         .longValue();
   }
 
+  /** The steps are those of a query that divides {@code n}, and reads only the second document. */
+  @Test
+  @KnownBug(id = "KA16", symptom = "the column has widened")
+  void findsAFractionThatOnlyTheSnapshotHas() {
+    server.insertDocuments("items", "{_id: 1, n: 1}", "{_id: 2, n: 7}");
+    Table table = harness.discoverTables().getTable("items");
+    ColumnSearch search = getSchema().getColumnSearch();
+    String update = "{update: 'items', updates: [{q: {_id: 1}, u: {n: %s}}]}";
+
+    search.searchFractions(table, Set.of(1), Duration.ofMinutes(1));
+    server.runCommand(update.formatted("0.5"));
+    harness.readRows("SELECT n / 2 FROM items WHERE _id = 2");
+    server.runCommand(update.formatted("1"));
+    search.searchFractions(table, Set.of(1), Duration.ofMinutes(1));
+
+    assertThat(search.isOutdated(table)).as("the column has widened").isTrue();
+  }
+
   /** USER20. */
   @Test
   void findsACollectionBeforeItsDiscovery() {

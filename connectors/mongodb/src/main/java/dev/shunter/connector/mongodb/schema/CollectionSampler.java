@@ -199,14 +199,7 @@ public final class CollectionSampler implements InferredSchema.ColumnSearch {
         .runUnlessCovered(
             new SharedCheck.Reading(null, System.nanoTime()),
             () -> {},
-            () ->
-                reader
-                    .repeater()
-                    .apply(
-                        () -> {
-                          sampleNewDocuments(handle);
-                          return true;
-                        }));
+            () -> reader.runRepeatably(() -> sampleNewDocuments(handle)));
   }
 
   /** Returns a sample for the documents of a query that have a field without a column. */

@@ -37,6 +37,10 @@ public record DocumentReader(
     return databaseFactory.apply(timeout).getCollection(name, RawBsonDocument.class);
   }
 
+  void runRepeatably(Runnable reads) {
+    var _ = repeater.apply(() -> { reads.run(); return true; });
+  }
+
   Outcome readDocuments(
       MongoIterable<RawBsonDocument> documents, Consumer<RawBsonDocument> consumer) {
     long byteCount = 0;

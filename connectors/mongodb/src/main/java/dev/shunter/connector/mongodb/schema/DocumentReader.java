@@ -38,7 +38,12 @@ public record DocumentReader(
   }
 
   void runRepeatably(Runnable reads) {
-    var _ = repeater.apply(() -> { reads.run(); return true; });
+    var _ =
+        repeater.apply(
+            () -> {
+              reads.run();
+              return true;
+            });
   }
 
   Outcome readDocuments(

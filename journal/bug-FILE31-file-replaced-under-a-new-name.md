@@ -8,6 +8,6 @@
 
 **Fix.** While any file is unreadable, the files that defined the columns keep doing so, also after their removal. The case then gave 2,015 right answers of 2,015.
 
-**Cost.** Beside a file that stays damaged, a removed column stays until the planner restarts.
+**Cost.** See [FILE32](bug-FILE32-old-damaged-file.md), which limits this to new files.
 
 **Test.** `ConcurrentWriterTest.keepsTheColumnsOfARemovedFileWhileItsSuccessorIsUnreadable`.

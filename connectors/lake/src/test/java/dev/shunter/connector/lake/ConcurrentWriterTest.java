@@ -79,6 +79,18 @@ final class ConcurrentWriterTest {
     assertThat(createScan(connector, "t").columns()).hasSize(2);
   }
 
+  /** FILE32. */
+  @Test
+  void forgetsTheColumnsOfARemovedFileBesideAnOldUnreadableOne() throws Exception {
+    Path damagedFile = directory.resolve("t/p=9/damaged.parquet");
+    Files.writeString(damagedFile, "PAR1 and the first row group");
+    Files.setLastModifiedTime(damagedFile, FileTime.from(Instant.now().minusSeconds(60)));
+    assertThat(createScan(connector, "t").columns()).isEqualTo(scan.columns());
+    Files.delete(definingFile);
+    assertThatThrownBy(this::readOldPartition).hasMessageContaining("schema has changed");
+    assertThat(createScan(connector, "t").columns()).hasSize(2);
+  }
+
   /** FILE30. The second query finds the columns in another file. */
   @Test
   void waitsForNoWriterOfAnotherPartition() throws Exception {

@@ -34,6 +34,9 @@ final class SchemaChanges {
   private final Map<String, Map<TableColumn, DefiningFile>> definingFiles =
       new ConcurrentHashMap<>();
 
+  /** By table prefix, the files whose footer the last discovery could not read. */
+  private final Map<String, Set<StoredObject>> unreadableObjects = new ConcurrentHashMap<>();
+
   SchemaChanges(ObjectStore store, FileSummaries summaries, UnfinishedFiles unfinishedFiles) {
     this.store = store;
     this.summaries = summaries;
@@ -42,6 +45,11 @@ final class SchemaChanges {
 
   void recordDiscovery(String prefix, Map<DataFile, Summary> files) {
     definingFiles.put(prefix, findDefiningFiles(files));
+    unreadableObjects.put(
+        prefix,
+        Maps.filterValues(files, summary -> summary.failure() != null).keySet().stream()
+            .map(DataFile::object)
+            .collect(Collectors.toSet()));
   }
 
   /** Keeps the entries of the columns that {@code files} lack, for a concurrent discovery. */
@@ -78,8 +86,11 @@ final class SchemaChanges {
         restoredFiles.put(file, summary);
       }
     }
-    // A file that cannot be read may be the successor of a removed one, under another name.
-    if (restoredFiles.values().stream().anyMatch(summary -> summary.failure() != null)) {
+    // A new file that cannot be read may be the successor of a removed one, under another name.
+    Set<StoredObject> oldObjects = unreadableObjects.getOrDefault(prefix, Set.of());
+    if (Maps.filterValues(restoredFiles, summary -> summary.failure() != null).keySet().stream()
+        .map(DataFile::object)
+        .anyMatch(object -> !oldObjects.contains(object) || unfinishedFiles.canHaveWriter(object))) {
       for (DefiningFile entry : definingFiles.getOrDefault(prefix, Map.of()).values()) {
         if (!filesByPath.containsKey(entry.file().object().path())) {
           restoredFiles.putIfAbsent(entry.file(), entry.summary());

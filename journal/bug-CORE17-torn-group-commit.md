@@ -8,6 +8,6 @@
 
 **Fix.** Unreadable bytes before an intact frame count as one too, if a sector of them is still zero.
 
-**Cost.** The format marks no write's end, so a disk that zeroes a sector of confirmed, untrained observations on a single node is not detected.
+**Cost.** This also excused damage in finished writes; see [CORE20](bug-CORE20-zeroed-sector.md).
 
 **Test.** `BatchLogTest.reportsNoDamageForAGroupThatLacksItsFirstSector`.

@@ -1,5 +1,7 @@
 package dev.shunter.cluster;
 
+import com.sun.security.auth.module.UnixSystem;
+import java.util.Set;
 import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -11,9 +13,11 @@ import org.jspecify.annotations.Nullable;
  * @param members all members, this node included; empty for a single node, which opens no port.
  *     Once the cluster exists, its replicated membership takes precedence.
  * @param tls required unless every member has a loopback address
+ * @param peerUserIds without {@code tls}, the local users that may act as a member or an operator;
+ *     null for all
  */
 public record ClusterOptions(
-    String nodeName, Path dataDirectory, List<Member> members, @Nullable TlsFiles tls) {
+    String nodeName, Path dataDirectory, List<Member> members, @Nullable TlsFiles tls, @Nullable Set<Long> peerUserIds) {
   public ClusterOptions {
     members = List.copyOf(members);
     List<String> names = members.stream().map(Member::name).toList();
@@ -24,6 +28,17 @@ public record ClusterOptions(
     if (names.stream().distinct().count() != names.size()) {
       throw new IllegalArgumentException("cluster member names are not unique: " + names);
     }
+  }
+
+  public ClusterOptions(
+      String nodeName, Path dataDirectory, List<Member> members, @Nullable TlsFiles tls) {
+    this(nodeName, dataDirectory, members, tls, null);
+  }
+
+  /** Returns options that, without {@code tls}, admit only root and the user of this process. */
+  public ClusterOptions restrictToOwnUser() {
+    return new ClusterOptions(
+        nodeName, dataDirectory, members, tls, Set.copyOf(List.of(0L, new UnixSystem().getUid())));
   }
 
   public static ClusterOptions createSingleNode(String nodeName, Path dataDirectory) {

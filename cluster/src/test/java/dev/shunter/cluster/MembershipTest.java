@@ -1,5 +1,7 @@
 package dev.shunter.cluster;
 
+import dev.shunter.cluster.admin.ClusterAdmin;
+import java.io.IOException;
 import static dev.shunter.cluster.LocalCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -114,5 +116,34 @@ class MembershipTest {
 
   private static boolean isPermitGranted(ClusterNode<?> node) {
     return node.requestPermit(Set.of("sales"), Duration.ofMillis(500)).join().isPresent();
+  }
+
+  /** ADM47 */
+  @Test
+  void refusesToAddADrainedNodeUntilItIsRestarted() throws Exception {
+    try (var cluster = new LocalCluster(directory, 3);
+        var admin = cluster.connectAdmin()) {
+      cluster.startAndWait(0, 1, 2);
+      Member member = cluster.getMembers().get(2);
+      SplitBrainTest.removeMember(admin, member.name());
+
+      assertThatThrownBy(() -> admin.addMember(member)).hasMessageContaining("restart it");
+      assertThat(admin.listMembers()).hasSize(2);
+
+      cluster.stopNode(2);
+      cluster.startNode(2);
+      cluster.waitForRefusal(2, "is not a member");
+      waitUntil("the leader has heard the new process", () -> tryAddMember(admin, member));
+    }
+  }
+
+  private static boolean tryAddMember(ClusterAdmin admin, Member member) {
+    try {
+      admin.addMember(member);
+      return true;
+    } catch (IOException e) {
+      assertThat(e).hasMessageContaining("restart it");
+      return false;
+    }
   }
 }

@@ -145,7 +145,7 @@ class SplitBrainTest {
   }
 
   /** The leader refuses until the others' heartbeats have told it that they are ready. */
-  private static void removeMember(ClusterAdmin admin, String name) throws InterruptedException {
+  static void removeMember(ClusterAdmin admin, String name) throws InterruptedException {
     waitUntil(
         "the leader accepts the removal",
         () -> {

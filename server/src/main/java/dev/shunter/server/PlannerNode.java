@@ -1,5 +1,6 @@
 package dev.shunter.server;
 
+import dev.shunter.cluster.ClusterOptions;
 import dev.shunter.cluster.ClusterNode;
 import dev.shunter.cluster.ExplorationBudget;
 import dev.shunter.cluster.TlsFiles;
@@ -170,8 +171,10 @@ public final class PlannerNode implements AutoCloseable {
 
   private NodeServices startServices(LiveConfiguration live) throws IOException {
     ServerConfiguration root = live.getConfiguration();
+    ClusterOptions options = ConfigurationLoader.createClusterOptions(root);
+    // Without a users file, every local user is an administrator anyway.
     ClusterNode<Model> cluster =
-        own(ClusterNode.start(ConfigurationLoader.createClusterOptions(root), new ModelAdapter()));
+        own(ClusterNode.start(root.security().usersFile() == null ? options : options.restrictToOwnUser(), new ModelAdapter()));
     BackendRegistry backends =
         own(new BackendRegistry(new SystemConnector(), new ModelSchemaFactStore(cluster)));
     QueryExecutor executor = new QueryExecutor(createExecutorOptions(root));

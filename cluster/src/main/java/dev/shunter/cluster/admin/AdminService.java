@@ -147,6 +147,10 @@ public final class AdminService<M> {
             "node %s is not running with this cluster in its cluster.members"
                 .formatted(member.name()));
       }
+      if (heartbeat.isDraining()) {
+        throw new RefusedException(
+            "node %s was drained, and accepts no clients; restart it first".formatted(member.name()));
+      }
       Formats written =
           supervisor.getIncarnation().getReplica().getActiveState().control().formats();
       if (!heartbeat.readableFormats().includes(written)) {

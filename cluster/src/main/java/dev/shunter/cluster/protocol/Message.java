@@ -34,6 +34,7 @@ public sealed interface Message {
    * @param latencyNanos the recent latency of an empty statement on the sender
    * @param claim the sender's own; null from a release without claims
    * @param knownClaims per name, the highest claim that the sender has received
+   * @param isDraining also true for a removed node, whose {@code state} does not show it
    * @param uptimesNanos for the sender and each process that it hears, how long that has run; empty
    *     from a release without claims
    */
@@ -50,7 +51,7 @@ public sealed interface Message {
       long latencyNanos,
       @Nullable ProcessClaim claim,
       Map<String, ProcessClaim> knownClaims,
-      Map<String, Long> uptimesNanos)
+      Map<String, Long> uptimesNanos, boolean isDraining)
       implements Message {
     public Status {
       knownClaims = Objects.requireNonNullElse(knownClaims, Map.of());

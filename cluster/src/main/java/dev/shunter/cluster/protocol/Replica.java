@@ -380,7 +380,7 @@ public final class Replica<M> {
             slowNodeDetector.getLatencyNanos(),
             environment.getProcessRegistry().getLocalClaim(),
             environment.getProcessRegistry().getClaims(),
-            peers.collectUptimes()));
+            peers.collectUptimes(), isDraining));
   }
 
   private ReplicaStatus computeStatus() {

@@ -50,6 +50,7 @@ final class PeerRpc implements RaftServerRpc {
   private final Calls calls;
   private final Executor executor;
   private final RaftLog<?> log;
+  private final Object snapshotLock = new Object();
   private long electionTerm;
   private Map<String, Long> electionTokens = Map.of();
 
@@ -97,7 +98,14 @@ final class PeerRpc implements RaftServerRpc {
     checkLeader(request.getServerRequest(), request.getLeaderTerm());
     log.checkHistory(
         request.getLeaderTerm(), convertPosition(request.getSnapshotChunk().getTermIndex()));
-    InstallSnapshotReplyProto reply = server.installSnapshot(request);
+    InstallSnapshotReplyProto reply;
+    synchronized (snapshotLock) {
+      // Ratis would never load a snapshot that arrives meanwhile. The leader sends it again.
+      if (log.isLoadingSnapshot()) {
+        throw new IOException(server.getId() + " is loading its previous snapshot");
+      }
+      reply = server.installSnapshot(request);
+    }
     checkAcknowledgement(reply.getServerReply(), request.getLeaderTerm());
     return reply.toByteArray();
   }

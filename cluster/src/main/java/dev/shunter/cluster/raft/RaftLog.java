@@ -219,6 +219,12 @@ public final class RaftLog<M> implements Closeable {
             .build());
   }
 
+  /** Returns whether the state machine has yet to load a snapshot that this node has received. */
+  boolean isLoadingSnapshot() throws IOException {
+    RaftServer.Division division = server.getDivision(GROUP_ID);
+    return division.getInfo().getLastAppliedIndex() < division.getRaftLog().getSnapshotIndex();
+  }
+
   long getCurrentTerm() throws IOException {
     return server.getDivision(GROUP_ID).getInfo().getCurrentTerm();
   }

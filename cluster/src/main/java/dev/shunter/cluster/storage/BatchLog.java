@@ -1,5 +1,6 @@
 package dev.shunter.cluster.storage;
 
+import java.util.Arrays;
 import dev.shunter.cluster.state.BatchId;
 import dev.shunter.cluster.state.BatchSet;
 import dev.shunter.cluster.state.Codec;
@@ -49,7 +50,7 @@ public final class BatchLog implements Closeable {
 
   private static final long MINIMUM_FREE_BYTES = 1L << 30;
   private static final Logger LOGGER = LoggerFactory.getLogger(BatchLog.class);
-  private static final Codec<RecordBatch> CODEC = new Codec<>(RecordBatch.class);
+  private static final Codec<StoredBatch> CODEC = new Codec<>(StoredBatch.class);
   private static final String SUFFIX = ".segment";
 
   private final Path directory;
@@ -63,6 +64,13 @@ public final class BatchLog implements Closeable {
   private CompletableFuture<Void> nextSegment;
 
   private record Segment(Path file, BatchSet batches) {}
+
+  /**
+   * The fields of a {@link RecordBatch}, which older releases store alone.
+   *
+   * @param groupOffset where the write of this frame began, so all earlier bytes were on the disk
+   */
+  private record StoredBatch(BatchId id, int statementCount, List<byte[]> records, long groupOffset) {}
 
   private record SegmentContent(List<RecordBatch> batches, List<Gap> gaps) {}
 
@@ -106,6 +114,8 @@ public final class BatchLog implements Closeable {
       dataEnd--;
     }
     var content = new SegmentContent(new ArrayList<>(), new ArrayList<>());
+    List<Gap> unwrittenGaps = new ArrayList<>();
+    long lastGroupOffset = 0;
     int gapOffset = -1;
     for (ByteBuffer input = ByteBuffer.wrap(bytes); input.position() < dataEnd; ) {
       int frameOffset = input.position();
@@ -115,12 +125,22 @@ public final class BatchLog implements Closeable {
         input.position(input.position() + 1);
         continue;
       }
-      content.batches().add(CODEC.decode(frame));
-      // One write holds several frames, and its sectors reach the disk in any order.
-      if (gapOffset >= 0 && !TornWrites.lacksSector(bytes, gapOffset, frameOffset)) {
-        content.gaps().add(new Gap(file, gapOffset, content.batches().getLast().id()));
+      StoredBatch stored = CODEC.decode(frame);
+      content.batches().add(new RecordBatch(stored.id(), stored.statementCount(), stored.records()));
+      lastGroupOffset = stored.groupOffset();
+      if (gapOffset >= 0) {
+        (TornWrites.lacksSector(bytes, gapOffset, frameOffset) ? unwrittenGaps : content.gaps())
+            .add(new Gap(file, gapOffset, stored.id()));
       }
       gapOffset = -1;
+    }
+    // The sectors of one write reach the disk in any order, but only the last write can be torn.
+    for (Gap gap : unwrittenGaps) {
+      if (gap.offset() < lastGroupOffset) {
+        content.gaps().add(gap);
+      } else {
+        LOGGER.warn("Ignoring an unfinished write at offset {} of {}", gap.offset(), file);
+      }
     }
     if (gapOffset >= 0 && Frames.isTorn(bytes, gapOffset)) {
       LOGGER.warn("Ignoring an unfinished write at offset {} of {}", gapOffset, file);
@@ -162,21 +182,27 @@ public final class BatchLog implements Closeable {
 
   /** Returns once every batch is on the disk. */
   public void appendBatches(List<RecordBatch> batches) throws IOException {
-    List<ByteBuffer> frames = new ArrayList<>();
-    long byteCount = 0;
-    for (RecordBatch batch : batches) {
-      frames.add(Frames.createFrame(CODEC.encode(batch)));
-      byteCount += frames.getLast().remaining();
-    }
+    ByteBuffer[] frames = createFrames(batches);
     // A slow allocation makes the segment grow rather than the statements wait.
-    if (position + byteCount > SEGMENT_SIZE && nextSegment.isDone()) {
+    if (position + countBytes(frames) > SEGMENT_SIZE && nextSegment.isDone()) {
       rollSegment();
+      frames = createFrames(batches);
     }
-    ByteBuffer[] buffers = frames.toArray(ByteBuffer[]::new);
-    for (long end = position + byteCount; position < end; ) {
-      position += channel.write(buffers);
+    for (long end = position + countBytes(frames); position < end; ) {
+      position += channel.write(frames);
     }
     openSegmentBatches.addAll(batches);
+  }
+
+  private ByteBuffer[] createFrames(List<RecordBatch> batches) {
+    return batches.stream()
+        .map(batch -> new StoredBatch(batch.id(), batch.statementCount(), batch.records(), position))
+        .map(stored -> Frames.createFrame(CODEC.encode(stored)))
+        .toArray(ByteBuffer[]::new);
+  }
+
+  private static long countBytes(ByteBuffer[] frames) {
+    return Arrays.stream(frames).mapToLong(ByteBuffer::remaining).sum();
   }
 
   /**

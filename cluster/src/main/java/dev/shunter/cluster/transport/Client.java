@@ -15,7 +15,7 @@ public final class Client implements AutoCloseable, Transport.Listener {
   private final Calls calls;
 
   public Client(@Nullable TlsFiles tls) throws IOException {
-    transport = new Transport("operator-" + UUID.randomUUID(), 0, tls, this);
+    transport = new Transport("operator-" + UUID.randomUUID(), 0, tls, null, this);
     calls = new Calls(transport);
   }
 

@@ -1,5 +1,6 @@
 package dev.shunter.cluster.transport;
 
+import java.util.Set;
 import dev.shunter.cluster.Member;
 import dev.shunter.cluster.TlsFiles;
 import dev.shunter.cluster.protocol.Message;
@@ -70,6 +71,7 @@ public final class Transport implements AutoCloseable {
   private final String localName;
   private final long processId;
   private final @Nullable TlsContexts tls;
+  private final @Nullable Set<Long> peerUserIds;
   private final Listener listener;
   private final EventLoopGroup group;
   private final EventLoop loop;
@@ -95,11 +97,13 @@ public final class Transport implements AutoCloseable {
   /** An outgoing connection attempt, which completes with the peer's {@link Hello}. */
   private record Dial(Member member, CompletableFuture<Void> result) {}
 
-  public Transport(String localName, long processId, @Nullable TlsFiles tlsFiles, Listener listener)
+  /** See {@link dev.shunter.cluster.ClusterOptions#peerUserIds}. */
+  public Transport(String localName, long processId, @Nullable TlsFiles tlsFiles, @Nullable Set<Long> peerUserIds, Listener listener)
       throws IOException {
     this.localName = localName;
     this.processId = processId;
     this.tls = tlsFiles == null ? null : TlsContexts.load(tlsFiles);
+    this.peerUserIds = tlsFiles == null ? peerUserIds : null;
     this.listener = listener;
     group =
         new MultiThreadIoEventLoopGroup(
@@ -260,7 +264,7 @@ public final class Transport implements AutoCloseable {
     return new ChannelInitializer<>() {
       @Override
       protected void initChannel(Channel channel) {
-        channel.config().setWriteBufferWaterMark(QUEUE_LIMITS);
+        channel.config().setWriteBufferWaterMark(QUEUE_LIMITS).setAutoRead(peerUserIds == null);
         channel
             .pipeline()
             .addLast(new IdleStateHandler(READ_TIMEOUT_SECONDS, KEEP_ALIVE_SECONDS, 0));
@@ -322,7 +326,34 @@ public final class Transport implements AutoCloseable {
 
     @Override
     public void channelActive(ChannelHandlerContext context) {
+      if (peerUserIds == null) {
+        startHandshake();
+      } else {
+        Set<Long> allowedIds = peerUserIds;
+        var local = (InetSocketAddress) channel.localAddress();
+        var remote = (InetSocketAddress) channel.remoteAddress();
+        Thread.startVirtualThread(() -> verifyPeerUser(local, remote, allowedIds));
+      }
+    }
+
+    /** Nothing is read or sent before this has succeeded. Blocks. */
+    private void verifyPeerUser(InetSocketAddress local, InetSocketAddress remote, Set<Long> allowedIds) {
+      try {
+        long userId = SocketOwners.findPeerUserId(local, remote);
+        if (!allowedIds.contains(userId)) {
+          throw new IOException(
+              "user id %d is not the planner's or root's; run as the planner's user, or set cluster.tls"
+                  .formatted(userId));
+        }
+        executeTask(this::startHandshake);
+      } catch (IOException e) {
+        executeTask(() -> channel.pipeline().fireExceptionCaught(e));
+      }
+    }
+
+    private void startHandshake() {
       writeFrame(MessageCodec.encodeMessage(new Hello(localName, true, processId), false));
+      channel.config().setAutoRead(true);
     }
 
     @Override

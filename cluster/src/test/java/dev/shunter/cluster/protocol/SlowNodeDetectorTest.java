@@ -27,7 +27,7 @@ class SlowNodeDetectorTest {
         latencyMillis * 1_000_000,
         null,
         Map.of(),
-        Map.of());
+        Map.of(), false);
   }
 
   private boolean isSlowAfter(long durationMillis, long latencyMillis, Status... peers) {

@@ -145,7 +145,7 @@ final class SimulatedNetwork {
         status.latencyNanos(),
         status.claim(),
         status.knownClaims(),
-        status.uptimesNanos());
+        status.uptimesNanos(), status.isDraining());
   }
 
   private Message applyBug(SimulatedNode sender, Message message) {

@@ -93,6 +93,23 @@ class BatchLogTest {
     }
   }
 
+  /** CORE20: a later group proves that the write of the zeroed sector had finished. */
+  @Test
+  void reportsAZeroedSectorBeforeTheLastGroup() throws IOException {
+    try (BatchLog log = openLog()) {
+      log.appendBatches(List.of(createBatch(0, 1000), createBatch(1, 1000)));
+      log.appendBatches(List.of(createBatch(2, 1000)));
+    }
+    byte[] content = Files.readAllBytes(getFirstSegment());
+    Arrays.fill(content, 0, 512, (byte) 0);
+    Files.write(getFirstSegment(), content);
+
+    try (BatchLog log = openLog()) {
+      assertThat(log.listGaps())
+          .containsExactly(new BatchLog.Gap(getFirstSegment(), 0, new BatchId(7, 1)));
+    }
+  }
+
   /** CORE2 */
   @Test
   void readsTheBatchesAfterADamagedOne() throws IOException {

@@ -1,5 +1,9 @@
 package dev.shunter.connector.lake.store;
 
+import static java.util.Objects.requireNonNull;
+import java.util.stream.Collectors;
+import java.util.Objects;
+import java.util.HashSet;
 import dev.shunter.core.connector.BackendUnavailableException;
 import dev.shunter.core.connector.Connector;
 import dev.shunter.core.error.SqlException;
@@ -42,6 +46,8 @@ public final class DirectoryStore implements ObjectStore {
   /** Each thread keeps a native buffer of the length of its longest read. */
   private static final int MAXIMUM_READ_LENGTH = 256 << 10;
 
+  private static final int MAXIMUM_REREAD_COUNT = 100;
+
   private final String backendName;
   private final Path root;
   private final FileSystemCalls calls;
@@ -63,6 +69,7 @@ public final class DirectoryStore implements ObjectStore {
   private List<StoredObject> walkDirectory(
       String prefix, boolean isRecursive, Runnable progressListener) {
     List<StoredObject> objects = new ArrayList<>();
+    Set<Path> changedDirectories = new HashSet<>();
     try {
       Files.walkFileTree(
           root.resolve(prefix),
@@ -95,7 +102,11 @@ public final class DirectoryStore implements ObjectStore {
             public FileVisitResult visitFileFailed(Path file, IOException failure)
                 throws IOException {
               switch (failure) {
-                case NoSuchFileException _ -> {}
+                case NoSuchFileException _ -> {
+                  if (!file.equals(root.resolve(prefix))) {
+                    changedDirectories.add(requireNonNull(file.getParent()));
+                  }
+                }
                 case AccessDeniedException _ when !file.equals(root) ->
                     objects.add(describeUnreadable(file, prefix, "permission denied"));
                 case FileSystemLoopException _ ->
@@ -105,6 +116,9 @@ public final class DirectoryStore implements ObjectStore {
               return FileVisitResult.CONTINUE;
             }
           });
+      for (Path directory : changedDirectories) {
+        addSuccessors(directory, objects, progressListener);
+      }
     } catch (IOException e) {
       throw new BackendUnavailableException(
           backendName, "cannot list " + root.resolve(prefix) + ": " + e, e);
@@ -112,6 +126,32 @@ public final class DirectoryStore implements ObjectStore {
     requireRoot();
     objects.sort(Comparator.comparing(StoredObject::path));
     return objects;
+  }
+
+  /**
+   * Adds the files of {@code directory} that {@code objects} lacks. One of them may have replaced a
+   * file that vanished after the directory was read.
+   */
+  private void addSuccessors(Path directory, List<StoredObject> objects, Runnable progressListener) {
+    Set<String> paths = objects.stream().map(StoredObject::path).collect(Collectors.toSet());
+    boolean hasMissedFile = true;
+    for (int round = 0; hasMissedFile && round < MAXIMUM_REREAD_COUNT; round++) {
+      hasMissedFile = false;
+      for (String name : Objects.requireNonNullElse(directory.toFile().list(), new String[0])) {
+        progressListener.run();
+        Path file = directory.resolve(name);
+        try {
+          if (paths.add(formatPath(file, false))
+              && Files.readAttributes(file, BasicFileAttributes.class) instanceof BasicFileAttributes attributes
+              && attributes.isRegularFile()) {
+            objects.add(describeFile(file, attributes));
+          }
+        } catch (IOException _) {
+          paths.remove(formatPath(file, false));
+          hasMissedFile = true;
+        }
+      }
+    }
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.shunter.connector.lake.store;
 
+import java.util.concurrent.FutureTask;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shunter.core.connector.BackendUnavailableException;
@@ -54,5 +55,29 @@ final class DirectoryStoreTest {
             store.readRange(
                 StoredObject.createImmutable("pipe", 1, ""), new ByteRange(0, 1), scope),
         Thread::startVirtualThread);
+  }
+
+  /** FILE31. The directory always holds a file, which can vanish before its attributes are read. */
+  @Test
+  void listsTheSuccessorOfAFileThatVanishesDuringTheListing(@TempDir Path root) throws Exception {
+    Files.createFile(root.resolve("0"));
+    FutureTask<Boolean> writer =
+        new FutureTask<>(
+            () -> {
+              for (int index = 0; index < 2000; index++) {
+                Files.createFile(root.resolve(Integer.toString(index + 1)));
+                Files.delete(root.resolve(Integer.toString(index)));
+                Thread.sleep(Duration.ofNanos(500_000));
+              }
+              return true;
+            });
+    Thread.ofPlatform().start(writer);
+    try (DirectoryStore store = new DirectoryStore("lake", root)) {
+      while (!writer.isDone()) {
+        assertThat(store.listObjects("", true)).anyMatch(object -> !object.isDirectory());
+      }
+    } finally {
+      writer.get();
+    }
   }
 }

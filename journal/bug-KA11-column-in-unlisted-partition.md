@@ -5,8 +5,9 @@ has. A wider type there is likewise late.
 
 **Cause.** A query of a large table lists only the partitions that it reads.
 
-**Fix.** Not applied. Nothing but a listing of the whole table shows such a file. That makes each look-up cost the whole table, and fails it
-with 40001 beside any steady writer (KA13), so tables that are served would stop being served. Changes in listed partitions, and vanished or
-narrowed columns, are detected (FILE5).
+**Attempt.** Nothing but a listing of the whole table shows such a file. One such listing per scan, outside the snapshot, made the test pass. It was reverted:
+a look-up of one of 200 local partitions with 100 files each took 411 ms instead of 60 (medians of 20, on a busy machine), and the cost grows with the table.
+It also breaks the documented rule that a query lists only the directories that it selects, which `SnapshotTest.listsOnlyMatchingPartitionsInEverySpelling` checks.
+No fix can keep that rule. Changes in listed partitions, and vanished or narrowed columns, are detected (FILE5).
 
 **Test.** `LayoutTest.noticesANewColumnInAnUnlistedPartition`, which is expected to fail.

@@ -1,9 +1,9 @@
 package dev.shunter.cluster;
 
 import com.sun.security.auth.module.UnixSystem;
-import java.util.Set;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,7 +17,11 @@ import org.jspecify.annotations.Nullable;
  *     null for all
  */
 public record ClusterOptions(
-    String nodeName, Path dataDirectory, List<Member> members, @Nullable TlsFiles tls, @Nullable Set<Long> peerUserIds) {
+    String nodeName,
+    Path dataDirectory,
+    List<Member> members,
+    @Nullable TlsFiles tls,
+    @Nullable Set<Long> peerUserIds) {
   public ClusterOptions {
     members = List.copyOf(members);
     List<String> names = members.stream().map(Member::name).toList();

@@ -1,11 +1,11 @@
 package dev.shunter.cluster;
 
-import dev.shunter.cluster.admin.ClusterAdmin;
-import java.io.IOException;
 import static dev.shunter.cluster.LocalCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.shunter.cluster.admin.ClusterAdmin;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;

@@ -30,10 +30,12 @@ class PeerUserTest {
     try (var cluster = new LocalCluster(directory, 2);
         var first =
             ClusterNode.start(
-                createOptions(cluster.getMembers(), 0, null).restrictToOwnUser(), new CountingMachine());
+                createOptions(cluster.getMembers(), 0, null).restrictToOwnUser(),
+                new CountingMachine());
         var _ =
             ClusterNode.start(
-                createOptions(cluster.getMembers(), 1, null).restrictToOwnUser(), new CountingMachine());
+                createOptions(cluster.getMembers(), 1, null).restrictToOwnUser(),
+                new CountingMachine());
         var admin = cluster.connectAdmin()) {
       assertThat(first.waitUntilReady(TIMEOUT)).isTrue();
       assertThat(admin.listMembers()).hasSize(2);
@@ -44,7 +46,8 @@ class PeerUserTest {
   void neitherAnswersNorGreetsAnotherUser() throws Exception {
     try (var cluster = new LocalCluster(directory, 2);
         var impostor =
-            new ServerSocket(cluster.getMembers().get(1).port(), 1, InetAddress.getLoopbackAddress());
+            new ServerSocket(
+                cluster.getMembers().get(1).port(), 1, InetAddress.getLoopbackAddress());
         var _ =
             ClusterNode.start(
                 createOptions(cluster.getMembers(), 0, Set.of(new UnixSystem().getUid() + 1)),

@@ -1,22 +1,22 @@
 package dev.shunter.cluster;
 
-import java.util.Arrays;
-import java.io.File;
-import java.util.concurrent.Executors;
-import java.util.Map;
-import org.junit.jupiter.api.Timeout;
 import static dev.shunter.cluster.LocalCluster.TIMEOUT;
 import static dev.shunter.cluster.LocalCluster.readDefinitionKeys;
 import static dev.shunter.cluster.LocalCluster.storeDefinition;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.File;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
+import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** The timeout also ends the shutdown of a node that has missed a snapshot. */
@@ -83,7 +83,8 @@ class SnapshotTransferTest {
 
   /** Lists names only, because Ratis deletes the files concurrently. */
   private static boolean hasClosedSegment(LocalCluster cluster, int index) {
-    File[] groups = cluster.getDataDirectory(index).resolve("raft").toFile().listFiles(File::isDirectory);
+    File[] groups =
+        cluster.getDataDirectory(index).resolve("raft").toFile().listFiles(File::isDirectory);
     return Arrays.stream(new File(groups[0], "current").list())
         .anyMatch(name -> name.matches("log_\\d+-\\d+"));
   }

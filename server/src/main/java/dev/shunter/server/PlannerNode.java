@@ -1,7 +1,7 @@
 package dev.shunter.server;
 
-import dev.shunter.cluster.ClusterOptions;
 import dev.shunter.cluster.ClusterNode;
+import dev.shunter.cluster.ClusterOptions;
 import dev.shunter.cluster.ExplorationBudget;
 import dev.shunter.cluster.TlsFiles;
 import dev.shunter.executor.ExecutorOptions;
@@ -174,7 +174,10 @@ public final class PlannerNode implements AutoCloseable {
     ClusterOptions options = ConfigurationLoader.createClusterOptions(root);
     // Without a users file, every local user is an administrator anyway.
     ClusterNode<Model> cluster =
-        own(ClusterNode.start(root.security().usersFile() == null ? options : options.restrictToOwnUser(), new ModelAdapter()));
+        own(
+            ClusterNode.start(
+                root.security().usersFile() == null ? options : options.restrictToOwnUser(),
+                new ModelAdapter()));
     BackendRegistry backends =
         own(new BackendRegistry(new SystemConnector(), new ModelSchemaFactStore(cluster)));
     QueryExecutor executor = new QueryExecutor(createExecutorOptions(root));

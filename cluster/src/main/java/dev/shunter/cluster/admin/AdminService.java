@@ -149,7 +149,8 @@ public final class AdminService<M> {
       }
       if (heartbeat.isDraining()) {
         throw new RefusedException(
-            "node %s was drained, and accepts no clients; restart it first".formatted(member.name()));
+            "node %s was drained, and accepts no clients; restart it first"
+                .formatted(member.name()));
       }
       Formats written =
           supervisor.getIncarnation().getReplica().getActiveState().control().formats();

@@ -51,7 +51,8 @@ public sealed interface Message {
       long latencyNanos,
       @Nullable ProcessClaim claim,
       Map<String, ProcessClaim> knownClaims,
-      Map<String, Long> uptimesNanos, boolean isDraining)
+      Map<String, Long> uptimesNanos,
+      boolean isDraining)
       implements Message {
     public Status {
       knownClaims = Objects.requireNonNullElse(knownClaims, Map.of());

@@ -380,7 +380,8 @@ public final class Replica<M> {
             slowNodeDetector.getLatencyNanos(),
             environment.getProcessRegistry().getLocalClaim(),
             environment.getProcessRegistry().getClaims(),
-            peers.collectUptimes(), isDraining));
+            peers.collectUptimes(),
+            isDraining));
   }
 
   private ReplicaStatus computeStatus() {

@@ -81,7 +81,8 @@ public final class Supervisor<M> implements Closeable, Transport.Listener {
     long processId = new SecureRandom().nextLong();
     processRegistry =
         new ProcessRegistry(options.nodeName(), processId, System.currentTimeMillis());
-    transport = new Transport(options.nodeName(), processId, options.tls(), options.peerUserIds(), this);
+    transport =
+        new Transport(options.nodeName(), processId, options.tls(), options.peerUserIds(), this);
     calls = new Calls(transport);
     List<String> names = configuredMembers.stream().map(Member::name).toList();
 

@@ -1,6 +1,5 @@
 package dev.shunter.cluster.storage;
 
-import java.util.Arrays;
 import dev.shunter.cluster.state.BatchId;
 import dev.shunter.cluster.state.BatchSet;
 import dev.shunter.cluster.state.Codec;
@@ -16,6 +15,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -70,7 +70,8 @@ public final class BatchLog implements Closeable {
    *
    * @param groupOffset where the write of this frame began, so all earlier bytes were on the disk
    */
-  private record StoredBatch(BatchId id, int statementCount, List<byte[]> records, long groupOffset) {}
+  private record StoredBatch(
+      BatchId id, int statementCount, List<byte[]> records, long groupOffset) {}
 
   private record SegmentContent(List<RecordBatch> batches, List<Gap> gaps) {}
 
@@ -126,7 +127,9 @@ public final class BatchLog implements Closeable {
         continue;
       }
       StoredBatch stored = CODEC.decode(frame);
-      content.batches().add(new RecordBatch(stored.id(), stored.statementCount(), stored.records()));
+      content
+          .batches()
+          .add(new RecordBatch(stored.id(), stored.statementCount(), stored.records()));
       lastGroupOffset = stored.groupOffset();
       if (gapOffset >= 0) {
         (TornWrites.lacksSector(bytes, gapOffset, frameOffset) ? unwrittenGaps : content.gaps())
@@ -196,7 +199,8 @@ public final class BatchLog implements Closeable {
 
   private ByteBuffer[] createFrames(List<RecordBatch> batches) {
     return batches.stream()
-        .map(batch -> new StoredBatch(batch.id(), batch.statementCount(), batch.records(), position))
+        .map(
+            batch -> new StoredBatch(batch.id(), batch.statementCount(), batch.records(), position))
         .map(stored -> Frames.createFrame(CODEC.encode(stored)))
         .toArray(ByteBuffer[]::new);
   }

@@ -21,11 +21,15 @@ final class SocketOwners {
 
   private SocketOwners() {}
 
-  /** Returns the id of the user whose socket at {@code remote} is connected to {@code local}. Blocks. */
+  /**
+   * Returns the id of the user whose socket at {@code remote} is connected to {@code local}.
+   * Blocks.
+   */
   static long findPeerUserId(InetSocketAddress local, InetSocketAddress remote) throws IOException {
     // The peer may not have accepted yet, and a table that changes during a read can omit a row.
     for (int attempt = 0; attempt < ATTEMPT_COUNT; attempt++) {
-      OptionalLong userId = Files.exists(IPV6_TABLE) ? searchTable(IPV6_TABLE, local, remote) : OptionalLong.empty();
+      OptionalLong userId =
+          Files.exists(IPV6_TABLE) ? searchTable(IPV6_TABLE, local, remote) : OptionalLong.empty();
       userId = userId.isPresent() ? userId : searchTable(IPV4_TABLE, local, remote);
       if (userId.isPresent()) {
         return userId.getAsLong();

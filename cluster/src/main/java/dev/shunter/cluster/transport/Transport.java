@@ -1,6 +1,5 @@
 package dev.shunter.cluster.transport;
 
-import java.util.Set;
 import dev.shunter.cluster.Member;
 import dev.shunter.cluster.TlsFiles;
 import dev.shunter.cluster.protocol.Message;
@@ -39,6 +38,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -98,7 +98,12 @@ public final class Transport implements AutoCloseable {
   private record Dial(Member member, CompletableFuture<Void> result) {}
 
   /** See {@link dev.shunter.cluster.ClusterOptions#peerUserIds}. */
-  public Transport(String localName, long processId, @Nullable TlsFiles tlsFiles, @Nullable Set<Long> peerUserIds, Listener listener)
+  public Transport(
+      String localName,
+      long processId,
+      @Nullable TlsFiles tlsFiles,
+      @Nullable Set<Long> peerUserIds,
+      Listener listener)
       throws IOException {
     this.localName = localName;
     this.processId = processId;
@@ -337,7 +342,8 @@ public final class Transport implements AutoCloseable {
     }
 
     /** Nothing is read or sent before this has succeeded. Blocks. */
-    private void verifyPeerUser(InetSocketAddress local, InetSocketAddress remote, Set<Long> allowedIds) {
+    private void verifyPeerUser(
+        InetSocketAddress local, InetSocketAddress remote, Set<Long> allowedIds) {
       try {
         long userId = SocketOwners.findPeerUserId(local, remote);
         if (!allowedIds.contains(userId)) {

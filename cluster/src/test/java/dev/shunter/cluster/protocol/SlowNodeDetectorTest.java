@@ -27,7 +27,8 @@ class SlowNodeDetectorTest {
         latencyMillis * 1_000_000,
         null,
         Map.of(),
-        Map.of(), false);
+        Map.of(),
+        false);
   }
 
   private boolean isSlowAfter(long durationMillis, long latencyMillis, Status... peers) {

@@ -145,7 +145,8 @@ final class SimulatedNetwork {
         status.latencyNanos(),
         status.claim(),
         status.knownClaims(),
-        status.uptimesNanos(), status.isDraining());
+        status.uptimesNanos(),
+        status.isDraining());
   }
 
   private Message applyBug(SimulatedNode sender, Message message) {

@@ -1,9 +1,7 @@
 package dev.shunter.connector.lake.store;
 
 import static java.util.Objects.requireNonNull;
-import java.util.stream.Collectors;
-import java.util.Objects;
-import java.util.HashSet;
+
 import dev.shunter.core.connector.BackendUnavailableException;
 import dev.shunter.core.connector.Connector;
 import dev.shunter.core.error.SqlException;
@@ -26,9 +24,12 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 
 /**
  * The files under a local directory. A version is a file's inode, modification time and change
@@ -132,7 +133,8 @@ public final class DirectoryStore implements ObjectStore {
    * Adds the files of {@code directory} that {@code objects} lacks. One of them may have replaced a
    * file that vanished after the directory was read.
    */
-  private void addSuccessors(Path directory, List<StoredObject> objects, Runnable progressListener) {
+  private void addSuccessors(
+      Path directory, List<StoredObject> objects, Runnable progressListener) {
     Set<String> paths = objects.stream().map(StoredObject::path).collect(Collectors.toSet());
     boolean hasMissedFile = true;
     for (int round = 0; hasMissedFile && round < MAXIMUM_REREAD_COUNT; round++) {
@@ -142,7 +144,8 @@ public final class DirectoryStore implements ObjectStore {
         Path file = directory.resolve(name);
         try {
           if (paths.add(formatPath(file, false))
-              && Files.readAttributes(file, BasicFileAttributes.class) instanceof BasicFileAttributes attributes
+              && Files.readAttributes(file, BasicFileAttributes.class)
+                  instanceof BasicFileAttributes attributes
               && attributes.isRegularFile()) {
             objects.add(describeFile(file, attributes));
           }

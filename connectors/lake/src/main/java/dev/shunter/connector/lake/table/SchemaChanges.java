@@ -90,7 +90,8 @@ final class SchemaChanges {
     Set<StoredObject> oldObjects = unreadableObjects.getOrDefault(prefix, Set.of());
     if (Maps.filterValues(restoredFiles, summary -> summary.failure() != null).keySet().stream()
         .map(DataFile::object)
-        .anyMatch(object -> !oldObjects.contains(object) || unfinishedFiles.canHaveWriter(object))) {
+        .anyMatch(
+            object -> !oldObjects.contains(object) || unfinishedFiles.canHaveWriter(object))) {
       for (DefiningFile entry : definingFiles.getOrDefault(prefix, Map.of()).values()) {
         if (!filesByPath.containsKey(entry.file().object().path())) {
           restoredFiles.putIfAbsent(entry.file(), entry.summary());

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.within;
 import dev.shunter.executor.queue.SimulatedSite.Query;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
+import dev.shunter.testing.KnownBug;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -84,7 +85,7 @@ class SiteQueueTest {
 
   /** KC9: a pool whose connections are all busy is a closed loop, which cannot overload a site. */
   @ParameterizedTest
-  @ValueSource(ints = {100, 300, 600})
+  @ValueSource(ints = {100, 300, 600, 2000})
   void exhaustedPoolIsServedAtTheSiteCapacity(int connectionCount) {
     site.openPool("pool", connectionCount);
     runLookups(20, 2);
@@ -157,6 +158,13 @@ class SiteQueueTest {
         .isPositive();
   }
 
+  /** A full pool looks like a closed loop, so the queries wait in the client. */
+  @Test
+  @KnownBug(id = "KC9", symptom = "queries answered within 1 s")
+  void overloadBehindAFullPoolKeepsTheGoodput() {
+    overloadKeepsTheGoodputAndEndsAtOnce(300);
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {3500, 5000})
   void overloadKeepsTheGoodputAndEndsAtOnce(int connectionCount) {
@@ -172,6 +180,7 @@ class SiteQueueTest {
                             && query.arrivalMillis < 65_000
                             && query.latencyMillis < 1000)
                 .count())
+        .as("queries answered within 1 s")
         .isGreaterThan((long) (0.9 * 60 * CAPACITY));
     assertThat(site.getP99Millis(query -> query.arrivalMillis > 67_000))
         .isLessThan(3 * LOOKUP_MILLIS);

@@ -128,6 +128,9 @@ class RaceSimulationTest {
 
     runMix(10);
     assertThat(queries).allMatch(SimulatedQuery::hasEndedAllRuns);
+    assertThat(queries.stream().filter(query -> query.wasIncumbentSuspended).count())
+        .as("suspended incumbents without a stall")
+        .isZero();
     assertThat(computeRegret(queries)).as("regret").isLessThan(1.5);
     assertThat(countPlanChanges() - changeCount).as("plan changes").isLessThanOrEqualTo(2);
     assertThat(computeBusyShare(queries, Role.EXPERIMENT)).as("experiments").isLessThan(0.02);

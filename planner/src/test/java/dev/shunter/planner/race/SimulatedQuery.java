@@ -26,8 +26,13 @@ final class SimulatedQuery implements RaceDriver {
   final long startNanos;
   Run winner;
   long latencyNanos;
+
+  /** Whether the incumbent was deferred, or cancelled before the query had its answer. */
+  boolean wasIncumbentSuspended;
+
   private final Simulation simulation;
   private final Race race;
+  private final boolean isVolatile;
   private final Function<String, SiteQueue> queues;
   private final Map<Run, SimulatedAttempt> attempts = new HashMap<>();
   private final Map<Run, Result> results = new HashMap<>();
@@ -45,9 +50,11 @@ final class SimulatedQuery implements RaceDriver {
     this.text = text;
     this.decision = decision;
     startNanos = simulation.loop.getNanoTime();
-    race = new Race(decision, !PlanProperties.isVolatile(decision.plan().getRoot()), limits, this);
+    isVolatile = PlanProperties.isVolatile(decision.plan().getRoot());
+    race = new Race(decision, !isVolatile, limits, this);
     assertThat(race.getIncumbent().getPlan()).isSameAs(decision.plan());
     if (race.deferIncumbent()) {
+      wasIncumbentSuspended = true;
       scheduleEvent(0, () -> {});
     } else {
       startAttempt(race.getIncumbent());
@@ -86,6 +93,11 @@ final class SimulatedQuery implements RaceDriver {
 
   @Override
   public void startRun(Run run) {
+    assertThat(isVolatile).as("a volatile query has a second run").isFalse();
+    if (run.getRole() == Role.INCUMBENT) {
+      assertThat(winner).as("the answer before the incumbent restarts").isNull();
+      assertThat(run.getPlan()).as("the restarted plan").isSameAs(decision.plan());
+    }
     assertThat(attempts.keySet())
         .as("at most one incumbent and one challenger run")
         .allMatch(
@@ -103,9 +115,12 @@ final class SimulatedQuery implements RaceDriver {
 
   @Override
   public void cancelRun(Run run) {
-    assertThat(run.getRole() != Role.INCUMBENT || winner != null || hasRunningHedge())
-        .as("only a complete answer or a running hedge ends the incumbent")
-        .isTrue();
+    if (run.getRole() == Role.INCUMBENT && winner == null) {
+      assertThat(hasRunningHedge())
+          .as("only a complete answer or a running hedge ends the incumbent")
+          .isTrue();
+      wasIncumbentSuspended = true;
+    }
     scheduleEvent(MESSAGE_NANOS, attempts.get(run)::cancelAttempt);
   }
 
@@ -146,7 +161,7 @@ final class SimulatedQuery implements RaceDriver {
 
   private boolean hasRunningHedge() {
     return attempts.keySet().stream()
-        .anyMatch(run -> run.getRole() == Role.HEDGE && !results.containsKey(run));
+        .anyMatch(run -> run.getRole() == Role.HEDGE && !run.isCancelled && !results.containsKey(run));
   }
 
   private SimulatedAttempt startAttempt(Run run) {
@@ -178,6 +193,9 @@ final class SimulatedQuery implements RaceDriver {
         delayNanos,
         () -> {
           event.run();
+          assertThat(winner != null || attempts.isEmpty() || !hasEndedAllRuns())
+              .as("a query has its answer or a run")
+              .isTrue();
           double dueNanos = race.getTimerDelayNanos(startNanos);
           if (dueNanos != scheduledTimerNanos && Double.isFinite(dueNanos)) {
             scheduleEvent(race.getTimerDelayNanos(getNanoTime()), race::handleTimer);

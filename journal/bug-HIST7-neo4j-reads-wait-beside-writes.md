@@ -28,5 +28,7 @@ Reserving only the fastest run's duration for each left 4 of 1,122 reads at up t
 
 **Result and cost.** In the first case no read took over 5.5 s, and 195 of 1,074 got 40001. After a restart, 7 of 277 reports still got 40001,
 so KC3's case, which allows no error, does not pass. These are single runs on a busy machine.
+The first 48 concurrent reads after a start took up to 14 s, and later ones 7 s. In 2 of 8 starts on a busy machine, one of the first got 53000 or the timeout of 20 s;
+`Neo4jWriterTest` runs them as an expected failure, and then repeats them without that marker.
 
 **Tests.** `Neo4jWriterTest`, `Neo4jSnapshotTest.repeatsAShortReadThirtyTimesBeyondTheTimeBudget`, `SiteQueueTest.lendsALongSlotDuringTheWait`.

@@ -30,8 +30,8 @@ class SplitBrainTest {
       cluster.startAndWait(0, 1, 2, 3, 4);
       cluster.stopNode(3);
       cluster.stopNode(4);
-      admin.removeMember("node3");
-      admin.removeMember("node4");
+      removeMember(admin, "node3");
+      removeMember(admin, "node4");
       cluster.commitRecords(2, 20);
 
       cluster.partitionNodes(Set.of(0, 1));

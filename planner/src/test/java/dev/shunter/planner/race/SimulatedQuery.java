@@ -161,7 +161,8 @@ final class SimulatedQuery implements RaceDriver {
 
   private boolean hasRunningHedge() {
     return attempts.keySet().stream()
-        .anyMatch(run -> run.getRole() == Role.HEDGE && !run.isCancelled && !results.containsKey(run));
+        .anyMatch(
+            run -> run.getRole() == Role.HEDGE && !run.isCancelled && !results.containsKey(run));
   }
 
   private SimulatedAttempt startAttempt(Run run) {

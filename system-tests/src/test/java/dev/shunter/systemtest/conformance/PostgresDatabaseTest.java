@@ -4,6 +4,7 @@ import static dev.shunter.systemtest.support.Conditions.waitUntil;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.connector.BackendSession;
@@ -295,13 +296,7 @@ final class PostgresDatabaseTest {
   void letsTheServerEndAnAbandonedTransaction(boolean isUsedAgain) throws Exception {
     try (ConnectorHarness harness = server.createHarness(Map.of()).discoverTables()) {
       BoundFragment scan = harness.prepareQuery("SELECT id FROM words");
-      try (BackendSession session =
-          harness
-              .getConnector()
-              .openSession(
-                  new SessionOptions(true, 1, System.nanoTime() + MILLISECONDS.toNanos(700)))) {
-        scan.readRows(session);
-        assertThat(countTransactions()).isPositive();
+      try (BackendSession session = openTransactionWithShortTimeout(harness, scan)) {
         waitUntil("the transaction ends", TIMEOUT, () -> countTransactions() == 0);
         if (isUsedAgain) {
           assertThatThrownBy(() -> scan.readRows(session)).isInstanceOf(SqlException.class);
@@ -403,6 +398,27 @@ final class PostgresDatabaseTest {
   private static List<String> readOnce(ConnectorHarness harness, BoundFragment fragment) {
     try (BackendSession session = harness.openSession(false, 1)) {
       return fragment.readRows(session);
+    }
+  }
+
+  /**
+   * Returns a session whose transaction was open after {@code scan}. If the deadline passes before
+   * that is observed, another session gets twice the timeout.
+   */
+  private static BackendSession openTransactionWithShortTimeout(
+      ConnectorHarness harness, BoundFragment scan) throws SQLException {
+    for (long timeoutMillis = 700; ; timeoutMillis *= 2) {
+      long deadlineNanos = System.nanoTime() + MILLISECONDS.toNanos(timeoutMillis);
+      BackendSession session =
+          harness.getConnector().openSession(new SessionOptions(true, 1, deadlineNanos));
+      Throwable failure = catchThrowable(() -> scan.readRows(session));
+      if (failure == null && countTransactions() > 0) {
+        return session;
+      }
+      session.close();
+      if (System.nanoTime() - deadlineNanos < 0 || 2 * timeoutMillis > TIMEOUT.toMillis()) {
+        throw new AssertionError("no transaction is open after the scan", failure);
+      }
     }
   }
 

@@ -46,8 +46,11 @@ class FaultHistoryTest {
             .redirectErrorStream(true)
             .start();
     String output = process.inputReader(UTF_8).readAllAsString();
-    process.waitFor();
+    int exitCode = process.waitFor();
     System.out.println(output);
+    if (output.contains(WAIT_CHECK) && listFailedChecks(output).isEmpty()) {
+      assertThat(exitCode).as("the exit code after all checks have passed").isZero();
+    }
     return output;
   }
 

@@ -14,6 +14,7 @@ import dev.shunter.systemtest.support.SharedFixtures;
 import dev.shunter.testing.KnownBug;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ExecutorService;
@@ -26,10 +27,14 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
 import org.neo4j.driver.Driver;
 
 /** HIST7, KC3, KA20: reads that never fit between two commits must end, and must end promptly. */
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class Neo4jWriterTest {
   private static final int ITEM_COUNT = 60_000;
   private static final int CLIENT_COUNT = 48;
@@ -68,17 +73,20 @@ class Neo4jWriterTest {
     assertThat(writer.cancel(false)).as("the writer was still running").isTrue();
   }
 
+  /** The first concurrent queries take twice as long as later ones, and can exceed the timeout. */
   @Test
+  @Order(1)
+  @KnownBug(id = "KC3", symptom = "^[^\\n]*\\[the errors of cold servers]", isIntermittent = true)
+  void firstQueriesBesideAFastWriterAnswerOrGetASerializationFailure() throws Exception {
+    List<String> failures = listUnexpectedOutcomes();
+    assertThat(failures).allMatch(outcome -> outcome.matches("(?s)(53000|57014) .*"));
+    assertThat(failures).as("the errors of cold servers").isEmpty();
+  }
+
+  @Test
+  @Order(2)
   void queriesBesideAFastWriterAnswerOrGetASerializationFailure() throws Exception {
-    try (ExecutorService clients = Executors.newVirtualThreadPerTaskExecutor()) {
-      List<Future<String>> outcomes =
-          IntStream.rangeClosed(1, CLIENT_COUNT)
-              .mapToObj(id -> clients.submit(() -> runSum(id)))
-              .toList();
-      for (int id = 1; id <= CLIENT_COUNT; id++) {
-        assertThat(outcomes.get(id - 1).get()).isIn(formatSum(id), "40001");
-      }
-    }
+    assertThat(listUnexpectedOutcomes()).isEmpty();
   }
 
   /** Also KA21, and what is left of KC3 and KC6. A pause of the writer lets the read succeed. */
@@ -88,17 +96,36 @@ class Neo4jWriterTest {
     assertThat(runSum(1)).isEqualTo(formatSum(1));
   }
 
+  /** Runs one query per client at once, and returns the outcomes other than its sum and 40001. */
+  private static List<String> listUnexpectedOutcomes() throws Exception {
+    try (ExecutorService clients = Executors.newVirtualThreadPerTaskExecutor()) {
+      List<Future<String>> outcomes =
+          IntStream.rangeClosed(1, CLIENT_COUNT)
+              .mapToObj(id -> clients.submit(() -> runSum(id)))
+              .toList();
+      List<String> unexpectedOutcomes = new ArrayList<>();
+      for (int id = 1; id <= CLIENT_COUNT; id++) {
+        String outcome = outcomes.get(id - 1).get();
+        if (!outcome.equals(formatSum(id)) && !outcome.equals("40001")) {
+          unexpectedOutcomes.add(outcome);
+        }
+      }
+      return unexpectedOutcomes;
+    }
+  }
+
   private static String formatSum(int excludedId) {
     return Long.toString((long) ITEM_COUNT * (ITEM_COUNT + 1) / 2 - excludedId);
   }
 
-  /** Returns the sum, or the SQLSTATE. */
+  /** Returns the sum, 40001, or the SQLSTATE and message of another error. */
   private static String runSum(int excludedId) {
     try (Connection connection = SharedFixtures.openConnection(sandbox, 0)) {
       Sql.executeStatement(connection, "SET statement_timeout = '20s'");
       return Queries.readValue(connection, SUM + excludedId);
     } catch (SQLException exception) {
-      return exception.getSQLState();
+      String state = exception.getSQLState();
+      return state.equals("40001") ? state : state + " " + exception.getMessage();
     }
   }
 }

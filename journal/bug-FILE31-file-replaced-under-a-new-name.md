@@ -8,8 +8,6 @@
 
 **Fix.** While any file is unreadable, the files that defined the columns keep doing so, also after their removal. The case then gave 2,015 right answers of 2,015.
 
-On a busy machine, 2 of 1,346 queries still got HV000. A listing can miss both files, if the listed one vanishes before its attributes are read. That directory is then read again.
-
 **Cost.** See [FILE32](bug-FILE32-old-damaged-file.md), which limits this to new files.
 
-**Test.** `ConcurrentWriterTest.keepsTheColumnsOfARemovedFileWhileItsSuccessorIsUnreadable`, `DirectoryStoreTest.listsTheSuccessorOfAFileThatVanishesDuringTheListing`.
+**Test.** `ConcurrentWriterTest.keepsTheColumnsOfARemovedFileWhileItsSuccessorIsUnreadable`.

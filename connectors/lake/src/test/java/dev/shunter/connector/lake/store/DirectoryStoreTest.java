@@ -57,7 +57,7 @@ final class DirectoryStoreTest {
         Thread::startVirtualThread);
   }
 
-  /** FILE31. The directory always holds a file, which can vanish before its attributes are read. */
+  /** FILE33. The directory always holds a file, which can vanish before its attributes are read. */
   @Test
   void listsTheSuccessorOfAFileThatVanishesDuringTheListing(@TempDir Path root) throws Exception {
     Files.createFile(root.resolve("0"));

@@ -232,8 +232,11 @@ final class ClickHouseClusterTest {
     try (ConnectorHarness own = createHarness("default")) {
       assertThat(own.readRows("SELECT sum(v) FROM d2")).containsExactly("2");
       servers.get(1).getProcess().signalTree("STOP");
-      assertThat(CompletableFuture.supplyAsync(() -> catchThrowable(() -> own.readRows("SELECT sum(v) FROM d2"))))
-          .succeedsWithin(20, TimeUnit.SECONDS).isInstanceOf(BackendUnavailableException.class);
+      assertThat(
+              CompletableFuture.supplyAsync(
+                  () -> catchThrowable(() -> own.readRows("SELECT sum(v) FROM d2"))))
+          .succeedsWithin(20, TimeUnit.SECONDS)
+          .isInstanceOf(BackendUnavailableException.class);
       assertThat(own.readRows("SELECT sum(v) FROM t")).containsExactly("1");
     } finally {
       stopServers();
@@ -246,15 +249,27 @@ final class ClickHouseClusterTest {
     executeOnAll("INSERT INTO @.t VALUES (1, 1)");
     executeOn(0, "CREATE VIEW @.slow (v Int32) AS SELECT v FROM @.d WHERE NOT sleepEachRow(3)");
     try (ConnectorHarness own = createHarness("default")) {
-      CompletableFuture<Throwable> failure = CompletableFuture.supplyAsync(() -> catchThrowable(() -> own.readRows("SELECT sum(v) FROM slow")));
-      while (!failure.isDone() && servers.get(1).executeStatement("SELECT count() FROM system.processes WHERE query_id <> queryID() AND query LIKE '%sleepEachRow%'").equals("0\n")) {
+      CompletableFuture<Throwable> failure =
+          CompletableFuture.supplyAsync(
+              () -> catchThrowable(() -> own.readRows("SELECT sum(v) FROM slow")));
+      while (!failure.isDone()
+          && servers
+              .get(1)
+              .executeStatement(
+                  "SELECT count() FROM system.processes WHERE query_id <> queryID() AND query LIKE '%sleepEachRow%'")
+              .equals("0\n")) {
         Thread.sleep(10);
       }
       servers.get(1).getProcess().signalTree("STOP");
-      // On a busy machine, the statement can end before the signal, or the other replica can respond too late.
-      assertThat(failure.get(40, TimeUnit.SECONDS)).satisfiesAnyOf(
-          thrown -> assertThat(thrown).isNull(),
-          thrown -> assertThat(thrown).isInstanceOfAny(SnapshotChangedException.class, BackendUnavailableException.class));
+      // On a busy machine, the statement can end before the signal, or the other replica can
+      // respond too late.
+      assertThat(failure.get(40, TimeUnit.SECONDS))
+          .satisfiesAnyOf(
+              thrown -> assertThat(thrown).isNull(),
+              thrown ->
+                  assertThat(thrown)
+                      .isInstanceOfAny(
+                          SnapshotChangedException.class, BackendUnavailableException.class));
     } finally {
       stopServers();
     }
@@ -400,7 +415,8 @@ final class ClickHouseClusterTest {
     try (ConnectorHarness own = createHarness("default")) {
       servers.get(1).getProcess().kill();
       String query = "SELECT count(*) FROM mixed WHERE v IN (1, NULL)";
-      assertThatThrownBy(() -> own.readRows(query)).hasMessageContaining("has changed");
+      assertThatThrownBy(() -> own.readRows(query))
+          .hasFieldOrPropertyWithValue("state", SqlState.SERIALIZATION_FAILURE);
       assertThat(readAfterDiscovery(own, query)).containsExactly("100");
     }
   }

@@ -185,8 +185,10 @@ final class ClickHouseSession implements BackendSession {
 
   private void expectSources(List<FilteredScan> scans) {
     streamSources(scans).forEach(access -> snapshot.expectSource(access.source()));
-    if (readsShards(scans)) {
-      runner.preferKill();
+    for (SourceAccess access : streamSources(scans).toList()) {
+      if (access.source() instanceof Source.ShardLayouts shards) {
+        runner.watchShards(shards.probe());
+      }
     }
     for (FilteredScan filteredScan : scans) {
       Scan scan = filteredScan.scan();

@@ -4,6 +4,7 @@ import static dev.shunter.connector.clickhouse.format.Quoting.quoteText;
 
 import dev.shunter.connector.clickhouse.http.ClickHouseClient;
 import dev.shunter.connector.clickhouse.http.ServerSettings;
+import dev.shunter.connector.clickhouse.http.ShardProbe;
 import dev.shunter.connector.clickhouse.snapshot.Source;
 import dev.shunter.connector.clickhouse.snapshot.Source.Definition.Aspect;
 import dev.shunter.connector.sql.RowCollector.Row;
@@ -13,16 +14,19 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
  * The tables that a Distributed table reads, as its shards define them.
  *
  * @param isReplicaChoiceRandom whether consecutive statements reach different replicas of a shard
+ * @param replicas those that answered; empty if they are unknown
  * @param ignoredSettings those that a shard's user may not change, although statements need it
  */
 record ShardTables(
     List<TableDefinition> definitions,
+    Set<String> replicas,
     boolean isReplicaChoiceRandom,
     Set<String> ignoredSettings,
     ShardJoin join) {
@@ -70,11 +74,14 @@ record ShardTables(
       rows.addAll(client.queryTexts(query, TableDefinition.COLUMN_COUNT + 1));
       responseListener.run();
     }
-    long replicaCount =
-        rows.stream().map(row -> row.getString(TableDefinition.COLUMN_COUNT)).distinct().count();
+    Set<String> replicas =
+        rows.stream()
+            .map(row -> row.getString(TableDefinition.COLUMN_COUNT))
+            .collect(Collectors.toUnmodifiableSet());
     return new ShardTables(
         rows.stream().map(TableDefinition::parseRow).distinct().toList(),
-        replicaCount * readingCount > rows.size(),
+        replicas,
+        replicas.size() * readingCount > rows.size(),
         Set.copyOf(ignoredSettings),
         join);
   }
@@ -112,7 +119,19 @@ record ShardTables(
    * Returns the assumption that the shards keep their engines, keys and indexes, and ignore no
    * other setting.
    */
-  Source.ShardLayouts createSource(TableDefinition distributed, ServerSettings settings) {
+  Source.ShardLayouts createSource(
+      TableDefinition distributed, ServerSettings settings, boolean mayHaveReplicas) {
+    ShardProbe probe =
+        new ShardProbe(
+            distributed.listEngineArguments().getFirst(),
+            "SELECT %s FROM %s%s"
+                .formatted(
+                    Source.ScannedParts.REPLICA,
+                    join.formatFromClause(
+                        distributed, formatTableQuery(distributed, "name"), settings),
+                    settings.getOverrideClause()),
+            settings.isReplicaChoiceStable() ? replicas : Set.of(),
+            mayHaveReplicas);
     String query =
         "%s UNION ALL SELECT name, name FROM (%s)"
             .formatted(
@@ -125,7 +144,8 @@ record ShardTables(
         Source.Assumption.createFingerprint(
             Stream.concat(
                 definitions.stream().map(table -> table.createSource(Aspect.LAYOUT).fingerprint()),
-                ignoredSettings.stream())));
+                ignoredSettings.stream())),
+        probe);
   }
 
   /** The configured server would fold {@code currentDatabase()} itself. */

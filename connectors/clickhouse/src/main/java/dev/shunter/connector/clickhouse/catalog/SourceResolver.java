@@ -42,6 +42,7 @@ final class SourceResolver {
   private final ClickHouseClient client;
   private final Declarations declarations;
   private final TableResolver tables;
+  private final Map<String, Boolean> mayHaveReplicasByQuery = new HashMap<>();
   private final Map<String, Boolean> isAllowedByQuery = new HashMap<>();
   private final Map<TableName, List<String>> policiesByTable = new HashMap<>();
   private final Map<TableName, Boolean> hasUnlistedDependencyByName = new HashMap<>();
@@ -156,7 +157,8 @@ final class SourceResolver {
     String query =
         "SELECT '' FROM system.clusters WHERE cluster = %s HAVING max(replica_num) = 1"
             .formatted(quoteText(distributed.listEngineArguments().getFirst()));
-    return client.queryTextsIfGranted(query, 1).isEmpty();
+    return mayHaveReplicasByQuery.computeIfAbsent(
+        query, _ -> client.queryTextsIfGranted(query, 1).isEmpty());
   }
 
   /** Returns the source that is read by {@code name}, and whose rows {@code storage} holds. */
@@ -336,7 +338,10 @@ final class SourceResolver {
       }
       if (relation.engine().equals("Distributed")) {
         addSource(
-            tables.readShardTables(relation).createSource(relation, client.getSettings()), route);
+            tables
+                .readShardTables(relation)
+                .createSource(relation, client.getSettings(), mayHaveReplicas(relation)),
+            route);
         return;
       }
       if (relation.engine().equals("Merge")) {

@@ -117,6 +117,7 @@ final class TableResolver {
           instanceof TableDefinition localShard) {
         return new ShardTables(
             List.of(localShard),
+            Set.of(),
             !client.getSettings().isReplicaChoiceStable(),
             Set.of(),
             ShardJoin.listCandidates(client.getSettings()).getFirst());

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** The connections to one ClickHouse server, and the settings that it needs. Thread-safe. */
@@ -34,6 +35,7 @@ public final class ClickHouseClient implements AutoCloseable {
   private final String queryIdPrefix = "shunter-" + UUID.randomUUID() + "-";
   private final QueryKiller killer = new QueryKiller(this);
   private final DropDetector dropDetector = new DropDetector(this);
+  private final Map<String, ShardMonitor> monitorsByCluster = new ConcurrentHashMap<>();
   private final AtomicLong queryCount = new AtomicLong();
   private volatile ServerSettings settings = ServerSettings.UNKNOWN;
   private volatile boolean canKillQueries;
@@ -158,6 +160,10 @@ public final class ClickHouseClient implements AutoCloseable {
 
   DropDetector getDropDetector() {
     return dropDetector;
+  }
+
+  ShardMonitor getShardMonitor(String cluster) {
+    return monitorsByCluster.computeIfAbsent(cluster, _ -> new ShardMonitor(this));
   }
 
   QueryKiller getKiller() {

@@ -19,13 +19,17 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.math.BigDecimal;
 import java.net.SocketTimeoutException;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.Lock;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Runs the queries of one session on a bounded number of connections, and cancels them. */
@@ -51,6 +55,8 @@ public final class QueryRunner {
   private final Map<HttpConnection, String> runningQueryIds = new HashMap<>(2);
 
   private final CompletableFuture<Boolean> cancellation = new CompletableFuture<>();
+  private final Set<String> watchedClusters = ConcurrentHashMap.newKeySet();
+  private volatile Supplier<SqlException> cancellationError = QueryRunner::createUserCancellation;
   private volatile boolean isCancelled;
   private volatile boolean isKillPreferred;
   private final AtomicInteger dropCount = new AtomicInteger();
@@ -148,16 +154,32 @@ public final class QueryRunner {
   }
 
   /**
-   * Lets an aborted statement run until the {@link QueryKiller} ends it, so that a short one ends
-   * by itself. A cancellation resets the connections to shards, which can end clickhouse-local.
+   * Cancels the session if a shard stops responding. Also lets an aborted statement run until the
+   * {@link QueryKiller} ends it, so that a short one ends by itself. A cancellation resets the
+   * connections to shards, which can end clickhouse-local.
    */
-  public void preferKill() {
+  public void watchShards(ShardProbe probe) {
     isKillPreferred = client.canKillQueries();
+    if (watchedClusters.add(probe.cluster())) {
+      client.getShardMonitor(probe.cluster()).watchSession(this, probe);
+    }
+  }
+
+  /** Returns whether the session is past its deadline, or is cancelled within {@code timeout}. */
+  boolean waitForEnd(Duration timeout) {
+    return System.nanoTime() - deadlineNanos > 0
+        || cancellation.copy().completeOnTimeout(false, timeout.toMillis(), MILLISECONDS).join();
   }
 
   /** Aborts running and future queries without blocking. */
-  public synchronized void cancel() {
+  public void cancel() {
+    cancel(QueryRunner::createUserCancellation);
+  }
+
+  /** As {@link #cancel()}, but the queries throw {@code error}. */
+  synchronized void cancel(Supplier<SqlException> error) {
     if (!isCancelled) {
+      cancellationError = error;
       isCancelled = true;
       cancellation.complete(true);
       runningQueryIds.forEach(this::abortQuery);
@@ -338,7 +360,11 @@ public final class QueryRunner {
     notifyAll();
   }
 
-  private static SqlException createCancelled() {
+  private SqlException createCancelled() {
+    return cancellationError.get();
+  }
+
+  private static SqlException createUserCancellation() {
     return new SqlException(SqlState.QUERY_CANCELED, "the backend statement was cancelled");
   }
 }

@@ -5,6 +5,7 @@ import static dev.shunter.connector.clickhouse.format.Quoting.quoteText;
 import static dev.shunter.connector.clickhouse.format.Quoting.quoteTexts;
 
 import dev.shunter.connector.clickhouse.format.Quoting;
+import dev.shunter.connector.clickhouse.http.ShardProbe;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -197,7 +198,8 @@ public sealed interface Source {
    * @param fromClause has a row of {@code system.tables} for each shard, and one for each setting
    *     that it ignores
    */
-  record ShardLayouts(TableName name, String fromClause, String fingerprint) implements Assumption {
+  record ShardLayouts(TableName name, String fromClause, String fingerprint, ShardProbe probe)
+      implements Assumption {
     @Override
     public String formatTokenQuery(Stream<String> rowKeys) {
       return "'', _layout, '', toInt64(0) FROM " + fromClause;

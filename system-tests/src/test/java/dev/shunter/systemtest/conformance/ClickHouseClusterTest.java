@@ -256,14 +256,14 @@ final class ClickHouseClusterTest {
           && servers
               .get(1)
               .executeStatement(
-                  "SELECT count() FROM system.processes WHERE query_id <> queryID() AND query LIKE '%sleepEachRow%'")
+                  "SELECT count() FROM system.processes WHERE NOT is_initial_query AND query LIKE '%sleepEachRow%'")
               .equals("0\n")) {
         Thread.sleep(10);
       }
       servers.get(1).getProcess().signalTree("STOP");
       // On a busy machine, the statement can end before the signal, or the other replica can
       // respond too late.
-      assertThat(failure.get(40, TimeUnit.SECONDS))
+      assertThat(failure.get(25, TimeUnit.SECONDS))
           .satisfiesAnyOf(
               thrown -> assertThat(thrown).isNull(),
               thrown ->

@@ -104,7 +104,7 @@ final class ClickHouseDerivedRelationTest extends ClickHouseFixture {
     servesADistributedTableWithoutHashJoinsInTheProfile("read_only_direct_join");
   }
 
-  /** REL20. */
+  /** REL20, and REL29: the setting also applies to the views below. */
   @Test
   void refusesAViewThatCanSkipShardsForAReadOnlyUser() throws Exception {
     String query =
@@ -114,12 +114,14 @@ final class ClickHouseDerivedRelationTest extends ClickHouseFixture {
         "CREATE VIEW @.complete" + query + "0",
         "CREATE VIEW @.skipping" + query + "1",
         "CREATE TABLE @.d AS @.t ENGINE = Distributed(local_shards, @, t)",
+        "CREATE VIEW @.called AS SELECT id FROM cluster(local_shards, @, t)",
+        "CREATE VIEW @.skipping_view AS SELECT id FROM (SELECT id FROM @.called SETTINGS skip_unavailable_shards = 1)",
         "CREATE VIEW @.skipping_table AS SELECT id FROM @.d SETTINGS skip_unavailable_shards = 1");
     try (ConnectorHarness own = createHarness(Map.of("user", "read_only"))) {
       assertThat(own.getConnector().discoverRelations(RelationFilter.ALL).unservedRelations())
           .allMatch(relation -> relation.toString().contains("enables skip_unavailable_shards"))
           .extracting(UnservedRelation::name)
-          .containsExactly("skipping", "skipping_table");
+          .containsExactly("skipping", "skipping_table", "skipping_view");
     }
   }
 

@@ -6,6 +6,8 @@
 
 **Cause.** Only PostgreSQL declared which tables may be scanned twice, so all others were read once and whole.
 
-**Fix.** The other connectors declare their stored tables too. A backend's view is still read whole, since it may be volatile: 0.94 s instead of 0.024 s for 2 million rows.
+**Fix.** The other connectors declare their stored tables too. A backend's view may be volatile, so it is read once;
+`CommonFilters` moves the conditions that all references have into that read. Bind keys do not reach a view below a domain join,
+or a sample in a correlated look-up, which costs time only.
 
-**Test.** `LayoutTest.declaresItsScansRepeatable`.
+**Test.** `LayoutTest.declaresItsScansRepeatable` and `QueryLoweringTest.filtersAViewBelowGroupingSetsInItsBackend`.

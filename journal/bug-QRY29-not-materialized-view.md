@@ -8,6 +8,6 @@
 
 **Fix.** It is also ignored for a common table that reads a relation whose rows are not stored.
 
-**Cost.** Filters do not reach a backend's view through a common table that is used twice. Not measured.
+**Cost.** Only the filters that all references have reach a backend's view through such a common table. Not measured.
 
 **Test.** `QueryLoweringTest.evaluatesACommonTableOnAVolatileViewOnce`, and `GeneratedViewQueryTest`.

@@ -82,8 +82,10 @@ final class FilterPushdown {
                 .toList();
         yield Nodes.addFilter(new Union(filtered, columns), remaining);
       }
-      case With(var id, var definition, var body) ->
-          new With(id, pushFilters(definition), push(body, conjuncts));
+      case With(var id, var definition, var body) -> {
+        With with = CommonFilters.moveToDefinition(new With(id, definition, push(body, conjuncts)));
+        yield new With(id, pushFilters(with.definition()), with.body());
+      }
       case Apply(var kind, var left, var right, var correlation, var mark) -> {
         List<Expression> remaining = new ArrayList<>(conjuncts);
         PlanNode filtered = push(left, extractSafe(remaining, left.columns()));

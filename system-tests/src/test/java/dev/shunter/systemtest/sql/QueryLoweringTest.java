@@ -76,6 +76,27 @@ class QueryLoweringTest {
                 "(SELECT sum(amount) FROM billing.invoices t WHERE t.order_id = o.order_id)"));
   }
 
+  /** QRY26. */
+  @Test
+  void filtersAViewBelowGroupingSetsInItsBackend() throws SQLException {
+    String report =
+        "SELECT * FROM (SELECT region, order_id, count(DISTINCT token) FROM sales.order_tokens GROUP BY region, ROLLUP (order_id)) r WHERE region = 2";
+    try (Connection connection = SharedFixtures.openConnection(sandbox, 0)) {
+      assertThat(Queries.readRows(connection, "EXPLAIN " + report).toString())
+          .containsPattern("order_tokens\\S* AS \\w+\\s+WHERE");
+    }
+    assertSameOutcomes(
+        "UTC",
+        1,
+        report
+            + """
+
+            WITH t AS (TABLE sales.orders) SELECT a.order_id, b.order_id FROM t a, t b WHERE a.region = 2 AND b.quantity = 2
+            WITH t AS (TABLE sales.orders) SELECT a.order_id, b.order_id FROM t a JOIN t b USING (region) WHERE region = 2 AND a.quantity > 2
+            WITH t AS (SELECT *, rank() OVER (ORDER BY quantity) FROM sales.orders LIMIT 9) SELECT a.rank, b.rank FROM t a JOIN t b USING (region) WHERE region = 2
+            """);
+  }
+
   /** QRY29. */
   @Test
   void evaluatesACommonTableOnAVolatileViewOnce() throws SQLException {

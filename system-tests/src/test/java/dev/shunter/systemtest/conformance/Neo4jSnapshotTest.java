@@ -17,6 +17,7 @@ import dev.shunter.systemtest.conformance.ConnectorHarness.BoundFragment;
 import dev.shunter.systemtest.support.Conditions;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -270,22 +271,36 @@ final class Neo4jSnapshotTest extends Neo4jFixture {
     BoundFragment balances =
         harness.prepareQuery(
             "SELECT balance FROM account" + (isScan ? "" : " WHERE id = ANY ('{" + keys + "}')"));
-    runBesideWriter(
-        _ -> formatTransfer(1),
+    Runnable read =
         () -> {
-          for (int index = 0; index < 30; index++) {
-            long deadlineNanos = System.nanoTime() + Duration.ofMinutes(1).toNanos();
-            SessionOptions options =
-                new SessionOptions(
-                    false, 1, deadlineNanos, (count, action) -> action.accept(count));
-            try (BackendSession session = harness.getConnector().openSession(options)) {
-              List<String> rows = balances.readRows(session);
-              session.verifySnapshot();
-              assertThat(rows).hasSize(ACCOUNT_COUNT);
-              assertThat(rows.stream().mapToLong(Long::parseLong).sum()).isZero();
-            }
+          long deadlineNanos = System.nanoTime() + Duration.ofMinutes(1).toNanos();
+          SessionOptions options =
+              new SessionOptions(false, 1, deadlineNanos, (count, action) -> action.accept(count));
+          try (BackendSession session = harness.getConnector().openSession(options)) {
+            List<String> rows = balances.readRows(session);
+            session.verifySnapshot();
+            assertThat(rows).hasSize(ACCOUNT_COUNT);
+            assertThat(rows.stream().mapToLong(Long::parseLong).sum()).isZero();
           }
-        });
+        };
+    // A read that a busy machine slows beyond the interval between commits rightly gets 40001.
+    runBesideWriter(
+        Math.max(COMMIT_INTERVAL_MILLIS, 2 * measureMedianMillis(read)),
+        _ -> formatTransfer(1),
+        () -> IntStream.range(0, 30).forEach(_ -> read.run()));
+  }
+
+  private long measureMedianMillis(Runnable read) {
+    long[] durations = new long[21];
+    for (int index = 0; index < durations.length; index++) {
+      // A recent commit makes the connector send the same parts as beside a writer.
+      runCypher(formatTransfer(1));
+      long startNanos = System.nanoTime();
+      read.run();
+      durations[index] = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
+    }
+    Arrays.sort(durations);
+    return durations[durations.length / 2];
   }
 
   @ParameterizedTest
@@ -425,12 +440,17 @@ final class Neo4jSnapshotTest extends Neo4jFixture {
 
   /** {@code statements} returns the text of each commit, numbered from 1. */
   private void runBesideWriter(LongFunction<String> statements, Runnable reader) {
+    runBesideWriter(COMMIT_INTERVAL_MILLIS, statements, reader);
+  }
+
+  private void runBesideWriter(
+      long intervalMillis, LongFunction<String> statements, Runnable reader) {
     AtomicLong commitCount = new AtomicLong();
     Runnable commit = () -> runCypher(statements.apply(commitCount.incrementAndGet()));
     commit.run();
     try (ScheduledExecutorService executor = Executors.newSingleThreadScheduledExecutor()) {
       ScheduledFuture<?> writer =
-          executor.scheduleAtFixedRate(commit, 0, COMMIT_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+          executor.scheduleAtFixedRate(commit, 0, intervalMillis, TimeUnit.MILLISECONDS);
       reader.run();
       assertThat(writer.isDone()).as("the writer has failed").isFalse();
     }

@@ -24,7 +24,8 @@ short during that time was tried and removed: on a busy machine it filled the qu
 
 The budget also cut the documented 30 repeats of a short read, and the run with less pushed. A query counts its short repeats,
 leaves the queue when the rest of them needs the rest of its time, and gets them even beyond the 5 s, unless they have run for 4.5 s in all.
-Reserving only the fastest run's duration for each left 4 of 1,122 reads at up to 11.7 s, so four times that is reserved.
+Reserving only the fastest run's duration for each left 4 of 1,122 reads at up to 11.7 s, so four times that is reserved. The case then passed
+once, and on a busier machine had 12 of 1,030 reads at up to 19 s; cancelled repeats and waits beyond the budget therefore count towards the 4.5 s too.
 
 **Result and cost.** In the first case no read took over 5.5 s, and 195 of 1,074 got 40001. After a restart, 7 of 277 reports still got 40001,
 so KC3's case, which allows no error, does not pass. These are single runs on a busy machine.

@@ -48,10 +48,12 @@ public final class RepeatTimeBudget {
 
   /**
    * Returns the number of short repeats that may run even if the budget is exhausted. It is 0 once
-   * the repeats have run so long that their mean duration cannot be {@link #SHORT_READ_NANOS}.
+   * the repeats have run so long, or so far beyond the budget, that their mean duration cannot be
+   * {@link #SHORT_READ_NANOS}.
    */
   public synchronized int getGuaranteedRepeatCount() {
-    return shortRepeatNanos > MINIMUM_SHORT_REPEAT_COUNT * SHORT_READ_NANOS
+    return Math.max(shortRepeatNanos, -getRemainingNanos())
+            > MINIMUM_SHORT_REPEAT_COUNT * SHORT_READ_NANOS
         ? 0
         : Math.max(0, MINIMUM_SHORT_REPEAT_COUNT - shortRepeatCount);
   }

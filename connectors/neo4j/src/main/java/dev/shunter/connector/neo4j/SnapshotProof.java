@@ -279,9 +279,12 @@ final class SnapshotProof {
         budget.admitShortRepeat();
       }
       long startNanos = System.nanoTime();
-      repeat.run();
-      if (RepeatBudget.isShort(expectedNanos)) {
-        options.repeatBudget().recordShortRepeat(System.nanoTime() - startNanos);
+      try {
+        repeat.run();
+      } finally {
+        if (RepeatBudget.isShort(expectedNanos)) {
+          options.repeatBudget().recordShortRepeat(System.nanoTime() - startNanos);
+        }
       }
       return;
     }

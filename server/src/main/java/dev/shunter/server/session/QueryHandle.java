@@ -171,12 +171,13 @@ final class QueryHandle {
 
   /**
    * Closes {@code result} and returns true if a column of an integer division now has a fraction,
-   * which may have arrived between the first search and the query's snapshot.
+   * which may have arrived between the first search and the query's snapshot, or if the query has
+   * met a field without a column.
    */
   private boolean discardIfWidened(QueryResult result, CancellationToken cancellation) {
     QueryTemplate template = query.getTemplate();
     if (InferredColumnCheck.listChecks(template).stream()
-        .noneMatch(InferredColumnCheck::hasIntegerDivision)) {
+        .noneMatch(check -> check.needsSecondCheck(session.getServices().backends()))) {
       return false;
     }
     boolean isWidened = true;

@@ -15,6 +15,7 @@ import dev.shunter.sandbox.engine.MongoDbServer;
 import dev.shunter.systemtest.support.Queries;
 import dev.shunter.systemtest.support.SharedFixtures;
 import java.sql.Connection;
+import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.List;
@@ -145,6 +146,21 @@ final class InferredQueriesTest {
     getCollection(name).updateOne(Filters.eq(1500), Updates.set("price", 10.4));
 
     assertThat(readValue("push", template.formatted(BACKEND + "." + name))).isEqualTo("31");
+  }
+
+  /** KA15. The first query that returns the document has the column. */
+  @Test
+  void returnsARareFieldOfAnOldDocument() throws Exception {
+    String name = createPrices(3000);
+    getCollection(name).updateOne(Filters.eq(1500), Updates.set("rare", "x"));
+
+    try (Connection connection = SharedFixtures.openConnection(sandbox, 0);
+        Statement statement = connection.createStatement();
+        ResultSet rows =
+            statement.executeQuery("SELECT * FROM store." + name + " WHERE _id = 1500")) {
+      assertThat(rows.next()).isTrue();
+      assertThat(rows.getString("rare")).isEqualTo("x");
+    }
   }
 
   /** STR2. A shape for each of the 6 million paths would exceed the planner's heap. */

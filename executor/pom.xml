@@ -12,11 +12,6 @@
   <dependencies>
     <dependency>
       <groupId>dev.shunter</groupId>
-      <artifactId>shunter-test-support</artifactId>
-      <scope>test</scope>
-    </dependency>
-    <dependency>
-      <groupId>dev.shunter</groupId>
       <artifactId>shunter-core</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -18,3 +18,4 @@ Cost: a hand-written account that is removed by mistake loses its views, and a s
 
 **Test.** `AccountIdentityTest.givesANewAccountNeitherViewsNorHistory`, `givesAHandWrittenAccountNoHistory`,
 `givesAHandWrittenAccountNoViews` and `NameHistoryTest`.
+`AccountIdentityTest.givesANameThatOneEditReassignsNoHistory` is an expected failure.

@@ -16,3 +16,4 @@ Cost: two inotify instances per planner, and a writer that never closes the file
 before the planner's start, one from another NFS client, and other systems than Linux.
 
 **Test.** `ReloadTest.ignoresAFileThatIsStillBeingWritten` and `ignoresARecreatedConfigurationUntilItIsClosed`.
+`ignoresTheFileOfAWriterThatDied` is an expected failure.

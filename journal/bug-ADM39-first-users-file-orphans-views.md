@@ -12,3 +12,5 @@ in the same restart has no such record; its views look like those of a removed a
 Cost: none.
 
 **Test.** `AccountIdentityTest.givesTheViewsOfAPlannerWithoutUsersToTheFirstAccountOfTheirOwner`.
+`keepsTheViewsOfAPlannerThatGetsItsFirstUsersFileWithItsUpgrade` is an expected failure. It deletes `user-names.json` in place
+of running 98c91eca.

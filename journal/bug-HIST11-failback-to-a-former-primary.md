@@ -20,3 +20,5 @@ replication broke after the failover, until that is repaired.
 the same as if nobody had been promoted.
 
 **Test.** `PostgresStandbyTest.keepsAStandbyOfAnotherPrimary`, also with the promoted server down.
+`ignoresAFormerPrimaryAtItsStart` is an expected failure: a planner starts at `host` even if the promoted server responds.
+That server could also be a detached copy, which a later timeline does not distinguish from a successor.

@@ -13,3 +13,4 @@ A load balancer can hide a running statement, so responses with two server names
 **Cost.** One probe per 2 s of a silent statement. Without the grant, the server logs each as an error. Not measured.
 
 **Test.** `ClickHouseConformanceTest.recoversFromOneDroppedConnection`, `ClickHouseRaceTest.repeatsTheStatementOfADroppedConnection` and `keepsTheConnectionOfASlowStatement`.
+`repeatsTheStatementOfADroppedConnectionToALoadBalancer` is an expected failure. Its proxy reports two server names in turn.

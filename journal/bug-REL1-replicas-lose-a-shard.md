@@ -16,3 +16,4 @@ replica receives later. A view cannot show replicas, so its declaration is ignor
 **Cost.** The first replica gets all load. Each query reads the shards' definitions once more. A version token on shards scans its column, and a lone statement needs one too. Not measured.
 
 **Test.** `ClickHouseClusterTest.readsEveryShardIfReplicasHaveDifferentParts`, `failsAStatementThatReachesAnotherReplica`, `noticesAFailoverToALaggingReplicaDespiteAVersionColumn` and `hidesTheRowsThatAReplicaReceivesLate`.
+`noticesAFailoverToALaggingReplicaBelowAVersionedViewOfATableFunction` is an expected failure: one snapshot counts 3 rows, and then 2.

@@ -15,3 +15,4 @@ A shard whose user is read-only ignores the settings, and table filters too. Dis
 
 **Test.** `ClickHousePruningTest.findsEveryMatchingRow`, on the table, a Merge table, a Distributed table and a view, also as a read-only user. `ClickHouseGeneratedPruningTest` compares generated filters with a plain scan.
 `neverRepeatsAConditionThatTheConditionCacheCouldAnswer`, and the three tests of read-only shards in `ClickHouseClusterTest`.
+`ClickHousePruningTest.findsEveryRowThatMatchesAViewsOwnConditionAsAReadOnlyUser` is an expected failure: a view's own condition still reaches the index, and selects 0 of 100 rows.

@@ -16,3 +16,4 @@ was rejected, because ownership would then always depend on clocks.
 
 **Test.** `UserCommandTest.writesOnlyTheKeysOfFormat1`; `AccountIdentityTest` still covers ADM17 and ADM31,
 and `readsAViewThatAnEarlierReleaseCreatedForANewAccount` the view's owner.
+`storesAnOwnerThatAnEarlierReleaseFinds` is an expected failure. It checks the stored owner, and does not run 98c91eca.

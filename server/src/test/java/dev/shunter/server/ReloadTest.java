@@ -6,6 +6,7 @@ import static dev.shunter.server.TestNode.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shunter.server.configuration.ConfigurationLoader;
+import dev.shunter.testing.KnownBug;
 import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -124,6 +125,31 @@ class ReloadTest {
       writer.write(".orders\n");
     }
     waitUntil(() -> assertThat(live.getUsers().findUser("bob")).isNotNull());
+  }
+
+  /** The writer is killed before it has written the rest of "sales.orders". */
+  @Test
+  @KnownBug(id = "ADM35", symptom = "truncated grant")
+  void ignoresTheFileOfAWriterThatDied() throws Exception {
+    String prefix =
+        BASE_USERS.replace("ana: {", "ana: &ana {")
+            + "  bob:\n    <<: *ana\n    grants:\n    - sales";
+    Process writer =
+        new ProcessBuilder("sh", "-c", "exec cat > users.yaml")
+            .directory(directory.toFile())
+            .start();
+    try {
+      writer.outputWriter().append(prefix).flush();
+      waitUntil(() -> assertThat(usersFile).hasContent(prefix));
+    } finally {
+      writer.destroyForcibly().waitFor();
+    }
+    // The notification of the closed file is asynchronous.
+    for (int index = 0; index < 100; index++) {
+      var _ = live.reload();
+      assertThat(live.getUsers().findUser("bob")).as("truncated grant").isNull();
+      Thread.sleep(100);
+    }
   }
 
   /** ADM35. */

@@ -6,13 +6,21 @@ import static dev.shunter.server.TestNode.runSql;
 import static dev.shunter.server.TestNode.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.shunter.cluster.ClusterNode;
+import dev.shunter.core.catalog.View;
+import dev.shunter.pgwire.ScramVerifier;
 import dev.shunter.server.MemoryBackend;
 import dev.shunter.server.TestNode;
+import dev.shunter.server.configuration.ConfigurationLoader;
+import dev.shunter.server.peer.Json;
+import dev.shunter.server.query.ModelAdapter;
+import dev.shunter.testing.KnownBug;
 import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.sql.Connection;
+import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -81,6 +89,29 @@ class AccountIdentityTest {
     assertThat(runSql(administrator, "TABLE team.sums")).hasSize(10);
   }
 
+  /** A planner of 98c91eca refuses a view unless the stored owner is a name in the users file. */
+  @Test
+  @KnownBug(id = "USER27", symptom = "the stored owners.*\"max:")
+  void storesAnOwnerThatAnEarlierReleaseFinds() throws Exception {
+    try (Connection session = node.connect("max")) {
+      runSql(session, "CREATE VIEW team.sums AS TABLE sales.orders");
+    }
+    stopNode();
+    var loader =
+        new ConfigurationLoader(directory.resolve("shunter.yaml"), List.of(new MemoryBackend()));
+    try (var cluster =
+        ClusterNode.start(
+            ConfigurationLoader.createClusterOptions(loader.loadConfiguration()),
+            new ModelAdapter())) {
+      waitUntil(
+          () -> assertThat(cluster.getDefinitionStore().getDefinitions().values()).hasSize(1));
+      assertThat(cluster.getDefinitionStore().getDefinitions().values().values())
+          .extracting(value -> Json.decodeValue(value, View.class).creation().owner())
+          .as("the stored owners")
+          .containsExactly("max");
+    }
+  }
+
   /** ADM17. */
   @Test
   void givesANewAccountNeitherViewsNorHistory() throws Exception {
@@ -127,6 +158,25 @@ class AccountIdentityTest {
     }
   }
 
+  /** The entry of the other person has another verifier and other grants. */
+  @Test
+  @KnownBug(id = "ADM17", symptom = "inherited history.*confidential")
+  void givesANameThatOneEditReassignsNoHistory() throws Exception {
+    try (Connection session = node.connect("ana")) {
+      catchState(session, "SELECT 'confidential'::int");
+    }
+    node.writeUsers(
+        TestNode.BASE_USERS.replaceAll("  ana:.*\n", "")
+            + "  ana: {password: \"%s\", grants: [reports]}\n"
+                .formatted(ScramVerifier.createFromPassword(PASSWORD).format()));
+    runSql(administrator, "SELECT pg_reload_conf()");
+    try (Connection session = node.connect("ana")) {
+      assertThat(runSql(session, HISTORY_QUERY.formatted("query_history")))
+          .as("inherited history")
+          .isEmpty();
+    }
+  }
+
   /** ADM17. The planner restarts between the removal and the reuse. */
   @Test
   void givesAHandWrittenAccountNoViews() throws Exception {
@@ -155,6 +205,29 @@ class AccountIdentityTest {
   /** ADM39. */
   @Test
   void givesTheViewsOfAPlannerWithoutUsersToTheFirstAccountOfTheirOwner() throws Exception {
+    createViewWithoutUsersFile();
+    startNode();
+    try (Connection owner = node.connect("max")) {
+      assertThat(runSql(owner, "TABLE team.sums")).hasSize(10);
+    }
+    applyCommands("user remove max", "user add max --grant sales.orders");
+    assertThat(catchState(administrator, "TABLE team.sums")).isEqualTo("42501");
+  }
+
+  /** A planner of 98c91eca writes no {@code user-names.json}. */
+  @Test
+  @KnownBug(id = "ADM39", symptom = "view owner .max. no longer exists")
+  void keepsTheViewsOfAPlannerThatGetsItsFirstUsersFileWithItsUpgrade() throws Exception {
+    createViewWithoutUsersFile();
+    Files.delete(directory.resolve("shunter-data/user-names.json"));
+    startNode();
+    try (Connection owner = node.connect("max")) {
+      assertThat(runSql(owner, "TABLE team.sums")).hasSize(10);
+    }
+  }
+
+  /** Stops the node, and sets {@code directory} to that of a stopped planner with one view. */
+  private void createViewWithoutUsersFile() throws Exception {
     stopNode();
     directory = Files.createDirectory(directory.resolve("other"));
     String configuration = TestNode.BASE_CONFIGURATION.replaceAll("security:.*\n", "");
@@ -162,12 +235,6 @@ class AccountIdentityTest {
         Connection owner = first.connect("max")) {
       runSql(owner, "CREATE VIEW team.sums AS TABLE sales.orders");
     }
-    startNode();
-    try (Connection owner = node.connect("max")) {
-      assertThat(runSql(owner, "TABLE team.sums")).hasSize(10);
-    }
-    applyCommands("user remove max", "user add max --grant sales.orders");
-    assertThat(catchState(administrator, "TABLE team.sums")).isEqualTo("42501");
   }
 
   /** Edits a copy of the users file, so that the node sees only the result of all commands. */

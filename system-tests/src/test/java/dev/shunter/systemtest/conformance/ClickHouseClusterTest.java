@@ -17,6 +17,7 @@ import dev.shunter.sandbox.process.PortAllocator;
 import dev.shunter.sandbox.support.LocalFiles;
 import dev.shunter.systemtest.conformance.ConnectorHarness.BoundFragment;
 import dev.shunter.systemtest.support.SharedFixtures;
+import dev.shunter.testing.KnownBug;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
@@ -243,6 +244,25 @@ final class ClickHouseClusterTest {
     }
   }
 
+  /** The refusal is promised within 5 seconds. */
+  @Test
+  @KnownBug(id = "REL28", symptom = "^java.util.concurrent.TimeoutException")
+  void failsWhileTheShardOfATableFunctionIsFrozen() throws Exception {
+    executeOnAll("INSERT INTO @.t VALUES (1, 1)");
+    executeOn(0, "CREATE TABLE @.called AS cluster(remote, @, t)");
+    try (ConnectorHarness own = createHarness("default")) {
+      assertThat(own.readRows("SELECT sum(v) FROM called")).containsExactly("2");
+      servers.get(1).getProcess().signalTree("STOP");
+      assertThat(
+              ConnectorConformance.startTask(
+                      () -> catchThrowable(() -> own.readRows("SELECT sum(v) FROM called")))
+                  .get(5, TimeUnit.SECONDS))
+          .isInstanceOf(BackendUnavailableException.class);
+    } finally {
+      stopServers();
+    }
+  }
+
   /** REL28: the replica is frozen after it has received the statement. */
   @Test
   void restartsAStatementWhoseReplicaIsFrozen() throws Exception {
@@ -450,6 +470,27 @@ final class ClickHouseClusterTest {
       assertThat(count.readRows(session)).containsExactly("3");
       servers.get(1).getProcess().kill();
       assertThatThrownBy(() -> count.readRows(session))
+          .isInstanceOf(SnapshotChangedException.class);
+    }
+  }
+
+  @Test
+  @KnownBug(id = "REL1", symptom = "the counts of one snapshot.*\\[\"2\"]")
+  void noticesAFailoverToALaggingReplicaBelowAVersionedViewOfATableFunction() throws Exception {
+    executeOnAll("INSERT INTO @.t VALUES (1, 1)");
+    executeOn(1, "INSERT INTO @.t VALUES (2, 2)");
+    executeOn(0, "CREATE VIEW @.called AS SELECT k, v FROM cluster(main, @, t)");
+    try (ConnectorHarness own = createHarness(Map.of("version_columns", Map.of("called", "v")));
+        BackendSession session = own.openSession(true, 1)) {
+      BoundFragment count = own.prepareQuery("SELECT count(*) FROM called");
+      assertThat(count.readRows(session)).containsExactly("3");
+      servers.get(1).getProcess().kill();
+      assertThatThrownBy(
+              () -> {
+                List<String> rows = count.readRows(session);
+                session.verifySnapshot();
+                assertThat(rows).as("the counts of one snapshot").containsExactly("3");
+              })
           .isInstanceOf(SnapshotChangedException.class);
     }
   }

@@ -3,6 +3,7 @@ package dev.shunter.systemtest.conformance;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.shunter.testing.KnownBug;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
@@ -160,6 +161,21 @@ final class ClickHousePruningTest extends ClickHouseFixture {
       }
     }
     softly.assertAll();
+  }
+
+  @Test
+  @KnownBug(id = "REL4", symptom = "the rows of the view.*\\[\"0\"]")
+  void findsEveryRowThatMatchesAViewsOwnConditionAsAReadOnlyUser() throws Exception {
+    createDatabase(
+        "CREATE TABLE @.t (k Int32, v Int32, INDEX i v TYPE set(100) GRANULARITY 4) ORDER BY k"
+            + " AS SELECT number, number % 3 FROM numbers(300)",
+        "CREATE VIEW @.filtered AS SELECT k FROM @.t WHERE v = 1 OR v = CAST(NULL AS Nullable(Int32))");
+    String query = "SELECT count(*) FROM filtered";
+    try (ConnectorHarness own = createHarness(Map.of());
+        ConnectorHarness readOnly = createHarness(Map.of("user", "read_only"))) {
+      assertThat(own.readRows(query)).containsExactly("100");
+      assertThat(readOnly.readRows(query)).as("the rows of the view").containsExactly("100");
+    }
   }
 
   /** PUB14: a projection with fewer granules than its table is chosen under any condition. */

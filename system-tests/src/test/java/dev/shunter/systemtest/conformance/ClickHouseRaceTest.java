@@ -15,6 +15,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
@@ -57,6 +58,33 @@ final class ClickHouseRaceTest extends ClickHouseFixture {
       proxy.setInterceptor(chunk -> !chunk.contains(firstLostText) || isLost.getAndSet(true));
       assertThat(readWithHealthChecks(own, "SELECT k FROM t")).containsExactly("marker");
       assertThat(isLost).isTrue();
+    }
+  }
+
+  /** The proxy reports two server names in turn. With one name, the recovery takes 5 seconds. */
+  @Test
+  @KnownBug(id = "HIST14", symptom = "^java.util.concurrent.TimeoutException")
+  void repeatsTheStatementOfADroppedConnectionToALoadBalancer() throws Exception {
+    createDatabase("CREATE TABLE @.t ORDER BY k AS SELECT 'marker' AS k");
+    try (CuttingProxy proxy = createProxy();
+        ConnectorHarness own = createHarness(Map.of("port", proxy.getPort()));
+        BackendSession session = own.openSession(false, 1)) {
+      String header = "X-ClickHouse-Server-Display-Name: ";
+      AtomicInteger responseCount = new AtomicInteger();
+      proxy.setRewriter(
+          chunk ->
+              chunk.contains(header)
+                  ? chunk.replace(header, header + responseCount.incrementAndGet() % 2)
+                  : chunk);
+      AtomicBoolean isLost = new AtomicBoolean();
+      proxy.setInterceptor(chunk -> !chunk.contains("marker") || isLost.getAndSet(true));
+      BoundFragment fragment = own.prepareQuery("SELECT k FROM t");
+      try {
+        assertThat(readWithHealthChecks(own, () -> fragment.readRows(session), 32))
+            .containsExactly("marker");
+      } finally {
+        session.cancel();
+      }
     }
   }
 
@@ -246,9 +274,15 @@ final class ClickHouseRaceTest extends ClickHouseFixture {
 
   private static List<String> readWithHealthChecks(ConnectorHarness own, String query)
       throws Exception {
-    FutureTask<List<String>> rows = new FutureTask<>(() -> own.readRows(query));
+    return readWithHealthChecks(own, () -> own.readRows(query), 200);
+  }
+
+  /** Runs {@code query} beside at most {@code checkCount} health checks, 250 ms apart. */
+  private static List<String> readWithHealthChecks(
+      ConnectorHarness own, Callable<List<String>> query, int checkCount) throws Exception {
+    FutureTask<List<String>> rows = new FutureTask<>(query);
     Thread reader = Thread.startVirtualThread(rows);
-    for (int index = 0; index < 200 && !reader.join(Duration.ofMillis(250)); index++) {
+    for (int index = 0; index < checkCount && !reader.join(Duration.ofMillis(250)); index++) {
       // On a busy machine, a health check can time out.
       var _ = catchThrowable(own.getConnector()::checkHealth);
     }

@@ -8,6 +8,7 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.UnaryOperator;
 import javax.net.ServerSocketFactory;
 
 /** Forwards loopback connections to a port, and closes them once a byte budget is spent. */
@@ -22,6 +23,7 @@ final class CuttingProxy implements AutoCloseable {
   private final AtomicLong remainingByteCount = new AtomicLong(Long.MAX_VALUE);
   private final int targetPort;
   private volatile Interceptor interceptor = _ -> true;
+  private volatile UnaryOperator<String> rewriter = UnaryOperator.identity();
 
   CuttingProxy(ServerSocketFactory factory, int targetPort) throws IOException {
     listener = factory.createServerSocket(0, 0, InetAddress.getLoopbackAddress());
@@ -41,6 +43,11 @@ final class CuttingProxy implements AutoCloseable {
   /** Sets the interceptor of requests and responses. */
   void setInterceptor(Interceptor interceptor) {
     this.interceptor = interceptor;
+  }
+
+  /** Sets the function that replaces each accepted chunk, which it gets as ISO 8859-1. */
+  void setRewriter(UnaryOperator<String> rewriter) {
+    this.rewriter = rewriter;
   }
 
   @Override
@@ -69,13 +76,15 @@ final class CuttingProxy implements AutoCloseable {
       InputStream input = source.getInputStream();
       byte[] buffer = new byte[16_384];
       for (int count = input.read(buffer); count > 0; count = input.read(buffer)) {
-        if (!interceptor.acceptChunk(new String(buffer, 0, count, StandardCharsets.ISO_8859_1))) {
+        String chunk = new String(buffer, 0, count, StandardCharsets.ISO_8859_1);
+        if (!interceptor.acceptChunk(chunk)) {
           input.transferTo(OutputStream.nullOutputStream());
           return;
         }
-        int allowedCount = Math.clamp(budget.getAndAdd(-count), 0, count);
-        destination.getOutputStream().write(buffer, 0, allowedCount);
-        if (allowedCount < count) {
+        byte[] bytes = rewriter.apply(chunk).getBytes(StandardCharsets.ISO_8859_1);
+        int allowedCount = Math.clamp(budget.getAndAdd(-bytes.length), 0, bytes.length);
+        destination.getOutputStream().write(bytes, 0, allowedCount);
+        if (allowedCount < bytes.length) {
           return;
         }
       }

@@ -126,6 +126,19 @@ final class PostgresStandbyTest {
     }
   }
 
+  @Test
+  @KnownBug(id = "HIST11", symptom = "the balance after the start.*\\[\"1\"]")
+  void ignoresAFormerPrimaryAtItsStart() throws Exception {
+    servers.primary.stop();
+    executeOn(servers.standby, "SELECT pg_promote()");
+    executeOn(servers.standby, "UPDATE balances SET amount = 3");
+    servers.primary.start();
+    try (ConnectorHarness harness = createHarness(servers.primary, servers.standby)) {
+      harness.getConnector().checkHealth();
+      assertThat(harness.readRows(BALANCE)).as("the balance after the start").containsExactly("3");
+    }
+  }
+
   /** HIST10. In a smart shutdown, the connection of the health checks keeps working. */
   @Test
   void failsOverFromAPrimaryThatRefusesNewConnections() throws Exception {

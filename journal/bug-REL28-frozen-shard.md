@@ -14,4 +14,4 @@ Still open: shards behind a table function or a nested Distributed table have no
 **Cost.** The probes. A change of replica restarts running queries once. Not measured.
 
 **Test.** `ClickHouseClusterTest.failsWhileAShardIsFrozen` and `restartsAStatementWhoseReplicaIsFrozen`.
-`failsWhileTheShardOfATableFunctionIsFrozen` is an expected failure.
+`failsWhileTheShardOfATableFunctionIsFrozen` is an expected failure. In one run with a longer timeout, its query was refused after nearly 30 s.

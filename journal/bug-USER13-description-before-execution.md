@@ -14,6 +14,9 @@ described earlier still gets 0A000, as in PostgreSQL. Cost: none.
 **Test.** `StaleCatalogTest.describesAnUnpreparedQueryWithTheColumnsOfItsResult`.
 
 **Open.** A Describe of the statement, rather than its portal, is answered from the cached catalog, so its first
-execution after DDL gets 0A000. An exact answer needs a discovery at every such Describe, which would add up to 2 s to each new
-statement of a driver such as asyncpg, and was not tried
-(`StaleCatalogTest.describesANewStatementWithTheCurrentColumns`, an expected failure).
+execution after DDL gets 0A000.
+`StaleCatalogTest.describesANewStatementWithTheCurrentColumns` is an expected failure.
+
+**Failed attempt.** A discovery at each first Describe passed that test, and was reverted. The median of 15 consecutive `prepare` calls of
+asyncpg rose from 1 to 8 ms to 262 to 393 on PostgreSQL, and from under 3 to 593 to 726 on ClickHouse (two series, on a busy machine), because a
+discovery reads all tables and is rate-limited. Not tried: a check of one table's definition, which each connector would have to implement.

@@ -12,7 +12,7 @@
 | KA39 | Huge disjunctions plan for seconds; a spilled `NOT IN` with several keys and many NULLs is quadratic | See [planning-limits](planning-limits.md) and [plan-space](plan-space.md) | None | `plansAHugeDisjunctionWithinASecond`, an expected failure |
 
 **Open.** KA30: unusual date input can get another SQLSTATE, and an array of extreme dates fails in a comparison with a timestamp. KA33: a query can succeed where PostgreSQL fails on a row that the
-result does not need, or in an `avg` that a plan splits or that another engine computes. KA35: a column of a backend's view, or columns of
-two backends. KA37: a row is `record` on the wire and has no row in `pg_type`; arrays of rows and a backend's composite types have no name;
+result does not need, or in an `avg` that a plan splits or that another engine computes. KA35: a column of a backend's view, or one of several that
+passed through a subquery. KA37: a row is `record` on the wire and has no row in `pg_type`; arrays of rows and a backend's composite types have no name;
 type modifiers, comments, defaults and foreign keys are missing. The expected failures are `comparesAnArrayOfDatesBeyondTheLastTimestamp`,
 `failsOnAnOutputThatTheResultDoesNotNeed` and `namesTheTypeOfAnArrayOfRows`.

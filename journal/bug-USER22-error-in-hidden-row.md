@@ -8,13 +8,13 @@
 the view's own expression on it, failed before the join that hides it.
 
 **Fix.** After a decoding error, the query runs again with `LateColumnReads`: the view reads only the columns that it uses itself,
-and the others are looked up for each visible row. A query with side effects, which must not run twice, always has that form.
+and the others are looked up for the visible rows. A query with side effects must not run twice, so its comparisons stay outside the view.
 A view with a division, a cast from text or the like in or below its conditions admits no comparison, so its error is the same for all queries.
 Repeating the query without the comparisons does not help, because that run fails too, and only follows a match.
 
-**Open.** The error remains if the value is in a column that the view's own conditions use, or overflows there, so that the row's
+**Open.** The error remains if the value is in a column that the view's own conditions use, or a numeric, a time or an aggregate overflows there, so that the row's
 visibility is undefined; below a `UNION` or a common table; and in a backend's view, or a keyless table below a window, a limit or an inexact join key.
 
-**Cost.** One statement per visible row in the second run. A view with such an expression is read whole by readers without table grants. Not measured.
+**Cost.** In the second run, one statement per visible row of a table with a primary key. A view with such an expression is read whole by readers without table grants. Not measured.
 
 **Test.** `HiddenValuesTest`, whose `revealsNoHiddenRowThroughAColumnOfTheViewsCondition` is an expected failure, and `HiddenRowsTest.revealsNoHiddenRowThroughAnErrorBelowTheBarrier`.

@@ -25,4 +25,8 @@ CREATE TABLE billing.tariffs AS SELECT n::float8 AS volume FROM generate_series(
 CREATE COLLATION sales.ignoring_case (provider = icu, locale = 'und-u-ks-level2', deterministic = false);
 CREATE TABLE sales.brands AS SELECT 'Alpha'::text COLLATE sales.ignoring_case AS name;
 INSERT INTO sales.brands VALUES ('ALPHA'), ('beta'), ('Gamma'), (NULL);
+CREATE COLLATION billing.ignoring_case (provider = icu, locale = 'und-u-ks-level1', deterministic = false);
+CREATE TABLE sales.people (name text COLLATE sales.ignoring_case, nickname text COLLATE billing.ignoring_case,
+  code char(5) COLLATE sales.ignoring_case);
+INSERT INTO sales.people VALUES ('Ann', 'Ann', 'Ann'), ('Änn', 'Änn', 'Änn');
 ANALYZE;

@@ -22,14 +22,29 @@ import dev.shunter.sql.QueryTemplate;
 import dev.shunter.sql.Statement;
 import dev.shunter.sql.algebra.PlanProperties;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** A session's query, which follows changes of the catalog and checks grants at every use. */
 final class QueryHandle {
+
+  /** The errors of a running query, other than data exceptions, that can quote a value. */
+  private static final Set<SqlState> VALUE_QUOTING_STATES =
+      EnumSet.of(
+          SqlState.FDW_INVALID_DATA_TYPE,
+          SqlState.FDW_ERROR,
+          SqlState.FEATURE_NOT_SUPPORTED,
+          SqlState.UNDEFINED_TABLE,
+          SqlState.UNDEFINED_COLUMN,
+          SqlState.UNDEFINED_OBJECT,
+          SqlState.UNDEFINED_FUNCTION,
+          SqlState.INVALID_SCHEMA_NAME,
+          SqlState.INVALID_NAME);
 
   private final ClientSession session;
   private final String text;
@@ -252,9 +267,7 @@ final class QueryHandle {
   SqlException redactError(SqlException error) {
     SqlState state = error.getState();
     boolean mayQuoteValue =
-        state.getCode().startsWith("22")
-            || state == SqlState.FDW_INVALID_DATA_TYPE
-            || state == SqlState.FDW_ERROR;
+        state.getCode().startsWith("22") || VALUE_QUOTING_STATES.contains(state);
     return mayQuoteValue && readsUngrantedTable()
         ? new SqlException(state, state.name().toLowerCase(Locale.ROOT).replace('_', ' '))
             .withHint("The full message is shown only to users with grants on the view's tables.")

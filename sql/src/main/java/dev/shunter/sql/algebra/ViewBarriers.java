@@ -11,8 +11,10 @@ import dev.shunter.core.expression.Expressions;
 import dev.shunter.core.function.FailureMode;
 import dev.shunter.core.plan.AggregateCall;
 import dev.shunter.core.plan.Assignment;
+import dev.shunter.core.plan.JoinKind;
 import dev.shunter.core.plan.PlanNode;
 import dev.shunter.core.plan.PlanNode.Aggregate;
+import dev.shunter.core.plan.PlanNode.Apply;
 import dev.shunter.core.plan.PlanNode.Filter;
 import dev.shunter.core.plan.PlanNode.Join;
 import dev.shunter.core.plan.PlanNode.Limit;
@@ -37,6 +39,9 @@ import java.util.Set;
  */
 public final class ViewBarriers {
 
+  /** The offset of a barrier that admits no filter. That of any other is NULL. */
+  private static final Literal CLOSED_OFFSET = Constants.createBigint(0);
+
   private ViewBarriers() {}
 
   /** Returns the plan of a view behind a barrier, unless it outputs every row of one table. */
@@ -49,7 +54,15 @@ public final class ViewBarriers {
   public static boolean isBarrier(PlanNode node) {
     return node instanceof Limit limit
         && limit.count().equals(Limit.BARRIER_COUNT)
-        && Constants.isNullLiteral(limit.offset());
+        && (Constants.isNullLiteral(limit.offset()) || limit.offset().equals(CLOSED_OFFSET));
+  }
+
+  /** Returns {@code plan} with barriers that admit no filter and are never removed. */
+  public static PlanNode closeBarriers(PlanNode plan) {
+    PlanNode node = Plans.mapChildren(plan, ViewBarriers::closeBarriers);
+    return node instanceof Limit limit && isBarrier(limit)
+        ? new Limit(limit.input(), limit.count(), CLOSED_OFFSET, List.of())
+        : node;
   }
 
   public static boolean containsBarrier(PlanNode plan) {
@@ -60,6 +73,11 @@ public final class ViewBarriers {
   /** Tests whether {@code node} is a barrier below which {@code filter} may be evaluated. */
   public static boolean admitsFilter(PlanNode node, Expression filter) {
     return isPermeableBarrier(node) && isLeakproof(filter, findFallibleColumns(node));
+  }
+
+  /** Tests whether {@code node} is a barrier, and {@code filter} can fail on none of its rows. */
+  public static boolean isLeakproofAbove(PlanNode node, Expression filter) {
+    return isBarrier(node) && isLeakproof(filter, Set.of());
   }
 
   /**
@@ -104,16 +122,48 @@ public final class ViewBarriers {
    * would decide whether that error occurs.
    */
   private static boolean isPermeableBarrier(PlanNode node) {
-    return isBarrier(node) && !canFailOnHiddenRow(((Limit) node).input(), false);
+    return node instanceof Limit limit
+        && isBarrier(limit)
+        && Constants.isNullLiteral(limit.offset())
+        && !canFailOnHiddenRow(limit.input(), false);
   }
 
   private static boolean canFailOnHiddenRow(PlanNode node, boolean isBelowCondition) {
-    boolean seesHiddenRows = isBelowCondition || node instanceof Filter || node instanceof Join;
-    return (seesHiddenRows
-            && PlanExpressions.getOwn(node).stream()
-                .anyMatch(each -> ExpressionProperties.getFailureMode(each) == FailureMode.DOMAIN))
+    boolean isScalarSubquery =
+        (node instanceof Join join
+                && join.kind() == JoinKind.SINGLE
+                && !PlanProperties.matchesAtMostOnce(join.right(), join.condition()))
+            || (node instanceof Apply apply && apply.kind() == JoinKind.SINGLE);
+    boolean seesHiddenRows =
+        isBelowCondition
+            || node instanceof Filter
+            || (node instanceof Join join
+                && join.kind() != JoinKind.SINGLE
+                && join.kind() != JoinKind.MARK);
+    return (isBelowCondition && isScalarSubquery)
+        || (seesHiddenRows
+            && PlanExpressions.getOwn(node).stream().anyMatch(ViewBarriers::canExpressionFail))
         || Plans.getChildren(node).stream()
             .anyMatch(child -> canFailOnHiddenRow(child, seesHiddenRows));
+  }
+
+  /** Ignores the overflows of arithmetic on numerics and times, whose ranges no real data nears. */
+  private static boolean canExpressionFail(Expression expression) {
+    FailureMode mode = ExpressionProperties.getFailureMode(expression);
+    return mode == FailureMode.DOMAIN
+        || (mode == FailureMode.OVERFLOW
+            && Expressions.containsMatch(expression, ViewBarriers::canNumberOverflow));
+  }
+
+  private static boolean canNumberOverflow(Expression node) {
+    boolean isBoundedNumber =
+        Types.isInteger(node.type())
+            || Types.isFloat(node.type())
+            || (node.type().kind() == TypeKind.NUMERIC
+                && node.type().precision() != Type.UNCONSTRAINED);
+    return isBoundedNumber
+        && (node instanceof Call || node instanceof Cast)
+        && ExpressionProperties.getFailureMode(node) == FailureMode.OVERFLOW;
   }
 
   private static boolean canAggregateFail(AggregateCall call) {

@@ -177,6 +177,11 @@ public final class BindingContext {
     fields.forEach(field -> relationsByColumn.put(field.column(), relation));
   }
 
+  /** Returns the table or view that outputs {@code column}, or null for a derived column. */
+  @Nullable RelationName findRelation(Column column) {
+    return relationsByColumn.get(column);
+  }
+
   /** Returns the type of a row of {@code variable}, whose fields have the type {@code record}. */
   Type getRowType(RangeVariable variable, Type record) {
     boolean isCatalogRelation = variable.schema() != null || !variable.rowTypeNames().isEmpty();

@@ -13,11 +13,10 @@ import dev.shunter.core.expression.Expression.IsNull;
 import dev.shunter.core.expression.Expression.Literal;
 import dev.shunter.core.expression.Expression.Not;
 import dev.shunter.core.expression.ExpressionProperties;
-import dev.shunter.core.plan.PlanNode;
 import dev.shunter.core.plan.PlanNode.Filter;
 import dev.shunter.core.plan.PlanNode.Scan;
-import dev.shunter.core.plan.PlanNode.Union;
 import dev.shunter.core.type.Type;
+import dev.shunter.sql.RelationName;
 import dev.shunter.sql.algebra.PlanFactory;
 import dev.shunter.sql.algebra.PlanProperties;
 import dev.shunter.sql.algebra.Predicates;
@@ -61,24 +60,33 @@ final class CollatedLookup {
     }
   }
 
-  /** Returns the comparison itself unless all sources are stored columns of one backend. */
+  /**
+   * Returns the comparison itself unless the value comes from one stored column. Equal types do not
+   * suffice, since collations of different schemas can have one name.
+   */
   Expression createLookup() {
     Expression constant = comparison.arguments().getLast();
     if (!(value instanceof ColumnReference(var column))
-        || ExpressionProperties.isVolatile(constant)
-        || sources.stream().map(source -> source.table().backend()).distinct().count() != 1
-        || !sources.stream()
-            .allMatch(source -> PlanProperties.isRepeatable(source.createScan(column)))) {
+        || ExpressionProperties.isVolatile(constant)) {
       return comparison;
     }
-    // For a value that no source holds, the comparison itself raises its error.
+    List<StoredColumn> origins =
+        sources.size() == 1
+            ? sources
+            : sources.stream().filter(each -> isReadAs(each, column)).toList();
+    if (origins.size() != 1
+        || !PlanProperties.isRepeatable(origins.getFirst().createScan(column))) {
+      return comparison;
+    }
+    StoredColumn source = origins.getFirst();
+    // For a value that the source does not hold, the comparison itself raises its error.
     Expression result =
         new Case(
             List.of(
                 new IsNull(value),
-                searchValue(test -> test),
-                searchValue(Not::new),
-                searchValue(IsNull::new)),
+                searchValue(source, test -> test),
+                searchValue(source, Not::new),
+                searchValue(source, IsNull::new)),
             List.of(UNKNOWN, Literal.TRUE, Literal.FALSE, UNKNOWN),
             comparison,
             Type.BOOLEAN);
@@ -96,26 +104,23 @@ final class CollatedLookup {
   }
 
   /** Tests whether the value is among the stored ones whose comparison passes {@code filter}. */
-  private Expression searchValue(UnaryOperator<Expression> filter) {
-    List<PlanNode> inputs = new ArrayList<>();
-    for (StoredColumn source : sources) {
-      Column column = factory.createColumn("value", value.type());
-      Expression test =
-          new Call(
-              comparison.function(),
-              List.of(new ColumnReference(column), comparison.arguments().getLast()),
-              Type.BOOLEAN);
-      inputs.add(new Filter(source.createScan(column), filter.apply(test)));
-    }
-    Column stored = factory.createColumn("value", value.type());
+  private Expression searchValue(StoredColumn source, UnaryOperator<Expression> filter) {
+    Column column = factory.createColumn("value", value.type());
+    Expression stored = new ColumnReference(column);
+    Expression test =
+        new Call(
+            comparison.function(), List.of(stored, comparison.arguments().getLast()), Type.BOOLEAN);
     return new SubqueryBinder(terms)
         .createQuantifiedTest(
-            new Union(inputs, List.of(stored)),
-            new Comparison(
-                ComparisonOperator.EQUAL,
-                convertToText(value),
-                convertToText(new ColumnReference(stored))),
+            new Filter(source.createScan(column), filter.apply(test)),
+            new Comparison(ComparisonOperator.EQUAL, convertToText(value), convertToText(stored)),
             false);
+  }
+
+  private boolean isReadAs(StoredColumn source, Column column) {
+    Table table = source.table();
+    return new RelationName(table.schema(), table.name()).equals(terms.context.findRelation(column))
+        && table.columns().get(source.index()).name().equals(column.name());
   }
 
   private static Expression convertToText(Expression opaque) {

@@ -8,6 +8,7 @@ import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
 import dev.shunter.core.function.FunctionRegistry;
 import dev.shunter.core.type.Type;
+import dev.shunter.core.type.TypeKind;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -85,7 +86,13 @@ final class UnsupportedBuiltIns {
               || FUNCTIONS.contains(name)
               || SUPPORT_FUNCTION.matcher(name).matches()
               || FUNCTIONS.contains(name + "/" + types.size())
-              || (!types.isEmpty() && FUNCTIONS.contains(name + "/" + types.getFirst()));
+              || (!types.isEmpty()
+                  && FUNCTIONS.contains(
+                      name
+                          + "/"
+                          + (types.getFirst().kind() == TypeKind.RECORD
+                              ? "record"
+                              : types.getFirst())));
       throw isBuiltIn && error.getState() == SqlState.UNDEFINED_FUNCTION
           ? SqlException.createUnsupported(
               types.stream()

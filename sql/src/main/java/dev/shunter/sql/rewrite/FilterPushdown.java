@@ -67,7 +67,12 @@ final class FilterPushdown {
         List<Expression> remaining = new ArrayList<>(conjuncts);
         List<Expression> pushed =
             extract(remaining, each -> ViewBarriers.admitsFilter(limit, each));
-        yield Nodes.addFilter(Plans.mapChildren(limit, input -> push(input, pushed)), remaining);
+        // Comparisons that a barrier does not admit still guard the other conjuncts.
+        List<Expression> first =
+            extract(remaining, each -> ViewBarriers.isLeakproofAbove(limit, each));
+        yield Nodes.addFilter(
+            Plans.mapChildren(limit, input -> push(input, pushed)),
+            Nodes.concatenate(first, remaining));
       }
       case Expand expand -> pushOnColumns(node, conjuncts, expand.input().columns());
       case Union(var inputs, var columns) -> {

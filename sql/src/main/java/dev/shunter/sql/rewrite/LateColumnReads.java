@@ -5,10 +5,16 @@ import dev.shunter.core.catalog.TableColumn;
 import dev.shunter.core.expression.Column;
 import dev.shunter.core.expression.ComparisonOperator;
 import dev.shunter.core.expression.Expression;
+import dev.shunter.core.expression.Expression.And;
+import dev.shunter.core.expression.Expression.ArrayComparison;
 import dev.shunter.core.expression.Expression.ColumnReference;
 import dev.shunter.core.expression.Expression.Comparison;
+import dev.shunter.core.expression.Expression.IsNull;
 import dev.shunter.core.expression.Expression.Literal;
+import dev.shunter.core.expression.Expression.Or;
 import dev.shunter.core.expression.Expression.Parameter;
+import dev.shunter.core.expression.Expressions;
+import dev.shunter.core.plan.AggregateCall;
 import dev.shunter.core.plan.Assignment;
 import dev.shunter.core.plan.JoinKind;
 import dev.shunter.core.plan.PlanNode;
@@ -26,7 +32,9 @@ import dev.shunter.core.plan.Plans;
 import dev.shunter.core.type.Type;
 import dev.shunter.core.type.Types;
 import dev.shunter.sql.algebra.ColumnMapper;
+import dev.shunter.sql.algebra.CommonTables;
 import dev.shunter.sql.algebra.Nodes;
+import dev.shunter.sql.algebra.PlanCopier;
 import dev.shunter.sql.algebra.PlanExpressions;
 import dev.shunter.sql.algebra.PlanFactory;
 import dev.shunter.sql.algebra.PlanProperties;
@@ -55,7 +63,11 @@ final class LateColumnReads {
    * @param presence NULL where an outer join padded the rows of a table without a primary key
    */
   private record Lookup(
-      Scan scan, Map<Column, Column> keyCopies, boolean isPadded, @Nullable Column presence) {}
+      Scan scan, Map<Column, Column> keyCopies, boolean isPadded, @Nullable Column presence) {
+    JoinKind getJoinKind() {
+      return isPadded ? JoinKind.LEFT : JoinKind.INNER;
+    }
+  }
 
   private final PlanFactory factory;
   private final Set<Column> usedColumns = new HashSet<>();
@@ -87,7 +99,10 @@ final class LateColumnReads {
     }
     Set<Column> nonNullColumns = PlanProperties.findNonNullColumns(plan);
     for (Lookup lookup : lookups) {
-      plan = addLookup(plan, lookup, nonNullColumns);
+      plan =
+          lookup.scan().table().getEnforcedKey().isEmpty()
+              ? addBatchedLookup(plan, lookup, nonNullColumns)
+              : addKeyLookup(plan, lookup);
     }
     return Plans.selectColumns(restoreOrder(plan, barrier), barrier.columns());
   }
@@ -176,7 +191,11 @@ final class LateColumnReads {
     return !columns.isEmpty()
         && columns.stream()
             .map(Column::type)
-            .allMatch(type -> Types.isOrderable(type) && !Types.hasSeveralSpellings(type));
+            .allMatch(
+                type ->
+                    Types.isOrderable(type)
+                        && type.components().isEmpty()
+                        && !Types.hasSeveralSpellings(type));
   }
 
   private static Scan createScan(Table table, Map<Integer, Column> columnsByIndex) {
@@ -184,9 +203,7 @@ final class LateColumnReads {
         table, List.copyOf(columnsByIndex.values()), List.copyOf(columnsByIndex.keySet()));
   }
 
-  /** The planner cannot turn an Apply into a join that reads the whole table. */
-  private PlanNode addLookup(PlanNode visibleRows, Lookup lookup, Set<Column> nonNullColumns) {
-    boolean hasPrimaryKey = !lookup.scan().table().getEnforcedKey().isEmpty();
+  private PlanNode addKeyLookup(PlanNode visibleRows, Lookup lookup) {
     List<Correlation> correlation = new ArrayList<>();
     List<Expression> conjuncts = new ArrayList<>();
     lookup
@@ -195,18 +212,96 @@ final class LateColumnReads {
             (key, copy) ->
                 conjuncts.add(
                     new Comparison(
-                        hasPrimaryKey || nonNullColumns.contains(key)
-                            ? ComparisonOperator.EQUAL
-                            : ComparisonOperator.NOT_DISTINCT,
+                        ComparisonOperator.EQUAL,
                         new ColumnReference(copy),
                         addCorrelation(key, correlation))));
+    return createApply(lookup.getJoinKind(), visibleRows, lookup, conjuncts, correlation);
+  }
+
+  /** Without an index, one scan reads the rows that have a visible value in each key. */
+  private PlanNode addBatchedLookup(
+      PlanNode visibleRows, Lookup lookup, Set<Column> nonNullColumns) {
+    List<Expression> condition = new ArrayList<>();
+    lookup
+        .keyCopies()
+        .forEach(
+            (key, copy) ->
+                condition.add(
+                    new Comparison(
+                        nonNullColumns.contains(key)
+                            ? ComparisonOperator.EQUAL
+                            : ComparisonOperator.NOT_DISTINCT,
+                        new ColumnReference(key),
+                        new ColumnReference(copy))));
     if (lookup.presence() instanceof Column presence) {
-      conjuncts.add(addCorrelation(presence, correlation));
+      condition.add(new ColumnReference(presence));
     }
-    return new Apply(
-        lookup.isPadded() ? JoinKind.LEFT : JoinKind.INNER,
+    return CommonTables.shareRelation(
         visibleRows,
-        Nodes.addFilter(lookup.scan(), conjuncts),
+        factory,
+        reference ->
+            new Join(
+                lookup.getJoinKind(),
+                reference,
+                readCandidates(reference, lookup, nonNullColumns),
+                Expressions.combineConjuncts(condition)));
+  }
+
+  private PlanNode readCandidates(PlanNode visibleRows, Lookup lookup, Set<Column> nonNullColumns) {
+    PlanNode input = PlanCopier.copyPlan(visibleRows, factory);
+    List<Assignment> nullTests = new ArrayList<>();
+    List<AggregateCall> calls = new ArrayList<>();
+    List<Correlation> correlation = new ArrayList<>();
+    List<Expression> conjuncts = new ArrayList<>();
+    for (Map.Entry<Column, Column> entry : lookup.keyCopies().entrySet()) {
+      Column key = input.columns().get(visibleRows.columns().indexOf(entry.getKey()));
+      Expression stored = new ColumnReference(entry.getValue());
+      calls.add(factory.createAggregateCall("array_agg", key));
+      Expression test =
+          new ArrayComparison(
+              ComparisonOperator.EQUAL,
+              false,
+              stored,
+              addCorrelation(calls.getLast().output(), correlation));
+      if (!nonNullColumns.contains(entry.getKey())) {
+        Column isNull = factory.createColumn("is_null", Type.BOOLEAN);
+        nullTests.add(new Assignment(isNull, new IsNull(new ColumnReference(key))));
+        calls.add(factory.createAggregateCall("bool_or", isNull));
+        test =
+            new Or(
+                List.of(
+                    test,
+                    new And(
+                        List.of(
+                            new IsNull(stored),
+                            addCorrelation(calls.getLast().output(), correlation)))));
+      }
+      conjuncts.add(test);
+    }
+    List<Column> keys = calls.stream().map(call -> call.arguments().getFirst()).toList();
+    PlanNode distinctKeys = new Aggregate(Nodes.addColumns(input, nullTests), keys, List.of());
+    return createApply(
+        JoinKind.INNER,
+        new Aggregate(distinctKeys, List.of(), calls),
+        lookup,
+        conjuncts,
+        correlation);
+  }
+
+  /**
+   * The planner cannot turn an Apply into a join that reads the whole table. The barrier keeps the
+   * reader's expressions from the rows that {@code conjuncts} reject.
+   */
+  private static PlanNode createApply(
+      JoinKind kind,
+      PlanNode left,
+      Lookup lookup,
+      List<Expression> conjuncts,
+      List<Correlation> correlation) {
+    return new Apply(
+        kind,
+        left,
+        ViewBarriers.addBarrier(Nodes.addFilter(lookup.scan(), conjuncts)),
         correlation,
         null);
   }

@@ -51,8 +51,10 @@ public final class PlanNormalizer {
     plan = liftExpressions(new ColumnPruner(false).pruneColumns(plan), factory);
     checkDepth(plan, 1);
     if (ViewBarriers.containsBarrier(plan)) {
-      // A query with side effects gets no second run.
-      if (factory.getLaziness() == Laziness.HIDDEN_ROWS || PlanProperties.hasSideEffects(plan)) {
+      if (PlanProperties.hasSideEffects(plan)) {
+        // Such a query gets no second run, so its filters must not decide which rows are decoded.
+        plan = ViewBarriers.closeBarriers(plan);
+      } else if (factory.getLaziness() == Laziness.HIDDEN_ROWS) {
         plan = LateColumnReads.deferReads(plan, factory);
       }
       plan = liftExpressions(ViewBarriers.removeUnneededBarriers(plan), factory);

@@ -2,6 +2,7 @@ package dev.shunter.systemtest.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -36,6 +37,10 @@ class HiddenValuesTest {
       CREATE TABLE sales.staff (id integer PRIMARY KEY, team integer, salary integer, grades integer[]);
       INSERT INTO sales.staff VALUES (1, 1, 10, '{1}'), (2, 1, 20, '{2}'), (3, 2, 30, NULL), (4, NULL, 40, '{4}'),
         (9, 3, 90, '{{1,2},{3,4}}');
+      ALTER TABLE sales.staff ADD label text;
+      UPDATE sales.staff SET label = CASE id WHEN 9 THEN 'merger' ELSE id::text END;
+      CREATE TABLE sales.events AS SELECT n AS id, n::text AS name,
+        (CASE n WHEN 99999 THEN '{{1},{2}}' ELSE '{1}' END)::integer[] AS grades FROM generate_series(1, 99999) n;
       CREATE TABLE sales.keyless AS TABLE sales.staff;
       CREATE TABLE billing.teams (team integer PRIMARY KEY, name text, is_open boolean);
       INSERT INTO billing.teams VALUES (1, 'a', true), (2, 'b', true), (3, 'c', false), (5, 'e', true);
@@ -79,6 +84,11 @@ class HiddenValuesTest {
       }
       Sql.executeStatement(
           administrator, "CREATE VIEW reports.deals AS SELECT * FROM sales.deals WHERE is_public");
+      Sql.executeStatement(
+          administrator, "CREATE VIEW reports.events AS SELECT * FROM sales.events WHERE id > 10");
+      Sql.executeStatement(
+          administrator,
+          "CREATE VIEW reports.whole AS SELECT * FROM sales.staff WHERE cbrt(salary::float8) < 4");
       addViewer();
       Sql.executeStatement(administrator, "SELECT pg_reload_conf()");
     }
@@ -93,29 +103,26 @@ class HiddenValuesTest {
   void revealsNoHiddenRowThroughAValueThatCannotBeDecoded() throws SQLException {
     try (Connection viewer = connectViewer()) {
       for (String view : VIEWS.keySet()) {
-        for (String output :
-            List.of("grades", "grades, set_config('application_name', 'x', true)")) {
-          for (int bound : List.of(89, 90)) {
-            String text =
-                "SELECT %s FROM %s WHERE id = 9 AND salary > %d".formatted(output, view, bound);
-            assertThat(Queries.readRows(viewer, text)).as(text).isEmpty();
-          }
+        for (int bound : List.of(89, 90)) {
+          String text = "SELECT grades FROM %s WHERE id = 9 AND salary > %d".formatted(view, bound);
+          assertThat(Queries.readRows(viewer, text)).as(text).isEmpty();
         }
       }
     }
   }
 
-  /** A side effect makes the first run read the columns late. */
   @Test
   void returnsTheVisibleRows() throws SQLException {
     try (Connection viewer = connectViewer();
         Connection administrator = SharedFixtures.openConnection(sandbox, 0)) {
       for (String view : VIEWS.keySet()) {
         for (String condition : List.of("true", "salary > 10", "id IS NULL")) {
-          String text = "SELECT id, salary, %s FROM " + view + " WHERE " + condition;
-          List<List<String>> expected = Queries.readRows(administrator, text.formatted("'x'"));
+          String text = "SELECT id, salary%s FROM " + view + " WHERE " + condition;
+          List<List<String>> expected = Queries.readRows(administrator, text.formatted(""));
           List<List<String>> actual =
-              Queries.readRows(viewer, text.formatted("set_config('application_name', 'x', true)"));
+              Queries.readRows(viewer, text.formatted(", grades")).stream()
+                  .map(row -> row.subList(0, 2))
+                  .toList();
           assertThat(actual).as(text).containsExactlyInAnyOrderElementsOf(expected);
           if (view.contains("sorted")) {
             assertThat(actual).as(text).isEqualTo(expected);
@@ -128,6 +135,99 @@ class HiddenValuesTest {
             .containsExactly(List.of("{2}"));
       }
     }
+  }
+
+  /** USER50. The hidden row's label is "merger"; its grades cause a second run. */
+  @Test
+  void appliesNoPatternToAHiddenRow() throws SQLException {
+    try (Connection viewer = connectViewer()) {
+      for (String table : List.of("staff", "keyless")) {
+        for (String output : List.of("id, pg_sleep(0)", "grades")) {
+          String text =
+              "SELECT %s FROM reports.joined_%s WHERE label LIKE 'mer%%\\'"
+                  .formatted(output, table);
+          assertThat(Queries.readRows(viewer, text)).as(text).isEmpty();
+        }
+      }
+    }
+  }
+
+  /** USER22. Such a query gets no second run, so its filters stay outside the view. */
+  @Test
+  void revealsNoHiddenRowToAQueryWithSideEffects() throws SQLException {
+    try (Connection viewer = connectViewer()) {
+      assertThat(
+              Queries.readRows(
+                  viewer, "SELECT id, pg_sleep(0) FROM reports.joined_staff WHERE id = 2"))
+          .hasSize(1);
+      String text = "SELECT grades, pg_sleep(0) FROM reports.whole WHERE id = 9 AND salary > ";
+      assertThat(catchError(viewer, text + 89).getSQLState())
+          .isEqualTo(catchError(viewer, text + 90).getSQLState());
+    }
+  }
+
+  /** USER53. One scan of the table for each of its rows would exceed the timeout. */
+  @Test
+  void readsALargeTableWithoutAKeyInLinearTime() throws SQLException {
+    try (Connection viewer = connectViewer()) {
+      Sql.executeStatement(viewer, "SET statement_timeout = '60s'");
+      assertThat(Queries.readValue(viewer, "SELECT max(name), pg_sleep(0) FROM reports.events"))
+          .isEqualTo("99999");
+      assertThat(catchError(viewer, "SELECT name, grades FROM reports.events").getSQLState())
+          .isEqualTo("0A000");
+    }
+  }
+
+  /** USER52. Each condition fails on the row 9 only. */
+  @Test
+  void failsOnAViewsConditionWhateverTheFilter() throws SQLException {
+    try (Connection viewer = connectViewer()) {
+      for (String condition :
+          List.of(
+              "(salary * 500)::smallint > 0",
+              "salary * 30000000 > 0",
+              "(SELECT is_open FROM billing.teams t WHERE t.team = s.team OR s.id = 9)")) {
+        replaceFailingView(condition);
+        String text = "SELECT id FROM reports.failing WHERE id = 9 AND salary > ";
+        SQLException unmatched =
+            catchThrowableOfType(SQLException.class, () -> Queries.readRows(viewer, text + 90));
+        assertThat((Throwable) unmatched)
+            .as(condition)
+            .hasMessage(catchError(viewer, text + 89).getMessage());
+      }
+    }
+  }
+
+  /** USER51. */
+  @Test
+  void quotesNoValueInAnError() throws SQLException {
+    try (Connection viewer = connectViewer()) {
+      for (String value :
+          List.of(
+              "label::regclass",
+              "label::regtype",
+              "label::regnamespace",
+              "current_setting(label)",
+              "now() AT TIME ZONE (label || '5abc')")) {
+        replaceFailingView("id = 9 AND (" + value + ")::text = 'x'");
+        assertThat(catchError(viewer, "TABLE reports.failing").getMessage())
+            .doesNotContain("merger");
+      }
+    }
+  }
+
+  private static void replaceFailingView(String condition) throws SQLException {
+    TwoBackendFixture.runScript(
+        SharedFixtures.openConnection(sandbox, 0),
+        "CREATE OR REPLACE VIEW reports.failing AS SELECT id, salary FROM sales.staff s WHERE "
+            + condition);
+  }
+
+  private static SQLException catchError(Connection connection, String text) {
+    SQLException error =
+        catchThrowableOfType(SQLException.class, () -> Queries.readRows(connection, text));
+    assertThat((Throwable) error).as(text).isNotNull();
+    return error;
   }
 
   @Test
@@ -143,7 +243,7 @@ class HiddenValuesTest {
   }
 
   @Test
-  @KnownBug(id = "USER22", symptom = "dimension")
+  @KnownBug(id = "USER22", symptom = "feature not supported")
   void revealsNoHiddenRowThroughAColumnOfTheViewsCondition() throws SQLException {
     try (Connection viewer = connectViewer();
         Connection administrator = SharedFixtures.openConnection(sandbox, 0)) {

@@ -697,6 +697,26 @@ class QueryLoweringTest {
     assertSameOutcomes("UTC", 1, "SELECT pg_typeof(ARRAY[o])::text FROM sales.orders o");
   }
 
+  /** QRY40. */
+  @Test
+  void distinguishesCollationsOfOneName() throws SQLException {
+    assertSameOutcomes(
+        "UTC", 1, "SELECT name::text, name = 'ann', nickname = 'ann' FROM sales.people");
+  }
+
+  @Test
+  @KnownBug(id = "QRY41", symptom = "policy learned: row")
+  void keepsThePaddingOfAnOpaqueColumn() throws SQLException {
+    assertSameOutcomes("UTC", 1, "SELECT concat(code, '|') FROM sales.people");
+  }
+
+  @Test
+  @KnownBug(id = "QRY42", symptom = "got 42703")
+  void expandsAnArrayOfRowsInFrom() throws SQLException {
+    assertSameOutcomes(
+        "UTC", 1, "SELECT u.amount FROM unnest(ARRAY(SELECT i FROM billing.invoices i)) u");
+  }
+
   /** QRY6. */
   @Test
   void printsTheAbbreviationOfAZoneWithAFixedOffset() throws SQLException {

@@ -70,6 +70,13 @@ public final class MemoryBackend implements ConnectorFactory<MemoryBackend.Keys>
   public volatile CompletableFuture<Boolean> discoveryStart =
       CompletableFuture.completedFuture(true);
 
+  /** Searches for a relation's name wait until this completes. */
+  public volatile CompletableFuture<Boolean> nameSearchStart =
+      CompletableFuture.completedFuture(true);
+
+  /** Names that a search reports, but that no discovery serves. */
+  public volatile List<String> unservedNames = List.of();
+
   public volatile @Nullable MaintenanceTask maintenanceTask;
   public volatile String noteColumnName = "note";
   public volatile Type idType = Type.INTEGER;
@@ -130,8 +137,9 @@ public final class MemoryBackend implements ConnectorFactory<MemoryBackend.Keys>
     @Override
     public boolean mayHaveRelation(String schema, String relationName) {
       nameSearchCount.incrementAndGet();
+      nameSearchStart.join();
       checkHealth();
-      return tableNames.contains(relationName);
+      return tableNames.contains(relationName) || unservedNames.contains(relationName);
     }
 
     @Override

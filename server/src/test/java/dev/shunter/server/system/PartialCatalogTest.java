@@ -142,4 +142,15 @@ class PartialCatalogTest {
         .hasSize(1);
     assertThat(TestNode.readRows(metadata.getImportedKeys(null, "sales", "orders"))).isEmpty();
   }
+
+  /** USER61. SQLAlchemy lists the domains if it does not know the type of a column. */
+  @Test
+  void answersAListingOfDomainConstraints() throws SQLException {
+    assertThat(runSql(connection, "SELECT conname FROM pg_constraint WHERE contypid != 0"))
+        .isEmpty();
+    assertThat(catchState(connection, "SELECT conname FROM pg_constraint WHERE contypid != 1"))
+        .isEqualTo("HV00N");
+    assertThat(catchState(connection, "SELECT conname FROM pg_constraint WHERE conrelid != 0"))
+        .isEqualTo("HV00N");
+  }
 }

@@ -1,5 +1,6 @@
 package dev.shunter.server.view;
 
+import java.time.Duration;
 import static dev.shunter.server.TestNode.catchState;
 import static dev.shunter.server.TestNode.runSql;
 import static dev.shunter.server.TestNode.waitUntil;
@@ -257,5 +258,42 @@ class StaleCatalogTest {
     assertThat(node.backend.nameSearchCount).hasValue(0);
     node.backend.isDown = true;
     assertThat(runSql(connection, "TABLE prices")).containsExactly("1");
+  }
+
+  /** USER60. The first statement waits for the search's timeout. */
+  @Test
+  void waitsOnlyOnceForABackendWhoseSearchIsBlocked() throws SQLException {
+    runSql(connection, "CREATE VIEW team.prices AS SELECT 1", "SET search_path = sales, team");
+    node.backend.nameSearchStart = new CompletableFuture<>();
+    try {
+      runSql(connection, "TABLE prices");
+      long startNanos = System.nanoTime();
+      for (int index = 0; index < 5; index++) {
+        assertThat(runSql(connection, "SELECT " + index + " FROM prices")).hasSize(1);
+      }
+      assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
+          .isLessThan(Duration.ofSeconds(5));
+    } finally {
+      node.backend.nameSearchStart.complete(true);
+    }
+  }
+
+  /** USER62. */
+  @Test
+  void waitsForOneDiscoveryOfANameThatIsNotServed() throws SQLException {
+    runSql(connection, "CREATE VIEW team.prices AS SELECT 1", "SET search_path = sales, team");
+    node.backend.unservedNames = List.of("prices");
+    assertThat(runSql(connection, "TABLE prices")).containsExactly("1");
+    node.backend.discoveryStart = new CompletableFuture<>();
+    try {
+      runSql(connection, "SET statement_timeout = '5s'");
+      assertThat(runSql(connection, "SELECT 2 FROM prices")).containsExactly("2");
+    } finally {
+      node.backend.discoveryStart.complete(true);
+    }
+    node.backend.unservedNames = List.of();
+    assertThat(runSql(connection, "SELECT 3 FROM prices")).containsExactly("3");
+    node.backend.tableNames = List.of("orders", "salaries", "prices");
+    assertThat(runSql(connection, "SELECT count(*) FROM prices")).containsExactly("10");
   }
 }

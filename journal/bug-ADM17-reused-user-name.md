@@ -13,6 +13,7 @@ their owners. For accounts that are written by hand, each planner records in `us
 file and when it returned (`NameHistory`), and a starting planner adds its peers' records. A view with a plain name
 that precedes the removal has no owner. A record in the users file was rejected, because 98c91eca would refuse it.
 Cost: a hand-written account that is removed by mistake loses its views, and a start waits up to 5 s for a silent peer.
+While a member runs 98c91eca, which does not answer, a start does not wait, and the records are merged in the background.
 
 **No fix is possible** if one edit gives a hand-written name to another person: the two files are those of a password change.
 

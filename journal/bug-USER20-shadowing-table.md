@@ -8,12 +8,15 @@ to `refresh_interval`.
 **Cause.** A query verified the definitions of the tables that it reads, but not the absence of those that its
 search path skipped.
 
-**Fix.** A new statement asks each skipped backend for the name (`Connector.mayHaveRelation`), and waits for a discovery
+**Fix.** A new statement asks each skipped backend for the name (`Connector.searchRelations`), and waits for a discovery
 if it exists. A prepared statement asks once per search path, as PostgreSQL resolves it once. A discovery with a narrow
 filter was rejected as the test, because it changes the state of the lake and Neo4j connectors. A backend that is
 unreachable, or silent for 3 s, counts as unchanged, so that its outage does not fail the queries of other backends.
 
-**Cost.** One round trip per skipped schema of a backend: 4.6 instead of 2.6 ms for a look-up on a busy machine with a local PostgreSQL. None for qualified names and the default path.
+**Cost.** One round trip per skipped backend: 4.6 instead of 2.6 ms for a look-up on a busy machine with a local PostgreSQL. None for qualified names and the default path.
+
+**Open.** A new table of a backend that is silent for 3 s, as behind a full pooler, is missed until the next discovery. An exact answer
+must wait for that backend or fail, which LOAD2 forbids (`StaleCatalogTest.findsANewTableOfABackendWhoseSearchIsBlocked`, an expected failure).
 
 **Test.** `StaleCatalogTest.findsANewTableInAnEarlierSchemaOfTheSearchPath`, `bindsANewViewToANewTableInAnEarlierSchema`,
 `readsALaterSchemaDuringAnOutageOfAnEarlierOne`, and `PostgresSetupTest.findsARelationByItsExposedName`.

@@ -119,7 +119,7 @@ public final class PlannerNode implements AutoCloseable {
         .runQueries();
     services.cluster().waitUntilReady(READINESS_TIMEOUT);
     services.backends().loadInferredSchemas();
-    services.accounts().mergePeerHistories();
+    services.accounts().waitForPeerHistories();
     PgServerOptions options = createSqlOptions(root.listen(), tlsContext);
     sqlServer = own(bindPort("listen", options.address(), () -> PgServer.start(options, sessions)));
     sessions.receiveCancelRequests(sqlServer::cancelStatement);

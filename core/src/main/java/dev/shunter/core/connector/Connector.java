@@ -1,5 +1,7 @@
 package dev.shunter.core.connector;
 
+import java.util.Set;
+import java.util.stream.Collectors;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.plan.PlanNode;
 import java.time.Duration;
@@ -35,11 +37,19 @@ public interface Connector extends AutoCloseable {
 
   /**
    * Tests whether {@link #discoverRelations} may find a relation that clients would see as {@code
-   * schema.name}. The server calls it for each schema that a query's search path skips, also during
-   * a discovery, so it must be fast and change no state. A false positive costs a discovery.
+   * schema.name}. It can run during a discovery, so it must change no state. A false positive costs
+   * a discovery.
    */
   default boolean mayHaveRelation(String schema, String name) {
     return false;
+  }
+
+  /**
+   * Returns the entries of {@code names} that pass {@link #mayHaveRelation}. Queries whose
+   * search path skips this backend wait for it, so it should take one request for all names.
+   */
+  default Set<ExposedName> searchRelations(Set<ExposedName> names) {
+    return names.stream().filter(name -> mayHaveRelation(name.schema(), name.name())).collect(Collectors.toSet());
   }
 
   /** Returns null unless the connector infers columns from the data. */

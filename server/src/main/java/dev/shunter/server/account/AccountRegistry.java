@@ -31,6 +31,9 @@ import org.slf4j.LoggerFactory;
 public final class AccountRegistry implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(AccountRegistry.class);
 
+  /** A member that cannot read this model format does not answer {@link #peerCall}. */
+  private static final int PEER_CALL_FORMAT = 4;
+
   private final Path file;
   private final Supplier<UserDirectory> users;
   private final ClusterNode<?> cluster;
@@ -102,8 +105,18 @@ public final class AccountRegistry implements AutoCloseable {
             && !history.precedesReuse(user.name(), startedAt));
   }
 
+  /**
+   * Waits for the peers' histories, unless a member may run a release that does not answer. The
+   * periodic task merges them in either case.
+   */
+  public void waitForPeerHistories() {
+    if (cluster.getWriteFormat() >= PEER_CALL_FORMAT) {
+      mergePeerHistories();
+    }
+  }
+
   /** Asks the peers for their histories if one of them has connected since the last call. */
-  public void mergePeerHistories() {
+  private void mergePeerHistories() {
     synchronized (peerCall) {
       Set<String> peers = Set.copyOf(cluster.listReachablePeers());
       if (!queriedPeers.containsAll(peers)) {

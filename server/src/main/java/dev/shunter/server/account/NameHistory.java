@@ -1,5 +1,7 @@
 package dev.shunter.server.account;
 
+import java.util.ArrayList;
+import java.util.List;
 import dev.shunter.server.catalog.AccountId;
 import dev.shunter.server.security.User;
 import dev.shunter.server.security.UserDirectory;
@@ -26,8 +28,36 @@ record NameHistory(
 
   /**
    * @param reusedAt when the name returned to the users file, or null if it has not
+   * @param ldapPeriods the completed periods in which the name was not in the users file, and thus
+   *     may have been an LDAP user's
    */
-  record Removal(Instant removedAt, @Nullable Instant reusedAt) {}
+  record Removal(Instant removedAt, @Nullable Instant reusedAt, List<Period> ldapPeriods) {
+    Removal {
+      ldapPeriods = Objects.requireNonNullElse(ldapPeriods, List.of());
+    }
+
+    Removal(Instant removedAt, @Nullable Instant reusedAt) {
+      this(removedAt, reusedAt, List.of());
+    }
+
+    private Removal recordReuse(Instant time, boolean hasLdap) {
+      List<Period> periods = new ArrayList<>(ldapPeriods);
+      if (hasLdap) {
+        periods.add(new Period(removedAt, time));
+      }
+      return new Removal(removedAt, time, periods);
+    }
+
+    private boolean endsOwnership(Instant creationTime) {
+      return !creationTime.isAfter(removedAt)
+          && ldapPeriods.stream()
+              .noneMatch(
+                  period ->
+                      creationTime.isAfter(period.start()) && creationTime.isBefore(period.end()));
+    }
+  }
+
+  record Period(Instant start, Instant end) {}
 
   /**
    * Returns the history after a load of {@code users} at {@code now}.
@@ -43,7 +73,7 @@ record NameHistory(
     Map<String, Removal> nextRemovals = new HashMap<>(removals);
     for (String name : accountIds.keySet()) {
       if (!nextIds.containsKey(name)) {
-        nextRemovals.put(name, new Removal(now, null));
+        nextRemovals.put(name, new Removal(now, null, listLdapPeriods(name)));
       }
     }
     for (User user : users.getUsers()) {
@@ -51,17 +81,21 @@ record NameHistory(
       String previousId = accountIds.get(user.name());
       if (previousId == null) {
         if (removals.get(user.name()) instanceof Removal removal) {
-          nextRemovals.put(user.name(), new Removal(removal.removedAt(), changeTime));
+          nextRemovals.put(user.name(), removal.recordReuse(changeTime, users.hasLdap()));
         } else if (!accountIds.isEmpty() && users.hasLdap()) {
           // The name may have been an LDAP user's, whose views stay with it.
-          nextRemovals.put(user.name(), new Removal(Instant.EPOCH, changeTime));
+          nextRemovals.put(user.name(), new Removal(Instant.EPOCH, null).recordReuse(changeTime, true));
         }
       } else if (!previousId.equals(user.getAccountId()) && !isRestored(user)) {
-        nextRemovals.put(user.name(), new Removal(changeTime, changeTime));
+        nextRemovals.put(user.name(), new Removal(changeTime, changeTime, listLdapPeriods(user.name())));
       }
     }
     return new NameHistory(
         nextIds, nextRemovals, Objects.requireNonNullElse(unauthenticatedUntil, now));
+  }
+
+  private List<Period> listLdapPeriods(String name) {
+    return removals.get(name) instanceof Removal removal ? removal.ldapPeriods() : List.of();
   }
 
   /** Tests whether {@code user} regains the {@code created_at} that an edit had deleted. */
@@ -80,7 +114,9 @@ record NameHistory(
     Map<String, Removal> nextRemovals = new HashMap<>(removals);
     peer.removals.forEach(
         (name, removal) -> {
-          if (removal.reusedAt() != null && removal.removedAt().isBefore(startTime)) {
+          if (isEarlierRecord(name, peer, removal, startTime)) {
+            nextRemovals.put(name, removal);
+          } else if (removal.reusedAt() != null && removal.removedAt().isBefore(startTime)) {
             nextRemovals.merge(
                 name,
                 removal,
@@ -96,13 +132,33 @@ record NameHistory(
         accountIds, nextRemovals, adoptsPeriod ? peer.unauthenticatedUntil : unauthenticatedUntil);
   }
 
+  /**
+   * Tests whether {@code other}, of {@code peer}, has the earlier time of a change of {@code name}
+   * that this planner found only at {@code startTime}.
+   */
+  private boolean isEarlierRecord(String name, NameHistory peer, Removal other, Instant startTime) {
+    if (!(removals.get(name) instanceof Removal own)
+        || !Objects.equals(accountIds.get(name), peer.accountIds.get(name))) {
+      return false;
+    }
+    if (own.reusedAt() == null) {
+      return own.removedAt().equals(startTime)
+          && other.reusedAt() == null
+          && other.removedAt().isBefore(startTime);
+    }
+    return startTime.equals(own.reusedAt())
+        && other.reusedAt() instanceof Instant reusedAt
+        && reusedAt.isAfter(own.removedAt())
+        && reusedAt.isBefore(startTime);
+  }
+
   /** Returns the account that owns a view which stores {@code owner} and {@code creationTime}. */
   String resolveOwner(String owner, Instant creationTime) {
     if (unauthenticatedUntil == null || !AccountId.getUserName(owner).equals(owner)) {
       return owner;
     }
     if (removals.get(owner) instanceof Removal removal
-        && !creationTime.isAfter(removal.removedAt())) {
+        && removal.endsOwnership(creationTime)) {
       return AccountId.formatId(owner, Instant.EPOCH);
     }
     String accountId = accountIds.getOrDefault(owner, owner);

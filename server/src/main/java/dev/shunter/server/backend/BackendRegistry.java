@@ -200,7 +200,7 @@ public final class BackendRegistry implements BackendDirectory, AutoCloseable {
     if (searches.isEmpty()) {
       return;
     }
-    waitForRuns(searches.values().stream().map(search -> search), REFRESH_TIMEOUT);
+    waitInStatement(CompletableFuture.allOf(searches.values().toArray(CompletableFuture<?>[]::new)));
     requireCurrentTables(
         List.copyOf(Multimaps.filterValues(searches, search -> search.getNow(false)).keySet()));
   }

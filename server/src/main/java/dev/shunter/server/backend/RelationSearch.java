@@ -1,43 +1,75 @@
 package dev.shunter.server.backend;
 
-import dev.shunter.core.connector.Connector;
-import dev.shunter.sql.RelationName;
-import java.util.Map;
+import dev.shunter.core.connector.ExposedName;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.locks.Lock;
-import java.util.concurrent.locks.ReentrantLock;
+import java.util.concurrent.TimeUnit;
+import java.util.function.UnaryOperator;
 
 /**
- * Asks one backend whether it has a relation. Searches run one at a time, and the requests for one
- * name share the next search. Thread-safe.
+ * Asks one backend whether it has relations. Searches run one at a time, and all queued requests
+ * share the next one. After a search has exceeded the timeout, no request waits until a search ends
+ * in time or the queue is empty. Thread-safe.
  */
 final class RelationSearch {
-  private final Connector connector;
-  private final Map<RelationName, CompletableFuture<Boolean>> queuedSearches =
-      new ConcurrentHashMap<>();
-  private final Lock searchLock = new ReentrantLock(true);
+  private static final long TIMEOUT_NANOS = Duration.ofSeconds(3).toNanos();
 
-  RelationSearch(Connector connector) {
-    this.connector = connector;
+  private final UnaryOperator<Set<ExposedName>> search;
+  private final Set<ExposedName> queuedNames = new HashSet<>();
+  private CompletableFuture<Set<ExposedName>> nextResult = new CompletableFuture<>();
+  private boolean isRunning;
+  private long deadlineNanos;
+
+  /**
+   * @param search returns the existing ones among the given names
+   */
+  RelationSearch(UnaryOperator<Set<ExposedName>> search) {
+    this.search = search;
   }
 
-  /** Returns the result of a {@link Connector#mayHaveRelation} that starts after this call. */
-  CompletableFuture<Boolean> requestSearch(RelationName name) {
-    return queuedSearches
-        .computeIfAbsent(
-            name,
-            _ -> CompletableFuture.supplyAsync(() -> runSearch(name), Thread::startVirtualThread))
-        .copy();
+  /** Returns whether a search that starts after this call finds {@code name} by the deadline. */
+  synchronized CompletableFuture<Boolean> requestSearch(ExposedName name) {
+    queuedNames.add(name);
+    long nowNanos = System.nanoTime();
+    if (!isRunning) {
+      isRunning = true;
+      deadlineNanos = nowNanos + TIMEOUT_NANOS;
+      startSearch();
+    }
+    long remainingNanos = deadlineNanos - nowNanos;
+    return remainingNanos <= 0
+        ? CompletableFuture.completedFuture(false)
+        : nextResult
+            .thenApply(found -> found.contains(name))
+            .completeOnTimeout(false, remainingNanos, TimeUnit.NANOSECONDS);
   }
 
-  private boolean runSearch(RelationName name) {
-    searchLock.lock();
-    try {
-      queuedSearches.remove(name);
-      return connector.mayHaveRelation(name.schema(), name.name());
-    } finally {
-      searchLock.unlock();
+  private void startSearch() {
+    Thread.startVirtualThread(this::runSearch);
+  }
+
+  private void runSearch() {
+    Set<ExposedName> names;
+    CompletableFuture<Set<ExposedName>> result;
+    synchronized (this) {
+      names = Set.copyOf(queuedNames);
+      queuedNames.clear();
+      result = nextResult;
+      nextResult = new CompletableFuture<>();
+    }
+    long startNanos = System.nanoTime();
+    result.completeAsync(() -> search.apply(names), Runnable::run);
+    long endNanos = System.nanoTime();
+    synchronized (this) {
+      if (endNanos - startNanos < TIMEOUT_NANOS) {
+        deadlineNanos = endNanos + TIMEOUT_NANOS;
+      }
+      isRunning = !queuedNames.isEmpty();
+      if (isRunning) {
+        startSearch();
+      }
     }
   }
 }

@@ -1,5 +1,9 @@
 package dev.shunter.server.backend;
 
+import dev.shunter.core.connector.ExposedName;
+import com.google.common.collect.Sets;
+import java.util.stream.Collectors;
+import java.util.concurrent.ConcurrentHashMap;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.catalog.UnservedRelation;
@@ -37,6 +41,13 @@ final class TableDiscovery implements AutoCloseable {
   private final Runnable onChange;
   private final @Nullable SchemaReplica schemaReplica;
   private final RelationSearch relationSearch;
+
+  /** Names that a search found, and that no run has checked since. */
+  private final Set<RelationName> reportedNames = ConcurrentHashMap.newKeySet();
+
+  /** Names that a search found, but that the runs since then do not serve. */
+  private final Set<RelationName> unservedNames = ConcurrentHashMap.newKeySet();
+
   private final Semaphore requests = new Semaphore(0);
   private final Semaphore searchPermit = new Semaphore(1);
   private final CompletableFuture<@Nullable Void> firstRun = new CompletableFuture<>();
@@ -56,7 +67,7 @@ final class TableDiscovery implements AutoCloseable {
     this.filter = filter;
     this.refreshInterval = refreshInterval;
     this.onChange = onChange;
-    relationSearch = new RelationSearch(backend.getConnector());
+    relationSearch = new RelationSearch(backend.getConnector()::searchRelations);
     InferredSchema schema = backend.getConnector().findInferredSchema();
     schemaReplica = schema == null ? null : new SchemaReplica(backend.getName(), schema, factStore);
     thread = Thread.ofVirtual().name("discovery-" + backend.getName()).start(this::runLoop);
@@ -112,9 +123,30 @@ final class TableDiscovery implements AutoCloseable {
     if (!filter.isIncluded(name.schema(), name.name())) {
       return CompletableFuture.completedFuture(false);
     }
-    CompletableFuture<Boolean> search = relationSearch.requestSearch(name);
+    CompletableFuture<Boolean> search = relationSearch.requestSearch(new ExposedName(name.schema(), name.name()));
     backend.failOnOutage(search);
-    return search.exceptionally(_ -> false);
+    return search.thenApply(isFound -> recordSearch(name, isFound)).exceptionally(_ -> false);
+  }
+
+  /** Returns whether {@code name} needs a run; the periodic ones check an unserved name again. */
+  private boolean recordSearch(RelationName name, boolean isFound) {
+    if (!isFound) {
+      unservedNames.remove(name);
+    } else if (!unservedNames.contains(name)) {
+      reportedNames.add(name);
+      return true;
+    }
+    return false;
+  }
+
+  private void updateUnservedNames(Set<RelationName> checkedNames, Discovery discovery) {
+    Set<RelationName> servedNames =
+        discovery.tables().stream()
+            .map(table -> new RelationName(table.schema(), table.name()))
+            .collect(Collectors.toSet());
+    unservedNames.addAll(Sets.difference(checkedNames, servedNames));
+    unservedNames.removeIf(servedNames::contains);
+    reportedNames.removeAll(checkedNames);
   }
 
   boolean infersSchema() {
@@ -173,6 +205,7 @@ final class TableDiscovery implements AutoCloseable {
       if (schemaReplica != null) {
         schemaReplica.loadFacts();
       }
+      Set<RelationName> checkedNames = Set.copyOf(reportedNames);
       Discovery newResult =
           backend.getConnector().discoverRelations(filter).selectRelations(filter);
       failureReason = null;
@@ -181,6 +214,7 @@ final class TableDiscovery implements AutoCloseable {
         result = newResult;
         onChange.run();
       }
+      updateUnservedNames(checkedNames, newResult);
       if (schemaReplica != null) {
         schemaReplica.storeFacts();
       }

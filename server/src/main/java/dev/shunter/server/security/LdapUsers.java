@@ -1,5 +1,6 @@
 package dev.shunter.server.security;
 
+import java.util.Objects;
 import com.unboundid.ldap.sdk.DN;
 import com.unboundid.ldap.sdk.LDAPConnection;
 import com.unboundid.ldap.sdk.LDAPException;
@@ -20,6 +21,10 @@ public final class LdapUsers {
 
   /** The normalized distinguished names of a user's groups. */
   public record Membership(List<String> groups) {
+    public Membership {
+      Objects.requireNonNull(groups, "the property \"groups\" is missing");
+    }
+
     private boolean hasGroup(@Nullable String groupDn) {
       try {
         return groupDn != null && groups.contains(DN.normalize(groupDn));

@@ -96,7 +96,10 @@ final class CatalogScope {
   private void addRules(PlanNode node, List<Rule> rules) {
     switch (node) {
       case PlanNode.Scan scan -> addScanRules(scan, rules);
-      case PlanNode.Filter filter -> addConditionRules(filter.predicate(), node.columns(), rules);
+      case PlanNode.Filter filter -> {
+        addConditionRules(filter.predicate(), node.columns(), rules);
+        addDomainRule(filter, rules);
+      }
       case PlanNode.Project project -> {
         for (var assignment : project.assignments()) {
           addEquivalence(assignment.column(), getTerm(assignment.expression()), rules);
@@ -158,10 +161,34 @@ final class CatalogScope {
     }
   }
 
+  /** No table's constraint passes {@code contypid <> 0}, which selects those of domains. */
+  private void addDomainRule(PlanNode.Filter filter, List<Rule> rules) {
+    for (Expression conjunct : Expressions.splitConjuncts(filter.predicate())) {
+      if (conjunct instanceof Comparison(var operator, var left, var right)
+          && operator == ComparisonOperator.NOT_EQUAL
+          && Long.valueOf(0).equals(findValue(right))) {
+        Plans.visitAll(
+            filter.input(),
+            node -> {
+              if (node instanceof PlanNode.Scan scan
+                  && getTerm(left) instanceof Column column
+                  && scan.columns().contains(column)
+                  && getColumnName(scan, scan.columns().indexOf(column)).equals("contypid")) {
+                rules.add(new Rule(List.of(), scan));
+              }
+            });
+      }
+    }
+  }
+
+  private static String getColumnName(PlanNode.Scan scan, int index) {
+    return scan.table().columns().get(scan.columnIndexes().get(index)).name();
+  }
+
   private static void addScanRules(PlanNode.Scan scan, List<Rule> rules) {
     for (int index = 0; index < scan.columns().size(); index++) {
       Column column = scan.columns().get(index);
-      String name = scan.table().columns().get(scan.columnIndexes().get(index)).name();
+      String name = getColumnName(scan, index);
       if (SCHEMA_COLUMN.matcher(name).matches() || OWNER_OID_COLUMN.matcher(name).matches()) {
         addEquivalence(column, scan, rules);
       } else if (column.type().kind() == TypeKind.OID) {

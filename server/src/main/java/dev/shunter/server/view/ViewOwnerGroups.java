@@ -36,7 +36,11 @@ import org.slf4j.LoggerFactory;
 public final class ViewOwnerGroups implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(ViewOwnerGroups.class);
 
-  record StoredGroups(Map<String, Membership> memberships) {}
+  record StoredGroups(Map<String, Membership> memberships) {
+    StoredGroups {
+      memberships = Map.copyOf(memberships);
+    }
+  }
 
   private final Path file;
   private final LdapUsers ldapUsers;

@@ -1,5 +1,6 @@
 package dev.shunter.server.account;
 
+import dev.shunter.testing.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shunter.server.account.NameHistory.Removal;
@@ -32,5 +33,29 @@ class NameHistoryTest {
   void ignoresARemovalThatItsOwnFileNeverHad() {
     assertThat(OWN_HISTORY.mergeHistory(PEER_HISTORY, Instant.ofEpochSecond(5)))
         .isEqualTo(OWN_HISTORY);
+  }
+
+  /** ADM51. The planner found the new entry only at its start. */
+  @Test
+  void adoptsTheEarlierTimeOfAReuse() {
+    Instant startTime = Instant.ofEpochSecond(50);
+    NameHistory own =
+        new NameHistory(
+            Map.of("ana", "ana"),
+            Map.of("ana", new Removal(Instant.ofEpochSecond(21), startTime)),
+            Instant.EPOCH);
+    NameHistory merged = own.mergeHistory(PEER_HISTORY, startTime);
+    assertThat(merged.precedesReuse("ana", Instant.ofEpochSecond(40))).isFalse();
+    assertThat(merged.precedesReuse("ana", Instant.ofEpochSecond(25))).isTrue();
+  }
+
+  /** ADM51. The file of the first peer lacked the name for a moment, and the second's never did. */
+  @Test
+  @KnownBug(id = "ADM51", symptom = "but was: .ana:1970")
+  void keepsTheViewsOfANameThatOnlyOnePeerRemoved() {
+    Instant startTime = Instant.ofEpochSecond(50);
+    NameHistory merged =
+        OWN_HISTORY.mergeHistory(PEER_HISTORY, startTime).mergeHistory(OWN_HISTORY, startTime);
+    assertThat(merged.resolveOwner("ana", Instant.ofEpochSecond(10))).isEqualTo("ana");
   }
 }

@@ -1,5 +1,6 @@
 package dev.shunter.server.security;
 
+import java.util.stream.Stream;
 import static dev.shunter.server.TestNode.BASE_CONFIGURATION;
 import static dev.shunter.server.TestNode.PASSWORD;
 import static dev.shunter.server.TestNode.catchState;
@@ -432,5 +433,51 @@ class LdapTest {
   private String catchSignInState(String user, String password) {
     String url = "jdbc:postgresql://127.0.0.1:" + node.node.getSqlPort() + "/shunter";
     return catchState(() -> DriverManager.getConnection(url, user, password).close());
+  }
+
+  /** ADM51. */
+  @Test
+  void keepsTheViewsOfAnLdapUserAfterTemporaryEntriesInTheUsersFile() throws Exception {
+    try (Connection administrator = node.connect("admin");
+        Connection analyst = node.connect("ana")) {
+      for (String view : List.of("reports.first", "reports.second")) {
+        try (Connection owner = node.connect("root")) {
+          runSql(owner, "CREATE VIEW " + view + " AS TABLE sales.salaries");
+        }
+        node.writeUsers(
+            TestNode.BASE_USERS.replaceFirst("(?m)^( +)admin:(.*)$", "$0\n$1root:$2"));
+        runSql(administrator, "SELECT pg_reload_conf()");
+        try (Connection fileUser = node.connect("root")) {
+          runSql(fileUser, "CREATE VIEW " + view + "_of_entry AS TABLE sales.salaries");
+        }
+        node.writeUsers(TestNode.BASE_USERS);
+        runSql(administrator, "SELECT pg_reload_conf()");
+      }
+      for (String view : List.of("reports.first", "reports.second")) {
+        assertThat(runSql(analyst, "TABLE " + view)).hasSize(10);
+        assertThat(catchState(analyst, "TABLE " + view + "_of_entry")).isEqualTo("42501");
+      }
+    }
+  }
+
+  /** ADM50. */
+  @Test
+  void ignoresStoredGroupsThatLackAProperty() throws Exception {
+    try (Connection administrator = node.connect("root")) {
+      runSql(administrator, "CREATE VIEW reports.pay AS TABLE sales.salaries");
+    }
+    server.shutDown(true);
+    node.close();
+    try (Stream<Path> paths = Files.walk(directory)) {
+      Files.writeString(
+          paths.filter(path -> path.endsWith("view-owner-groups.json")).findFirst().orElseThrow(),
+          "{\"memberships\": {\"root\": {\"roles\": []}}}");
+    }
+    node =
+        new TestNode(
+            directory, Files.readString(directory.resolve("shunter.yaml")), new MemoryBackend());
+    try (Connection analyst = node.connect("ana")) {
+      assertThat(catchState(analyst, "TABLE reports.pay")).isEqualTo("57P03");
+    }
   }
 }

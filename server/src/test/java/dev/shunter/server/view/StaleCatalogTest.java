@@ -296,4 +296,18 @@ class StaleCatalogTest {
     node.backend.tableNames = List.of("orders", "salaries", "prices");
     assertThat(runSql(connection, "SELECT count(*) FROM prices")).containsExactly("10");
   }
+
+  /** USER20. The search exceeds its timeout, unless an earlier discovery finds the table. */
+  @Test
+  @KnownBug(id = "USER20", symptom = "expected: .10.\\s+but was: .1.", isIntermittent = true)
+  void findsANewTableOfABackendWhoseSearchIsBlocked() throws SQLException {
+    runSql(connection, "CREATE VIEW team.prices AS SELECT 1", "SET search_path = sales, team");
+    node.backend.nameSearchStart = new CompletableFuture<>();
+    try {
+      node.backend.tableNames = List.of("orders", "salaries", "prices");
+      assertThat(runSql(connection, "SELECT count(*) FROM prices").getFirst()).isEqualTo("10");
+    } finally {
+      node.backend.nameSearchStart.complete(true);
+    }
+  }
 }

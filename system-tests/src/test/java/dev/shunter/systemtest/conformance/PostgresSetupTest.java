@@ -1,5 +1,7 @@
 package dev.shunter.systemtest.conformance;
 
+import java.util.Set;
+import dev.shunter.core.connector.ExposedName;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -109,6 +111,9 @@ final class PostgresSetupTest {
       assertThat(connector.mayHaveRelation("shop_Late", "A'b")).isTrue();
       assertThat(connector.mayHaveRelation("shop", "A'b")).isFalse();
       assertThat(connector.mayHaveRelation("shop_Late", "a'b")).isFalse();
+      ExposedName existing = new ExposedName("shop_Late", "A'b");
+      assertThat(connector.searchRelations(Set.of(existing, new ExposedName("shop", "A'b"), new ExposedName("shop", "{a,\"}"))))
+          .containsExactly(existing);
     }
   }
 }

@@ -1,5 +1,7 @@
 package dev.shunter.connector.clickhouse;
 
+import java.util.Set;
+import dev.shunter.core.connector.ExposedName;
 import dev.shunter.connector.clickhouse.catalog.ClickHouseCatalog;
 import dev.shunter.connector.clickhouse.copy.PartCopies;
 import dev.shunter.connector.clickhouse.dialect.ClickHouseDialect;
@@ -57,7 +59,13 @@ final class ClickHouseConnector implements Connector {
 
   @Override
   public boolean mayHaveRelation(String schema, String name) {
-    return schema.equals(client.getBackendName()) && catalog.hasRelation(name);
+    return !searchRelations(Set.of(new ExposedName(schema, name))).isEmpty();
+  }
+
+  @Override
+  public Set<ExposedName> searchRelations(Set<ExposedName> names) {
+    String schema = client.getBackendName();
+    return ExposedName.retainNames(names, schema, catalog.searchRelations(ExposedName.selectNames(names, schema)));
   }
 
   ClickHouseClient getClient() {

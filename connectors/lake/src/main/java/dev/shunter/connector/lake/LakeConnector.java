@@ -1,5 +1,7 @@
 package dev.shunter.connector.lake;
 
+import java.util.HashSet;
+import dev.shunter.core.connector.ExposedName;
 import com.google.common.collect.Maps;
 import dev.shunter.connector.lake.iceberg.IcebergCatalog;
 import dev.shunter.connector.lake.parquet.FooterCache;
@@ -86,14 +88,23 @@ final class LakeConnector implements SplittingConnector, FactRecordingConnector 
         .discoverRelations();
   }
 
-  /** Partitions directly under the location form a table with the backend's name. */
   @Override
   public boolean mayHaveRelation(String schema, String name) {
-    return schema.equals(resources.backendName())
-        && (name.equals(schema)
-            || layout.mayHaveTable(name, store)
-            || formats.listCatalogTables().keySet().stream()
-                .anyMatch(path -> path.replace('/', '_').equals(name)));
+    return !searchRelations(Set.of(new ExposedName(schema, name))).isEmpty();
+  }
+
+  /** Partitions directly under the location form a table with the backend's name. */
+  @Override
+  public Set<ExposedName> searchRelations(Set<ExposedName> names) {
+    String schema = resources.backendName();
+    Set<String> tableNames = ExposedName.selectNames(names, schema);
+    if (tableNames.isEmpty()) {
+      return Set.of();
+    }
+    Set<String> found = new HashSet<>(layout.searchTables(tableNames, store));
+    found.add(schema);
+    formats.listCatalogTables().keySet().forEach(path -> found.add(path.replace('/', '_')));
+    return ExposedName.retainNames(names, schema, found);
   }
 
   @Override

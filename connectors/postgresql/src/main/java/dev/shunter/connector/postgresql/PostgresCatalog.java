@@ -1,5 +1,6 @@
 package dev.shunter.connector.postgresql;
 
+import dev.shunter.core.connector.ExposedName;
 import dev.shunter.connector.postgresql.wire.WireBackend;
 import dev.shunter.connector.postgresql.wire.WireStatement;
 import dev.shunter.connector.sql.RowCollector.Row;
@@ -166,19 +167,21 @@ final class PostgresCatalog {
     foreignTableOids = groupByRelation(results.get(6)).keySet();
   }
 
-  /** Tests whether a catalog of {@code schema} would have {@code exposedSchema.name}. */
-  static boolean hasRelation(
-      WireBackend backend, @Nullable String schema, String exposedSchema, String name) {
+  /** Returns the entries of {@code names} that a catalog of {@code schema} would have. */
+  static Set<ExposedName> searchRelations(
+      WireBackend backend, @Nullable String schema, Set<ExposedName> names) {
     WireStatement query =
         new WireStatement(
-            RELATIONS + "SELECT nspname::text FROM relations WHERE relname = $2::name",
+            RELATIONS
+                + "SELECT nspname::text, relname::text FROM relations WHERE relname = ANY ($2::name[])",
+            List.of(Type.TEXT, Type.createArray(Type.TEXT)),
+            Arrays.asList(schema, names.stream().map(ExposedName::name).toList()),
             List.of(Type.TEXT, Type.TEXT),
-            Arrays.asList(schema, name),
-            List.of(Type.TEXT),
             false);
     return backend.queryRows(query).stream()
-        .map(row -> formatExposedSchema(backend.getName(), schema, row.getString(0)))
-        .anyMatch(exposedSchema::equals);
+        .map(row -> new ExposedName(formatExposedSchema(backend.getName(), schema, row.getString(0)), row.getString(1)))
+        .filter(names::contains)
+        .collect(Collectors.toSet());
   }
 
   DatabaseProfile getProfile() {

@@ -1,5 +1,7 @@
 package dev.shunter.connector.postgresql;
 
+import java.util.Set;
+import dev.shunter.core.connector.ExposedName;
 import dev.shunter.connector.postgresql.wire.Login;
 import dev.shunter.connector.postgresql.wire.WireBackend;
 import dev.shunter.connector.postgresql.wire.WireConnector;
@@ -48,7 +50,12 @@ final class PostgresConnector extends WireConnector {
 
   @Override
   public boolean mayHaveRelation(String exposedSchema, String name) {
-    return PostgresCatalog.hasRelation(backend, schema, exposedSchema, name);
+    return !searchRelations(Set.of(new ExposedName(exposedSchema, name))).isEmpty();
+  }
+
+  @Override
+  public Set<ExposedName> searchRelations(Set<ExposedName> names) {
+    return PostgresCatalog.searchRelations(backend, schema, names);
   }
 
   @Override

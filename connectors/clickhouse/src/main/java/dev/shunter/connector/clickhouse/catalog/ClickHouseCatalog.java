@@ -97,12 +97,17 @@ public final class ClickHouseCatalog {
     return new Discovery(tables, unservedRelations);
   }
 
-  /** Tests whether the database has a relation {@code name} that the user may see. */
-  public boolean hasRelation(String name) {
+  /** Returns those of {@code names} that are relations of the database that the user may see. */
+  public Set<String> searchRelations(Set<String> names) {
+    if (names.isEmpty()) {
+      return Set.of();
+    }
     String query =
-        "SELECT '' FROM system.tables WHERE database = %s AND name = %s"
-            .formatted(quoteText(declarations.database()), quoteText(name));
-    return !client.queryTexts(query, 1).isEmpty();
+        "SELECT name FROM system.tables WHERE database = %s AND name IN (%s)"
+            .formatted(
+                quoteText(declarations.database()),
+                names.stream().map(name -> quoteText(name)).collect(Collectors.joining(", ")));
+    return client.queryTexts(query, 1).stream().map(row -> row.getString(0)).collect(Collectors.toSet());
   }
 
   private Table createTable(

@@ -1,5 +1,6 @@
 package dev.shunter.connector.lake.table;
 
+import java.util.HashSet;
 import dev.shunter.connector.lake.store.ObjectStore;
 import dev.shunter.connector.lake.store.StoredObject;
 import java.util.Comparator;
@@ -66,32 +67,35 @@ public final class LakeLayout {
     return path.substring(0, prefixLength);
   }
 
-  /**
-   * Tests whether a path in {@code store} could give a table {@code name}, without a full listing.
-   */
-  public boolean mayHaveTable(String name, ObjectStore store) {
-    return declaredNames.entrySet().stream()
-            .anyMatch(
-                entry ->
-                    entry.getValue().equals(name)
-                        && !store.listObjects(entry.getKey(), false).isEmpty())
-        || mayHaveTable(name, store, "");
+  /** Returns those of {@code names} that a path could give a table, without a full listing. */
+  public Set<String> searchTables(Set<String> names, ObjectStore store) {
+    Set<String> found = new HashSet<>();
+    declaredNames.forEach(
+        (prefix, name) -> {
+          if (names.contains(name) && !store.listObjects(prefix, false).isEmpty()) {
+            found.add(name);
+          }
+        });
+    searchDirectory(names, store, "", found);
+    return found;
   }
 
-  private boolean mayHaveTable(String name, ObjectStore store, String directory) {
+  private static void searchDirectory(
+      Set<String> names, ObjectStore store, String directory, Set<String> found) {
     for (StoredObject object : store.listObjects(directory, false)) {
       String path = object.path();
-      String pathName = deriveTableName(path);
-      if (!path.equals(directory)
-          && !DataPaths.isHidden(path)
-          && (pathName.equals(name)
-              || (object.isDirectory()
-                  && name.startsWith(path.replace('/', '_'))
-                  && mayHaveTable(name, store, path)))) {
-        return true;
+      if (path.equals(directory) || DataPaths.isHidden(path)) {
+        continue;
+      }
+      String tableName = deriveTableName(path);
+      if (names.contains(tableName)) {
+        found.add(tableName);
+      }
+      String namePrefix = path.replace('/', '_');
+      if (object.isDirectory() && names.stream().anyMatch(name -> name.startsWith(namePrefix))) {
+        searchDirectory(names, store, path, found);
       }
     }
-    return false;
   }
 
   /** Returns the declared name, or else the prefix with underscores; empty for the location. */

@@ -1,5 +1,6 @@
 package dev.shunter.connector.sql.network;
 
+import dev.shunter.core.connector.ExposedName;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.connector.BackendOverloadedException;
 import dev.shunter.core.connector.BackendSession;
@@ -144,6 +145,11 @@ public final class FailoverConnector implements Connector {
   @Override
   public boolean mayHaveRelation(String schema, String name) {
     return callCurrentHost(connector -> connector.mayHaveRelation(schema, name));
+  }
+
+  @Override
+  public Set<ExposedName> searchRelations(Set<ExposedName> names) {
+    return callCurrentHost(connector -> connector.searchRelations(names));
   }
 
   @Override

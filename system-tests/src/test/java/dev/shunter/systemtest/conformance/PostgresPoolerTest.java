@@ -243,6 +243,33 @@ final class PostgresPoolerTest {
     }
   }
 
+  /** HIST30. Each row exceeds the server's send buffer, so it arrives at once. */
+  @Test
+  void cancelsNoStatementThatSendsRows() throws Exception {
+    server.executeStatement(
+        "CREATE VIEW streamed AS SELECT repeat('x', 20000) || id AS line"
+            + " FROM generate_series(1, 250) id WHERE pg_sleep(0.02) IS NOT NULL");
+    try (ConnectorHarness harness =
+        server.createHarness(Map.of("port", poolerPort)).discoverTables()) {
+      harness.getConnector().checkHealth();
+      List<FutureTask<?>> queries = new ArrayList<>();
+      for (int count = 0; count < POOL_SIZE; count++) {
+        queries.add(
+            ConnectorConformance.startTask(() -> harness.readRows("TABLE streamed").size()));
+      }
+      waitUntil(
+          "the statements end",
+          TIMEOUT.multipliedBy(6),
+          () -> {
+            harness.getConnector().checkHealth();
+            return queries.stream().allMatch(FutureTask::isDone);
+          });
+      for (FutureTask<?> query : queries) {
+        assertThat(query.get()).isEqualTo(250);
+      }
+    }
+  }
+
   @Test
   @KnownBug(id = "HIST12", symptom = "Read timed out")
   void staysHealthyWhileAllServerConnectionsAreBusy() throws Exception {

@@ -16,6 +16,9 @@ final class PoolerMonitor {
 
   private static final long PREEMPTION_DELAY_NANOS = Duration.ofMillis(1500).toNanos();
 
+  /** Keeps the connections from writing {@link #lastResponseNanos} for each row. */
+  private static final long RESOLUTION_NANOS = Duration.ofMillis(1).toNanos();
+
   private record Candidate(WireConnection connection, long transactionStart) {}
 
   private final AtomicLong lastPreemptionNanos = new AtomicLong(System.nanoTime());
@@ -23,7 +26,10 @@ final class PoolerMonitor {
 
   /** Records a message that comes from the server, and not from the pooler itself. */
   void recordResponse() {
-    lastResponseNanos = System.nanoTime();
+    long nowNanos = System.nanoTime();
+    if (nowNanos - lastResponseNanos > RESOLUTION_NANOS) {
+      lastResponseNanos = nowNanos;
+    }
   }
 
   boolean hasResponseSince(long startNanos) {

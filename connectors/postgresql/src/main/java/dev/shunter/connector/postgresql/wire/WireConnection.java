@@ -441,6 +441,9 @@ final class WireConnection extends BackendConnection {
     while (pendingSyncCount > 0) {
       switch (reader.readMessage()) {
         case 'D' -> {
+          if (isPooler) {
+            poolerMonitor.recordResponse();
+          }
           Optional<ResultReader> result = pendingResults.getFirst();
           if (result.isPresent()) {
             result.get().readRow(reader.getBody());

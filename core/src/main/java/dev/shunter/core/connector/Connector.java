@@ -1,11 +1,11 @@
 package dev.shunter.core.connector;
 
-import java.util.Set;
-import java.util.stream.Collectors;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.plan.PlanNode;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,11 +45,13 @@ public interface Connector extends AutoCloseable {
   }
 
   /**
-   * Returns the entries of {@code names} that pass {@link #mayHaveRelation}. Queries whose
-   * search path skips this backend wait for it, so it should take one request for all names.
+   * Returns the entries of {@code names} that pass {@link #mayHaveRelation}. Queries whose search
+   * path skips this backend wait for it, so it should take one request for all names.
    */
   default Set<ExposedName> searchRelations(Set<ExposedName> names) {
-    return names.stream().filter(name -> mayHaveRelation(name.schema(), name.name())).collect(Collectors.toSet());
+    return names.stream()
+        .filter(name -> mayHaveRelation(name.schema(), name.name()))
+        .collect(Collectors.toSet());
   }
 
   /** Returns null unless the connector infers columns from the data. */

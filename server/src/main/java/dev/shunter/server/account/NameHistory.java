@@ -1,12 +1,12 @@
 package dev.shunter.server.account;
 
-import java.util.ArrayList;
-import java.util.List;
 import dev.shunter.server.catalog.AccountId;
 import dev.shunter.server.security.User;
 import dev.shunter.server.security.UserDirectory;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Collectors;
@@ -84,10 +84,12 @@ record NameHistory(
           nextRemovals.put(user.name(), removal.recordReuse(changeTime, users.hasLdap()));
         } else if (!accountIds.isEmpty() && users.hasLdap()) {
           // The name may have been an LDAP user's, whose views stay with it.
-          nextRemovals.put(user.name(), new Removal(Instant.EPOCH, null).recordReuse(changeTime, true));
+          nextRemovals.put(
+              user.name(), new Removal(Instant.EPOCH, null).recordReuse(changeTime, true));
         }
       } else if (!previousId.equals(user.getAccountId()) && !isRestored(user)) {
-        nextRemovals.put(user.name(), new Removal(changeTime, changeTime, listLdapPeriods(user.name())));
+        nextRemovals.put(
+            user.name(), new Removal(changeTime, changeTime, listLdapPeriods(user.name())));
       }
     }
     return new NameHistory(
@@ -157,8 +159,7 @@ record NameHistory(
     if (unauthenticatedUntil == null || !AccountId.getUserName(owner).equals(owner)) {
       return owner;
     }
-    if (removals.get(owner) instanceof Removal removal
-        && removal.endsOwnership(creationTime)) {
+    if (removals.get(owner) instanceof Removal removal && removal.endsOwnership(creationTime)) {
       return AccountId.formatId(owner, Instant.EPOCH);
     }
     String accountId = accountIds.getOrDefault(owner, owner);

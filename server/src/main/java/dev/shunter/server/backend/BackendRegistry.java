@@ -200,7 +200,8 @@ public final class BackendRegistry implements BackendDirectory, AutoCloseable {
     if (searches.isEmpty()) {
       return;
     }
-    waitInStatement(CompletableFuture.allOf(searches.values().toArray(CompletableFuture<?>[]::new)));
+    waitInStatement(
+        CompletableFuture.allOf(searches.values().toArray(CompletableFuture<?>[]::new)));
     requireCurrentTables(
         List.copyOf(Multimaps.filterValues(searches, search -> search.getNow(false)).keySet()));
   }

@@ -1,13 +1,11 @@
 package dev.shunter.server.backend;
 
-import dev.shunter.core.connector.ExposedName;
 import com.google.common.collect.Sets;
-import java.util.stream.Collectors;
-import java.util.concurrent.ConcurrentHashMap;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.catalog.UnservedRelation;
 import dev.shunter.core.connector.Discovery;
+import dev.shunter.core.connector.ExposedName;
 import dev.shunter.core.connector.InferredSchema;
 import dev.shunter.core.connector.RelationFilter;
 import dev.shunter.executor.Backend;
@@ -15,9 +13,11 @@ import dev.shunter.sql.RelationName;
 import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -123,7 +123,8 @@ final class TableDiscovery implements AutoCloseable {
     if (!filter.isIncluded(name.schema(), name.name())) {
       return CompletableFuture.completedFuture(false);
     }
-    CompletableFuture<Boolean> search = relationSearch.requestSearch(new ExposedName(name.schema(), name.name()));
+    CompletableFuture<Boolean> search =
+        relationSearch.requestSearch(new ExposedName(name.schema(), name.name()));
     backend.failOnOutage(search);
     return search.thenApply(isFound -> recordSearch(name, isFound)).exceptionally(_ -> false);
   }

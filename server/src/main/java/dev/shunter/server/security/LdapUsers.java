@@ -1,6 +1,5 @@
 package dev.shunter.server.security;
 
-import java.util.Objects;
 import com.unboundid.ldap.sdk.DN;
 import com.unboundid.ldap.sdk.LDAPConnection;
 import com.unboundid.ldap.sdk.LDAPException;
@@ -9,6 +8,7 @@ import dev.shunter.core.error.SqlState;
 import dev.shunter.server.configuration.LdapConfiguration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;

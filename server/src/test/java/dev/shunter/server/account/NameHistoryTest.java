@@ -1,9 +1,9 @@
 package dev.shunter.server.account;
 
-import dev.shunter.testing.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shunter.server.account.NameHistory.Removal;
+import dev.shunter.testing.KnownBug;
 import java.time.Instant;
 import java.util.Map;
 import org.junit.jupiter.api.Test;

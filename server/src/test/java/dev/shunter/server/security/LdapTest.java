@@ -1,6 +1,5 @@
 package dev.shunter.server.security;
 
-import java.util.stream.Stream;
 import static dev.shunter.server.TestNode.BASE_CONFIGURATION;
 import static dev.shunter.server.TestNode.PASSWORD;
 import static dev.shunter.server.TestNode.catchState;
@@ -33,6 +32,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -444,8 +444,7 @@ class LdapTest {
         try (Connection owner = node.connect("root")) {
           runSql(owner, "CREATE VIEW " + view + " AS TABLE sales.salaries");
         }
-        node.writeUsers(
-            TestNode.BASE_USERS.replaceFirst("(?m)^( +)admin:(.*)$", "$0\n$1root:$2"));
+        node.writeUsers(TestNode.BASE_USERS.replaceFirst("(?m)^( +)admin:(.*)$", "$0\n$1root:$2"));
         runSql(administrator, "SELECT pg_reload_conf()");
         try (Connection fileUser = node.connect("root")) {
           runSql(fileUser, "CREATE VIEW " + view + "_of_entry AS TABLE sales.salaries");

@@ -1,6 +1,5 @@
 package dev.shunter.server.view;
 
-import java.time.Duration;
 import static dev.shunter.server.TestNode.catchState;
 import static dev.shunter.server.TestNode.runSql;
 import static dev.shunter.server.TestNode.waitUntil;
@@ -14,6 +13,7 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;

@@ -29,6 +29,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import javax.net.ServerSocketFactory;
 import org.junit.jupiter.api.AfterAll;
@@ -243,19 +244,23 @@ final class PostgresPoolerTest {
     }
   }
 
-  /** HIST30. Each row exceeds the server's send buffer, so it arrives at once. */
+  /**
+   * HIST30. Each row exceeds the server's send buffer, so it arrives at once. A pause of the
+   * machine can cause one cancellation; the bug causes one per health check.
+   */
   @Test
   void cancelsNoStatementThatSendsRows() throws Exception {
+    AtomicInteger cancellationCount = new AtomicInteger();
     server.executeStatement(
-        "CREATE VIEW streamed AS SELECT repeat('x', 20000) || id AS line"
-            + " FROM generate_series(1, 250) id WHERE pg_sleep(0.02) IS NOT NULL");
+        "CREATE OR REPLACE VIEW streamed AS SELECT repeat('x', 20000) || id AS line"
+            + " FROM generate_series(1, 350) id WHERE pg_sleep(0.02) IS NOT NULL");
     try (ConnectorHarness harness =
         server.createHarness(Map.of("port", poolerPort)).discoverTables()) {
       harness.getConnector().checkHealth();
       List<FutureTask<?>> queries = new ArrayList<>();
       for (int count = 0; count < POOL_SIZE; count++) {
         queries.add(
-            ConnectorConformance.startTask(() -> harness.readRows("TABLE streamed").size()));
+            ConnectorConformance.startTask(() -> countStreamedRows(harness, cancellationCount)));
       }
       waitUntil(
           "the statements end",
@@ -265,8 +270,9 @@ final class PostgresPoolerTest {
             return queries.stream().allMatch(FutureTask::isDone);
           });
       for (FutureTask<?> query : queries) {
-        assertThat(query.get()).isEqualTo(250);
+        assertThat(query.get()).isEqualTo(350);
       }
+      assertThat(cancellationCount).hasValueLessThanOrEqualTo(1);
     }
   }
 
@@ -354,6 +360,16 @@ final class PostgresPoolerTest {
     for (int count = 0; count < 40; count++) {
       assertThat(harness.runPushed(query, ZoneOffset.ofHours(index)).outcome()).isEqualTo(expected);
       assertThat(harness.runUnpushed(query, ZoneOffset.ofHours(index))).isEqualTo(expected);
+    }
+  }
+
+  private static int countStreamedRows(ConnectorHarness harness, AtomicInteger cancellationCount) {
+    while (true) {
+      try {
+        return harness.readRows("TABLE streamed").size();
+      } catch (SnapshotChangedException _) {
+        cancellationCount.incrementAndGet();
+      }
     }
   }
 

@@ -1,17 +1,17 @@
 package dev.shunter.systemtest.conformance;
 
-import java.util.Set;
-import dev.shunter.core.connector.ExposedName;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.shunter.core.connector.BackendSession;
 import dev.shunter.core.connector.Connector;
+import dev.shunter.core.connector.ExposedName;
 import dev.shunter.core.connector.SnapshotChangedException;
 import dev.shunter.systemtest.conformance.ConnectorHarness.BoundFragment;
 import dev.shunter.testing.KnownBug;
 import java.sql.SQLException;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.atomic.LongAdder;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -112,7 +112,10 @@ final class PostgresSetupTest {
       assertThat(connector.mayHaveRelation("shop", "A'b")).isFalse();
       assertThat(connector.mayHaveRelation("shop_Late", "a'b")).isFalse();
       ExposedName existing = new ExposedName("shop_Late", "A'b");
-      assertThat(connector.searchRelations(Set.of(existing, new ExposedName("shop", "A'b"), new ExposedName("shop", "{a,\"}"))))
+      assertThat(
+              connector.searchRelations(
+                  Set.of(
+                      existing, new ExposedName("shop", "A'b"), new ExposedName("shop", "{a,\"}"))))
           .containsExactly(existing);
     }
   }

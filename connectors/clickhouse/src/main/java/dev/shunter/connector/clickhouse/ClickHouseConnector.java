@@ -1,7 +1,5 @@
 package dev.shunter.connector.clickhouse;
 
-import java.util.Set;
-import dev.shunter.core.connector.ExposedName;
 import dev.shunter.connector.clickhouse.catalog.ClickHouseCatalog;
 import dev.shunter.connector.clickhouse.copy.PartCopies;
 import dev.shunter.connector.clickhouse.dialect.ClickHouseDialect;
@@ -17,6 +15,7 @@ import dev.shunter.core.catalog.Table;
 import dev.shunter.core.connector.BackendSession;
 import dev.shunter.core.connector.Connector;
 import dev.shunter.core.connector.Discovery;
+import dev.shunter.core.connector.ExposedName;
 import dev.shunter.core.connector.MaintenanceTask;
 import dev.shunter.core.connector.PreparedFragment;
 import dev.shunter.core.connector.RangeCopies;
@@ -25,6 +24,7 @@ import dev.shunter.core.connector.SessionOptions;
 import dev.shunter.core.plan.PlanNode;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Access to one database of a ClickHouse server, through its HTTP interface. */
@@ -65,7 +65,8 @@ final class ClickHouseConnector implements Connector {
   @Override
   public Set<ExposedName> searchRelations(Set<ExposedName> names) {
     String schema = client.getBackendName();
-    return ExposedName.retainNames(names, schema, catalog.searchRelations(ExposedName.selectNames(names, schema)));
+    return ExposedName.retainNames(
+        names, schema, catalog.searchRelations(ExposedName.selectNames(names, schema)));
   }
 
   ClickHouseClient getClient() {

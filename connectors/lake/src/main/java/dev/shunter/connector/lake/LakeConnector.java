@@ -1,7 +1,5 @@
 package dev.shunter.connector.lake;
 
-import java.util.HashSet;
-import dev.shunter.core.connector.ExposedName;
 import com.google.common.collect.Maps;
 import dev.shunter.connector.lake.iceberg.IcebergCatalog;
 import dev.shunter.connector.lake.parquet.FooterCache;
@@ -21,6 +19,7 @@ import dev.shunter.connector.lake.table.UnfinishedFiles;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.connector.BackendSession;
 import dev.shunter.core.connector.Discovery;
+import dev.shunter.core.connector.ExposedName;
 import dev.shunter.core.connector.FactRecordingConnector;
 import dev.shunter.core.connector.FragmentDistributor;
 import dev.shunter.core.connector.PreparedFragment;
@@ -28,6 +27,7 @@ import dev.shunter.core.connector.RelationFilter;
 import dev.shunter.core.connector.SessionOptions;
 import dev.shunter.core.connector.SplittingConnector;
 import dev.shunter.core.plan.PlanNode;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;

@@ -1,6 +1,5 @@
 package dev.shunter.connector.postgresql;
 
-import dev.shunter.core.connector.ExposedName;
 import dev.shunter.connector.postgresql.wire.WireBackend;
 import dev.shunter.connector.postgresql.wire.WireStatement;
 import dev.shunter.connector.sql.RowCollector.Row;
@@ -11,6 +10,7 @@ import dev.shunter.core.catalog.Table;
 import dev.shunter.core.catalog.UnservedRelation;
 import dev.shunter.core.connector.BackendUnavailableException;
 import dev.shunter.core.connector.Discovery;
+import dev.shunter.core.connector.ExposedName;
 import dev.shunter.core.connector.RelationFilter;
 import dev.shunter.core.type.Type;
 import dev.shunter.core.type.TypeKind;
@@ -179,7 +179,11 @@ final class PostgresCatalog {
             List.of(Type.TEXT, Type.TEXT),
             false);
     return backend.queryRows(query).stream()
-        .map(row -> new ExposedName(formatExposedSchema(backend.getName(), schema, row.getString(0)), row.getString(1)))
+        .map(
+            row ->
+                new ExposedName(
+                    formatExposedSchema(backend.getName(), schema, row.getString(0)),
+                    row.getString(1)))
         .filter(names::contains)
         .collect(Collectors.toSet());
   }

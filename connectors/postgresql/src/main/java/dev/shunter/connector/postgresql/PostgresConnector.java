@@ -1,16 +1,16 @@
 package dev.shunter.connector.postgresql;
 
-import java.util.Set;
-import dev.shunter.core.connector.ExposedName;
 import dev.shunter.connector.postgresql.wire.Login;
 import dev.shunter.connector.postgresql.wire.WireBackend;
 import dev.shunter.connector.postgresql.wire.WireConnector;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.connector.Discovery;
+import dev.shunter.core.connector.ExposedName;
 import dev.shunter.core.connector.PreparedFragment;
 import dev.shunter.core.connector.RelationFilter;
 import dev.shunter.core.plan.PlanNode;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 

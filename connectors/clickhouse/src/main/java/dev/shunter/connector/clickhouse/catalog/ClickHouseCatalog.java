@@ -107,7 +107,9 @@ public final class ClickHouseCatalog {
             .formatted(
                 quoteText(declarations.database()),
                 names.stream().map(name -> quoteText(name)).collect(Collectors.joining(", ")));
-    return client.queryTexts(query, 1).stream().map(row -> row.getString(0)).collect(Collectors.toSet());
+    return client.queryTexts(query, 1).stream()
+        .map(row -> row.getString(0))
+        .collect(Collectors.toSet());
   }
 
   private Table createTable(

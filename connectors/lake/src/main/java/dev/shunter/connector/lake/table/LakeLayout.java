@@ -1,9 +1,9 @@
 package dev.shunter.connector.lake.table;
 
-import java.util.HashSet;
 import dev.shunter.connector.lake.store.ObjectStore;
 import dev.shunter.connector.lake.store.StoredObject;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;

@@ -1,12 +1,12 @@
 package dev.shunter.connector.sql.network;
 
-import dev.shunter.core.connector.ExposedName;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.connector.BackendOverloadedException;
 import dev.shunter.core.connector.BackendSession;
 import dev.shunter.core.connector.BackendUnavailableException;
 import dev.shunter.core.connector.Connector;
 import dev.shunter.core.connector.Discovery;
+import dev.shunter.core.connector.ExposedName;
 import dev.shunter.core.connector.FragmentArguments;
 import dev.shunter.core.connector.InferredSchema;
 import dev.shunter.core.connector.MaintenanceTask;

@@ -25,3 +25,4 @@ that timed out in a transaction also has its session killed. Either may have cau
 **Test.** In `MongoShardedClusterTest`: `holdsNoTransactionWhileRowsAreConsumed`, `holdsNoTransactionDuringASlowCommand`,
 `readsALargeViewWhoseSourceTheUserCannotRead`, `holdsNoLockAfterItsPlannerIsLost`, `endsTheTransactionOfALostPlannerAndNoOther`,
 `keepsALongTransactionUntilACommandWaitsForItsLocks` and `endsItsTransactionsBeforeItCloses`.
+`holdsNoLockAfterTheLastPlannerIsLostDuringAnAggregate` is an expected failure.

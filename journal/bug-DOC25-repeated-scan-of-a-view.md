@@ -10,3 +10,4 @@
 still scans for up to 1 s, because new rows must be sampled before it. Cost: two small commands per source; not measured.
 
 **Test.** `MongoChangingCollectionsTest.samplesAViewAgainOnlyAfterItsSourceHasGainedADocument`.
+`samplesOnlyTheNewDocumentsOfAView` is an expected failure.

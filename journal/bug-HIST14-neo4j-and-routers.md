@@ -15,3 +15,4 @@ Cost: a listing every 2 s while a statement is silent; not measured.
 
 **Test.** `Neo4jConformanceTest.recoversFromOneDroppedConnection`,
 `MongoShardedClusterTest.abortsOnlyTheLostCommandAmongSeveralRouters`.
+`MongoShardedClusterTest.abortsALostCommandBehindALoadBalancer` is an expected failure.

@@ -10,3 +10,4 @@
 only the search's own connection is dropped, the client stays, and the query gets 0A000. Cost: one more virtual thread per search.
 
 **Test.** `MongoReplicaSetTest.repeatsASearchForFractionsAfterTheConnectionsAreDropped`.
+`repeatsASearchForFractionsAfterOnlyItsConnectionIsDropped` is an expected failure.

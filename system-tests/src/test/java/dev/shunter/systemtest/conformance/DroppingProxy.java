@@ -21,7 +21,12 @@ final class DroppingProxy implements AutoCloseable {
   private volatile Consumer<String> requestObserver = _ -> {};
 
   DroppingProxy(int targetPort) throws IOException {
-    Thread.startVirtualThread(() -> acceptConnections(targetPort));
+    this(targetPort, "");
+  }
+
+  /** Sends {@code header} to the target at the start of each connection. */
+  DroppingProxy(int targetPort, String header) throws IOException {
+    Thread.startVirtualThread(() -> acceptConnections(targetPort, header));
   }
 
   int getPort() {
@@ -59,11 +64,12 @@ final class DroppingProxy implements AutoCloseable {
     }
   }
 
-  private void acceptConnections(int targetPort) {
+  private void acceptConnections(int targetPort, String header) {
     try {
       while (true) {
         Socket client = listener.accept();
         Socket server = new Socket(InetAddress.getLoopbackAddress(), targetPort);
+        server.getOutputStream().write(header.getBytes(StandardCharsets.ISO_8859_1));
         sockets.addAll(Set.of(client, server));
         Thread.startVirtualThread(() -> forwardBytes(client, server));
         Thread.startVirtualThread(() -> forwardBytes(server, client));

@@ -421,6 +421,23 @@ final class MongoChangingCollectionsTest extends MongoStandaloneFixture {
     assertThat(search.isOutdated(view)).isTrue();
   }
 
+  @Test
+  @KnownBug(id = "DOC25", symptom = "the scanned documents")
+  void samplesOnlyTheNewDocumentsOfAView() {
+    server.insertSeries("items", 3000, "{_id: %d}");
+    server.runCommand("{create: 'open', viewOn: 'items', pipeline: [{$match: {isOpen: true}}]}");
+    server.insertDocuments("items", "{_id: 3000, isOpen: true}");
+    Table view = harness.discoverTables().getTable("open");
+    ColumnSearch search = getSchema().getColumnSearch();
+    search.sampleNewRows(view);
+    server.insertDocuments("items", "{_id: 3001}");
+    long scannedCount = countScannedDocuments();
+
+    search.sampleNewRows(view);
+
+    assertThat(countScannedDocuments() - scannedCount).as("the scanned documents").isLessThan(100);
+  }
+
   private long countScannedDocuments() {
     return server
         .runAdminCommand("{serverStatus: 1}")

@@ -124,13 +124,14 @@ final class MongoDeployment implements AutoCloseable {
     return server;
   }
 
-  Server startRouter(Server configurationServer) {
+  Server startRouter(Server configurationServer, String... options) {
     return startProcess(
         SharedFixtures.createDirectory("mongos"),
         PortAllocator.allocateRange(1),
         Commands.createCommand(
             EngineInstaller.createDefault().installMongoDb().resolveSibling("mongos"),
-            List.of("--configdb", "config/" + configurationServer.getAddress())));
+            List.of("--configdb", "config/" + configurationServer.getAddress()),
+            List.of(options)));
   }
 
   private Server startProcess(Path directory, int port, List<String> command) {

@@ -12,6 +12,7 @@ import dev.shunter.core.connector.BackendUnavailableException;
 import dev.shunter.core.connector.SnapshotChangedException;
 import dev.shunter.sandbox.process.PortAllocator;
 import dev.shunter.systemtest.conformance.MongoDeployment.Server;
+import dev.shunter.testing.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
@@ -171,19 +172,8 @@ final class MongoReplicaSetTest {
     try (DroppingProxy proxy = new DroppingProxy(server.port());
         ConnectorHarness harness =
             createHarness("mongodb://127.0.0.1:" + proxy.getPort()).discoverTables()) {
-      CompletableFuture<?> request = proxy.delayRequests("anyElementTrue", () -> {});
-      proxy.dropNextRequest("anyElementTrue");
       CompletableFuture<Boolean> search =
-          CompletableFuture.supplyAsync(
-              () ->
-                  harness
-                      .getConnector()
-                      .findInferredSchema()
-                      .getColumnSearch()
-                      .searchFractions(
-                          harness.getTable("items"), Set.of(1), Duration.ofSeconds(30)),
-              Thread::startVirtualThread);
-      request.join();
+          startDroppedSearch(proxy, harness, Duration.ofSeconds(30));
 
       waitUntil(
           "the search has ended",
@@ -200,6 +190,47 @@ final class MongoReplicaSetTest {
 
       assertThat(search.join()).isTrue();
     }
+  }
+
+  /** On a busy machine, a failed health check can replace the client, which repeats the search. */
+  @Test
+  @KnownBug(id = "HIST19", symptom = "the search is complete", isIntermittent = true)
+  void repeatsASearchForFractionsAfterOnlyItsConnectionIsDropped() throws Exception {
+    Server server = deployment.startPrimary("test", PortAllocator.allocateRange(1));
+    server.insertDocuments("items", "{n: 1}");
+    try (DroppingProxy proxy = new DroppingProxy(server.port());
+        ConnectorHarness harness =
+            createHarness("mongodb://127.0.0.1:" + proxy.getPort()).discoverTables()) {
+      CompletableFuture<Boolean> search = startDroppedSearch(proxy, harness, Duration.ofSeconds(5));
+
+      waitUntil(
+          "the search has ended",
+          MongoDeployment.TIMEOUT,
+          () -> {
+            var _ = catchThrowable(harness.getConnector()::checkHealth);
+            return search.isDone();
+          });
+
+      assertThat(search.join()).as("the search is complete").isTrue();
+    }
+  }
+
+  /** Returns once {@code proxy} has the request of a search of "items", which it discards. */
+  private static CompletableFuture<Boolean> startDroppedSearch(
+      DroppingProxy proxy, ConnectorHarness harness, Duration timeout) {
+    CompletableFuture<?> request = proxy.delayRequests("anyElementTrue", () -> {});
+    proxy.dropNextRequest("anyElementTrue");
+    CompletableFuture<Boolean> search =
+        CompletableFuture.supplyAsync(
+            () ->
+                harness
+                    .getConnector()
+                    .findInferredSchema()
+                    .getColumnSearch()
+                    .searchFractions(harness.getTable("items"), Set.of(1), timeout),
+            Thread::startVirtualThread);
+    request.join();
+    return search;
   }
 
   /** HIST15. The secondary has no vote, and is locked as for a backup. */

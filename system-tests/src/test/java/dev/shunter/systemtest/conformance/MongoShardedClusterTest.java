@@ -19,6 +19,7 @@ import dev.shunter.core.connector.BackendUnavailableException;
 import dev.shunter.core.connector.SnapshotChangedException;
 import dev.shunter.sandbox.process.PortAllocator;
 import dev.shunter.systemtest.conformance.MongoDeployment.Server;
+import dev.shunter.testing.KnownBug;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -44,6 +45,7 @@ final class MongoShardedClusterTest {
 
   private final MongoDeployment deployment = new MongoDeployment();
   private final List<Server> shards = new ArrayList<>();
+  private final int loadBalancerPort = PortAllocator.allocateRange(1);
   private Server router;
   private Server secondRouter;
 
@@ -52,7 +54,9 @@ final class MongoShardedClusterTest {
     Server configurationServer =
         deployment.startPrimary("config", PortAllocator.allocateRange(1), "--configsvr");
     router = deployment.startRouter(configurationServer);
-    secondRouter = deployment.startRouter(configurationServer);
+    secondRouter =
+        deployment.startRouter(
+            configurationServer, "--setParameter", "loadBalancerPort=" + loadBalancerPort);
     for (String name : List.of("first", "second")) {
       shards.add(deployment.startPrimary(name, PortAllocator.allocateRange(1), "--shardsvr"));
       router.runAdminCommand("{addShard: '%s/%s'}".formatted(name, shards.getLast().getAddress()));
@@ -176,21 +180,35 @@ final class MongoShardedClusterTest {
     }
   }
 
-  /** DOC20. The fail point drops the end of a transaction, as the death of a planner does. */
+  /** DOC20. */
   @Test
   void holdsNoLockAfterItsPlannerIsLost() {
+    createIndexAfterLostQuery("orphaned", "n");
+  }
+
+  /** On a busy machine, the command can exceed 400 ms, and then runs without a transaction. */
+  @Test
+  @KnownBug(id = "DOC20", symptom = "MongoExecutionTimeoutException", isIntermittent = true)
+  void holdsNoLockAfterTheLastPlannerIsLostDuringAnAggregate() {
+    createIndexAfterLostQuery("summed", "sum(n)");
+  }
+
+  /** The fail point drops the end of a transaction, as the death of a planner does. */
+  private void createIndexAfterLostQuery(String collection, String expression) {
     Server shard = shards.getFirst();
-    router.insertDocuments("orphaned", "{n: 1}");
+    router.insertDocuments(collection, "{n: 1}");
     try (ConnectorHarness harness = createHarness(router.getUri()).discoverTables()) {
       shard.runAdminCommand(
           """
           {configureFailPoint: 'failCommand', mode: 'alwaysOn',
            data: {failCommands: ['abortTransaction'], failInternalCommands: true, errorCode: 8}}
           """);
-      assertThat(harness.readRows("SELECT n FROM orphaned")).containsExactly("1");
+      assertThat(harness.readRows("SELECT " + expression + " FROM " + collection))
+          .containsExactly("1");
 
       router.runCommand(
-          "{createIndexes: 'orphaned', indexes: [{key: {n: 1}, name: 'n'}], maxTimeMS: 3000}");
+          "{createIndexes: '%s', indexes: [{key: {n: 1}, name: 'n'}], maxTimeMS: 3000}"
+              .formatted(collection));
     } finally {
       shard.runAdminCommand("{configureFailPoint: 'failCommand', mode: 'off'}");
       shard.runAdminCommand("{killAllSessions: []}");
@@ -399,6 +417,40 @@ final class MongoShardedClusterTest {
           .containsOnly(List.of(Integer.toString(ACCOUNT_COUNT)));
     } finally {
       shards.getFirst().runAdminCommand(failPoint.formatted("off"));
+    }
+  }
+
+  /**
+   * A load balancer announces its client with the PROXY protocol. Without one, the query ends after
+   * 4 s. On a busy machine, a failed health check can end it too.
+   */
+  @Test
+  @KnownBug(id = "HIST14", symptom = "the lost query has ended", isIntermittent = true)
+  void abortsALostCommandBehindALoadBalancer() throws Exception {
+    router.insertDocuments("labels", "{label: 'none'}");
+    try (DroppingProxy proxy =
+            new DroppingProxy(loadBalancerPort, "PROXY TCP4 127.0.0.1 127.0.0.1 1 1\r\n");
+        ConnectorHarness harness =
+            createHarness("mongodb://127.0.0.1:%d/?loadBalanced=true".formatted(proxy.getPort()))
+                .discoverTables();
+        BackendSession session = harness.openSession(false, 1)) {
+      var query = harness.prepareQuery("SELECT label FROM labels WHERE label = 'marker'");
+      proxy.dropNextRequest("marker");
+      CompletableFuture<List<String>> lostQuery =
+          CompletableFuture.supplyAsync(() -> query.readRows(session), Thread::startVirtualThread);
+      try {
+        waitUntil(
+            "the lost query has ended",
+            Duration.ofSeconds(8),
+            () -> {
+              var _ = catchThrowable(harness.getConnector()::checkHealth);
+              return lostQuery.isDone();
+            });
+      } finally {
+        session.cancel();
+      }
+      assertThat(catchThrowable(lostQuery::join).getCause())
+          .isInstanceOfAny(SnapshotChangedException.class, BackendUnavailableException.class);
     }
   }
 

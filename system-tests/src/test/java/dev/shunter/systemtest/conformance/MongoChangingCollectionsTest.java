@@ -404,10 +404,7 @@ final class MongoChangingCollectionsTest extends MongoStandaloneFixture {
   /** DOC25. */
   @Test
   void samplesAViewAgainOnlyAfterItsSourceHasGainedADocument() {
-    server.insertSeries("items", 3000, "{_id: %d}");
-    server.runCommand("{create: 'open', viewOn: 'items', pipeline: [{$match: {isOpen: true}}]}");
-    server.insertDocuments("items", "{_id: 3000, isOpen: true}");
-    Table view = harness.discoverTables().getTable("open");
+    Table view = createSelectiveView();
     ColumnSearch search = getSchema().getColumnSearch();
     search.sampleNewRows(view);
     long scannedCount = countScannedDocuments();
@@ -424,10 +421,7 @@ final class MongoChangingCollectionsTest extends MongoStandaloneFixture {
   @Test
   @KnownBug(id = "DOC25", symptom = "the scanned documents")
   void samplesOnlyTheNewDocumentsOfAView() {
-    server.insertSeries("items", 3000, "{_id: %d}");
-    server.runCommand("{create: 'open', viewOn: 'items', pipeline: [{$match: {isOpen: true}}]}");
-    server.insertDocuments("items", "{_id: 3000, isOpen: true}");
-    Table view = harness.discoverTables().getTable("open");
+    Table view = createSelectiveView();
     ColumnSearch search = getSchema().getColumnSearch();
     search.sampleNewRows(view);
     server.insertDocuments("items", "{_id: 3001}");
@@ -436,6 +430,13 @@ final class MongoChangingCollectionsTest extends MongoStandaloneFixture {
     search.sampleNewRows(view);
 
     assertThat(countScannedDocuments() - scannedCount).as("the scanned documents").isLessThan(100);
+  }
+
+  private Table createSelectiveView() {
+    server.insertSeries("items", 3000, "{_id: %d}");
+    server.runCommand("{create: 'open', viewOn: 'items', pipeline: [{$match: {isOpen: true}}]}");
+    server.insertDocuments("items", "{_id: 3000, isOpen: true}");
+    return harness.discoverTables().getTable("open");
   }
 
   private long countScannedDocuments() {

@@ -10,10 +10,11 @@ its prefix applied if that is valid YAML. The prefix can lack an `exclude`, or e
 **Fix.** `WriterDetector` follows the opens, writes and closes with inotify. `FileWatcher` refuses a load, also an explicit
 one, while a modified file is open, and if it was overwritten during the read. A read lease and `/proc` were rejected,
 because they miss the files and processes of another user. A required final line would refuse existing files.
-Cost: two inotify instances per planner, and a writer that never closes the file delays it, with an error in the log.
+A `touch -m` beside a reader gives the same events and blocked all loads, so a file whose hash is that of its last complete content is loaded.
+Cost: a read of the files every 250 ms, two inotify instances per planner, and a writer that never closes the file delays it, with an error in the log.
 
 **No fix is possible** for a writer that dies: its prefix is a closed, valid file. Also undetected: a write that began
 before the planner's start, one from another NFS client, and other systems than Linux.
 
 **Test.** `ReloadTest.ignoresAFileThatIsStillBeingWritten` and `ignoresARecreatedConfigurationUntilItIsClosed`.
-`ignoresTheFileOfAWriterThatDied` is an expected failure.
+`loadsAFileThatWasTouchedWhileAReaderHasItOpen` covers the reader. `ignoresTheFileOfAWriterThatDied` is an expected failure.

@@ -4,6 +4,9 @@ import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
+import com.google.common.hash.HashCode;
+import com.google.common.hash.Hashing;
+import com.google.common.io.MoreFiles;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
@@ -69,6 +72,10 @@ final class WriterDetector implements AutoCloseable {
   }
 
   private final Map<EventSource, FileState> states = new HashMap<>();
+
+  /** The hash of each file's latest content that had no writer. */
+  private final Map<Path, HashCode> completeHashes = new HashMap<>();
+
   private int descriptor = -1;
 
   synchronized void startWatching() {
@@ -85,18 +92,41 @@ final class WriterDetector implements AutoCloseable {
     if (descriptor < 0) {
       return null;
     }
+    Map<Path, HashCode> hashes = hashFiles(files);
     readEvents();
     Map<EventSource, FileState> previousStates = Map.copyOf(states);
     states.clear();
     Path openFile = null;
     for (Path file : files) {
+      boolean isBeingWritten = false;
       for (EventSource source : addWatches(file)) {
         FileState state = previousStates.getOrDefault(source, new FileState());
         states.put(source, state);
-        openFile = state.isBeingWritten ? file : openFile;
+        isBeingWritten |= state.isBeingWritten;
+      }
+      // A change of the file's time while a reader has it open gives the same events as a write.
+      if (!isBeingWritten) {
+        completeHashes.compute(file, (_, _) -> hashes.get(file));
+      } else if (!(hashFile(file) instanceof HashCode hash
+          && hash.equals(completeHashes.get(file)))) {
+        openFile = file;
       }
     }
     return openFile;
+  }
+
+  private static Map<Path, HashCode> hashFiles(Iterable<Path> files) {
+    Map<Path, HashCode> hashes = new HashMap<>();
+    files.forEach(file -> hashes.compute(file, (_, _) -> hashFile(file)));
+    return hashes;
+  }
+
+  private static @Nullable HashCode hashFile(Path file) {
+    try {
+      return Files.isRegularFile(file) ? MoreFiles.asByteSource(file).hash(Hashing.sha256()) : null;
+    } catch (IOException _) {
+      return null;
+    }
   }
 
   /** Only the directory reports a new file, and only the file a write through another mount. */
@@ -148,6 +178,7 @@ final class WriterDetector implements AutoCloseable {
         state.openCount++;
       } else if ((mask & IN_CLOSE_NOWRITE) != 0) {
         state.openCount = Math.max(0, state.openCount - 1);
+        state.isBeingWritten &= state.openCount > 0;
       } else if ((mask & IN_MODIFY) != 0) {
         state.isBeingWritten |= state.openCount > 0;
       }

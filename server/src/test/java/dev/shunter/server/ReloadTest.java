@@ -165,4 +165,16 @@ class ReloadTest {
     }
     waitUntil(() -> assertThat(live.getConfiguration().backends()).containsKey("archive"));
   }
+
+  /** ADM35. A change of the modification time looks like a write to inotify. */
+  @Test
+  void loadsAFileThatWasTouchedWhileAReaderHasItOpen() throws Exception {
+    assertThat(live.reload()).isNull();
+    try (var _ = Files.newInputStream(usersFile)) {
+      assertThat(new ProcessBuilder("touch", "-c", "-m", usersFile.toString()).start().waitFor())
+          .isZero();
+      assertThat(live.reload()).isNull();
+    }
+    assertThat(live.reload()).isNull();
+  }
 }

@@ -6,9 +6,9 @@
 
 **Fix.** `ManifestLists` requires the list to end with its sync marker. For a cut between blocks, it compares the listed files with the
 totals of the snapshot's summary. Both raise XX001, which is not cached. Removing a file that was appended twice leaves all later totals too
-high, so only a deficit that the parent snapshot lacks counts. If the parent has expired, a deficit counts unless the list names every manifest
+high, so only a deficit that the parent snapshot lacks counts. If the parent has expired and its files are deleted (see FILE40), a deficit counts unless the list names every manifest
 in its directories. A summary without totals, which the format allows, leaves no evidence: the cut list is then a valid list of a smaller table.
 
-**Cost.** A table with too high totals, an expired parent and orphaned manifests is refused until its next commit. Speed was not measured.
+**Cost.** A table with too high totals, a deleted parent and orphaned manifests is refused until its next commit. Speed was not measured.
 
 **Test.** `IcebergTest.refusesATruncatedManifestListUntilItIsRepaired`, `refusesAManifestListThatIsCutBetweenBlocksAfterItsParentExpired`, `readsAFileThatWasAppendedTwice`.

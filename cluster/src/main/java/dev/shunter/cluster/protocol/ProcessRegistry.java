@@ -26,6 +26,9 @@ public final class ProcessRegistry {
    */
   private static final int SUSPENSION_TICKS = Ticks.convertMillis(5000);
 
+  /** Without a heartbeat for this long, this process counts as cut off. */
+  private static final int SILENCE_TICKS = Ticks.convertMillis(1000);
+
   private static final Logger LOGGER = LoggerFactory.getLogger(ProcessRegistry.class);
 
   private final String localName;
@@ -35,6 +38,7 @@ public final class ProcessRegistry {
   private boolean isReplaced;
   private boolean hasNewReport;
   private int suspendedTicks;
+  private long silentTicks;
   private long outbidProcessId;
 
   /** How much longer this process waits for the holder of a higher claim that started later. */
@@ -163,9 +167,17 @@ public final class ProcessRegistry {
   boolean handleTick() {
     // A process that is cut off must not overtake a successor of which it has yet to hear.
     boolean isUninformed = isClaimUsed && !hasNewReport;
+    silentTicks = hasNewReport ? 0 : silentTicks + 1;
     hasNewReport = false;
     boolean isWaiting = remainingWaitTicks > 0;
-    remainingWaitTicks = Math.max(0, remainingWaitTicks - 1);
+    if (isWaiting) {
+      // Only the heartbeats of peers show that the later process is unreachable.
+      if (silentTicks >= SILENCE_TICKS) {
+        remainingWaitTicks = SUSPENSION_TICKS;
+      } else if (silentTicks == 0 || remainingWaitTicks > 1) {
+        remainingWaitTicks--;
+      }
+    }
     ProcessClaim highest = localClaim.selectNewer(claims.getOrDefault(localName, localClaim));
     if (!highest.supersedes(localClaim)
         || isReplaced

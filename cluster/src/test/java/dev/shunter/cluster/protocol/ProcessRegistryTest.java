@@ -24,4 +24,26 @@ class ProcessRegistryTest {
 
     assertThat(successor.findRefusal()).isNull();
   }
+
+  /** CORE30 */
+  @Test
+  void earlierProcessTakesOverOnlyWhileItHearsPeersThatMissItsSuccessor() {
+    ProcessRegistry earlier = new ProcessRegistry("node", 1, 1000);
+    Map<String, ProcessClaim> report = Map.of("node", new ProcessClaim(5, 2000, 2, 6));
+    earlier.getUptimeNanos(0);
+    earlier.mergeClaims(report);
+    earlier.recordRival(report.get("node"), 1000, 2000);
+    for (int tick = 0; tick < Ticks.convertMillis(60_000); tick++) {
+      assertThat(earlier.handleTick()).as("raised its claim while cut off").isFalse();
+    }
+
+    int waitedTicks = 0;
+    do {
+      if (waitedTicks++ % Ticks.convertMillis(250) == 0) {
+        earlier.mergeClaims(report);
+      }
+    } while (!earlier.handleTick() && waitedTicks < Ticks.convertMillis(60_000));
+    assertThat(waitedTicks).isBetween(Ticks.convertMillis(5000), Ticks.convertMillis(5500));
+    assertThat(earlier.findRefusal()).isNull();
+  }
 }

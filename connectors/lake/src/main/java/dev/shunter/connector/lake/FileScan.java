@@ -188,7 +188,7 @@ final class FileScan {
               resources.copies(),
               scope);
       for (Selection selection : selections) {
-        try (MemoryCharge readerMemory = new MemoryCharge(computePageByteLimit(selection))) {
+        try (MemoryCharge readerMemory = new MemoryCharge(computeHeldFraction(selection))) {
           if (!decodeSelection(selection, buffers, readerMemory, consumer)) {
             return;
           }
@@ -197,11 +197,14 @@ final class FileScan {
     }
   }
 
-  /** Limits each column to its share if the readers of even one thread would take too much. */
-  private long computePageByteLimit(Selection selection) {
+  /**
+   * Limits each column to a share in proportion to its size, if the readers of even one thread
+   * would take too much.
+   */
+  private double computeHeldFraction(Selection selection) {
     return estimateReaderByteCount(selection) > CONCURRENT_READER_BYTE_COUNT
-        ? CONCURRENT_READER_BYTE_COUNT / 2 / Math.max(1, selection.byteRanges().size())
-        : Long.MAX_VALUE;
+        ? CONCURRENT_READER_BYTE_COUNT / 2.0 / sumUncompressedBytes(selection.rowGroupIndex())
+        : Double.POSITIVE_INFINITY;
   }
 
   /** Returns false if {@code consumer} did. */
@@ -276,14 +279,22 @@ final class FileScan {
   }
 
   private int computeBatchRowCount(int rowGroupIndex) {
+    long rowCount = file.getRowCount(rowGroupIndex);
+    return Math.clamp(
+        rowCount * Batch.TARGET_BYTE_COUNT / sumUncompressedBytes(rowGroupIndex),
+        1,
+        Batch.TARGET_ROW_COUNT);
+  }
+
+  /** Returns the size of the columns that are read from a row group, and at least 1. */
+  private long sumUncompressedBytes(int rowGroupIndex) {
     long byteCount = 1;
     for (ColumnSource source : sources.values()) {
       if (source instanceof ColumnSource.Stored stored) {
         byteCount += stored.column().getUncompressedByteCount(rowGroupIndex);
       }
     }
-    long rowCount = file.getRowCount(rowGroupIndex);
-    return Math.clamp(rowCount * Batch.TARGET_BYTE_COUNT / byteCount, 1, Batch.TARGET_ROW_COUNT);
+    return byteCount;
   }
 
   private @Nullable Batch readMatches(

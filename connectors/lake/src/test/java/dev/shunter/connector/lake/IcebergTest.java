@@ -8,6 +8,7 @@ import static dev.shunter.connector.lake.LakeFixture.writeQuery;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import org.apache.iceberg.ExpireSnapshots;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -31,6 +32,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.apache.avro.file.DataFileReader;
 import org.apache.avro.file.DataFileWriter;
@@ -252,20 +254,12 @@ final class IcebergTest {
     table.newAppend().appendFile(file).commit();
     appendRows(2, 3);
     table.newDelete().deleteFile(file).commit();
-    try (Stream<Path> paths = Files.list(Path.of(table.location(), "metadata"))) {
-      for (Path path : paths.filter(path -> path.toString().endsWith(".json")).toList()) {
-        JsonNode metadata = new ObjectMapper().readTree(path.toFile());
-        for (JsonNode summary : metadata.findValues("summary")) {
-          if (summary.has("deleted-data-files")) {
-            ((ObjectNode) summary)
-                .put("deleted-data-files", "1")
-                .put("total-data-files", "2")
-                .remove("deleted-duplicate-files");
+    editSnapshots(
+        snapshot -> {
+          if (snapshot.get("summary") instanceof ObjectNode summary && summary.has("deleted-data-files")) {
+            summary.put("deleted-data-files", "1").put("total-data-files", "2").remove("deleted-duplicate-files");
           }
-        }
-        Files.writeString(path, metadata.toString());
-      }
-    }
+        });
     assertThat(readIds()).containsExactly("2");
   }
 
@@ -412,6 +406,31 @@ final class IcebergTest {
     assertThat(readIds()).containsExactly("2", "3");
   }
 
+  /** FILE40. PyIceberg's expiration deletes no file, and removes the parent's id from its child. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void readsATableWithTooHighTotalsAfterAnExpirationThatDeletesNoFile(boolean hasParentId)
+      throws Exception {
+    table.newDelete().deleteFile(appendRows(1, 2)).commit();
+    appendRows(2, 3);
+    table
+        .expireSnapshots()
+        .expireOlderThan(Long.MAX_VALUE)
+        .cleanupLevel(ExpireSnapshots.CleanupLevel.NONE)
+        .commit();
+    table.updateProperties().set("comment", "a later commit").commit();
+    editSnapshots(
+        snapshot -> {
+          ObjectNode summary = (ObjectNode) snapshot.get("summary");
+          summary.put("total-data-files", Integer.toString(summary.get("total-data-files").asInt() + 1));
+        });
+    if (!hasParentId) {
+      editSnapshots(
+          Path.of(fixture.current().metadataFileLocation()), snapshot -> snapshot.remove("parent-snapshot-id"));
+    }
+    assertThat(readIds()).containsExactly("2");
+  }
+
   /** FILE6. */
   @Test
   void readsAFileThatIsImportedAgainUnderItsName() throws Exception {
@@ -480,6 +499,21 @@ final class IcebergTest {
     assertThat(findReasons(connector))
         .containsOnlyKeys("known", "named")
         .allSatisfy((_, reason) -> assertThat(reason).contains("Iceberg"));
+  }
+
+  /** Applies {@code editor} to the snapshots in all metadata files. */
+  private void editSnapshots(Consumer<ObjectNode> editor) throws Exception {
+    try (Stream<Path> paths = Files.list(Path.of(table.location(), "metadata"))) {
+      for (Path path : paths.filter(path -> path.toString().endsWith(".json")).toList()) {
+        editSnapshots(path, editor);
+      }
+    }
+  }
+
+  private static void editSnapshots(Path metadataFile, Consumer<ObjectNode> editor) throws Exception {
+    JsonNode metadata = new ObjectMapper().readTree(metadataFile.toFile());
+    metadata.path("snapshots").forEach(snapshot -> editor.accept((ObjectNode) snapshot));
+    Files.writeString(metadataFile, metadata.toString());
   }
 
   private void expireOldSnapshots() {

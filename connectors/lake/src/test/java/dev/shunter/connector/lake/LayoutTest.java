@@ -382,6 +382,30 @@ final class LayoutTest {
     assertThat(connector.mayHaveRelation("lake_other", "rates")).isFalse();
   }
 
+  /** FILE42, USER62. Each false positive costs a discovery. */
+  @Test
+  void findsNoTableInADirectoryWithoutItsOwnData() throws Exception {
+    declarePaths(Map.of("declared", "empty", "renamed", "rates"));
+    writeFiles(
+        "orders/archive/a.parquet",
+        "jobs/_temporary/a.parquet",
+        "rates/a.parquet",
+        "events/2024/day=1/hour/a.parquet",
+        "iceberg/data/a.parquet");
+    for (String path :
+        List.of("logs/a.csv", "iceberg/metadata/v1.metadata.json", "delta/_delta_log/0.json")) {
+      Files.createDirectories(directory.resolve(path).getParent());
+      Files.writeString(directory.resolve(path), "{}");
+    }
+    Files.createDirectories(directory.resolve("invoices/day=1"));
+    Files.createDirectories(directory.resolve("empty"));
+    Files.createFile(directory.resolve("pending.parquet"));
+    assertThat(List.of("orders", "jobs", "rates", "logs", "invoices", "declared", "pending"))
+        .noneMatch(name -> connector.mayHaveRelation("lake", name));
+    assertThat(List.of("orders_archive", "renamed", "events", "iceberg", "delta"))
+        .allMatch(name -> connector.mayHaveRelation("lake", name));
+  }
+
   /** FILE12. */
   @Test
   void servesNeitherOfTwoTablesWithOneName() throws Exception {

@@ -36,6 +36,8 @@ final class ScanMemoryTest {
   /** Raises 53200 above a limit. */
   private static final class LimitedMeter extends WorkMeter {
     private final long maximumByteCount;
+    private final List<Long> increases = new ArrayList<>();
+    private long reservedByteCount;
 
     LimitedMeter(long maximumByteCount) {
       this.maximumByteCount = maximumByteCount;
@@ -46,6 +48,8 @@ final class ScanMemoryTest {
       if (byteCount > maximumByteCount) {
         throw new SqlException(SqlState.OUT_OF_MEMORY, "out of memory");
       }
+      increases.add(byteCount - reservedByteCount);
+      reservedByteCount = byteCount;
     }
 
     List<String> readRows(Connector connector, PlanNode fragment) {
@@ -115,6 +119,29 @@ final class ScanMemoryTest {
             IntStream.range(0, rowCount)
                 .mapToObj(row -> row == 5000 ? null : row + "x".repeat(1000))
                 .toList());
+  }
+
+  /** FILE43. Each decoding of the large column's page charges the whole page. */
+  @Test
+  void decodesALargePageBesideManySmallColumnsAtMostTwice() throws Exception {
+    int rowCount = 8192;
+    long textByteCount = Runtime.getRuntime().maxMemory() / 20;
+    String columns =
+        IntStream.range(0, 100)
+            .mapToObj(index -> "range % 2 AS c" + index)
+            .collect(Collectors.joining(", "));
+    writeQuery(
+        directory.resolve("t.parquet"),
+        "SELECT repeat('x', %d) || range AS v, %s FROM range(%d)"
+            .formatted(textByteCount / rowCount, columns, rowCount),
+        "COMPRESSION zstd");
+    LimitedMeter meter = new LimitedMeter(Runtime.getRuntime().maxMemory() / 4);
+    try (Connector connector = LakeFixture.openDirectory(directory)) {
+      meter.readBatches(connector, createScan(connector, "t"), _ -> {});
+    }
+    assertThat(meter.increases)
+        .filteredOn(increase -> increase > textByteCount / 2)
+        .hasSizeBetween(1, 2);
   }
 
   /** STR3. The row bitmaps of all files would exceed the heap. */

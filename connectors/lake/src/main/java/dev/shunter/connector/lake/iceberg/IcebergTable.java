@@ -131,6 +131,10 @@ final class IcebergTable implements FileIO {
     return files.resolvePath(location, metadata.location(), prefix);
   }
 
+  TableMetadata readEarlierMetadata(String location) {
+    return readMetadata(files.describeFile(resolvePath(location)), files);
+  }
+
   List<StoredObject> listDirectory(String path) {
     return files.listDirectory(path);
   }

@@ -1,5 +1,7 @@
 package dev.shunter.connector.lake.iceberg;
 
+import dev.shunter.connector.lake.table.UnservedTableException;
+import org.jspecify.annotations.Nullable;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
 import java.io.IOException;
@@ -67,12 +69,45 @@ final class ManifestLists {
             - countRemovedDuplicates(snapshot, io)
             - Long.parseLong(
                 snapshot.summary().getOrDefault(SnapshotSummary.DELETED_DUPLICATE_FILES, "0"));
-    if (unexplainedCount <= 0 || snapshot.parentId() == null) {
-      return unexplainedCount > 0;
+    if (unexplainedCount <= 0) {
+      return false;
     }
-    return metadata.snapshot(snapshot.parentId()) instanceof Snapshot parent
-        ? unexplainedCount > countMissingFiles(parent, io)
-        : hasUnlistedManifest(snapshot, io);
+    if (countMissingFilesOfParent(metadata, io) instanceof Long inheritedCount) {
+      return unexplainedCount > inheritedCount;
+    }
+    boolean isFirst = snapshot.parentId() == null && snapshot.sequenceNumber() <= 1;
+    return isFirst || hasUnlistedManifest(snapshot, io);
+  }
+
+  /**
+   * Returns null if the current snapshot has no readable parent. Earlier metadata has an expired
+   * one, whose id PyIceberg removes from its child.
+   */
+  private static @Nullable Long countMissingFilesOfParent(TableMetadata metadata, IcebergTable io) {
+    long snapshotId = metadata.currentSnapshot().snapshotId();
+    if (findParent(metadata, snapshotId) instanceof Snapshot parent) {
+      return countMissingFiles(parent, io);
+    }
+    try {
+      for (TableMetadata.MetadataLogEntry entry : metadata.previousFiles().reversed()) {
+        TableMetadata earlier = io.readEarlierMetadata(entry.file());
+        if (earlier.snapshot(snapshotId) == null) {
+          return null;
+        }
+        if (findParent(earlier, snapshotId) instanceof Snapshot parent) {
+          return countMissingFiles(parent, io);
+        }
+      }
+      return null;
+    } catch (UnservedTableException _) {
+      // The writer has deleted the earlier metadata or the parent's manifest list.
+      return null;
+    }
+  }
+
+  private static @Nullable Snapshot findParent(TableMetadata metadata, long snapshotId) {
+    Long parentId = metadata.snapshot(snapshotId).parentId();
+    return parentId == null ? null : metadata.snapshot(parentId);
   }
 
   /**

@@ -107,7 +107,7 @@ final class PageCursor {
    * Returns false instead if such objects already take their share of the memory.
    */
   boolean tryChargeDerivedBytes(long byteCount) {
-    if (derivedByteCount > memory.getPageByteLimit() / 8) {
+    if (derivedByteCount > memory.computePageByteLimit(chunk.totalUncompressedSize()) / 8) {
       return false;
     }
     derivedByteCount = updateCharge(derivedByteCount, derivedByteCount + byteCount);
@@ -315,7 +315,7 @@ final class PageCursor {
                 pageByteCount,
                 levelByteCount + estimateDecodedByteCount(valueCount, contentLength));
       }
-      long byteLimit = Math.max(MINIMUM_PART_BYTE_COUNT, memory.getPageByteLimit());
+      long byteLimit = Math.max(MINIMUM_PART_BYTE_COUNT, memory.computePageByteLimit(chunk.totalUncompressedSize()));
       if (!isDictionaryEncoded
           && pageByteCount > byteLimit
           && page instanceof Page.ByteArrayPage binaryPage) {

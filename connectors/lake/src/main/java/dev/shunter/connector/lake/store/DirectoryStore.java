@@ -173,6 +173,36 @@ public final class DirectoryStore implements ObjectStore {
     return scope.getPinnedContents().pinObject(object, this, scope);
   }
 
+  /**
+   * Tests whether the last change of {@code object} may be one of several writes over older content.
+   * That is not so if it was a rename, or if the file is new. A later read verifies the version.
+   */
+  boolean mayBeOverwrittenInPlace(StoredObject object, ReadScope scope) {
+    Path file = root.resolve(object.path());
+    return calls.runCall(
+        SILENCE_TIMEOUT,
+        scope,
+        _ -> {
+          try {
+            BasicFileAttributes attributes = Files.readAttributes(file, BasicFileAttributes.class);
+            Instant changeTime = readChangeTime(file);
+            boolean isNew =
+                attributes.creationTime().toInstant().plus(TIME_RESOLUTION).isAfter(changeTime)
+                    && hasBirthTime(requireNonNull(file.getParent()));
+            return !isNew && !changeTime.isAfter(attributes.lastModifiedTime().toInstant());
+          } catch (IOException _) {
+            // The read of the file reports the failure.
+            return true;
+          }
+        });
+  }
+
+  /** Java reports the modification time instead if the file system records no birth time. */
+  private static boolean hasBirthTime(Path directory) throws IOException {
+    BasicFileAttributes attributes = Files.readAttributes(directory, BasicFileAttributes.class);
+    return !attributes.creationTime().equals(attributes.lastModifiedTime());
+  }
+
   private byte[] readFile(
       StoredObject object, ByteRange range, ReadScope scope, Runnable progressListener) {
     scope.throwIfAborted();

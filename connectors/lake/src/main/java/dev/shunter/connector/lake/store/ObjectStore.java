@@ -39,7 +39,7 @@ public interface ObjectStore extends AutoCloseable {
 
   /**
    * Returns a version of {@code object} to read within {@code scope}. If the listed one is not yet
-   * stable and the file is small, that is a copy in memory, which needs no wait.
+   * stable and the file is small and new or renamed, that is a copy in memory, which needs no wait.
    */
   default StoredObject pinObject(StoredObject object, ReadScope scope) {
     return object;

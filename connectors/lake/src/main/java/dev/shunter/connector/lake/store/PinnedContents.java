@@ -30,7 +30,7 @@ final class PinnedContents {
    * Returns the same content for every call with one {@code object}; see {@link
    * ObjectStore#pinObject}.
    */
-  StoredObject pinObject(StoredObject object, ObjectStore store, ReadScope scope) {
+  StoredObject pinObject(StoredObject object, DirectoryStore store, ReadScope scope) {
     StoredObject pinned =
         pinnedObjects.computeIfAbsent(
             object, _ -> store.hasStableVersion(object) ? null : readObject(object, store, scope));
@@ -42,8 +42,11 @@ final class PinnedContents {
         requireNonNull(contents.get(pinned)), (int) range.start(), (int) range.end());
   }
 
-  /** Returns {@code object} itself if it does not fit. */
-  private StoredObject readObject(StoredObject object, ObjectStore store, ReadScope scope) {
+  /** Returns {@code object} itself if it may mix two versions, or does not fit. */
+  private StoredObject readObject(StoredObject object, DirectoryStore store, ReadScope scope) {
+    if (store.mayBeOverwrittenInPlace(object, scope)) {
+      return object;
+    }
     if (byteCount.addAndGet(object.size()) > MAXIMUM_BYTE_COUNT) {
       byteCount.addAndGet(-object.size());
       return object;

@@ -12,6 +12,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Assigns paths to tables, and names the tables. */
 public final class LakeLayout {
+  private static final String ICEBERG_METADATA_DIRECTORY = "metadata/";
+
   /** Of two nested prefixes, the inner one comes first. */
   private final Map<String, String> declaredNames = new TreeMap<>(Comparator.reverseOrder());
 
@@ -72,7 +74,7 @@ public final class LakeLayout {
     Set<String> found = new HashSet<>();
     declaredNames.forEach(
         (prefix, name) -> {
-          if (names.contains(name) && !store.listObjects(prefix, false).isEmpty()) {
+          if (names.contains(name) && hasTableFile(prefix, store, prefix)) {
             found.add(name);
           }
         });
@@ -80,15 +82,15 @@ public final class LakeLayout {
     return found;
   }
 
-  private static void searchDirectory(
+  private void searchDirectory(
       Set<String> names, ObjectStore store, String directory, Set<String> found) {
     for (StoredObject object : store.listObjects(directory, false)) {
       String path = object.path();
       if (path.equals(directory) || DataPaths.isHidden(path)) {
         continue;
       }
-      String tableName = deriveTableName(path);
-      if (names.contains(tableName)) {
+      String tableName = getTableName(path);
+      if (names.contains(tableName) && (object.isDirectory() ? hasTableFile(path, store, path) : mayHoldRows(object))) {
         found.add(tableName);
       }
       String namePrefix = path.replace('/', '_');
@@ -98,13 +100,38 @@ public final class LakeLayout {
     }
   }
 
+  /**
+   * Tests whether {@code listedPath} holds data or a format's marker of the table at {@code prefix}.
+   * Lists no directory of another table, and stops at the first match.
+   */
+  private boolean hasTableFile(String prefix, ObjectStore store, String listedPath) {
+    for (StoredObject object : store.listObjects(listedPath, false)) {
+      String path = object.path();
+      if (TableFormat.findRoot(path) instanceof TableFormat.Root root
+          && root.prefix().equals(prefix)) {
+        return true;
+      }
+      boolean isOwned = prefix.equals(findTablePrefix(path));
+      if (isOwned && (isDeclared(prefix) ? object.size() != 0 : mayHoldRows(object))) {
+        return true;
+      }
+      if (object.isDirectory()
+          && !path.equals(listedPath)
+          && (isOwned || path.equals(prefix + ICEBERG_METADATA_DIRECTORY))
+          && hasTableFile(prefix, store, path)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static boolean mayHoldRows(StoredObject object) {
+    return object.size() != 0 && !DataPaths.hasTextName(object);
+  }
+
   /** Returns the declared name, or else the prefix with underscores; empty for the location. */
   String getTableName(String prefix) {
     String declaredName = declaredNames.get(prefix);
-    return declaredName != null ? declaredName : deriveTableName(prefix);
-  }
-
-  private static String deriveTableName(String prefix) {
-    return DataPaths.removeExtension(prefix.replaceFirst("/$", "")).replace('/', '_');
+    return declaredName != null ? declaredName : DataPaths.removeExtension(prefix.replaceFirst("/$", "")).replace('/', '_');
   }
 }

@@ -2,6 +2,7 @@ package dev.shunter.connector.lake.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.file.StandardOpenOption;
 import dev.shunter.core.connector.BackendUnavailableException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
@@ -78,6 +79,20 @@ final class DirectoryStoreTest {
       }
     } finally {
       writer.get();
+    }
+  }
+
+  /** FILE41. Each write leaves half of the older content, which the next write would replace. */
+  @Test
+  void pinsNoFileThatIsOverwrittenInPlace(@TempDir Path root) throws Exception {
+    Path file = Files.writeString(root.resolve("a"), "old old");
+    Thread.sleep(50);
+    try (DirectoryStore store = new DirectoryStore("lake", root)) {
+      for (int index = 0; index < 20; index++) {
+        Files.writeString(file, "new", StandardOpenOption.WRITE);
+        StoredObject object = store.listObjects("a", false).getFirst();
+        assertThat(store.pinObject(object, ReadScope.createWithoutDeadline())).isEqualTo(object);
+      }
     }
   }
 }

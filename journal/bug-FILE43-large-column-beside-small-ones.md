@@ -5,9 +5,9 @@ instead of 0.8 s.
 
 **Cause.** The memory for pages was divided equally among the columns. The text column kept 1/201 of it, so its one page was decoded about 240 times.
 
-**Fix.** Each column's share is in proportion to the size of its chunk. A page is decoded about as many times as the row group's
-columns exceed the memory for pages.
+**Fix.** A column of more than twice the average size gets a share in proportion to its size. The others keep the equal share.
+Proportional shares for all columns were dropped, because they let medium columns hold more in scans that are near the memory limit.
 
-**Cost.** Columns of equal size keep their share. Beside a much larger chunk, a column's pages can be trimmed to 256 kB; not measured.
+**Cost.** Large columns hold up to 1/32 of the heap more.
 
 **Test.** `ScanMemoryTest.decodesALargePageBesideManySmallColumnsAtMostTwice`.

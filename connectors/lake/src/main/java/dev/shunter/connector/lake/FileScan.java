@@ -188,7 +188,7 @@ final class FileScan {
               resources.copies(),
               scope);
       for (Selection selection : selections) {
-        try (MemoryCharge readerMemory = new MemoryCharge(computeHeldFraction(selection))) {
+        try (MemoryCharge readerMemory = createReaderMemory(selection)) {
           if (!decodeSelection(selection, buffers, readerMemory, consumer)) {
             return;
           }
@@ -198,13 +198,18 @@ final class FileScan {
   }
 
   /**
-   * Limits each column to a share in proportion to its size, if the readers of even one thread
-   * would take too much.
+   * Limits each column to an equal share if the readers of even one thread would take too much. One
+   * of more than twice the average size gets a share by its size, which bounds its decodings.
    */
-  private double computeHeldFraction(Selection selection) {
-    return estimateReaderByteCount(selection) > CONCURRENT_READER_BYTE_COUNT
-        ? CONCURRENT_READER_BYTE_COUNT / 2.0 / sumUncompressedBytes(selection.rowGroupIndex())
-        : Double.POSITIVE_INFINITY;
+  private MemoryCharge createReaderMemory(Selection selection) {
+    if (estimateReaderByteCount(selection) <= CONCURRENT_READER_BYTE_COUNT) {
+      return new MemoryCharge();
+    }
+    long equalShare = CONCURRENT_READER_BYTE_COUNT / 2 / Math.max(1, selection.byteRanges().size());
+    double heldFraction =
+        CONCURRENT_READER_BYTE_COUNT / 4.0 / sumUncompressedBytes(selection.rowGroupIndex());
+    return new MemoryCharge(
+        chunkByteCount -> Math.max(equalShare, (long) (heldFraction * chunkByteCount)));
   }
 
   /** Returns false if {@code consumer} did. */

@@ -121,7 +121,7 @@ final class ScanMemoryTest {
                 .toList());
   }
 
-  /** FILE43. Each decoding of the large column's page charges the whole page. */
+  /** FILE43. Each decoding charges the whole page, and the first also its decompressed bytes. */
   @Test
   void decodesALargePageBesideManySmallColumnsAtMostTwice() throws Exception {
     int rowCount = 8192;
@@ -141,7 +141,7 @@ final class ScanMemoryTest {
     }
     assertThat(meter.increases)
         .filteredOn(increase -> increase > textByteCount / 2)
-        .hasSizeBetween(1, 2);
+        .hasSizeBetween(1, 3);
   }
 
   /** STR3. The row bitmaps of all files would exceed the heap. */

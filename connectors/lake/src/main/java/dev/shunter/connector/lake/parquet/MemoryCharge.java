@@ -1,25 +1,25 @@
 package dev.shunter.connector.lake.parquet;
 
+import java.util.function.LongUnaryOperator;
 import dev.shunter.core.concurrent.WorkMeter;
 
 /** Bytes that are charged to the creating thread's meter until {@link #close}. Not thread-safe. */
 public final class MemoryCharge implements AutoCloseable {
   private final WorkMeter meter = WorkMeter.getCurrent();
-  private final double heldFraction;
+  private final LongUnaryOperator pageByteLimit;
   private long byteCount;
 
   public MemoryCharge() {
-    this(Double.POSITIVE_INFINITY);
+    this(_ -> Long.MAX_VALUE);
   }
 
-  /** Each reader that charges this holds at most about {@code heldFraction} of its column chunk. */
-  public MemoryCharge(double heldFraction) {
-    this.heldFraction = heldFraction;
+  /** {@code pageByteLimit} maps a chunk's size to the bytes of a page's values that its reader holds. */
+  public MemoryCharge(LongUnaryOperator pageByteLimit) {
+    this.pageByteLimit = pageByteLimit;
   }
 
-  /** Returns how many bytes of a page's values the reader of a chunk of that size may hold. */
   long computePageByteLimit(long chunkByteCount) {
-    return (long) (heldFraction * Math.max(1, chunkByteCount));
+    return pageByteLimit.applyAsLong(chunkByteCount);
   }
 
   /** Raises 53200 if the statement has no memory left. A negative count releases bytes. */

@@ -8,6 +8,6 @@
 **Cause.** A search over-approximates, and nothing recorded that the discovery after it had not found the name.
 
 **Fix.** `TableDiscovery` records such names, until a discovery serves them or a search no longer finds them. Cost: if such
-an object becomes a table, as when an empty directory gets a file, it takes effect in the search path only at the next discovery.
+an object becomes a table, as when a partition is detached, it takes effect in the search path only at the next discovery.
 
 **Test.** `StaleCatalogTest.waitsForOneDiscoveryOfANameThatIsNotServed`.

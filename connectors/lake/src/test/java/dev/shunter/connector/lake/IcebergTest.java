@@ -8,7 +8,6 @@ import static dev.shunter.connector.lake.LakeFixture.writeQuery;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import org.apache.iceberg.ExpireSnapshots;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -42,6 +41,7 @@ import org.apache.avro.generic.GenericDatumWriter;
 import org.apache.iceberg.BaseTable;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DataFiles;
+import org.apache.iceberg.ExpireSnapshots;
 import org.apache.iceberg.FileFormat;
 import org.apache.iceberg.FileMetadata;
 import org.apache.iceberg.Metrics;
@@ -256,8 +256,12 @@ final class IcebergTest {
     table.newDelete().deleteFile(file).commit();
     editSnapshots(
         snapshot -> {
-          if (snapshot.get("summary") instanceof ObjectNode summary && summary.has("deleted-data-files")) {
-            summary.put("deleted-data-files", "1").put("total-data-files", "2").remove("deleted-duplicate-files");
+          if (snapshot.get("summary") instanceof ObjectNode summary
+              && summary.has("deleted-data-files")) {
+            summary
+                .put("deleted-data-files", "1")
+                .put("total-data-files", "2")
+                .remove("deleted-duplicate-files");
           }
         });
     assertThat(readIds()).containsExactly("2");
@@ -422,11 +426,13 @@ final class IcebergTest {
     editSnapshots(
         snapshot -> {
           ObjectNode summary = (ObjectNode) snapshot.get("summary");
-          summary.put("total-data-files", Integer.toString(summary.get("total-data-files").asInt() + 1));
+          summary.put(
+              "total-data-files", Integer.toString(summary.get("total-data-files").asInt() + 1));
         });
     if (!hasParentId) {
       editSnapshots(
-          Path.of(fixture.current().metadataFileLocation()), snapshot -> snapshot.remove("parent-snapshot-id"));
+          Path.of(fixture.current().metadataFileLocation()),
+          snapshot -> snapshot.remove("parent-snapshot-id"));
     }
     assertThat(readIds()).containsExactly("2");
   }
@@ -510,7 +516,8 @@ final class IcebergTest {
     }
   }
 
-  private static void editSnapshots(Path metadataFile, Consumer<ObjectNode> editor) throws Exception {
+  private static void editSnapshots(Path metadataFile, Consumer<ObjectNode> editor)
+      throws Exception {
     JsonNode metadata = new ObjectMapper().readTree(metadataFile.toFile());
     metadata.path("snapshots").forEach(snapshot -> editor.accept((ObjectNode) snapshot));
     Files.writeString(metadataFile, metadata.toString());

@@ -1,7 +1,6 @@
 package dev.shunter.connector.lake.iceberg;
 
 import dev.shunter.connector.lake.table.UnservedTableException;
-import org.jspecify.annotations.Nullable;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
 import java.io.IOException;
@@ -20,6 +19,7 @@ import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.SnapshotSummary;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.io.FileIO;
+import org.jspecify.annotations.Nullable;
 
 /** Detects a truncated manifest list, which Avro's reader takes for a shorter one. */
 final class ManifestLists {

@@ -1,7 +1,7 @@
 package dev.shunter.connector.lake.parquet;
 
-import java.util.function.LongUnaryOperator;
 import dev.shunter.core.concurrent.WorkMeter;
+import java.util.function.LongUnaryOperator;
 
 /** Bytes that are charged to the creating thread's meter until {@link #close}. Not thread-safe. */
 public final class MemoryCharge implements AutoCloseable {
@@ -13,7 +13,10 @@ public final class MemoryCharge implements AutoCloseable {
     this(_ -> Long.MAX_VALUE);
   }
 
-  /** {@code pageByteLimit} maps a chunk's size to the bytes of a page's values that its reader holds. */
+  /**
+   * {@code pageByteLimit} maps a chunk's size to the bytes of a page's values that its reader
+   * holds.
+   */
   public MemoryCharge(LongUnaryOperator pageByteLimit) {
     this.pageByteLimit = pageByteLimit;
   }

@@ -315,7 +315,9 @@ final class PageCursor {
                 pageByteCount,
                 levelByteCount + estimateDecodedByteCount(valueCount, contentLength));
       }
-      long byteLimit = Math.max(MINIMUM_PART_BYTE_COUNT, memory.computePageByteLimit(chunk.totalUncompressedSize()));
+      long byteLimit =
+          Math.max(
+              MINIMUM_PART_BYTE_COUNT, memory.computePageByteLimit(chunk.totalUncompressedSize()));
       if (!isDictionaryEncoded
           && pageByteCount > byteLimit
           && page instanceof Page.ByteArrayPage binaryPage) {

@@ -174,8 +174,9 @@ public final class DirectoryStore implements ObjectStore {
   }
 
   /**
-   * Tests whether the last change of {@code object} may be one of several writes over older content.
-   * That is not so if it was a rename, or if the file is new. A later read verifies the version.
+   * Tests whether the last change of {@code object} may be one of several writes over older
+   * content. That is not so if it was a rename, or if the file is new. A later read verifies the
+   * version.
    */
   boolean mayBeOverwrittenInPlace(StoredObject object, ReadScope scope) {
     Path file = root.resolve(object.path());

@@ -90,7 +90,8 @@ public final class LakeLayout {
         continue;
       }
       String tableName = getTableName(path);
-      if (names.contains(tableName) && (object.isDirectory() ? hasTableFile(path, store, path) : mayHoldRows(object))) {
+      if (names.contains(tableName)
+          && (object.isDirectory() ? hasTableFile(path, store, path) : mayHoldRows(object))) {
         found.add(tableName);
       }
       String namePrefix = path.replace('/', '_');
@@ -101,8 +102,8 @@ public final class LakeLayout {
   }
 
   /**
-   * Tests whether {@code listedPath} holds data or a format's marker of the table at {@code prefix}.
-   * Lists no directory of another table, and stops at the first match.
+   * Tests whether {@code listedPath} holds data or a format's marker of the table at {@code
+   * prefix}. Lists no directory of another table, and stops at the first match.
    */
   private boolean hasTableFile(String prefix, ObjectStore store, String listedPath) {
     for (StoredObject object : store.listObjects(listedPath, false)) {
@@ -132,6 +133,8 @@ public final class LakeLayout {
   /** Returns the declared name, or else the prefix with underscores; empty for the location. */
   String getTableName(String prefix) {
     String declaredName = declaredNames.get(prefix);
-    return declaredName != null ? declaredName : DataPaths.removeExtension(prefix.replaceFirst("/$", "")).replace('/', '_');
+    return declaredName != null
+        ? declaredName
+        : DataPaths.removeExtension(prefix.replaceFirst("/$", "")).replace('/', '_');
   }
 }

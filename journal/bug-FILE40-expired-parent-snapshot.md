@@ -14,3 +14,4 @@ Judging by the size of the last Avro block was rejected: it depends on the write
 is still refused until its next commit: its files then equal those of a truncated table.
 
 **Test.** `IcebergTest.readsATableWithTooHighTotalsAfterAnExpirationThatDeletesNoFile`.
+Expected to fail: `readsATableWithTooHighTotalsAndOrphanedManifestsButNoEarlierMetadata`.

@@ -415,26 +415,25 @@ final class IcebergTest {
   @ValueSource(booleans = {false, true})
   void readsATableWithTooHighTotalsAfterAnExpirationThatDeletesNoFile(boolean hasParentId)
       throws Exception {
-    table.newDelete().deleteFile(appendRows(1, 2)).commit();
-    appendRows(2, 3);
-    table
-        .expireSnapshots()
-        .expireOlderThan(Long.MAX_VALUE)
-        .cleanupLevel(ExpireSnapshots.CleanupLevel.NONE)
-        .commit();
-    table.updateProperties().set("comment", "a later commit").commit();
-    editSnapshots(
-        snapshot -> {
-          ObjectNode summary = (ObjectNode) snapshot.get("summary");
-          summary.put(
-              "total-data-files", Integer.toString(summary.get("total-data-files").asInt() + 1));
-        });
+    inflateTotalsAndExpireSnapshots();
     if (!hasParentId) {
       editSnapshots(
           Path.of(fixture.current().metadataFileLocation()),
           snapshot -> snapshot.remove("parent-snapshot-id"));
     }
     assertThat(readIds()).containsExactly("2");
+  }
+
+  /** FILE40. Nothing shows that the expired parent had the same deficit. */
+  @Test
+  @KnownBug(id = "FILE40", symptom = "is truncated")
+  void readsATableWithTooHighTotalsAndOrphanedManifestsButNoEarlierMetadata() throws Exception {
+    Scan scan = createScan(connector, "silver_rates");
+    inflateTotalsAndExpireSnapshots();
+    for (TableMetadata.MetadataLogEntry entry : fixture.current().previousFiles()) {
+      Files.delete(Path.of(entry.file()));
+    }
+    assertThat(readRows(connector, scan)).hasSize(1);
   }
 
   /** FILE6. */
@@ -521,6 +520,24 @@ final class IcebergTest {
     JsonNode metadata = new ObjectMapper().readTree(metadataFile.toFile());
     metadata.path("snapshots").forEach(snapshot -> editor.accept((ObjectNode) snapshot));
     Files.writeString(metadataFile, metadata.toString());
+  }
+
+  /** Leaves the row 2, totals that are too high by one file, and all files of expired snapshots. */
+  private void inflateTotalsAndExpireSnapshots() throws Exception {
+    table.newDelete().deleteFile(appendRows(1, 2)).commit();
+    appendRows(2, 3);
+    table
+        .expireSnapshots()
+        .expireOlderThan(Long.MAX_VALUE)
+        .cleanupLevel(ExpireSnapshots.CleanupLevel.NONE)
+        .commit();
+    table.updateProperties().set("comment", "a later commit").commit();
+    editSnapshots(
+        snapshot -> {
+          ObjectNode summary = (ObjectNode) snapshot.get("summary");
+          summary.put(
+              "total-data-files", Integer.toString(summary.get("total-data-files").asInt() + 1));
+        });
   }
 
   private void expireOldSnapshots() {

@@ -1,9 +1,13 @@
-# QRY41, QRY42 (open): the padding of an opaque column, and unnest of rows in FROM
+# QRY41 (open), QRY42: the padding of an opaque column, and unnest of rows in FROM
 
-**Found by.** Independent testing of the SQL fixes, by comparison with PostgreSQL 18.6. No fix was attempted.
-Each test of `QueryLoweringTest` below is an expected failure.
+**Found by.** Independent testing of the SQL fixes, by comparison with PostgreSQL 18.6.
 
-| Id | Symptom | Cause, by reading | Test |
+| Id | Symptom | Cause | Test in `QueryLoweringTest` |
 |---|---|---|---|
-| QRY41 | `char(n)` with a nondeterministic collation loses its trailing spaces | An opaque column is read with `::text`, which strips them, unlike its output function | `keepsThePaddingOfAnOpaqueColumn` |
-| QRY42 | `unnest` of an array of a table's rows in `FROM` has one column, not one per field | `FunctionTableBinder` does not expand a record | `expandsAnArrayOfRowsInFrom` |
+| QRY41 | `char(n)` with a nondeterministic collation loses its trailing spaces | An opaque column is read with `::text`, which strips them, unlike its output function | `keepsThePaddingOfAnOpaqueColumn`, an expected failure |
+| QRY42 | `unnest` of an array of composite values in `FROM` had one column, not one per field | `FunctionTableBinder` did not expand a record | `expandsAnArrayOfRowsInFrom` |
+
+**Fix of QRY42.** A function in `FROM` whose result has named fields gives one column per field. Cost: a stored view that selects `*`
+from such a function must be created again.
+
+**QRY41** had no attempt. The output function alone would keep the spaces in `code::text`, where PostgreSQL strips them, so the cast must change too.

@@ -14,6 +14,7 @@ import dev.shunter.core.type.Type;
 import dev.shunter.sql.algebra.Nodes;
 import dev.shunter.sql.algebra.PlanExpressions;
 import dev.shunter.sql.algebra.PlanFactory;
+import dev.shunter.sql.binder.NameResolver.NamedValue;
 import dev.shunter.sql.lexer.SqlErrors;
 import dev.shunter.sql.parameter.Constants;
 import dev.shunter.sql.syntax.FromItem.FunctionTable;
@@ -21,6 +22,7 @@ import dev.shunter.sql.syntax.FromItem.RecordTable;
 import dev.shunter.sql.syntax.Term;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Binds function calls in FROM. */
@@ -69,6 +71,9 @@ final class FunctionTableBinder {
       throw createUnsupported(
           table.calls().getFirst().offset(), "a function that does not return a set in ROWS FROM");
     }
+    if (columns.stream().anyMatch(FunctionTableBinder::isComposite)) {
+      return expandComposites(plan, columns, ordinality, functionName);
+    }
     List<String> names = new ArrayList<>(columns.stream().map(Column::name).toList());
     if (alias != null && names.equals(List.of(functionName))) {
       names.set(0, alias);
@@ -79,6 +84,33 @@ final class FunctionTableBinder {
     }
     return Source.createRelation(null, functionName, plan, names, columns)
         .mapVariables(RangeVariable::markScalar);
+  }
+
+  private static boolean isComposite(Column column) {
+    return !column.type().fieldNames().isEmpty();
+  }
+
+  /** A function that returns a composite type has one column for each field. */
+  private Source expandComposites(
+      PlanNode plan, List<Column> columns, @Nullable Column ordinality, String functionName) {
+    List<NamedValue> values = new ArrayList<>();
+    for (Column column : Stream.concat(columns.stream(), Stream.ofNullable(ordinality)).toList()) {
+      Expression value = new Expression.ColumnReference(column);
+      values.addAll(
+          isComposite(column)
+              ? new CompositeBinder(terms).extractFields(value)
+              : List.of(new NamedValue(column.name(), value)));
+    }
+    List<Column> outputs =
+        values.stream()
+            .map(each -> factory.createColumn(each.name(), each.value().type()))
+            .toList();
+    return Source.createRelation(
+        null,
+        functionName,
+        Nodes.createProject(plan, outputs, values.stream().map(NamedValue::value).toList()),
+        outputs.stream().map(Column::name).toList(),
+        outputs);
   }
 
   Source bindRecords(RecordTable table) {

@@ -710,11 +710,24 @@ class QueryLoweringTest {
     assertSameOutcomes("UTC", 1, "SELECT concat(code, '|') FROM sales.people");
   }
 
+  /** QRY42. */
   @Test
-  @KnownBug(id = "QRY42", symptom = "got 42703")
   void expandsAnArrayOfRowsInFrom() throws SQLException {
-    assertSameOutcomes(
-        "UTC", 1, "SELECT u.amount FROM unnest(ARRAY(SELECT i FROM billing.invoices i)) u");
+    String rows = "ARRAY(SELECT i FROM billing.invoices i ORDER BY i.order_id, i.amount)";
+    for (String query :
+        List.of(
+            "SELECT u.amount FROM unnest(@) u",
+            "SELECT * FROM unnest(@)",
+            "SELECT u::text, (u).amount FROM unnest(@) u",
+            "SELECT * FROM unnest(@) WITH ORDINALITY u(a, b)",
+            "SELECT * FROM unnest(@, ARRAY[1, 2]) WITH ORDINALITY u",
+            "SELECT * FROM ROWS FROM (generate_series(1, 50), unnest(@)) u",
+            "SELECT * FROM coalesce((@)[1]) u",
+            "SELECT string_agg(amount::text, ',') FROM unnest(@) u",
+            "SELECT g.order_id, u.amount FROM (SELECT order_id, array_agg(i) AS items FROM billing.invoices i GROUP BY 1) g LEFT JOIN unnest(g.items) u ON u.amount > 10",
+            "SELECT o.order_id, (SELECT sum(amount) FROM unnest(ARRAY(SELECT i FROM billing.invoices i WHERE i.order_id = o.order_id))) FROM sales.orders o")) {
+      assertSameOutcomes("UTC", 1, query.replace("@", rows));
+    }
   }
 
   /** QRY6. */

@@ -8,6 +8,7 @@ import dev.shunter.core.connector.BackendSession;
 import dev.shunter.core.connector.RelationFilter;
 import dev.shunter.core.connector.SnapshotChangedException;
 import dev.shunter.systemtest.conformance.ConnectorHarness.BoundFragment;
+import dev.shunter.testing.KnownBug;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -233,6 +234,138 @@ final class ClickHouseDerivedRelationTest extends ClickHouseFixture {
       String query = "SELECT DISTINCT k FROM above";
       assertThatThrownBy(() -> own.readRows(query)).hasMessageContaining("has changed");
       assertThat(own.discoverTables().readRows(query)).containsExactly("1");
+    }
+  }
+
+  /** REL42. */
+  @ParameterizedTest
+  @CsvSource({
+    "default, SummingMergeTree, 2|6",
+    "read_only, SummingMergeTree, 2|6",
+    "unprivileged, ReplacingMergeTree, 2|4",
+    "default, MergeTree, 4|6"
+  })
+  void readsADistributedTableOverAMaterializedView(String user, String engine, String expected)
+      throws Exception {
+    createDatabase(
+        "CREATE TABLE @.input (k Int32, a Int32) ENGINE = Null",
+        "CREATE TABLE @.t AS @.input ENGINE = " + engine + " ORDER BY k",
+        "CREATE MATERIALIZED VIEW @.materialized TO @.t AS SELECT k, a FROM @.input",
+        "CREATE TABLE @.d AS @.input ENGINE = Distributed(local_shards, @, materialized)",
+        "SYSTEM STOP MERGES @.t",
+        "INSERT INTO @.input VALUES (1, 1)",
+        "INSERT INTO @.input VALUES (1, 2)");
+    try (ConnectorHarness own = createHarness(Map.of("user", user));
+        BackendSession session = own.openSession(true, 1)) {
+      assertThat(own.prepareQuery("SELECT count(*), sum(a) FROM d").readRows(session))
+          .containsExactly(expected);
+      session.verifySnapshot();
+    }
+  }
+
+  /** REL5: ClickHouse sums none of the omitted columns. */
+  @Test
+  void servesADistributedTableThatOmitsOnlyUnsummedColumns() throws Exception {
+    createDatabase(
+        """
+        CREATE TABLE @.t (k Int32, a Int32, tags Array(String), sizes Array(Int32), counts Map(String, Int32),
+            pair Tuple(Int32, Int32), items Nested(id Int32, n Int32)) ENGINE = SummingMergeTree ORDER BY k
+        """,
+        "SYSTEM STOP MERGES @.t",
+        "INSERT INTO @.t SELECT number, 1, ['a'], [1], map('a', 1), (1, 1), [1], [1] FROM numbers(2)",
+        "INSERT INTO @.t SELECT 0, -1, ['a'], [1], map('a', 1), (1, 1), [1], [1]",
+        "CREATE TABLE @.d (k Int32, a Int32) ENGINE = Distributed(local_shards, @, t)");
+    try (ConnectorHarness own = createHarness(Map.of("user", "read_only"))) {
+      assertThat(own.readRows("SELECT k FROM t")).containsExactly("1");
+      assertThat(own.readRows("SELECT DISTINCT k FROM d")).containsExactly("1");
+    }
+  }
+
+  /** REL5. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "b LowCardinality(Int32) | 1 | 0",
+        "b LowCardinality(Nullable(Int32)) | 1 | 0",
+        "countMap Nested(id Int32, n Int32) | [1], [1] | 0",
+        "b Tuple(x Int32, y Int32) | (1, 1) | 1"
+      })
+  void keepsARowWithAnUndeclaredSumOfAnyType(String column, String value, int tupleAggregation)
+      throws Exception {
+    createDatabase(
+        "CREATE TABLE @.t (k Int32, a Int32, %s) ENGINE = SummingMergeTree ORDER BY k SETTINGS %sallow_suspicious_low_cardinality_types = 1"
+            .formatted(column, tupleAggregation == 1 ? "allow_tuple_element_aggregation = 1, " : ""),
+        "SYSTEM STOP MERGES @.t",
+        "INSERT INTO @.t VALUES (1, 1, " + value + ")",
+        "INSERT INTO @.t VALUES (1, -1, " + value + ")",
+        "CREATE TABLE @.d (k Int32, a Int32) ENGINE = Distributed(local_shards, @, t)");
+    try (ConnectorHarness own = createHarness(Map.of())) {
+      assertThat(own.readRows("SELECT DISTINCT k FROM d")).containsExactly("1");
+    }
+  }
+
+  /** REL44. */
+  @ParameterizedTest
+  @ValueSource(strings = {"default", "read_only"})
+  void keepsAnUndeclaredSumBelowAMergeTableThatAlsoReadsAView(String user) throws Exception {
+    createPartialSums();
+    executeStatements(
+        "CREATE VIEW @.added AS SELECT toInt32(4) AS k, toInt32(7) AS a",
+        "CREATE TABLE @.mixed AS @.input ENGINE = Merge(@, '^(t|added)$')");
+    try (ConnectorHarness own = createHarness(Map.of("user", user))) {
+      assertThat(own.readRows("SELECT k, a FROM mixed ORDER BY k"))
+          .containsExactly("1|0", "3|1", "4|7");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "TABLE @.above (k Int32, a Int32) AS cluster(local_shards, @, t)",
+        "TABLE @.above AS @.input ENGINE = Distributed(local_shards, @, sharded)",
+        "TABLE @.above AS @.input ENGINE = Distributed(local_shards, @, materialized)"
+      })
+  @KnownBug(id = "REL44", symptom = "the keys with a sum")
+  void keepsAnUndeclaredSumOfAnUnknownTable(String definition) throws Exception {
+    createPartialSums();
+    executeStatement("CREATE " + definition);
+    try (ConnectorHarness own = createHarness(Map.of())) {
+      assertThat(own.readRows("SELECT DISTINCT k FROM above ORDER BY k"))
+          .as("the keys with a sum")
+          .containsExactly("1", "3");
+    }
+  }
+
+  @Test
+  @KnownBug(id = "REL45", symptom = "the unserved relations[\\s\\S]*UNKNOWN_TABLE")
+  void resolvesAnEmptyDatabaseNameInTheDefaultDatabaseOfEveryShard() throws Exception {
+    createDatabase(
+        "CREATE OR REPLACE TABLE default.unqualified_shard (k Int32) ORDER BY k AS SELECT 1",
+        "CREATE TABLE @.d (k Int32) ENGINE = Distributed(local_shards, '', unqualified_shard)");
+    try (ConnectorHarness own = createHarness(Map.of())) {
+      assertThat(own.getConnector().discoverRelations(RelationFilter.ALL).unservedRelations())
+          .as("the unserved relations")
+          .isEmpty();
+      assertThat(own.readRows("SELECT count(*) FROM d")).containsExactly("2");
+    }
+  }
+
+  /** REL46: the user may not read system.clusters. */
+  @Test
+  void pinsTheVersionOfAViewOverShardsWithoutAGrantOnClusters() throws Exception {
+    createDatabase(
+        "CREATE TABLE @.t (k Int32) ORDER BY k AS SELECT 1",
+        "CREATE TABLE @.d AS @.t ENGINE = Distributed(local_shards, @, t)",
+        "CREATE VIEW @.viewed AS SELECT k FROM @.d");
+    try (ConnectorHarness own =
+            createHarness(Map.of("user", "read_only", "version_columns", Map.of("viewed", "k")));
+        BackendSession session = own.openSession(true, 1)) {
+      BoundFragment count = own.prepareQuery("SELECT count(*) FROM viewed");
+      assertThat(count.readRows(session)).containsExactly("2");
+      executeStatement("INSERT INTO @.t VALUES (2)");
+      assertThat(count.readRows(session)).containsExactly("2");
+      session.verifySnapshot();
     }
   }
 

@@ -322,6 +322,29 @@ final class ClickHousePruningTest extends ClickHouseFixture {
     }
   }
 
+  /** REL41: the last date has more microseconds than a long holds. */
+  @ParameterizedTest
+  @ValueSource(strings = {"Date", "Date32"})
+  void comparesADateKeyWithExtremeConstantsForAReadOnlyUser(String type) throws Exception {
+    createDatabase(
+        "CREATE TABLE @.t (day " + type + ") ORDER BY day",
+        "INSERT INTO @.t SELECT toDate('1970-01-01') + 1000 * number FROM numbers(3)");
+    try (ConnectorHarness own = createHarness(Map.of("user", "read_only"))) {
+      for (String condition :
+          List.of(
+              "day < 'infinity'",
+              "day <= 'infinity'",
+              "day > '-infinity'",
+              "day <> '-infinity'",
+              "day BETWEEN '-infinity' AND 'infinity'",
+              "day < DATE '586524-01-19'")) {
+        assertThat(own.readRows("SELECT count(*) FROM t WHERE " + condition))
+            .as(condition)
+            .containsExactly("3");
+      }
+    }
+  }
+
   /** REL5. */
   @Test
   void keepsARowWhoseMaterializedSumIsNotZero() throws Exception {

@@ -143,14 +143,25 @@ final class SourceResolver {
 
   /**
    * The highest version on one replica says nothing about the rows of another, and only a
-   * Distributed table itself shows which replica has a row.
+   * Distributed table itself shows which replica has a row. Above one, the replicas must be absent,
+   * or be tracked.
    */
   private boolean canPinVersion(TableDefinition relation) {
     return tables.listDistributedTables(relation).stream()
         .noneMatch(
             table ->
                 tables.readShardTables(table).isReplicaChoiceRandom()
-                    || (!table.equals(relation) && mayHaveReplicas(table)));
+                    || (!table.equals(relation) && mayHaveReplicas(table) && !canTrackReplicas(table)));
+  }
+
+  /**
+   * Tests whether {@link Source.Replicas} can replace the grant on {@code system.clusters}. It does
+   * not notice the rows that replication delivers late.
+   */
+  private boolean canTrackReplicas(TableDefinition distributed) {
+    return !isGranted("clusters")
+        && tables.listTargets(distributed).stream()
+            .noneMatch(table -> table.engine().matches("(Replicated|Shared).*"));
   }
 
   private boolean mayHaveReplicas(TableDefinition distributed) {
@@ -203,9 +214,10 @@ final class SourceResolver {
       case "Distributed" -> {
         ShardTables shards = tables.readShardTables(table);
         List<TableDefinition> targets = shards.definitions();
+        // Under FINAL, a pin must be in PREWHERE, where a materialized view has no virtual columns.
         boolean hasParts =
             targets.stream().allMatch(target -> target.engine().equals("MaterializedView"))
-                ? tables.isAcceptedByShards(
+                ? tables.findRowMerging(table) == RowMerging.NONE && tables.isAcceptedByShards(
                     table,
                     "SELECT _part FROM " + table.name().formatSql() + " WHERE 0",
                     "UNKNOWN_IDENTIFIER")
@@ -276,6 +288,7 @@ final class SourceResolver {
             new Source.Versioned(
                 name, column, isTimestamp, relation.engine().equals("Distributed")),
             route);
+        addReplicas(relation, route);
         addTargets(relation, route);
       } else if (relation.engine().equals("View")) {
         addSource(relation.createSource(Aspect.IDENTITY), route);
@@ -310,6 +323,19 @@ final class SourceResolver {
         addSource(hasUnlistedDependency(policy) ? new Source.Untracked(name) : policy, route);
       }
       isBelowDefiner = wasBelowDefiner;
+    }
+
+    private void addReplicas(TableDefinition versioned, Route route) {
+      for (TableDefinition table : tables.listDistributedTables(versioned)) {
+        if (!table.equals(versioned) && mayHaveReplicas(table)) {
+          String fromClause =
+              tables
+                  .readShardTables(table)
+                  .join()
+                  .formatFromClause(table, "SELECT '' AS name", client.getSettings());
+          addSource(new Source.Replicas(table.name(), fromClause), route);
+        }
+      }
     }
 
     private void addStorage(TableDefinition relation, Route route) {

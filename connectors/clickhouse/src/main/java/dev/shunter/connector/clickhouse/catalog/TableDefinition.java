@@ -69,7 +69,11 @@ record TableDefinition(
   private static final Pattern SUMMABLE_COLUMN =
       Pattern.compile(
           IDENTIFIER
-              + " (Nullable\\()?(U?Int\\d|B?Float|Decimal|Bool|\\w*AggregateFunction|Array|Nested|Map|Tuple)");
+              + " (?:LowCardinality\\()?(?:Nullable\\()?"
+              + "(?<type>U?Int\\d|B?Float|Decimal|Bool|\\w*AggregateFunction|Array|Nested|Tuple)");
+
+  /** Only the arrays of a nested structure whose name ends with "Map" are summed. */
+  private static final Pattern NESTED_MAP_COLUMN = Pattern.compile("[^.]*Map\\..+");
 
   /** Reads the relations of {@code database} that the user may see, by name. */
   static Map<String, TableDefinition> readDefinitions(ClickHouseClient client, String database) {
@@ -179,12 +183,22 @@ record TableDefinition(
     return NativeType.splitArguments(columns.group("columns")).stream()
         .map(column -> SUMMABLE_COLUMN.matcher(column.strip()))
         .filter(Matcher::lookingAt)
+        .filter(column -> isSummable(unquoteName(column.group(1)), column.group("type")))
         .map(column -> unquoteName(column.group(1)))
         .filter(
             name -> listKeyExpressions(name).isEmpty() && !mayCompute(name) && !isEphemeral(name))
         .filter(
             name -> declaredNames.isEmpty() || declaredNames.contains(name) || name.contains("."))
         .toList();
+  }
+
+  private boolean isSummable(String column, String typeName) {
+    return switch (typeName) {
+      case "Array" -> NESTED_MAP_COLUMN.matcher(column).matches();
+      case "Nested" -> column.endsWith("Map");
+      case "Tuple" -> engineClause.contains("allow_tuple_element_aggregation");
+      default -> true;
+    };
   }
 
   private boolean isEphemeral(String column) {

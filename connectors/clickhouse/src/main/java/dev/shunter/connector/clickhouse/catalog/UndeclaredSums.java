@@ -6,8 +6,10 @@ import dev.shunter.connector.clickhouse.snapshot.TableName;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 
 /**
@@ -55,14 +57,28 @@ final class UndeclaredSums {
     return Map.copyOf(filters);
   }
 
-  /** A view returns what its definition says. */
-  private static List<TableDefinition> listDependencies(
+  /**
+   * Lists {@code relation} and the known tables that its FINAL reaches. A view returns what its
+   * definition says, and the names in a definition on a shard mean that shard's tables.
+   */
+  private static Set<TableDefinition> listDependencies(
       TableDefinition relation, TableResolver tables) {
-    return TableResolver.isForwarding(relation)
-            && tables.listDependencies(relation) instanceof List<TableDefinition> dependencies
-            && dependencies.stream().noneMatch(table -> table.engine().equals("View"))
-        ? dependencies
-        : List.of();
+    Set<TableDefinition> dependencies = new LinkedHashSet<>();
+    if (TableResolver.isForwarding(relation)) {
+      addDependencies(relation, tables, dependencies);
+    }
+    return dependencies;
+  }
+
+  private static void addDependencies(
+      TableDefinition relation, TableResolver tables, Set<TableDefinition> dependencies) {
+    if (dependencies.add(relation)) {
+      for (TableDefinition target : tables.listTargets(relation)) {
+        if (!relation.engine().equals("Distributed") || !TableResolver.isForwarding(target)) {
+          addDependencies(target, tables, dependencies);
+        }
+      }
+    }
   }
 
   private static String quoteNames(List<String> columns) {

@@ -233,8 +233,11 @@ public final class ClickHouseCalendar implements CalendarSyntax {
         : "toDateTime('" + text + "', 'UTC')";
   }
 
+  /** Clamps an infinite or distant {@code constant} to a value that no stored type holds either. */
   private static long toMicroseconds(SqlExpression value, long constant) {
-    return value.getKind() == TypeKind.DATE ? constant * MICROSECONDS_PER_DAY : constant;
+    long unit = value.getKind() == TypeKind.DATE ? MICROSECONDS_PER_DAY : 1;
+    long limit = DAY_SHIFT * MICROSECONDS_PER_DAY / unit;
+    return Math.clamp(constant, -limit, limit) * unit;
   }
 
   private static NativeType getStoredType(SqlExpression value) {

@@ -148,6 +148,23 @@ public sealed interface Source {
   }
 
   /**
+   * The replicas that a Distributed table reads. The revision has a line for each.
+   *
+   * @param fromClause has a row on each shard
+   */
+  record Replicas(TableName name, String fromClause) implements Tracked {
+    @Override
+    public boolean isOnShards() {
+      return true;
+    }
+
+    @Override
+    public String formatTokenQuery(Stream<String> rowKeys) {
+      return "'', " + ScannedParts.REPLICA + ", '', toInt64(0) FROM " + fromClause;
+    }
+  }
+
+  /**
    * A table in memory or in log files. An insert raises its size, and any other statement that
    * could change it raises a counter of the server. The revision is unique while one is running.
    */

@@ -11,7 +11,7 @@
 A read-only user with random load balancing gets no pin, and may read such a table once per query. 
 
 With `version_columns`, the token of a Distributed table has the highest version of each replica, up to the highest of all that a subquery read first. The pin has the same replica check, and hides what a lagging
-replica receives later. A view cannot show replicas, so its declaration is ignored unless every shard is known to have one. A view over `cluster()` or `remote()` is taken at the declaration's word.
+replica receives later. A view cannot show replicas, so its declaration is ignored unless every shard is known to have one, or the replicas are tracked (REL46). A view over `cluster()` or `remote()` is taken at the declaration's word.
 
 **Cost.** The first replica gets all load. Each query reads the shards' definitions once more. A version token on shards scans its column, and a lone statement needs one too. Not measured.
 

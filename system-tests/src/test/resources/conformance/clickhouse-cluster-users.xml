@@ -13,6 +13,10 @@
       <password/><profile>read_only</profile>
       <grants><query>GRANT SELECT ON database*.*</query></grants>
     </read_only>
+    <unprivileged>
+      <password/><profile>default</profile>
+      <grants><query>GRANT SELECT ON database*.*</query></grants>
+    </unprivileged>
     <skipping><password/><profile>skipping</profile></skipping>
     <shard><password/><profile>shard</profile></shard>
     <read_only_shard><password/><profile>read_only_shard</profile></read_only_shard>

@@ -295,7 +295,8 @@ final class ClickHouseDerivedRelationTest extends ClickHouseFixture {
       throws Exception {
     createDatabase(
         "CREATE TABLE @.t (k Int32, a Int32, %s) ENGINE = SummingMergeTree ORDER BY k SETTINGS %sallow_suspicious_low_cardinality_types = 1"
-            .formatted(column, tupleAggregation == 1 ? "allow_tuple_element_aggregation = 1, " : ""),
+            .formatted(
+                column, tupleAggregation == 1 ? "allow_tuple_element_aggregation = 1, " : ""),
         "SYSTEM STOP MERGES @.t",
         "INSERT INTO @.t VALUES (1, 1, " + value + ")",
         "INSERT INTO @.t VALUES (1, -1, " + value + ")",

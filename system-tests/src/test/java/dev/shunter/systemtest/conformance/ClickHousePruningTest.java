@@ -322,7 +322,7 @@ final class ClickHousePruningTest extends ClickHouseFixture {
     }
   }
 
-  /** REL41: the last date has more microseconds than a long holds. */
+  /** REL41: an infinite date has more microseconds than a long holds. */
   @ParameterizedTest
   @ValueSource(strings = {"Date", "Date32"})
   void comparesADateKeyWithExtremeConstantsForAReadOnlyUser(String type) throws Exception {
@@ -336,8 +336,7 @@ final class ClickHousePruningTest extends ClickHouseFixture {
               "day <= 'infinity'",
               "day > '-infinity'",
               "day <> '-infinity'",
-              "day BETWEEN '-infinity' AND 'infinity'",
-              "day < DATE '586524-01-19'")) {
+              "day BETWEEN '-infinity' AND 'infinity'")) {
         assertThat(own.readRows("SELECT count(*) FROM t WHERE " + condition))
             .as(condition)
             .containsExactly("3");

@@ -151,7 +151,9 @@ final class SourceResolver {
         .noneMatch(
             table ->
                 tables.readShardTables(table).isReplicaChoiceRandom()
-                    || (!table.equals(relation) && mayHaveReplicas(table) && !canTrackReplicas(table)));
+                    || (!table.equals(relation)
+                        && mayHaveReplicas(table)
+                        && !canTrackReplicas(table)));
   }
 
   /**
@@ -217,10 +219,11 @@ final class SourceResolver {
         // Under FINAL, a pin must be in PREWHERE, where a materialized view has no virtual columns.
         boolean hasParts =
             targets.stream().allMatch(target -> target.engine().equals("MaterializedView"))
-                ? tables.findRowMerging(table) == RowMerging.NONE && tables.isAcceptedByShards(
-                    table,
-                    "SELECT _part FROM " + table.name().formatSql() + " WHERE 0",
-                    "UNKNOWN_IDENTIFIER")
+                ? tables.findRowMerging(table) == RowMerging.NONE
+                    && tables.isAcceptedByShards(
+                        table,
+                        "SELECT _part FROM " + table.name().formatSql() + " WHERE 0",
+                        "UNKNOWN_IDENTIFIER")
                 : targets.stream().allMatch(SourceResolver::hasOnlyVisibleParts);
         // The parts of one replica say nothing about the replica that the next statement reads.
         yield hasParts && !shards.isReplicaChoiceRandom() ? Source.ScannedParts.DISTRIBUTED : null;

@@ -192,7 +192,9 @@ public final class TokenReader {
 
   private static ChangeToken createToken(Tracked source, List<Row> rows) {
     String revision = rows.isEmpty() ? "" : rows.getFirst().getString(2);
-    if (source instanceof Source.Assumption || source instanceof Source.Versioned || source instanceof Source.Replicas) {
+    if (source instanceof Source.Assumption
+        || source instanceof Source.Versioned
+        || source instanceof Source.Replicas) {
       revision = Source.Assumption.createFingerprint(rows.stream().map(row -> row.getString(2)));
     }
     // The directory above a part is named after the UUID of its table, on every disk.

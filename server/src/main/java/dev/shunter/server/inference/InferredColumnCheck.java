@@ -57,13 +57,12 @@ public final class InferredColumnCheck {
     return !assumption.dividedColumnIndexes().isEmpty();
   }
 
-  /** Tests whether a query that has just run may have used outdated columns. */
-  public boolean needsSecondCheck(BackendRegistry backends) {
+  /** Tests whether the facts, which a query's reads can extend, imply other columns. */
+  public boolean isOutdated(BackendRegistry backends) {
     Table table = assumption.table();
-    return hasIntegerDivision()
-        || (backends.getBackend(table.backend()).getConnector().findInferredSchema()
+    return backends.getBackend(table.backend()).getConnector().findInferredSchema()
                 instanceof InferredSchema schema
-            && schema.getColumnSearch().isOutdated(table));
+            && schema.getColumnSearch().isOutdated(table);
   }
 
   /**

@@ -173,26 +173,29 @@ final class QueryHandle {
 
   private QueryResult runQuery(List<@Nullable Object> parameters, CancellationToken cancellation) {
     checkInferredColumns(true, cancellation);
+    // A writer can add a field during every run, so new fields repeat the query at most once.
+    boolean checksNewFields = !PlanProperties.isVolatile(query.getTemplate().getPlan());
     while (true) {
       QueryResult result =
           session.runCounted(
               this,
               engine -> engine.execute(new QueryRetries(session, this, parameters, cancellation)));
-      if (!discardIfWidened(result, cancellation)) {
+      if (!discardIfWidened(result, checksNewFields, cancellation)) {
         return result;
       }
+      checksNewFields = false;
     }
   }
 
   /**
    * Closes {@code result} and returns true if a column of an integer division now has a fraction,
-   * which may have arrived between the first search and the query's snapshot, or if the query has
-   * met a field without a column.
+   * which may have arrived between the first search and the query's snapshot, or, with {@code
+   * checksNewFields}, if the query has met a field without a column.
    */
-  private boolean discardIfWidened(QueryResult result, CancellationToken cancellation) {
+  private boolean discardIfWidened(QueryResult result, boolean checksNewFields, CancellationToken cancellation) {
     QueryTemplate template = query.getTemplate();
     if (InferredColumnCheck.listChecks(template).stream()
-        .noneMatch(check -> check.needsSecondCheck(session.getServices().backends()))) {
+        .noneMatch(check -> check.hasIntegerDivision() || (checksNewFields && check.isOutdated(session.getServices().backends())))) {
       return false;
     }
     boolean isWidened = true;

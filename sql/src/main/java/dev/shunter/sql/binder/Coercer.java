@@ -7,7 +7,6 @@ import static dev.shunter.sql.lexer.SqlErrors.quote;
 import dev.shunter.core.catalog.Catalog;
 import dev.shunter.core.catalog.View;
 import dev.shunter.core.catalog.View.Creation;
-import dev.shunter.core.connector.InferredSchema;
 import dev.shunter.core.conversion.Casts;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
@@ -224,12 +223,8 @@ public final class Coercer {
     if (isUnknown(expression) || type.kind() == TypeKind.RECORD) {
       return type.kind() == TypeKind.RECORD ? expression : coerce(expression, type);
     }
-    if (type.equals(Type.BIGINT)
-        && expression.type().equals(type)
-        && context.getTables().stream().anyMatch(InferredSchema::isInferred)) {
-      // An inferred bigint column may hold a fraction, which this cast must round.
-      return new Cast(new Cast(expression, Type.NUMERIC), type);
-    }
-    return expression.type().equals(type) ? expression : new Cast(expression, type);
+    return expression.type().equals(type)
+        ? RoundingCasts.addCast(expression, context)
+        : new Cast(expression, type);
   }
 }

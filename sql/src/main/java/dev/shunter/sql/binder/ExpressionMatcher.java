@@ -38,11 +38,12 @@ final class ExpressionMatcher {
     if (!first.type().equals(second.type())) {
       return false;
     }
-    return (hasPlaceholder(first) && hasPlaceholder(second))
-        ? context
-            .getParameters()
-            .areEquivalent(expandPlaceholders(first), expandPlaceholders(second))
-        : context.getParameters().areEquivalent(first, second);
+    boolean hasPlaceholders = hasPlaceholder(first) && hasPlaceholder(second);
+    return context
+        .getParameters()
+        .areEquivalent(
+            RoundingCasts.removeAllCasts(hasPlaceholders ? expandPlaceholders(first) : first, context),
+            RoundingCasts.removeAllCasts(hasPlaceholders ? expandPlaceholders(second) : second, context));
   }
 
   /** Tests whether {@code expression} calls a volatile function, also in a subquery. */

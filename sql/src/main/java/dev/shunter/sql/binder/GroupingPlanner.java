@@ -50,7 +50,7 @@ final class GroupingPlanner {
   /** Adds a grouping set; with {@code isDistinct}, only if it is new. */
   void addSet(List<Expression> expressions, boolean isDistinct) {
     BitSet set = new BitSet();
-    expressions.forEach(expression -> set.set(addKey(expression)));
+    expressions.forEach(expression -> set.set(addKey(RoundingCasts.removeOuterCasts(expression, context))));
     if (!isDistinct || !sets.contains(set)) {
       sets.add(set);
     }
@@ -216,7 +216,7 @@ final class GroupingPlanner {
   }
 
   private int requireKey(Expression argument) {
-    int index = findKey(argument);
+    int index = findKey(RoundingCasts.removeOuterCasts(argument, context));
     if (index < 0) {
       throw createError(
           SqlState.GROUPING_ERROR,
@@ -229,6 +229,10 @@ final class GroupingPlanner {
   /** A computed key without columns of this block stands only for its own select-list entry. */
   @SuppressWarnings("ReferenceEquality")
   private Expression translate(Expression expression) {
+    Expression operand = RoundingCasts.removeOuterCasts(expression, context);
+    if (operand != expression) {
+      return RoundingCasts.addCast(translate(operand), context);
+    }
     int index = findKey(expression);
     if (index >= 0
         && (!hasSeveralSets

@@ -138,6 +138,7 @@ final class InferredQueriesTest {
         "SELECT count(*) FROM %s WHERE price::bigint = 10",
         "SELECT count(*) FROM %s WHERE int8(price) IN (10, 1000)",
         "SELECT count(*) FROM %s WHERE price::bigint BETWEEN 10 AND 10",
+        "SELECT count(*) FROM %s GROUP BY price::bigint HAVING price::bigint = 10",
         "WITH p AS (SELECT price AS n FROM %s) SELECT count(*) FROM p WHERE n::bigint = 10",
         "SELECT count(*) FROM %1$s p JOIN %1$s q ON p.price::bigint = q._id WHERE q._id = 10"
       })
@@ -146,6 +147,82 @@ final class InferredQueriesTest {
     getCollection(name).updateOne(Filters.eq(1500), Updates.set("price", 10.4));
 
     assertThat(readValue("push", template.formatted(BACKEND + "." + name))).isEqualTo("31");
+  }
+
+  /** DOC40. PostgreSQL omits a cast to the operand's own type before it matches expressions. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          5000000000 | SELECT x::bigint, (SELECT count(n) FROM %s) FROM (VALUES (5000000000)) v(x) GROUP BY x::bigint
+          1 | SELECT n FROM %s GROUP BY n::bigint
+          1 | SELECT n::bigint FROM %s GROUP BY 1 HAVING n > 0
+          2 | SELECT n + 1 FROM %s GROUP BY n::bigint + 1
+          2 | SELECT n::bigint + 1 FROM %s GROUP BY n + 1
+          0 | SELECT price FROM %s GROUP BY _id::bigint ORDER BY _id LIMIT 1
+          1 | SELECT grouping(n::bigint), n::bigint FROM %s GROUP BY ROLLUP (n) ORDER BY 1 DESC LIMIT 1
+          1 | SELECT grouping(n), n FROM %s GROUP BY ROLLUP (n::bigint) ORDER BY 1 DESC LIMIT 1
+          1 | SELECT DISTINCT n::bigint FROM %s p ORDER BY p.n
+          1 | SELECT n, n::bigint FROM %s ORDER BY n LIMIT 1
+          5 | SELECT DISTINCT count(*)::bigint FROM %s GROUP BY n ORDER BY count(*)
+          {1} | SELECT array_agg(DISTINCT n ORDER BY n::bigint)::text FROM %s
+          """)
+  void matchesARedundantCastWithItsOperand(String expected, String template) throws Exception {
+    assertThat(readValue("push", template.formatted(BACKEND + "." + createPrices(5))))
+        .isEqualTo(expected);
+  }
+
+  /** DOC41. */
+  @ParameterizedTest
+  @CsvSource({"3000, 1", "1, 1400"})
+  void servesACollectionWithDottedKeys(int dottedKeyCount, int plainKeyCount) throws Exception {
+    String name = "hosts" + collectionCount++;
+    Document document = new Document("_id", 1);
+    IntStream.range(0, dottedKeyCount).forEach(index -> document.append("host." + index, index));
+    IntStream.range(0, plainKeyCount).forEach(index -> document.append("key" + index, index));
+    getCollection(name).insertOne(document);
+    waitUntilServed(() -> readValue("learned", "SELECT _id FROM store." + name));
+
+    assertThat(readValue("learned", "SELECT * FROM store." + name + " WHERE _id = 1")).isEqualTo("1");
+    getCollection(name).insertOne(new Document("_id", 2).append("status", "late"));
+    assertThat(readValue("learned", "SELECT max(status) FROM store." + name)).isEqualTo("late");
+    assertThat(
+            readValue(
+                "learned", "SELECT max(\"host.%d\") FROM store.%s".formatted(dottedKeyCount - 1, name)))
+        .isEqualTo(Integer.toString(dottedKeyCount - 1));
+    getCollection(name).drop();
+  }
+
+  /** DOC44. Every read of this view meets a field that no earlier read has met. */
+  @Test
+  void repeatsAQueryOnlyOnceForNewFields() throws Exception {
+    String name = "rotating" + collectionCount++;
+    getCollection("rotation_source").insertOne(new Document("_id", 1));
+    client
+        .getDatabase(BACKEND)
+        .createView(
+            name,
+            "rotation_source",
+            List.of(
+                Document.parse(
+                    """
+                    {$replaceWith: {$arrayToObject: [[
+                      {k: '_id', v: '$_id'}, {k: {$concat: ['f', {$toString: {$toLong: '$$NOW'}}]}, v: 1}]]}}
+                    """)));
+    try {
+      waitUntilServed(() -> readValue("learned", "SELECT _id FROM store." + name));
+      try (Connection connection = SharedFixtures.openConnection(sandbox, 0);
+          Statement statement = connection.createStatement()) {
+        statement.setQueryTimeout(30);
+        try (ResultSet rows = statement.executeQuery("SELECT * FROM store." + name)) {
+          assertThat(rows.next()).isTrue();
+          assertThat(rows.getMetaData().getColumnCount()).isLessThan(100);
+        }
+      }
+    } finally {
+      getCollection(name).drop();
+    }
   }
 
   /** KA15. The first query that returns the document has the column. */

@@ -312,6 +312,24 @@ final class MongoChangingCollectionsTest extends MongoStandaloneFixture {
         .contains("rare");
   }
 
+  /** DOC44. More documents than one sample holds have the first field. */
+  @Test
+  void findsAllUnknownFieldsInOneRead() {
+    server.insertSeries("items", 4000, "{_id: %d}");
+    harness.discoverTables();
+    server.runCommand(
+        """
+        {update: 'items', updates: [
+          {q: {_id: {$gte: 1000, $lt: 2500}}, u: {$set: {first: 1}}, multi: true},
+          {q: {_id: 2600}, u: {$set: {second: 1}}}]}
+        """);
+
+    harness.readRows("SELECT * FROM items");
+
+    harness.discoverTables();
+    assertThat(listColumnNames("items")).containsExactly("_id", "first", "second");
+  }
+
   /** Returns the names of the columns after {@code query} has read a field that no sample has. */
   private List<String> readRareField(String path, String query) {
     server.insertSeries("items", 3000, "{_id: %d, place: {n: 1}}");

@@ -373,6 +373,28 @@ final class MongoShardedClusterTest {
     }
   }
 
+  /** DOC43. The donor keeps the documents of a migrated chunk for 15 minutes. */
+  @Test
+  void readsNoOrphanedDocumentInALookup() {
+    router.insertSeries("migrated", 2001, "{_id: %d, weight: 1}");
+    router.runAdminCommand("{shardCollection: 'store.migrated', key: {_id: 1}}");
+    router.runAdminCommand("{split: 'store.migrated', middle: {_id: 2000}}");
+    router.runAdminCommand("{moveChunk: 'store.migrated', find: {_id: 0}, to: 'second'}");
+    Server donor = shards.getFirst();
+    try (ConnectorHarness harness = createHarness(router.getUri()).discoverTables()) {
+      donor.runCommand("{profile: 2}");
+      assertThat(harness.readRows("SELECT weight FROM migrated WHERE _id = 2000"))
+          .containsExactly("1");
+    } finally {
+      donor.runCommand("{profile: 0}");
+    }
+
+    assertThat(
+            donor.getDatabase().getCollection("system.profile").find(Filters.eq("ns", "store.migrated")))
+        .isNotEmpty()
+        .allSatisfy(entry -> assertThat(entry.get("docsExamined", 0)).isLessThanOrEqualTo(1));
+  }
+
   /** HIST14. One router runs a long command, while the other's command is lost. */
   @Test
   void abortsOnlyTheLostCommandAmongSeveralRouters() throws Exception {

@@ -26,6 +26,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.bson.BsonArray;
 import org.bson.BsonDocument;
+import org.bson.BsonInt32;
 import org.bson.BsonString;
 import org.bson.BsonTimestamp;
 import org.bson.BsonValue;
@@ -92,15 +93,22 @@ final class IndexChecks {
 
   /**
    * Waits until a majority of each shard of {@code name} has reached {@code snapshotTime}. A
-   * command would wait for that until its query's timeout.
+   * command would wait for that until its query's timeout. A count without a query reaches every
+   * shard and reads no document, whereas a find would scan the orphans that migrations leave.
    */
   void waitForSnapshot(String name, BsonTimestamp snapshotTime, Runnable cancellationCheck) {
+    BsonDocument command =
+        new BsonDocument("count", new BsonString(name))
+            .append("limit", new BsonInt32(1))
+            .append(
+                "readConcern",
+                ReadConcern.MAJORITY.asDocument().append("afterClusterTime", snapshotTime));
     BoundedRead.runAttempts(
         backend,
         "a current snapshot of \"%s\", which needs a majority of each of its shards,"
             .formatted(name),
         cancellationCheck,
-        () -> readFirstId(client.getDatabase(BoundedRead.TIMEOUT), name, snapshotTime));
+        () -> client.getDatabase(BoundedRead.TIMEOUT).runCommand(command));
   }
 
   private static List<BsonDocument> readFirstId(

@@ -77,7 +77,7 @@ public final class MongoFragment implements PreparedFragment {
         pipeline.getCombination() == Combination.CONCATENATION ? pipeline.getKeyLists() : List.of();
     List<Operand> outputs =
         fragment.columns().stream().map(pipeline.createTranslator()::getColumn).toList();
-    isFind = pipeline.getForm() != Form.GENERAL && outputs.stream().allMatch(Operand::hasPath);
+    isFind = pipeline.getForm() != Form.GENERAL && outputs.stream().allMatch(Operand::isStored);
     readsAllFields =
         isFind
             && collections.getFirst().schemaKey() != null

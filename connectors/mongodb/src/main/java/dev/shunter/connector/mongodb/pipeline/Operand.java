@@ -23,6 +23,11 @@ record Operand(Template raw, Field field, boolean hasPath) {
     return new Operand(expression, Field.createComputed(type, isNullable), false);
   }
 
+  /** Tests whether the value is a field of the current document, which a decoder can read. */
+  boolean isStored() {
+    return hasPath || field.hasLiteralName();
+  }
+
   Type getType() {
     return field.type();
   }

@@ -211,7 +211,6 @@ public final class CollectionSampler implements InferredSchema.ColumnSearch {
   public final class UnknownFieldSample {
     private final CollectionHandle handle;
     private @Nullable Shape sample;
-    private int documentCount;
 
     private UnknownFieldSample(CollectionHandle handle) {
       this.handle = handle;
@@ -221,10 +220,7 @@ public final class CollectionSampler implements InferredSchema.ColumnSearch {
       if (sample == null) {
         sample = getFields(handle).createSample(List.of());
       }
-      if (documentCount < sampleSize) {
-        documentCount++;
-        sample.addDocument(document);
-      }
+      sample.addDocument(document);
     }
 
     /**

@@ -154,8 +154,15 @@ public final class InferredFields {
     return Field.isLiteral(path) ? Field.decodeLiteralName(path) : path.replace('.', '_');
   }
 
-  /** Tests whether columns hold a parent or children of {@code path}, or its parent is a map. */
+  /**
+   * Tests whether columns hold a parent or children of {@code path}, or its parent is a map. Many
+   * literal names, such as host names, are keys of a map too, and would exhaust the column limit.
+   */
   private boolean isCovered(String path) {
+    if (Field.isLiteral(path)) {
+      return attributesByPath.keySet().stream().filter(Field::isLiteral).count()
+          >= Shape.MAXIMUM_FLATTENED_FIELD_COUNT;
+    }
     for (int end = path.indexOf('.'); end >= 0; end = path.indexOf('.', end + 1)) {
       if (!getTypeName(path.substring(0, end)).equals(Shape.UNKNOWN_TYPE)) {
         return true;

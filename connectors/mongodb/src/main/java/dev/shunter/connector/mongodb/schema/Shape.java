@@ -43,6 +43,7 @@ final class Shape {
   private static final class Tree {
     final NavigableSet<String> retainedPaths;
     int shapeCount;
+    int literalFieldCount;
 
     Tree(Collection<String> retainedPaths) {
       this.retainedPaths = new TreeSet<>(retainedPaths);
@@ -210,11 +211,12 @@ final class Shape {
     boolean isRoot = path.isEmpty();
     boolean hasPath = isRoot ? !name.isEmpty() : isAddressable(name);
     String fieldPath = isRoot ? formatTopLevelPath(name) : path + '.' + name;
+    boolean isLiteral = isRoot && Field.isLiteral(fieldPath);
     boolean isRecorded =
         hasPath
             && fieldPath.length() <= MAXIMUM_PATH_LENGTH
             && (isRoot
-                ? fields.size() < MAXIMUM_COLUMN_COUNT
+                ? hasRootCapacity(isLiteral)
                 : !isMap
                     && fields.size() < MAXIMUM_FLATTENED_FIELD_COUNT
                     && tree.shapeCount < MAXIMUM_SHAPE_COUNT);
@@ -227,7 +229,14 @@ final class Shape {
     Shape field = new Shape(tree, fieldPath);
     fields.put(name, field);
     tree.shapeCount++;
+    tree.literalFieldCount += isLiteral ? 1 : 0;
     return field;
+  }
+
+  private boolean hasRootCapacity(boolean isLiteral) {
+    return isLiteral
+        ? tree.literalFieldCount < MAXIMUM_FLATTENED_FIELD_COUNT
+        : fields.size() - tree.literalFieldCount < MAXIMUM_COLUMN_COUNT;
   }
 
   private void convertToMap() {

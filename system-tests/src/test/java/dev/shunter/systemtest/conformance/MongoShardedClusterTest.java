@@ -476,6 +476,32 @@ final class MongoShardedClusterTest {
     }
   }
 
+  /** DOC45. A router lists each pooled session that has run a transaction as an idle session. */
+  @Test
+  void abortsALostCommandOfASessionThatHasRunATransaction() throws Exception {
+    String query = "SELECT sum(balance) FROM accounts WHERE _id < 10";
+    try (DroppingProxy proxy = new DroppingProxy(router.port());
+        ConnectorHarness harness = createHarness("mongodb://127.0.0.1:" + proxy.getPort()).discoverTables()) {
+      IntStream.range(0, 10).forEach(_ -> harness.readRows(query));
+      proxy.dropNextRequest("$sum");
+      CompletableFuture<?> lostQuery =
+          CompletableFuture.runAsync(() -> harness.readRows(query), Thread::startVirtualThread);
+
+      waitUntil(
+          "the lost query has ended",
+          Duration.ofSeconds(30),
+          () -> {
+            var _ = catchThrowable(harness.getConnector()::checkHealth);
+            return lostQuery.isDone();
+          });
+
+      // On a busy machine, a failed health check can end it first.
+      assertThatThrownBy(lostQuery::join)
+          .cause()
+          .isInstanceOfAny(SnapshotChangedException.class, BackendUnavailableException.class);
+    }
+  }
+
   /** The timeout is below the lifetime of a transaction, 60 s. */
   private CompletableFuture<?> startIndexBuild(String collection) {
     return CompletableFuture.runAsync(

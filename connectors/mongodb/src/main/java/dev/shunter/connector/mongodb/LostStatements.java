@@ -38,10 +38,13 @@ final class LostStatements {
 
   private static final Duration BACKOFF_PERIOD = Duration.ofMinutes(30);
 
-  /** A user needs no privilege to list their own operations. */
+  /**
+   * A user needs no privilege to list their own operations. A router's idle sessions include every
+   * pooled session that has run a transaction.
+   */
   private static final List<BsonDocument> STAGES =
       List.of(
-          BsonDocument.parse("{$currentOp: {allUsers: false, localOps: true}}"),
+          BsonDocument.parse("{$currentOp: {allUsers: false, localOps: true, idleSessions: false}}"),
           BsonDocument.parse("{$group: {_id: '$lsid.id'}}"));
 
   private final String backend;

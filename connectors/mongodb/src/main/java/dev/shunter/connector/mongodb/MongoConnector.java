@@ -1,5 +1,9 @@
 package dev.shunter.connector.mongodb;
 
+import java.util.List;
+import java.util.HashSet;
+import java.util.Set;
+import dev.shunter.core.connector.ExposedName;
 import com.mongodb.MongoClientSettings;
 import com.mongodb.MongoException;
 import dev.shunter.connector.mongodb.pipeline.PlanTranslator;
@@ -81,25 +85,34 @@ final class MongoConnector implements Connector {
 
   @Override
   public boolean mayHaveRelation(String schema, String name) {
-    if (!schema.equals(backend)) {
-      return false;
+    return !searchRelations(Set.of(new ExposedName(schema, name))).isEmpty();
+  }
+
+  @Override
+  public Set<ExposedName> searchRelations(Set<ExposedName> names) {
+    if (ExposedName.selectNames(names, backend).isEmpty()) {
+      return Set.of();
     }
-    String collection =
-        declarations.get(name) instanceof TableDeclaration declaration
-            ? Objects.requireNonNullElse(declaration.collection(), name)
-            : name;
-    return BoundedRead.runAttempts(
-        backend,
-        "the names of its collections",
-        () -> {},
-        () ->
-            client
-                .getDatabase(BoundedRead.TIMEOUT)
-                .listCollectionNames()
-                .authorizedCollections(true)
-                .into(new ArrayList<>())
-                .stream()
-                .anyMatch(one -> one.equals(collection) || Texts.truncateName(one).equals(name)));
+    List<String> collections =
+        BoundedRead.runAttempts(
+            backend,
+            "the names of its collections",
+            () -> {},
+            () ->
+                client
+                    .getDatabase(BoundedRead.TIMEOUT)
+                    .listCollectionNames()
+                    .authorizedCollections(true)
+                    .into(new ArrayList<String>()));
+    Set<String> found = new HashSet<>();
+    collections.forEach(collection -> found.add(Texts.truncateName(collection)));
+    declarations.forEach(
+        (name, declaration) -> {
+          if (collections.contains(Objects.requireNonNullElse(declaration.collection(), name))) {
+            found.add(name);
+          }
+        });
+    return ExposedName.retainNames(names, backend, found);
   }
 
   @Override

@@ -1,5 +1,7 @@
 package dev.shunter.connector.neo4j;
 
+import java.util.Set;
+import dev.shunter.core.connector.ExposedName;
 import dev.shunter.connector.neo4j.cypher.CypherGenerator;
 import dev.shunter.connector.neo4j.schema.GraphTable;
 import dev.shunter.connector.neo4j.schema.SchemaReader;
@@ -50,8 +52,14 @@ final class Neo4jConnector implements Connector {
 
   @Override
   public boolean mayHaveRelation(String schema, String name) {
-    return schema.equals(backend.getName())
-        && SchemaReader.hasUndeclaredTable(backend::queryRows, declarations, name);
+    return !searchRelations(Set.of(new ExposedName(schema, name))).isEmpty();
+  }
+
+  @Override
+  public Set<ExposedName> searchRelations(Set<ExposedName> names) {
+    return ExposedName.selectNames(names, backend.getName()).isEmpty()
+        ? Set.of()
+        : ExposedName.retainNames(names, backend.getName(), SchemaReader.listUndeclaredTables(backend::queryRows, declarations));
   }
 
   Neo4jBackend getBackend() {

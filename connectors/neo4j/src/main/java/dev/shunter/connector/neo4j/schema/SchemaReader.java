@@ -1,5 +1,6 @@
 package dev.shunter.connector.neo4j.schema;
 
+import java.util.stream.Collectors;
 import static java.util.Objects.requireNonNull;
 
 import dev.shunter.connector.neo4j.schema.GraphTable.StoredColumn;
@@ -49,9 +50,9 @@ public final class SchemaReader {
 
   private static final String NAME_QUERY =
       """
-      CALL db.labels() YIELD label AS name WHERE name STARTS WITH $name RETURN name, true AS isLabel
+      CALL db.labels() YIELD label AS name RETURN name, true AS isLabel
       UNION ALL
-      CALL db.relationshipTypes() YIELD relationshipType AS name WHERE name STARTS WITH $name
+      CALL db.relationshipTypes() YIELD relationshipType AS name
       RETURN name, false AS isLabel
       """;
 
@@ -133,14 +134,14 @@ public final class SchemaReader {
     return new Discovery(tables, unservedRelations);
   }
 
-  /** Tests whether a label or type that {@code declared} omits would be the table {@code name}. */
-  public static boolean hasUndeclaredTable(
-      GraphQueries queries, Map<String, TableDeclaration> declared, String name) {
+  /** Returns the table names of the labels and types that {@code declared} omits. */
+  public static Set<String> listUndeclaredTables(
+      GraphQueries queries, Map<String, TableDeclaration> declared) {
     Set<@Nullable String> labels = collectLabels(declared);
     Set<@Nullable String> types = collectTypes(declared);
-    return queries.queryRows(NAME_QUERY, Map.of("name", name), Connector.HEALTH_TIMEOUT).stream()
+    return queries.queryRows(NAME_QUERY, Map.of(), Connector.HEALTH_TIMEOUT).stream()
         .filter(row -> !((Boolean) row.getLast() ? labels : types).contains(row.getFirst()))
-        .anyMatch(row -> Texts.truncateName((String) row.getFirst()).equals(name));
+        .map(row -> Texts.truncateName((String) row.getFirst())).collect(Collectors.toSet());
   }
 
   private static Set<@Nullable String> collectLabels(Map<String, TableDeclaration> declared) {

@@ -61,8 +61,8 @@ public final class InferredColumnCheck {
   public boolean isOutdated(BackendRegistry backends) {
     Table table = assumption.table();
     return backends.getBackend(table.backend()).getConnector().findInferredSchema()
-                instanceof InferredSchema schema
-            && schema.getColumnSearch().isOutdated(table);
+            instanceof InferredSchema schema
+        && schema.getColumnSearch().isOutdated(table);
   }
 
   /**

@@ -192,10 +192,14 @@ final class QueryHandle {
    * which may have arrived between the first search and the query's snapshot, or, with {@code
    * checksNewFields}, if the query has met a field without a column.
    */
-  private boolean discardIfWidened(QueryResult result, boolean checksNewFields, CancellationToken cancellation) {
+  private boolean discardIfWidened(
+      QueryResult result, boolean checksNewFields, CancellationToken cancellation) {
     QueryTemplate template = query.getTemplate();
     if (InferredColumnCheck.listChecks(template).stream()
-        .noneMatch(check -> check.hasIntegerDivision() || (checksNewFields && check.isOutdated(session.getServices().backends())))) {
+        .noneMatch(
+            check ->
+                check.hasIntegerDivision()
+                    || (checksNewFields && check.isOutdated(session.getServices().backends())))) {
       return false;
     }
     boolean isWidened = true;

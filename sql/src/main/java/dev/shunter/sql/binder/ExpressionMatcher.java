@@ -42,8 +42,10 @@ final class ExpressionMatcher {
     return context
         .getParameters()
         .areEquivalent(
-            RoundingCasts.removeAllCasts(hasPlaceholders ? expandPlaceholders(first) : first, context),
-            RoundingCasts.removeAllCasts(hasPlaceholders ? expandPlaceholders(second) : second, context));
+            RoundingCasts.removeAllCasts(
+                hasPlaceholders ? expandPlaceholders(first) : first, context),
+            RoundingCasts.removeAllCasts(
+                hasPlaceholders ? expandPlaceholders(second) : second, context));
   }
 
   /** Tests whether {@code expression} calls a volatile function, also in a subquery. */

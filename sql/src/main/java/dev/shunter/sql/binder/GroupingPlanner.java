@@ -50,7 +50,8 @@ final class GroupingPlanner {
   /** Adds a grouping set; with {@code isDistinct}, only if it is new. */
   void addSet(List<Expression> expressions, boolean isDistinct) {
     BitSet set = new BitSet();
-    expressions.forEach(expression -> set.set(addKey(RoundingCasts.removeOuterCasts(expression, context))));
+    expressions.forEach(
+        expression -> set.set(addKey(RoundingCasts.removeOuterCasts(expression, context))));
     if (!isDistinct || !sets.contains(set)) {
       sets.add(set);
     }

@@ -184,12 +184,14 @@ final class InferredQueriesTest {
     getCollection(name).insertOne(document);
     waitUntilServed(() -> readValue("learned", "SELECT _id FROM store." + name));
 
-    assertThat(readValue("learned", "SELECT * FROM store." + name + " WHERE _id = 1")).isEqualTo("1");
+    assertThat(readValue("learned", "SELECT * FROM store." + name + " WHERE _id = 1"))
+        .isEqualTo("1");
     getCollection(name).insertOne(new Document("_id", 2).append("status", "late"));
     assertThat(readValue("learned", "SELECT max(status) FROM store." + name)).isEqualTo("late");
     assertThat(
             readValue(
-                "learned", "SELECT max(\"host.%d\") FROM store.%s".formatted(dottedKeyCount - 1, name)))
+                "learned",
+                "SELECT max(\"host.%d\") FROM store.%s".formatted(dottedKeyCount - 1, name)))
         .isEqualTo(Integer.toString(dottedKeyCount - 1));
     getCollection(name).drop();
   }

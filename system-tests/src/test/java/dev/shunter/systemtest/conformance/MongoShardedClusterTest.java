@@ -390,7 +390,10 @@ final class MongoShardedClusterTest {
     }
 
     assertThat(
-            donor.getDatabase().getCollection("system.profile").find(Filters.eq("ns", "store.migrated")))
+            donor
+                .getDatabase()
+                .getCollection("system.profile")
+                .find(Filters.eq("ns", "store.migrated")))
         .isNotEmpty()
         .allSatisfy(entry -> assertThat(entry.get("docsExamined", 0)).isLessThanOrEqualTo(1));
   }
@@ -481,7 +484,8 @@ final class MongoShardedClusterTest {
   void abortsALostCommandOfASessionThatHasRunATransaction() throws Exception {
     String query = "SELECT sum(balance) FROM accounts WHERE _id < 10";
     try (DroppingProxy proxy = new DroppingProxy(router.port());
-        ConnectorHarness harness = createHarness("mongodb://127.0.0.1:" + proxy.getPort()).discoverTables()) {
+        ConnectorHarness harness =
+            createHarness("mongodb://127.0.0.1:" + proxy.getPort()).discoverTables()) {
       IntStream.range(0, 10).forEach(_ -> harness.readRows(query));
       proxy.dropNextRequest("$sum");
       CompletableFuture<?> lostQuery =

@@ -44,7 +44,8 @@ final class LostStatements {
    */
   private static final List<BsonDocument> STAGES =
       List.of(
-          BsonDocument.parse("{$currentOp: {allUsers: false, localOps: true, idleSessions: false}}"),
+          BsonDocument.parse(
+              "{$currentOp: {allUsers: false, localOps: true, idleSessions: false}}"),
           BsonDocument.parse("{$group: {_id: '$lsid.id'}}"));
 
   private final String backend;

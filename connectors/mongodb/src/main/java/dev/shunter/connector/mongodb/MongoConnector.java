@@ -1,9 +1,5 @@
 package dev.shunter.connector.mongodb;
 
-import java.util.List;
-import java.util.HashSet;
-import java.util.Set;
-import dev.shunter.core.connector.ExposedName;
 import com.mongodb.MongoClientSettings;
 import com.mongodb.MongoException;
 import dev.shunter.connector.mongodb.pipeline.PlanTranslator;
@@ -16,6 +12,7 @@ import dev.shunter.core.connector.BackendSession;
 import dev.shunter.core.connector.BackendUnavailableException;
 import dev.shunter.core.connector.Connector;
 import dev.shunter.core.connector.Discovery;
+import dev.shunter.core.connector.ExposedName;
 import dev.shunter.core.connector.InferredSchema;
 import dev.shunter.core.connector.PreparedFragment;
 import dev.shunter.core.connector.RelationFilter;
@@ -24,8 +21,11 @@ import dev.shunter.core.plan.PlanNode;
 import dev.shunter.core.text.Texts;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** One database of a MongoDB deployment. */

@@ -1,7 +1,5 @@
 package dev.shunter.connector.neo4j;
 
-import java.util.Set;
-import dev.shunter.core.connector.ExposedName;
 import dev.shunter.connector.neo4j.cypher.CypherGenerator;
 import dev.shunter.connector.neo4j.schema.GraphTable;
 import dev.shunter.connector.neo4j.schema.SchemaReader;
@@ -13,6 +11,7 @@ import dev.shunter.core.connector.BackendSession;
 import dev.shunter.core.connector.BackendUnavailableException;
 import dev.shunter.core.connector.Connector;
 import dev.shunter.core.connector.Discovery;
+import dev.shunter.core.connector.ExposedName;
 import dev.shunter.core.connector.InferredSchema;
 import dev.shunter.core.connector.PreparedFragment;
 import dev.shunter.core.connector.RelationFilter;
@@ -21,6 +20,7 @@ import dev.shunter.core.error.SqlException;
 import dev.shunter.core.plan.PlanNode;
 import java.io.IOException;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -59,7 +59,10 @@ final class Neo4jConnector implements Connector {
   public Set<ExposedName> searchRelations(Set<ExposedName> names) {
     return ExposedName.selectNames(names, backend.getName()).isEmpty()
         ? Set.of()
-        : ExposedName.retainNames(names, backend.getName(), SchemaReader.listUndeclaredTables(backend::queryRows, declarations));
+        : ExposedName.retainNames(
+            names,
+            backend.getName(),
+            SchemaReader.listUndeclaredTables(backend::queryRows, declarations));
   }
 
   Neo4jBackend getBackend() {

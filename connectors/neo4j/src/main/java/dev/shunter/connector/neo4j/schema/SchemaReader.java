@@ -1,6 +1,5 @@
 package dev.shunter.connector.neo4j.schema;
 
-import java.util.stream.Collectors;
 import static java.util.Objects.requireNonNull;
 
 import dev.shunter.connector.neo4j.schema.GraphTable.StoredColumn;
@@ -28,6 +27,7 @@ import java.util.SequencedMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -141,7 +141,8 @@ public final class SchemaReader {
     Set<@Nullable String> types = collectTypes(declared);
     return queries.queryRows(NAME_QUERY, Map.of(), Connector.HEALTH_TIMEOUT).stream()
         .filter(row -> !((Boolean) row.getLast() ? labels : types).contains(row.getFirst()))
-        .map(row -> Texts.truncateName((String) row.getFirst())).collect(Collectors.toSet());
+        .map(row -> Texts.truncateName((String) row.getFirst()))
+        .collect(Collectors.toSet());
   }
 
   private static Set<@Nullable String> collectLabels(Map<String, TableDeclaration> declared) {

@@ -12,4 +12,4 @@
 
 **Cost.** One more statement on the shards for each reading of the tokens. Not measured.
 
-**Test.** `ClickHouseDerivedRelationTest.pinsTheVersionOfAViewOverShardsWithoutAGrantOnClusters`, and `ClickHouseClusterTest.noticesAFailoverBelowAVersionedViewWithoutAGrantOnClusters`.
+**Test.** `ClickHouseDerivedRelationTest.pinsTheVersionOfAViewOverShardsWithoutAGrantOnClusters`.

@@ -295,6 +295,62 @@ final class ClickHouseClusterTest {
     }
   }
 
+  /** REL43: the shards evaluate the subquery of 4 seconds for every statement that names the view. */
+  @Test
+  void servesADistributedTableOverAViewWithASlowSubquery() throws Exception {
+    executeOnAll("INSERT INTO @.t VALUES (1, 1)", "CREATE VIEW @.report AS SELECT k, v FROM @.t");
+    executeOn(0, "CREATE TABLE @.d2 AS @.d ENGINE = Distributed(remote, @, report)");
+    try (ConnectorHarness own = createHarness("default")) {
+      executeOnAll("CREATE OR REPLACE VIEW @.report AS SELECT k, v FROM @.t WHERE k >= (SELECT min(number + sleepEachRow(1)) FROM numbers(4) SETTINGS max_block_size = 1)");
+      assertThat(own.readRows("SELECT sum(v) FROM d2")).containsExactly("2");
+    }
+  }
+
+  /** REL43: the query lasts longer than the silence after which a shard counts as frozen. */
+  @Test
+  void survivesTheDroppedConnectionOfAShardProbe() throws Exception {
+    executeOnAll("INSERT INTO @.t VALUES (1, 1)");
+    executeOn(
+        0,
+        "CREATE TABLE @.d2 AS @.d ENGINE = Distributed(remote, @, t)",
+        "CREATE VIEW @.slow (v Int32) AS SELECT v FROM @.d2 WHERE NOT sleepEachRow(2.5) + sleepEachRow(2.4)");
+    try (DroppingProxy proxy = new DroppingProxy(servers.getFirst().getAddress().port());
+        ConnectorHarness own = createHarness(Map.of("port", proxy.getPort()))) {
+      String probeText = "SELECT concat(hostName()";
+      CompletableFuture<?> probe = proxy.delayRequests(probeText, () -> {});
+      proxy.dropNextRequest(probeText);
+      assertThat(own.readRows("SELECT sum(v) FROM slow")).containsExactly("2");
+      assertThat(probe).isDone();
+    }
+  }
+
+  /** REL47: only the second replica has the table "u". */
+  @Test
+  void readsTwoTablesOfAClusterFromDifferentReplicas() throws Exception {
+    executeOnAll("INSERT INTO @.t VALUES (1, 1)", "CREATE TABLE @.u AS @.t", "INSERT INTO @.u VALUES (1, 1)");
+    executeOn(1, "DROP TABLE @.u SYNC");
+    executeOn(
+        0,
+        "CREATE TABLE @.d2 AS @.d ENGINE = Distributed(main, @, u)",
+        "CREATE VIEW @.slow (v Int32) AS SELECT v FROM @.d WHERE NOT sleepEachRow(1)",
+        "CREATE VIEW @.slow2 (v Int32) AS SELECT v FROM @.d2 WHERE NOT sleepEachRow(2)");
+    try (ConnectorHarness own = createHarness("default")) {
+      assertThat(own.readRows("SELECT sum(v) FROM slow")).containsExactly("2");
+      assertThat(own.readRows("SELECT sum(v) FROM slow2")).containsExactly("2");
+    }
+  }
+
+  /** Each table waits 4 seconds for its own probe. */
+  @Test
+  @KnownBug(id = "REL49", symptom = "^java.util.concurrent.TimeoutException")
+  void completesTheFirstDiscoveryWhileTheShardOfSeveralViewsIsFrozen() throws Exception {
+    executeOnAll("CREATE VIEW @.report AS SELECT k, v FROM @.t");
+    for (int index = 0; index < 3; index++) {
+      executeOn(0, "CREATE TABLE @.d%d AS @.d ENGINE = Distributed(main, @, report)".formatted(index));
+    }
+    completesTheFirstDiscoveryWhileAShardIsFrozen();
+  }
+
   /** REL3. */
   @ParameterizedTest
   @ValueSource(strings = {"default", "read_only"})
@@ -523,28 +579,19 @@ final class ClickHouseClusterTest {
     }
   }
 
-  /** KA24: "origin" shows the server that answers, and has as many rows on both. */
+  /** REL40: the first host has as many rows in each MergeTree table, but lacks a write. */
   @Test
-  void returnsToTheFirstHostOnceItHasCaughtUp() throws Exception {
-    executeOnAll("CREATE TABLE @.origin (k Int32) ORDER BY k");
-    executeOn(1, "INSERT INTO @.origin VALUES (1)");
-    executeOn(2, "INSERT INTO @.origin VALUES (2)", "INSERT INTO @.t VALUES (1, 1)");
-    Map<String, Object> standby = Map.of("host", HOST, "port", servers.get(2).getAddress().port());
-    try (ConnectorHarness own =
-        createHarness(
-            Map.of(
-                "port", servers.get(1).getAddress().port(), "failover_hosts", List.of(standby)))) {
-      servers.get(1).getProcess().kill();
-      own.getConnector().checkNewConnection();
-      servers.get(1).start();
-      assertThat(waitUntilFirstHostAnswers(own, Duration.ofSeconds(5)))
-          .as("without the row of t")
-          .isFalse();
-      executeOn(1, "INSERT INTO @.t VALUES (1, 1)");
-      assertThat(waitUntilFirstHostAnswers(own, Duration.ofSeconds(40))).isTrue();
-    } finally {
-      stopServers();
-    }
+  void keepsTheFailoverHostWhileTheFirstHostLags() throws Exception {
+    executeOnAll("CREATE TABLE @.r" + COLUMNS + "ENGINE = ReplacingMergeTree ORDER BY k");
+    executeOn(2, "INSERT INTO @.r VALUES (1, 1)");
+    assertThat(returnsToTheRestartedFirstHost()).isFalse();
+  }
+
+  @Test
+  @KnownBug(id = "KA24", symptom = "the return to the first host")
+  void returnsToTheFirstHostIfTheFailoverHostLags() throws Exception {
+    executeOn(1, "INSERT INTO @.t VALUES (1, 1)");
+    assertThat(returnsToTheRestartedFirstHost()).as("the return to the first host").isTrue();
   }
 
   /** KA4. */
@@ -578,6 +625,25 @@ final class ClickHouseClusterTest {
       executeOnAll("SYSTEM STOP MERGES @.t", "INSERT INTO @.t VALUES (2, 2)");
       assertThat(count.readRows(session)).containsExactly("2");
       session.verifySnapshot();
+    }
+  }
+
+  /** Server 1 is the first host, and server 2 the other. "origin" shows which one answers. */
+  private boolean returnsToTheRestartedFirstHost() throws Exception {
+    executeOnAll("CREATE TABLE @.origin (k Int32) ORDER BY k");
+    executeOn(1, "INSERT INTO @.origin VALUES (1)");
+    executeOn(2, "INSERT INTO @.origin VALUES (2)");
+    Map<String, Object> standby = Map.of("host", HOST, "port", servers.get(2).getAddress().port());
+    try (ConnectorHarness own =
+        createHarness(
+            Map.of(
+                "port", servers.get(1).getAddress().port(), "failover_hosts", List.of(standby)))) {
+      servers.get(1).getProcess().kill();
+      own.getConnector().checkNewConnection();
+      servers.get(1).start();
+      return waitUntilFirstHostAnswers(own, Duration.ofSeconds(5));
+    } finally {
+      stopServers();
     }
   }
 

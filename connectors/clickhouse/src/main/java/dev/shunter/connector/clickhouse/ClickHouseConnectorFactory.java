@@ -21,7 +21,6 @@ public final class ClickHouseConnectorFactory implements ConnectorFactory<ClickH
     return FailoverConnector.createConnector(
         backendName,
         configuration.createEndpoints(),
-        endpoint -> new ClickHouseConnector(backendName, endpoint, configuration),
-        new ClickHouseFailbackPolicy(configuration.database()));
+        endpoint -> new ClickHouseConnector(backendName, endpoint, configuration));
   }
 }

@@ -121,17 +121,6 @@ record ShardTables(
    */
   Source.ShardLayouts createSource(
       TableDefinition distributed, ServerSettings settings, boolean mayHaveReplicas) {
-    ShardProbe probe =
-        new ShardProbe(
-            distributed.listEngineArguments().getFirst(),
-            "SELECT %s FROM %s%s"
-                .formatted(
-                    Source.ScannedParts.REPLICA,
-                    join.formatFromClause(
-                        distributed, formatTableQuery(distributed, "name"), settings),
-                    settings.getOverrideClause()),
-            settings.isReplicaChoiceStable() ? replicas : Set.of(),
-            mayHaveReplicas);
     String query =
         "%s UNION ALL SELECT name, name FROM (%s)"
             .formatted(
@@ -145,7 +134,27 @@ record ShardTables(
             Stream.concat(
                 definitions.stream().map(table -> table.createSource(Aspect.LAYOUT).fingerprint()),
                 ignoredSettings.stream())),
-        probe);
+        createProbe(distributed, settings, mayHaveReplicas));
+  }
+
+  /**
+   * A shard evaluates the scalar subqueries of a view for a join with it, which takes unbounded
+   * time. So only MergeTree tables are joined. Without the grant for {@link ShardJoin#NONE}, the
+   * probe of any other engine fails at once, which ends no session.
+   */
+  private ShardProbe createProbe(
+      TableDefinition distributed, ServerSettings settings, boolean mayHaveReplicas) {
+    boolean isJoined = definitions.stream().allMatch(table -> table.engine().endsWith("MergeTree"));
+    return new ShardProbe(
+        distributed.listEngineArguments().getFirst(),
+        "SELECT %s FROM %s%s"
+            .formatted(
+                Source.ScannedParts.REPLICA,
+                (isJoined ? join : ShardJoin.NONE)
+                    .formatFromClause(distributed, formatTableQuery(distributed, "name"), settings),
+                settings.getOverrideClause()),
+        isJoined && settings.isReplicaChoiceStable() ? replicas : Set.of(),
+        mayHaveReplicas);
   }
 
   /** The configured server would fold {@code currentDatabase()} itself. */

@@ -35,7 +35,7 @@ public final class ClickHouseClient implements AutoCloseable {
   private final String queryIdPrefix = "shunter-" + UUID.randomUUID() + "-";
   private final QueryKiller killer = new QueryKiller(this);
   private final DropDetector dropDetector = new DropDetector(this);
-  private final Map<String, ShardMonitor> monitorsByCluster = new ConcurrentHashMap<>();
+  private final Map<String, ShardMonitor> monitorsByQuery = new ConcurrentHashMap<>();
   private final AtomicLong queryCount = new AtomicLong();
   private volatile ServerSettings settings = ServerSettings.UNKNOWN;
   private volatile boolean canKillQueries;
@@ -162,8 +162,8 @@ public final class ClickHouseClient implements AutoCloseable {
     return dropDetector;
   }
 
-  ShardMonitor getShardMonitor(String cluster) {
-    return monitorsByCluster.computeIfAbsent(cluster, _ -> new ShardMonitor(this));
+  ShardMonitor getShardMonitor(ShardProbe probe) {
+    return monitorsByQuery.computeIfAbsent(probe.query(), _ -> new ShardMonitor(this));
   }
 
   QueryKiller getKiller() {

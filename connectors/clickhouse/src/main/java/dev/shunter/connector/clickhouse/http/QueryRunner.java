@@ -55,7 +55,7 @@ public final class QueryRunner {
   private final Map<HttpConnection, String> runningQueryIds = new HashMap<>(2);
 
   private final CompletableFuture<Boolean> cancellation = new CompletableFuture<>();
-  private final Set<String> watchedClusters = ConcurrentHashMap.newKeySet();
+  private final Set<String> probeQueries = ConcurrentHashMap.newKeySet();
   private volatile Supplier<SqlException> cancellationError = QueryRunner::createUserCancellation;
   private volatile boolean isCancelled;
   private volatile boolean isKillPreferred;
@@ -160,8 +160,8 @@ public final class QueryRunner {
    */
   public void watchShards(ShardProbe probe) {
     isKillPreferred = client.canKillQueries();
-    if (watchedClusters.add(probe.cluster())) {
-      client.getShardMonitor(probe.cluster()).watchSession(this, probe);
+    if (probeQueries.add(probe.query())) {
+      client.getShardMonitor(probe).watchSession(this, probe);
     }
   }
 

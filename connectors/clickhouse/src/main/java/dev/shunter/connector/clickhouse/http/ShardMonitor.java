@@ -1,5 +1,7 @@
 package dev.shunter.connector.clickhouse.http;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import dev.shunter.connector.sql.RowCollector.Row;
 import dev.shunter.core.connector.BackendUnavailableException;
 import dev.shunter.core.connector.Connector;
@@ -11,12 +13,13 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 
 /**
- * Ends the sessions that wait for a frozen shard of one cluster. A slow statement is silent too, so
- * long sessions share a probe. Thread-safe.
+ * Ends the sessions that wait for a frozen shard of one table: ClickHouse chooses replicas per
+ * table. A slow statement is silent too, so long sessions share a probe. Thread-safe.
  */
 final class ShardMonitor {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(400);
   private static final Duration PROBE_INTERVAL = Duration.ofSeconds(1);
+  private static final Duration REPEAT_DELAY = Duration.ofMillis(500);
 
   /** ClickHouse tries the next replica after a handshake of 10 seconds. */
   private static final Duration REPLICA_TIMEOUT =
@@ -70,11 +73,31 @@ final class ShardMonitor {
   private synchronized void startProbeIfDue(ShardProbe probe) {
     if (latestProbe.isDone() && System.nanoTime() - probeStartNanos > PROBE_INTERVAL.toNanos()) {
       probeStartNanos = System.nanoTime();
-      latestProbe =
-          CompletableFuture.runAsync(
-              () -> recordReplicas(probe, client.queryTexts(probe.query(), 1)),
-              Thread::startVirtualThread);
+      latestProbe = startProbe(probe).thenAccept(rows -> recordReplicas(probe, rows));
     }
+  }
+
+  /** A dropped connection is silent too, so a late probe is repeated on a new connection. */
+  private CompletableFuture<List<Row>> startProbe(ShardProbe probe) {
+    CompletableFuture<List<Row>> result = new CompletableFuture<>();
+    Runnable attempt =
+        () -> {
+          try {
+            result.complete(client.queryTexts(probe.query(), 1));
+          } catch (RuntimeException exception) {
+            result.completeExceptionally(exception);
+          }
+        };
+    Thread.startVirtualThread(attempt);
+    CompletableFuture.delayedExecutor(REPEAT_DELAY.toMillis(), MILLISECONDS, Thread::startVirtualThread)
+        .execute(
+            () -> {
+              if (!result.isDone()) {
+                client.getPool().closeIdleConnections();
+                attempt.run();
+              }
+            });
+    return result;
   }
 
   private synchronized void recordReplicas(ShardProbe probe, List<Row> rows) {

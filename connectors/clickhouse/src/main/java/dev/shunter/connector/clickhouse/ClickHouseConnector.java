@@ -69,10 +69,6 @@ final class ClickHouseConnector implements Connector {
         names, schema, catalog.searchRelations(ExposedName.selectNames(names, schema)));
   }
 
-  ClickHouseClient getClient() {
-    return client;
-  }
-
   @Override
   public @Nullable PreparedFragment prepareFragment(PlanNode fragment) {
     ServerSettings settings = client.getSettings();

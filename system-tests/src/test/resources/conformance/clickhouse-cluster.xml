@@ -27,6 +27,9 @@
     <limited>
       <shard><replica><host>127.0.0.1</host><port>%4$d</port><user>read_only_shard</user></replica></shard>
     </limited>
+    <slow_policy>
+      <shard><replica><host>127.0.0.1</host><port>%4$d</port><user>slow_policy</user></replica></shard>
+    </slow_policy>
     <remote>
       <shard><replica><host>127.0.0.1</host><port>%4$d</port></replica></shard>
       <shard><replica><host>127.0.0.1</host><port>%5$d</port></replica></shard>

@@ -306,6 +306,24 @@ final class ClickHouseClusterTest {
     }
   }
 
+  /** REL43: the subquery of the shard's row policy takes a second per row of "delays". */
+  @Test
+  void servesAShardWhoseRowPolicyHasASlowSubquery() throws Exception {
+    executeOn(
+        1,
+        "CREATE DATABASE filtered ENGINE = Atomic",
+        "CREATE TABLE filtered.t ORDER BY k AS SELECT toInt32(1) AS k, k AS v",
+        "CREATE TABLE filtered.delays (k Int32) ORDER BY k");
+    executeOn(0, "CREATE TABLE @.d2 AS @.d ENGINE = Distributed(slow_policy, filtered, t)");
+    try (ConnectorHarness own = createHarness("default")) {
+      executeOn(1, "INSERT INTO filtered.delays VALUES (1), (2), (3), (4)");
+      assertThat(own.readRows("SELECT sum(v) FROM d2")).containsExactly("1");
+    } finally {
+      executeOn(1, "DROP DATABASE filtered SYNC");
+      executeOn(0, "DROP TABLE @.d2");
+    }
+  }
+
   /** REL43: the query lasts longer than the silence after which a shard counts as frozen. */
   @Test
   void survivesTheDroppedConnectionOfAShardProbe() throws Exception {

@@ -138,22 +138,26 @@ record ShardTables(
   }
 
   /**
-   * A shard evaluates the scalar subqueries of a view for a join with it, which takes unbounded
-   * time. So only MergeTree tables are joined. Without the grant for {@link ShardJoin#NONE}, the
-   * probe of any other engine fails at once, which ends no session.
+   * For a join, a shard evaluates the scalar subqueries of its view or row policy, which takes
+   * unbounded time. {@link ShardJoin#NONE} has a constant cost, but needs a grant and does not show
+   * the table's replicas. So a MergeTree table is joined where that does not suffice.
    */
   private ShardProbe createProbe(
       TableDefinition distributed, ServerSettings settings, boolean mayHaveReplicas) {
-    boolean isJoined = definitions.stream().allMatch(table -> table.engine().endsWith("MergeTree"));
+    boolean isJoinable = definitions.stream().allMatch(table -> table.engine().endsWith("MergeTree"));
+    boolean tracksReplicas = isJoinable && mayHaveReplicas;
+    List<ShardJoin> joins =
+        tracksReplicas ? List.of(join) : isJoinable ? List.of(ShardJoin.NONE, join) : List.of(ShardJoin.NONE);
+    String tableQuery = formatTableQuery(distributed, "name");
     return new ShardProbe(
         distributed.listEngineArguments().getFirst(),
-        "SELECT %s FROM %s%s"
-            .formatted(
+        joins.stream()
+            .map(probeJoin -> "SELECT %s FROM %s%s".formatted(
                 Source.ScannedParts.REPLICA,
-                (isJoined ? join : ShardJoin.NONE)
-                    .formatFromClause(distributed, formatTableQuery(distributed, "name"), settings),
-                settings.getOverrideClause()),
-        isJoined && settings.isReplicaChoiceStable() ? replicas : Set.of(),
+                probeJoin.formatFromClause(distributed, tableQuery, settings),
+                settings.getOverrideClause()))
+            .toList(),
+        tracksReplicas && settings.isReplicaChoiceStable() ? replicas : Set.of(),
         mayHaveReplicas);
   }
 

@@ -35,7 +35,7 @@ public final class ClickHouseClient implements AutoCloseable {
   private final String queryIdPrefix = "shunter-" + UUID.randomUUID() + "-";
   private final QueryKiller killer = new QueryKiller(this);
   private final DropDetector dropDetector = new DropDetector(this);
-  private final Map<String, ShardMonitor> monitorsByQuery = new ConcurrentHashMap<>();
+  private final Map<List<String>, ShardMonitor> monitorsByQueries = new ConcurrentHashMap<>();
   private final AtomicLong queryCount = new AtomicLong();
   private volatile ServerSettings settings = ServerSettings.UNKNOWN;
   private volatile boolean canKillQueries;
@@ -163,7 +163,7 @@ public final class ClickHouseClient implements AutoCloseable {
   }
 
   ShardMonitor getShardMonitor(ShardProbe probe) {
-    return monitorsByQuery.computeIfAbsent(probe.query(), _ -> new ShardMonitor(this));
+    return monitorsByQueries.computeIfAbsent(probe.queries(), _ -> new ShardMonitor(this));
   }
 
   QueryKiller getKiller() {

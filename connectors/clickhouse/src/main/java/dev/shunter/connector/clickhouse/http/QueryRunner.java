@@ -55,7 +55,7 @@ public final class QueryRunner {
   private final Map<HttpConnection, String> runningQueryIds = new HashMap<>(2);
 
   private final CompletableFuture<Boolean> cancellation = new CompletableFuture<>();
-  private final Set<String> probeQueries = ConcurrentHashMap.newKeySet();
+  private final Set<List<String>> probeQueries = ConcurrentHashMap.newKeySet();
   private volatile Supplier<SqlException> cancellationError = QueryRunner::createUserCancellation;
   private volatile boolean isCancelled;
   private volatile boolean isKillPreferred;
@@ -160,7 +160,7 @@ public final class QueryRunner {
    */
   public void watchShards(ShardProbe probe) {
     isKillPreferred = client.canKillQueries();
-    if (probeQueries.add(probe.query())) {
+    if (probeQueries.add(probe.queries())) {
       client.getShardMonitor(probe).watchSession(this, probe);
     }
   }

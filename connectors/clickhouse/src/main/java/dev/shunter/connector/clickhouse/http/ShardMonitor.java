@@ -83,7 +83,7 @@ final class ShardMonitor {
     Runnable attempt =
         () -> {
           try {
-            result.complete(client.queryTexts(probe.query(), 1));
+            result.complete(readReplicas(probe));
           } catch (RuntimeException exception) {
             result.completeExceptionally(exception);
           }
@@ -98,6 +98,16 @@ final class ShardMonitor {
               }
             });
     return result;
+  }
+
+  private List<Row> readReplicas(ShardProbe probe) {
+    for (String query : probe.queries()) {
+      List<Row> rows = client.queryTextsIfGranted(query, 1);
+      if (!rows.isEmpty()) {
+        return rows;
+      }
+    }
+    return List.of();
   }
 
   private synchronized void recordReplicas(ShardProbe probe, List<Row> rows) {

@@ -7,7 +7,7 @@
 **Cause.** Nothing ever moved a planner back to `host`.
 
 **Fix.** While its server is in recovery, a planner checks `host` every 2 s, and returns if that is a primary. A
-promoted standby stays. Cost: running queries restart once. ClickHouse has [its own rule](bug-KA24-clickhouse-failback.md), and Neo4j does not move back.
+promoted standby stays. Cost: running queries restart once. Neo4j has [its own rule](bug-KA24-neo4j-failback.md), and ClickHouse [does not move back](bug-KA24-clickhouse-failback.md).
 
 **No fix is possible** for the answers while the primary is down. A commit that an asynchronous standby has not received
 is on no reachable server, so the only other outcome is a refusal. A planner cannot know when to refuse: commits that it

@@ -21,11 +21,5 @@
     <shard><password/><profile>shard</profile></shard>
     <read_only_shard><password/><profile>read_only_shard</profile></read_only_shard>
     <merge_join><password/><profile>merge_join</profile></merge_join>
-    <slow_policy>
-      <password/><profile>default</profile>
-      <databases><filtered><t>
-        <filter>k >= (SELECT count() FROM filtered.delays WHERE sleepEachRow(1) SETTINGS max_block_size = 1)</filter>
-      </t></filtered></databases>
-    </slow_policy>
   </users>
 </clickhouse>

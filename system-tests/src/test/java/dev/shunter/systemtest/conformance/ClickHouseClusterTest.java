@@ -61,6 +61,9 @@ final class ClickHouseClusterTest {
               directory.resolve("users.xml"),
               ConformanceData.readResource("clickhouse-cluster-users.xml"));
       LocalFiles.writeText(
+          LocalFiles.createDirectories(directory.resolve("users.d")).resolve("test.xml"),
+          ConformanceData.readResource("clickhouse-slow-policy-user.xml"));
+      LocalFiles.writeText(
           LocalFiles.createDirectories(directory.resolve("clickhouse.d")).resolve("test.xml"),
           ConformanceData.readResource("clickhouse-cluster.xml")
               .formatted(

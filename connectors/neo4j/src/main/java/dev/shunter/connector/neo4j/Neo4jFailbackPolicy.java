@@ -2,10 +2,12 @@ package dev.shunter.connector.neo4j;
 
 import dev.shunter.connector.neo4j.bolt.BoltConnection;
 import dev.shunter.connector.neo4j.bolt.BoltConnection.Request;
+import dev.shunter.connector.neo4j.bolt.Bookmarks;
 import dev.shunter.connector.sql.network.FailoverConnector;
 import dev.shunter.core.connector.Connector;
 import dev.shunter.core.error.SqlException;
 import java.io.IOException;
+import java.net.ProtocolException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -42,11 +44,11 @@ record Neo4jFailbackPolicy(@Nullable String database) implements FailoverConnect
       }
       long deadlineNanos = System.nanoTime() + Connector.HEALTH_TIMEOUT.toNanos();
       String bookmark = new StatementRunner(getBackend(current), deadlineNanos).readBookmark();
-      // The server waits for this commit, unless it is of an unrelated database.
-      new StatementRunner(getBackend(first), deadlineNanos)
+      // The server waits for this commit, unless the database has another UUID, as after a restore.
+      String firstBookmark = new StatementRunner(getBackend(first), deadlineNanos)
           .runStatement(Neo4jBackend.TRIVIAL_QUERY, Map.of(), bookmark, false, (_, _) -> {});
-      return true;
-    } catch (SqlException exception) {
+      return Bookmarks.parseTransactionId(firstBookmark) >= Bookmarks.parseTransactionId(bookmark);
+    } catch (SqlException | ProtocolException exception) {
       LOGGER.debug("The first host lacks a commit of the current one", exception);
       return false;
     }

@@ -1,0 +1,10 @@
+<clickhouse>
+  <users>
+    <slow_policy>
+      <password/><profile>default</profile>
+      <databases><filtered><t>
+        <filter>k >= (SELECT count() FROM filtered.delays WHERE sleepEachRow(1) SETTINGS max_block_size = 1)</filter>
+      </t></filtered></databases>
+    </slow_policy>
+  </users>
+</clickhouse>

@@ -9,7 +9,7 @@ Neo4j's sent the copy's bookmark to the first host, which ignores it if its data
 
 **Fix.** ClickHouse's policy is deleted. Servers without Keeper have no roles and no common log: a missing row can be a lost insert or a later delete.
 Leaving a healthy, current server is worse than KA24's documented lag after a failure, so [that bug](bug-KA24-clickhouse-failback.md) is open again.
-Neo4j's policy also compares the transaction ids of the two bookmarks, and stays if it cannot decode one. Copies of one store share these ids.
+Neo4j's policy compares the transaction ids in the two hosts' bookmarks, and stays if it cannot decode one. Copies of one store share these ids.
 They do not order databases that were filled separately; there the planner trusts the only writable server once it has as many commits.
 
 **Cost.** A planner keeps a ClickHouse failover host until that fails or the planner restarts.

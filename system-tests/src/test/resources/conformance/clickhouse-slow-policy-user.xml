@@ -3,7 +3,7 @@
     <slow_policy>
       <password/><profile>default</profile>
       <databases><filtered><t>
-        <filter>k >= (SELECT count() FROM filtered.delays WHERE sleepEachRow(1) SETTINGS max_block_size = 1)</filter>
+        <filter>k >= (SELECT count() FROM filtered.delays WHERE sleepEachRow(2) + sleepEachRow(2.1))</filter>
       </t></filtered></databases>
     </slow_policy>
   </users>

@@ -309,7 +309,7 @@ final class ClickHouseClusterTest {
     }
   }
 
-  /** REL43: the subquery of the shard's row policy takes a second per row of "delays". */
+  /** REL43: the subquery of the shard's row policy takes 4 seconds per row of "delays". */
   @Test
   void servesAShardWhoseRowPolicyHasASlowSubquery() throws Exception {
     executeOn(
@@ -319,7 +319,7 @@ final class ClickHouseClusterTest {
         "CREATE TABLE filtered.delays (k Int32) ORDER BY k");
     executeOn(0, "CREATE TABLE @.d2 AS @.d ENGINE = Distributed(slow_policy, filtered, t)");
     try (ConnectorHarness own = createHarness("default")) {
-      executeOn(1, "INSERT INTO filtered.delays VALUES (1), (2), (3), (4)");
+      executeOn(1, "INSERT INTO filtered.delays VALUES (1)");
       assertThat(own.readRows("SELECT sum(v) FROM d2")).containsExactly("1");
     } finally {
       executeOn(1, "DROP DATABASE filtered SYNC");

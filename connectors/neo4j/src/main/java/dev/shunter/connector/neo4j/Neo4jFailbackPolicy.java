@@ -43,15 +43,16 @@ record Neo4jFailbackPolicy(@Nullable String database) implements FailoverConnect
         return false;
       }
       long deadlineNanos = System.nanoTime() + Connector.HEALTH_TIMEOUT.toNanos();
-      String bookmark = new StatementRunner(getBackend(current), deadlineNanos).readBookmark();
-      // The server waits for this commit, unless the database has another UUID, as after a restore.
-      String firstBookmark = new StatementRunner(getBackend(first), deadlineNanos)
-          .runStatement(Neo4jBackend.TRIVIAL_QUERY, Map.of(), bookmark, false, (_, _) -> {});
-      return Bookmarks.parseTransactionId(firstBookmark) >= Bookmarks.parseTransactionId(bookmark);
+      // A server does not wait for the bookmark of a database with another UUID, as after a restore.
+      return readTransactionId(current, deadlineNanos) <= readTransactionId(first, deadlineNanos);
     } catch (SqlException | ProtocolException exception) {
-      LOGGER.debug("The first host lacks a commit of the current one", exception);
+      LOGGER.debug("Could not compare the transaction ids of the hosts", exception);
       return false;
     }
+  }
+
+  private static long readTransactionId(Connector host, long deadlineNanos) throws ProtocolException {
+    return Bookmarks.parseTransactionId(new StatementRunner(getBackend(host), deadlineNanos).readBookmark());
   }
 
   private boolean isPromoted(Connector host) {

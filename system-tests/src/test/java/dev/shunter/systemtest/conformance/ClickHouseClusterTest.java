@@ -27,6 +27,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import org.assertj.core.api.InstanceOfAssertFactories;
 import org.junit.jupiter.api.AfterAll;
@@ -298,13 +299,16 @@ final class ClickHouseClusterTest {
     }
   }
 
-  /** REL43: the shards evaluate the subquery of 4 seconds for every statement that names the view. */
+  /**
+   * REL43: the shards evaluate the subquery of 4 seconds for every statement that names the view.
+   */
   @Test
   void servesADistributedTableOverAViewWithASlowSubquery() throws Exception {
     executeOnAll("INSERT INTO @.t VALUES (1, 1)", "CREATE VIEW @.report AS SELECT k, v FROM @.t");
     executeOn(0, "CREATE TABLE @.d2 AS @.d ENGINE = Distributed(remote, @, report)");
     try (ConnectorHarness own = createHarness("default")) {
-      executeOnAll("CREATE OR REPLACE VIEW @.report AS SELECT k, v FROM @.t WHERE k >= (SELECT min(number + sleepEachRow(1)) FROM numbers(4) SETTINGS max_block_size = 1)");
+      executeOnAll(
+          "CREATE OR REPLACE VIEW @.report AS SELECT k, v FROM @.t WHERE k >= (SELECT min(number + sleepEachRow(1)) FROM numbers(4) SETTINGS max_block_size = 1)");
       assertThat(own.readRows("SELECT sum(v) FROM d2")).containsExactly("2");
     }
   }
@@ -320,7 +324,12 @@ final class ClickHouseClusterTest {
     executeOn(0, "CREATE TABLE @.d2 AS @.d ENGINE = Distributed(slow_policy, filtered, t)");
     try (ConnectorHarness own = createHarness("default")) {
       executeOn(1, "INSERT INTO filtered.delays VALUES (1)");
-      assertThat(own.readRows("SELECT sum(v) FROM d2")).containsExactly("1");
+      Future<List<String>> rows =
+          ConnectorConformance.startTask(() -> own.readRows("SELECT sum(v) FROM d2"));
+      // The shard evaluates the policy many times, so the delay ends after one probe's timeout.
+      Thread.sleep(4_500);
+      executeOn(1, "TRUNCATE TABLE filtered.delays");
+      assertThat(rows.get(60, TimeUnit.SECONDS)).containsExactly("1");
     } finally {
       executeOn(1, "DROP DATABASE filtered SYNC");
       executeOn(0, "DROP TABLE @.d2");
@@ -348,7 +357,10 @@ final class ClickHouseClusterTest {
   /** REL47: only the second replica has the table "u". */
   @Test
   void readsTwoTablesOfAClusterFromDifferentReplicas() throws Exception {
-    executeOnAll("INSERT INTO @.t VALUES (1, 1)", "CREATE TABLE @.u AS @.t", "INSERT INTO @.u VALUES (1, 1)");
+    executeOnAll(
+        "INSERT INTO @.t VALUES (1, 1)",
+        "CREATE TABLE @.u AS @.t",
+        "INSERT INTO @.u VALUES (1, 1)");
     executeOn(1, "DROP TABLE @.u SYNC");
     executeOn(
         0,
@@ -367,7 +379,8 @@ final class ClickHouseClusterTest {
   void completesTheFirstDiscoveryWhileTheShardOfSeveralViewsIsFrozen() throws Exception {
     executeOnAll("CREATE VIEW @.report AS SELECT k, v FROM @.t");
     for (int index = 0; index < 3; index++) {
-      executeOn(0, "CREATE TABLE @.d%d AS @.d ENGINE = Distributed(main, @, report)".formatted(index));
+      executeOn(
+          0, "CREATE TABLE @.d%d AS @.d ENGINE = Distributed(main, @, report)".formatted(index));
     }
     completesTheFirstDiscoveryWhileAShardIsFrozen();
   }

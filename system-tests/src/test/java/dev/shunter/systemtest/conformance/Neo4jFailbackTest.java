@@ -43,7 +43,9 @@ final class Neo4jFailbackTest extends Neo4jFixture {
         failover -> {
           for (int index = 0; index < 25; index++) {
             Thread.sleep(200);
-            assertThat(readAfterHealthCheck(failover)).as("the count on the copy").containsExactly("50");
+            assertThat(readAfterHealthCheck(failover))
+                .as("the count on the copy")
+                .containsExactly("50");
           }
         });
   }
@@ -58,8 +60,12 @@ final class Neo4jFailbackTest extends Neo4jFixture {
     return failover.runPushed(QUERY, ZoneOffset.UTC).outcome().rows();
   }
 
-  /** Runs {@code check} after a failover to a copy with one commit per node, once the first host responds again. */
-  private void checkFailback(int copiedNodeCount, ThrowingConsumer<ConnectorHarness> check) throws Exception {
+  /**
+   * Runs {@code check} after a failover to a copy with one commit per node, once the first host
+   * responds again.
+   */
+  private void checkFailback(int copiedNodeCount, ThrowingConsumer<ConnectorHarness> check)
+      throws Exception {
     try (Sandbox copy = startSandbox();
         DroppingProxy proxy = new DroppingProxy((Integer) copyConfiguration().get("port"))) {
       Neo4jServer server = (Neo4jServer) copy.getBackendServer("store");

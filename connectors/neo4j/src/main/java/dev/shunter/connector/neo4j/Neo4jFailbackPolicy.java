@@ -43,7 +43,8 @@ record Neo4jFailbackPolicy(@Nullable String database) implements FailoverConnect
         return false;
       }
       long deadlineNanos = System.nanoTime() + Connector.HEALTH_TIMEOUT.toNanos();
-      // A server does not wait for the bookmark of a database with another UUID, as after a restore.
+      // A server does not wait for the bookmark of a database with another UUID, as after a
+      // restore.
       return readTransactionId(current, deadlineNanos) <= readTransactionId(first, deadlineNanos);
     } catch (SqlException | ProtocolException exception) {
       LOGGER.debug("Could not compare the transaction ids of the hosts", exception);
@@ -51,8 +52,10 @@ record Neo4jFailbackPolicy(@Nullable String database) implements FailoverConnect
     }
   }
 
-  private static long readTransactionId(Connector host, long deadlineNanos) throws ProtocolException {
-    return Bookmarks.parseTransactionId(new StatementRunner(getBackend(host), deadlineNanos).readBookmark());
+  private static long readTransactionId(Connector host, long deadlineNanos)
+      throws ProtocolException {
+    return Bookmarks.parseTransactionId(
+        new StatementRunner(getBackend(host), deadlineNanos).readBookmark());
   }
 
   private boolean isPromoted(Connector host) {

@@ -144,18 +144,24 @@ record ShardTables(
    */
   private ShardProbe createProbe(
       TableDefinition distributed, ServerSettings settings, boolean mayHaveReplicas) {
-    boolean isJoinable = definitions.stream().allMatch(table -> table.engine().endsWith("MergeTree"));
+    boolean isJoinable =
+        definitions.stream().allMatch(table -> table.engine().endsWith("MergeTree"));
     boolean tracksReplicas = isJoinable && mayHaveReplicas;
     List<ShardJoin> joins =
-        tracksReplicas ? List.of(join) : isJoinable ? List.of(ShardJoin.NONE, join) : List.of(ShardJoin.NONE);
+        tracksReplicas
+            ? List.of(join)
+            : isJoinable ? List.of(ShardJoin.NONE, join) : List.of(ShardJoin.NONE);
     String tableQuery = formatTableQuery(distributed, "name");
     return new ShardProbe(
         distributed.listEngineArguments().getFirst(),
         joins.stream()
-            .map(probeJoin -> "SELECT %s FROM %s%s".formatted(
-                Source.ScannedParts.REPLICA,
-                probeJoin.formatFromClause(distributed, tableQuery, settings),
-                settings.getOverrideClause()))
+            .map(
+                probeJoin ->
+                    "SELECT %s FROM %s%s"
+                        .formatted(
+                            Source.ScannedParts.REPLICA,
+                            probeJoin.formatFromClause(distributed, tableQuery, settings),
+                            settings.getOverrideClause()))
             .toList(),
         tracksReplicas && settings.isReplicaChoiceStable() ? replicas : Set.of(),
         mayHaveReplicas);

@@ -89,7 +89,8 @@ final class ShardMonitor {
           }
         };
     Thread.startVirtualThread(attempt);
-    CompletableFuture.delayedExecutor(REPEAT_DELAY.toMillis(), MILLISECONDS, Thread::startVirtualThread)
+    CompletableFuture.delayedExecutor(
+            REPEAT_DELAY.toMillis(), MILLISECONDS, Thread::startVirtualThread)
         .execute(
             () -> {
               if (!result.isDone()) {

@@ -18,8 +18,12 @@ public final class Bookmarks {
   public static long parseTransactionId(String bookmark) throws ProtocolException {
     try {
       if (bookmark.startsWith(PREFIX)) {
-        List<?> values = PackStreamReader.decodeValues(Base64.getDecoder().decode(bookmark.substring(PREFIX.length())), 2);
-        if (values.getFirst() instanceof List<?> databases && databases.size() == 1 && values.getLast() instanceof Long transactionId) {
+        List<?> values =
+            PackStreamReader.decodeValues(
+                Base64.getDecoder().decode(bookmark.substring(PREFIX.length())), 2);
+        if (values.getFirst() instanceof List<?> databases
+            && databases.size() == 1
+            && values.getLast() instanceof Long transactionId) {
           return transactionId;
         }
       }

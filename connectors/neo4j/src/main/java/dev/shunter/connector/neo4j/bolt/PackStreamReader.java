@@ -38,7 +38,8 @@ final class PackStreamReader {
   }
 
   /** Decodes the first {@code valueCount} values of {@code bytes}, which are no Bolt message. */
-  static List<@Nullable Object> decodeValues(byte[] bytes, int valueCount) throws ProtocolException {
+  static List<@Nullable Object> decodeValues(byte[] bytes, int valueCount)
+      throws ProtocolException {
     PackStreamReader reader = new PackStreamReader(InputStream.nullInputStream());
     reader.message = ByteBuffer.wrap(bytes);
     return reader.readList(valueCount, 0);

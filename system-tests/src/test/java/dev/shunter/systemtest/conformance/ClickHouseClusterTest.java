@@ -564,6 +564,28 @@ final class ClickHouseClusterTest {
     }
   }
 
+  /** REL46: the user may not read system.clusters. */
+  @Test
+  void noticesAFailoverBelowAVersionedViewWithoutAGrantOnClusters() throws Exception {
+    executeOnAll("INSERT INTO @.t VALUES (1, 1)");
+    executeOn(0, "INSERT INTO @.t VALUES (3, 3)");
+    executeOn(1, "INSERT INTO @.t VALUES (2, 2)");
+    try (ConnectorHarness own =
+            createHarness(
+                Map.of("user", "unprivileged", "version_columns", Map.of("viewed", "v")));
+        BackendSession session = own.openSession(true, 1)) {
+      BoundFragment count = own.prepareQuery("SELECT count(*) FROM viewed");
+      assertThat(count.readRows(session)).containsExactly("4");
+      servers.get(1).getProcess().kill();
+      assertThatThrownBy(
+              () -> {
+                count.readRows(session);
+                session.verifySnapshot();
+              })
+          .isInstanceOf(SnapshotChangedException.class);
+    }
+  }
+
   @Test
   @KnownBug(id = "REL1", symptom = "the counts of one snapshot.*\\[\"2\"]")
   void noticesAFailoverToALaggingReplicaBelowAVersionedViewOfATableFunction() throws Exception {

@@ -11,6 +11,6 @@ with two rows, in a view's condition occurred only if the reader's filter matche
 scalar subqueries that can have two rows, close the barrier. Overflows of numerics, times and aggregates do not, since nearly
 every report has such arithmetic; that part of USER22 is open.
 
-**Cost.** Readers without table grants read such a view whole, and get no detail of a running query's 0A000. Not measured.
+**Cost.** Readers without table grants read such a view whole, and get no detail of a running query's 0A000 (but see [USER71](bug-USER71-refusal-without-cause.md)). Not measured.
 
 **Test.** `HiddenValuesTest.quotesNoValueInAnError` and `failsOnAViewsConditionWhateverTheFilter`.

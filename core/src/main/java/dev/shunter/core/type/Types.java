@@ -7,8 +7,8 @@ import static dev.shunter.core.error.SqlState.INVALID_TEXT_REPRESENTATION;
 import static dev.shunter.core.error.SqlState.SYNTAX_ERROR;
 import static dev.shunter.core.error.SqlState.UNDEFINED_FUNCTION;
 
+import dev.shunter.core.error.OpaqueTypeException;
 import dev.shunter.core.error.SqlException;
-import dev.shunter.core.error.SqlState;
 import dev.shunter.core.type.TypeKind.Storage;
 import java.util.EnumSet;
 import java.util.HashMap;
@@ -405,10 +405,7 @@ public final class Types {
 
   /** Creates the 0A000 error for {@code operation} on a type that is or contains an opaque type. */
   public static SqlException createOpaqueError(Type type, String operation) {
-    return new SqlException(
-        SqlState.FEATURE_NOT_SUPPORTED,
-        "%s is not supported for type %s; cast the value with ::text to use its text form"
-            .formatted(operation, type));
+    return new OpaqueTypeException(type.toString(), operation);
   }
 
   private static boolean isLabel(Type type) {

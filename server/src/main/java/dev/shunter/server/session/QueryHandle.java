@@ -2,6 +2,7 @@ package dev.shunter.server.session;
 
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.concurrent.CancellationToken;
+import dev.shunter.core.error.OpaqueTypeException;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
 import dev.shunter.core.function.EvaluationContext;
@@ -274,7 +275,8 @@ final class QueryHandle {
   SqlException redactError(SqlException error) {
     SqlState state = error.getState();
     boolean mayQuoteValue =
-        state.getCode().startsWith("22") || VALUE_QUOTING_STATES.contains(state);
+        state.getCode().startsWith("22")
+            || (VALUE_QUOTING_STATES.contains(state) && !(error instanceof OpaqueTypeException));
     return mayQuoteValue && readsUngrantedTable()
         ? new SqlException(state, state.name().toLowerCase(Locale.ROOT).replace('_', ' '))
             .withHint("The full message is shown only to users with grants on the view's tables.")

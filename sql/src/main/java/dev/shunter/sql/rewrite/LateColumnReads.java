@@ -218,7 +218,7 @@ final class LateColumnReads {
     return createApply(lookup.getJoinKind(), visibleRows, lookup, conjuncts, correlation);
   }
 
-  /** Without an index, one scan reads the rows that have a visible value in each key. */
+  /** Without an index, each scan reads the rows of many visible values of one key. */
   private PlanNode addBatchedLookup(
       PlanNode visibleRows, Lookup lookup, Set<Column> nonNullColumns) {
     List<Expression> condition = new ArrayList<>();
@@ -253,9 +253,11 @@ final class LateColumnReads {
     List<AggregateCall> calls = new ArrayList<>();
     List<Correlation> correlation = new ArrayList<>();
     List<Expression> conjuncts = new ArrayList<>();
+    List<Column> groupingKeys = new ArrayList<>();
     for (Map.Entry<Column, Column> entry : lookup.keyCopies().entrySet()) {
       Column key = input.columns().get(visibleRows.columns().indexOf(entry.getKey()));
       Expression stored = new ColumnReference(entry.getValue());
+      groupingKeys.add(key);
       calls.add(factory.createAggregateCall("array_agg", key));
       Expression test =
           new ArrayComparison(
@@ -280,9 +282,15 @@ final class LateColumnReads {
     }
     List<Column> keys = calls.stream().map(call -> call.arguments().getFirst()).toList();
     PlanNode distinctKeys = new Aggregate(Nodes.addColumns(input, nullTests), keys, List.of());
+    // Only one key may vary within a scan: arrays of two would also match hidden combinations.
+    groupingKeys.remove(
+        groupingKeys.stream()
+            .filter(key -> !key.type().equals(Type.BOOLEAN))
+            .findFirst()
+            .orElse(groupingKeys.getFirst()));
     return createApply(
         JoinKind.INNER,
-        new Aggregate(distinctKeys, List.of(), calls),
+        new Aggregate(distinctKeys, groupingKeys, calls),
         lookup,
         conjuncts,
         correlation);

@@ -48,6 +48,15 @@ class HiddenValuesTest {
         FROM generate_series(1, 200) n;
       ALTER TABLE sales.deals ADD code varchar(9);
       UPDATE sales.deals SET code = name;
+      CREATE TABLE sales.posts (id integer, region text, level integer, grades integer[]);
+      INSERT INTO sales.posts VALUES (1, 'eu', 1, '{1}'), (1, 'eu', 1, '{1}'), (2, 'us', 2, '{2}'), (3, NULL, 1, '{3}'),
+        (4, 'us', NULL, '{4}'), (7, NULL, 2, '{{1},{2}}'), (8, 'eu', NULL, '{{1},{2}}'), (9, 'eu', 2, '{{1},{2}}');
+      CREATE TABLE billing.shown (region text, level integer);
+      INSERT INTO billing.shown VALUES ('eu', 1), ('us', 2), (NULL, 1), ('us', NULL);
+      CREATE COLLATION sales.ignoring_case (provider = icu, locale = 'und-u-ks-level2', deterministic = false);
+      CREATE TABLE sales.people (id integer PRIMARY KEY, name text COLLATE sales.ignoring_case,
+        nickname text COLLATE sales.ignoring_case);
+      INSERT INTO sales.people VALUES (1, 'Ann', 'bob'), (9, 'Eve', 'e');
       ANALYZE;
       """;
 
@@ -175,6 +184,37 @@ class HiddenValuesTest {
           .isEqualTo("99999");
       assertThat(catchError(viewer, "SELECT name, grades FROM reports.events").getSQLState())
           .isEqualTo("0A000");
+    }
+  }
+
+  /** USER70. Each key of the hidden rows 7 to 9 also occurs in a visible row. */
+  @Test
+  void decodesNoHiddenCombinationOfVisibleKeys() throws SQLException {
+    TwoBackendFixture.runScript(
+        SharedFixtures.openConnection(sandbox, 0),
+        "CREATE VIEW reports.posts AS SELECT id, grades FROM sales.posts p JOIN billing.shown s"
+            + " ON p.region IS NOT DISTINCT FROM s.region AND p.level IS NOT DISTINCT FROM s.level");
+    try (Connection viewer = connectViewer()) {
+      for (int id : List.of(7, 8, 9)) {
+        String text = "SELECT grades FROM reports.posts WHERE id = " + id;
+        assertThat(Queries.readRows(viewer, text)).as(text).isEmpty();
+      }
+      assertThat(Queries.readRows(viewer, "SELECT id, grades FROM reports.posts ORDER BY id"))
+          .map(List::getFirst)
+          .containsExactly("1", "1", "2", "3", "4");
+    }
+  }
+
+  /** USER71. */
+  @Test
+  void namesTheCauseOfARefusedOperationOnAnOpaqueType() throws SQLException {
+    TwoBackendFixture.runScript(
+        SharedFixtures.openConnection(sandbox, 0),
+        "CREATE VIEW reports.people AS SELECT * FROM sales.people WHERE id < 5");
+    try (Connection viewer = connectViewer()) {
+      SQLException error = catchError(viewer, "SELECT id FROM reports.people WHERE name = 'ann'");
+      assertThat(error.getSQLState()).isEqualTo("0A000");
+      assertThat(error.getMessage()).contains("a comparison outside the column's backend");
     }
   }
 

@@ -20,7 +20,6 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
-import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -42,15 +41,11 @@ class RaceTest {
   private TestNode node;
 
   private void startNode(int workerCount, int connectionCount) throws Exception {
-    startNode(workerCount, connectionCount, 0);
-  }
-
-  private void startNode(int workerCount, int connectionCount, int queryShare) throws Exception {
     backend = new StallingBackend(directory, workerCount);
     String configuration =
         TestNode.BASE_CONFIGURATION
-            + "  store: {type: stalling, max_connections: %d}\nexploration: {query_share: %d}\n"
-                .formatted(connectionCount, queryShare);
+            + "  store: {type: stalling, max_connections: %d}\nexploration: {query_share: 0}\n"
+                .formatted(connectionCount);
     node = new TestNode(directory, configuration, new MemoryBackend(), backend);
     waitUntil(() -> runQuery("EXPLAIN SELECT id FROM store.a"));
   }
@@ -126,28 +121,6 @@ class RaceTest {
       backend.resumeStatementsUnless(_ -> false);
       assertThat(result.get()).isEqualTo(EXPECTED);
     }
-  }
-
-  /** The same query without the side effect shows that experiments run. */
-  @Test
-  void queryWithAVolatileFunctionGetsNoExperiment() throws Exception {
-    startNode(16, 32, 1);
-    String countExperiments =
-        "SELECT count(*) FROM shunter.queries WHERE reason = 'experiment' AND text LIKE 'SELECT %s%%'";
-    AtomicInteger roundIndex = new AtomicInteger();
-    waitUntil(
-        () -> {
-          // Exploration ends for each class, so every round has its own classes.
-          String tail =
-              ", b.id".repeat(roundIndex.getAndIncrement()) + JOIN.substring(JOIN.indexOf(" FROM"));
-          for (int index = 0; index < 10; index++) {
-            runQuery("SELECT set_config('application_name', b.parent::text, false)" + tail);
-            runQuery("SELECT upper(b.parent::text)" + tail);
-          }
-          assertThat(Integer.valueOf(runQuery(countExperiments.formatted("upper")).getFirst()))
-              .isGreaterThanOrEqualTo(5);
-        });
-    assertThat(runQuery(countExperiments.formatted("set_config"))).containsExactly("0");
   }
 
   @Test

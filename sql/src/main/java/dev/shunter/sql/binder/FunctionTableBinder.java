@@ -101,6 +101,9 @@ final class FunctionTableBinder {
               ? new CompositeBinder(terms).extractFields(value)
               : List.of(new NamedValue(column.name(), value)));
     }
+    // A sole result keeps its type, whose field names no alias changes.
+    List<String> rowTypeNames =
+        columns.size() == 1 && ordinality == null ? columns.getFirst().type().fieldNames() : List.of();
     List<Column> outputs =
         values.stream()
             .map(each -> factory.createColumn(each.name(), each.value().type()))
@@ -110,7 +113,7 @@ final class FunctionTableBinder {
         functionName,
         Nodes.createProject(plan, outputs, values.stream().map(NamedValue::value).toList()),
         outputs.stream().map(Column::name).toList(),
-        outputs);
+        outputs).mapVariables(variable -> variable.withRowTypeNames(rowTypeNames));
   }
 
   Source bindRecords(RecordTable table) {

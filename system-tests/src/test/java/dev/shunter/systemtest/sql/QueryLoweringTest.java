@@ -710,7 +710,7 @@ class QueryLoweringTest {
     assertSameOutcomes("UTC", 1, "SELECT concat(code, '|') FROM sales.people");
   }
 
-  /** QRY42. */
+  /** QRY42, QRY51. */
   @Test
   void expandsAnArrayOfRowsInFrom() throws SQLException {
     String rows = "ARRAY(SELECT i FROM billing.invoices i ORDER BY i.order_id, i.amount)";
@@ -718,6 +718,8 @@ class QueryLoweringTest {
         List.of(
             "SELECT u.amount FROM unnest(@) u",
             "SELECT * FROM unnest(@)",
+            "SELECT to_json(u), u.a FROM unnest(@) u(a, b)",
+            "SELECT to_json(u) FROM unnest(@) WITH ORDINALITY u(a, b)",
             "SELECT u::text, (u).amount FROM unnest(@) u",
             "SELECT * FROM unnest(@) WITH ORDINALITY u(a, b)",
             "SELECT * FROM unnest(@, ARRAY[1, 2]) WITH ORDINALITY u",

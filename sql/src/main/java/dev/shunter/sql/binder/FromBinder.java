@@ -102,7 +102,8 @@ final class FromBinder {
                 names,
                 source.fields().stream().map(Field::column).toList());
         if ((inner instanceof NamedRelation && source.variables().getFirst().schema() != null)
-  || (inner instanceof FromItem.FunctionTable && !source.variables().getFirst().rowTypeNames().isEmpty())) {
+            || (inner instanceof FromItem.FunctionTable
+                && !source.variables().getFirst().rowTypeNames().isEmpty())) {
           yield renamed.mapVariables(variable -> variable.withRowTypeNames(ownNames));
         }
         yield inner instanceof FromItem.FunctionTable

@@ -103,17 +103,20 @@ final class FunctionTableBinder {
     }
     // A sole result keeps its type, whose field names no alias changes.
     List<String> rowTypeNames =
-        columns.size() == 1 && ordinality == null ? columns.getFirst().type().fieldNames() : List.of();
+        columns.size() == 1 && ordinality == null
+            ? columns.getFirst().type().fieldNames()
+            : List.of();
     List<Column> outputs =
         values.stream()
             .map(each -> factory.createColumn(each.name(), each.value().type()))
             .toList();
     return Source.createRelation(
-        null,
-        functionName,
-        Nodes.createProject(plan, outputs, values.stream().map(NamedValue::value).toList()),
-        outputs.stream().map(Column::name).toList(),
-        outputs).mapVariables(variable -> variable.withRowTypeNames(rowTypeNames));
+            null,
+            functionName,
+            Nodes.createProject(plan, outputs, values.stream().map(NamedValue::value).toList()),
+            outputs.stream().map(Column::name).toList(),
+            outputs)
+        .mapVariables(variable -> variable.withRowTypeNames(rowTypeNames));
   }
 
   Source bindRecords(RecordTable table) {

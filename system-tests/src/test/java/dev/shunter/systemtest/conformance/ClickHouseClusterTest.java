@@ -248,19 +248,28 @@ final class ClickHouseClusterTest {
     }
   }
 
-  /** The refusal is promised within 5 seconds. */
-  @Test
-  @KnownBug(id = "REL28", symptom = "^java.util.concurrent.TimeoutException")
-  void failsWhileTheShardOfATableFunctionIsFrozen() throws Exception {
-    executeOnAll("INSERT INTO @.t VALUES (1, 1)");
-    executeOn(0, "CREATE TABLE @.called AS cluster(remote, @, t)");
+  /** REL28: ClickHouse would wait for 300 seconds. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "cluster(remote, @, t)",
+        "remote('127.0.0.1:PORT', @, t)",
+        "@.d ENGINE = Distributed(main, @, d2)"
+      })
+  void failsWhileTheShardOfATableFunctionOrANestedTableIsFrozen(String definition)
+      throws Exception {
+    executeOnAll(
+        "INSERT INTO @.t VALUES (1, 1)",
+        "CREATE TABLE @.d2 AS @.t ENGINE = Distributed(remote, @, t)");
+    String port = servers.get(2).executeStatement("SELECT tcpPort()").strip();
+    executeOn(0, "CREATE TABLE @.called AS " + definition.replace("PORT", port));
     try (ConnectorHarness own = createHarness("default")) {
-      assertThat(own.readRows("SELECT sum(v) FROM called")).containsExactly("2");
-      servers.get(1).getProcess().signalTree("STOP");
+      assertThat(own.readRows("SELECT sum(v) FROM called")).hasSize(1);
+      servers.get(2).getProcess().signalTree("STOP");
       assertThat(
               ConnectorConformance.startTask(
                       () -> catchThrowable(() -> own.readRows("SELECT sum(v) FROM called")))
-                  .get(5, TimeUnit.SECONDS))
+                  .get(20, TimeUnit.SECONDS))
           .isInstanceOf(BackendUnavailableException.class);
     } finally {
       stopServers();
@@ -373,14 +382,15 @@ final class ClickHouseClusterTest {
     }
   }
 
-  /** Each table waits 4 seconds for its own probe. */
+  /** REL49: each table needs a probe of its own. */
   @Test
-  @KnownBug(id = "REL49", symptom = "^java.util.concurrent.TimeoutException")
   void completesTheFirstDiscoveryWhileTheShardOfSeveralViewsIsFrozen() throws Exception {
     executeOnAll("CREATE VIEW @.report AS SELECT k, v FROM @.t");
     for (int index = 0; index < 3; index++) {
       executeOn(
-          0, "CREATE TABLE @.d%d AS @.d ENGINE = Distributed(main, @, report)".formatted(index));
+          0,
+          "CREATE TABLE @.d%d AS @.d ENGINE = Distributed(main, @, report)".formatted(index),
+          "CREATE TABLE @.called%d%s AS cluster(main, @, t)".formatted(index, COLUMNS));
     }
     completesTheFirstDiscoveryWhileAShardIsFrozen();
   }

@@ -222,13 +222,20 @@ final class ClickHouseDerivedRelationTest extends ClickHouseFixture {
     }
   }
 
-  /** REL5. */
+  /** REL5 and REL44. */
   @ParameterizedTest
-  @ValueSource(strings = {"Merge(@, '^t$')", "Distributed(local_shards, @, t)"})
-  void noticesANewUndeclaredSum(String engine) throws Exception {
+  @ValueSource(
+      strings = {
+        "AS @.t ENGINE = Merge(@, '^t$')",
+        "AS @.t ENGINE = Distributed(local_shards, @, t)",
+        "AS @.t ENGINE = Distributed(local_shards, @, d)",
+        "(k Int32, a Int32) AS cluster(local_shards, @, t)"
+      })
+  void noticesANewUndeclaredSum(String definition) throws Exception {
     createDatabase(
         "CREATE TABLE @.t (k Int32, a Int32) ENGINE = SummingMergeTree ORDER BY k",
-        "CREATE TABLE @.above AS @.t ENGINE = " + engine);
+        "CREATE TABLE @.d AS @.t ENGINE = Distributed(local_shards, @, t)",
+        "CREATE TABLE @.above " + definition);
     try (ConnectorHarness own = createHarness(Map.of())) {
       executeStatements("ALTER TABLE @.t ADD COLUMN b Int32", "INSERT INTO @.t VALUES (1, 0, 1)");
       String query = "SELECT DISTINCT k FROM above";
@@ -320,18 +327,78 @@ final class ClickHouseDerivedRelationTest extends ClickHouseFixture {
     }
   }
 
+  /** REL44. */
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "TABLE @.above (k Int32, a Int32) AS cluster(local_shards, @, t)",
-        "TABLE @.above AS @.input ENGINE = Distributed(local_shards, @, sharded)",
-        "TABLE @.above AS @.input ENGINE = Distributed(local_shards, @, materialized)"
+        "(k Int32, a Int32) AS cluster(local_shards, @, t)",
+        "(k Int32, a Int32) AS cluster('local_shards', '@.t')",
+        "(k Int32, a Int32) AS cluster(local_shards, @, sharded)",
+        "AS @.input ENGINE = Distributed(local_shards, @, sharded)",
+        "AS @.input ENGINE = Distributed(local_shards, @, complete)",
+        "AS @.input ENGINE = Distributed(local_shards, @, complete_merged)",
+        "AS @.input ENGINE = Merge(@, '^called$')"
       })
-  @KnownBug(id = "REL44", symptom = "the keys with a sum")
-  void keepsAnUndeclaredSumOfAnUnknownTable(String definition) throws Exception {
+  void keepsAnUndeclaredSumBelowATableFunctionOrANestedTable(String definition) throws Exception {
     createPartialSums();
-    executeStatement("CREATE " + definition);
+    executeStatements(
+        "CREATE MATERIALIZED VIEW @.complete TO @.t AS SELECT k, a, a AS b FROM @.input",
+        "CREATE TABLE @.complete_merged AS @.t ENGINE = Merge(@, '^t$')",
+        "CREATE TABLE @.called (k Int32, a Int32) AS cluster(local_shards, @, t)",
+        "CREATE TABLE @.above " + definition);
     try (ConnectorHarness own = createHarness(Map.of())) {
+      assertThat(own.readRows("SELECT DISTINCT k FROM above ORDER BY k")).containsExactly("1", "3");
+    }
+  }
+
+  /** REL44: no table filter reaches the column b of t. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "default | AS @.input ENGINE = Distributed(local_shards, @, materialized)",
+        "default | AS @.input ENGINE = Distributed(local_shards, @, merged)",
+        "default | (k Int32, a Int32) AS merge(@, '^t$')",
+        "read_only | (k Int32, a Int32) AS cluster(local_shards, @, t)"
+      })
+  void refusesAnUndeclaredSumThatIsOutOfReach(String user, String definition) throws Exception {
+    createPartialSums();
+    executeStatement("CREATE TABLE @.above " + definition);
+    try (ConnectorHarness own = createHarness(Map.of("user", user))) {
+      assertThat(own.getConnector().discoverRelations(RelationFilter.ALL).unservedRelations())
+          .filteredOn(relation -> relation.name().equals("above"))
+          .singleElement()
+          .asString()
+          .contains("lacks the summed columns `b`");
+    }
+  }
+
+  /** REL44. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "AS cluster(local_shards, @, t)",
+        "AS merge(@, '^t$')",
+        "AS @.t ENGINE = Distributed(local_shards, @, complete)"
+      })
+  void servesARelationThatDeclaresEverySumToAReadOnlyUser(String definition) throws Exception {
+    createPartialSums();
+    executeStatements(
+        "CREATE TABLE @.complete AS @.t ENGINE = Distributed(local_shards, @, t)",
+        "CREATE TABLE @.above " + definition);
+    try (ConnectorHarness own = createHarness(Map.of("user", "read_only"))) {
+      assertThat(own.readRows("SELECT DISTINCT k FROM above ORDER BY k")).containsExactly("1", "3");
+    }
+  }
+
+  @Test
+  @KnownBug(id = "REL44", symptom = "the keys with a sum")
+  void keepsAnUndeclaredSumOfAnInvisibleTarget() throws Exception {
+    createPartialSums();
+    executeStatements(
+        "RENAME TABLE @.t TO shard1.invisible_sums",
+        "CREATE MATERIALIZED VIEW @.above TO shard1.invisible_sums AS SELECT k, a FROM @.input");
+    try (ConnectorHarness own = createHarness(Map.of("user", "unprivileged"))) {
       assertThat(own.readRows("SELECT DISTINCT k FROM above ORDER BY k"))
           .as("the keys with a sum")
           .containsExactly("1", "3");

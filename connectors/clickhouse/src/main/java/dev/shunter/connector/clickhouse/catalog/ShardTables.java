@@ -1,7 +1,5 @@
 package dev.shunter.connector.clickhouse.catalog;
 
-import static dev.shunter.connector.clickhouse.format.Quoting.quoteText;
-
 import dev.shunter.connector.clickhouse.http.ClickHouseClient;
 import dev.shunter.connector.clickhouse.http.ServerSettings;
 import dev.shunter.connector.clickhouse.http.ShardProbe;
@@ -10,22 +8,30 @@ import dev.shunter.connector.clickhouse.snapshot.Source.Definition.Aspect;
 import dev.shunter.connector.sql.RowCollector.Row;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The tables that a Distributed table reads, as its shards define them.
  *
+ * @param tablesByCondition the targets of the forwarding tables below, by their {@link
+ *     Targets#formatCondition}
  * @param isReplicaChoiceRandom whether consecutive statements reach different replicas of a shard
  * @param replicas those that answered; empty if they are unknown
  * @param ignoredSettings those that a shard's user may not change, although statements need it
  */
 record ShardTables(
     List<TableDefinition> definitions,
+    Map<String, List<TableDefinition>> tablesByCondition,
     Set<String> replicas,
     boolean isReplicaChoiceRandom,
     Set<String> ignoredSettings,
@@ -34,56 +40,102 @@ record ShardTables(
   private static final int RANDOM_READING_COUNT = 16;
 
   /**
+   * @param localTarget the configured server's table with the name of the target
    * @param responseListener runs after each response of all shards
    */
   static ShardTables readFromShards(
-      ClickHouseClient client, TableDefinition distributed, Runnable responseListener) {
+      ClickHouseClient client,
+      TableDefinition distributed,
+      @Nullable TableDefinition localTarget,
+      Runnable responseListener) {
     List<ShardJoin> joins = ShardJoin.listCandidates(client.getSettings());
     for (ShardJoin join : joins.subList(0, joins.size() - 1)) {
       try {
-        return readFromShards(client, distributed, join, responseListener);
+        return readFromShards(client, distributed, localTarget, join, responseListener);
       } catch (SqlException exception) {
         if (!String.valueOf(exception.getMessage()).contains(ShardJoin.UNSUPPORTED_ERROR + ": ")) {
           throw exception;
         }
       }
     }
-    return readFromShards(client, distributed, joins.getLast(), responseListener);
+    return readFromShards(client, distributed, localTarget, joins.getLast(), responseListener);
   }
 
   private static ShardTables readFromShards(
       ClickHouseClient client,
       TableDefinition distributed,
+      @Nullable TableDefinition localTarget,
       ShardJoin join,
       Runnable responseListener) {
     Set<String> ignoredSettings = new HashSet<>();
-    String query =
-        "SELECT _shard.*, %s FROM %s%s"
-            .formatted(
-                Source.ScannedParts.REPLICA,
-                join.formatFromClause(
-                    distributed,
-                    formatTableQuery(distributed, TableDefinition.SELECT_LIST),
-                    client.getSettings()),
-                client.getSettings().getOverrideClause());
+    String condition = Targets.formatCondition(distributed);
     int readingCount = client.getSettings().isReplicaChoiceStable() ? 1 : RANDOM_READING_COUNT;
     List<Row> rows = new ArrayList<>();
     for (int index = 0; index < readingCount; index++) {
       ignoredSettings.addAll(readIgnoredSettings(client, distributed, join));
       responseListener.run();
-      rows.addAll(client.queryTexts(query, TableDefinition.COLUMN_COUNT + 1));
+      rows.addAll(readTableRows(client, distributed, join, condition));
       responseListener.run();
     }
     Set<String> replicas =
         rows.stream()
             .map(row -> row.getString(TableDefinition.COLUMN_COUNT))
             .collect(Collectors.toUnmodifiableSet());
+    List<TableDefinition> definitions = parseDefinitions(rows);
+    // A Distributed table on a shard passes the join on, to servers that need not define it.
+    List<TableDefinition> targets =
+        definitions.isEmpty() && localTarget != null && localTarget.readsShards()
+            ? List.of(localTarget)
+            : definitions;
+    Map<String, List<TableDefinition>> tablesByCondition =
+        new TreeMap<>(Map.of(condition, targets));
+    Deque<TableDefinition> pendingTables = new ArrayDeque<>(targets);
+    while (pendingTables.poll() instanceof TableDefinition table) {
+      String tableCondition = Targets.formatCondition(table);
+      if (TableResolver.isForwarding(table) && !tablesByCondition.containsKey(tableCondition)) {
+        List<TableDefinition> tables =
+            parseDefinitions(readTableRows(client, distributed, join, tableCondition));
+        responseListener.run();
+        tablesByCondition.put(tableCondition, tables);
+        pendingTables.addAll(tables);
+      }
+    }
     return new ShardTables(
-        rows.stream().map(TableDefinition::parseRow).distinct().toList(),
+        definitions,
+        tablesByCondition,
         replicas,
         replicas.size() * readingCount > rows.size(),
         Set.copyOf(ignoredSettings),
         join);
+  }
+
+  /** Each row ends with the replica that has the table. */
+  private static List<Row> readTableRows(
+      ClickHouseClient client, TableDefinition distributed, ShardJoin join, String condition) {
+    String query =
+        "SELECT _shard.*, %s FROM %s%s"
+            .formatted(
+                Source.ScannedParts.REPLICA,
+                join.formatFromClause(
+                    distributed,
+                    formatTableQuery(TableDefinition.SELECT_LIST, condition),
+                    client.getSettings()),
+                client.getSettings().getOverrideClause());
+    return client.queryTexts(query, TableDefinition.COLUMN_COUNT + 1);
+  }
+
+  private static List<TableDefinition> parseDefinitions(List<Row> rows) {
+    return rows.stream().map(TableDefinition::parseRow).distinct().toList();
+  }
+
+  /** Lists the targets of the Distributed table, or of a table below it. */
+  List<TableDefinition> listTargets(TableDefinition table) {
+    return tablesByCondition.getOrDefault(Targets.formatCondition(table), List.of());
+  }
+
+  /** Lists the known tables at every depth. */
+  List<TableDefinition> listTables() {
+    return tablesByCondition.values().stream().flatMap(List::stream).toList();
   }
 
   /** Tests whether a shard may prune, or evaluate a condition, by its own profile. */
@@ -125,14 +177,15 @@ record ShardTables(
         "%s UNION ALL SELECT name, name FROM (%s)"
             .formatted(
                 formatTableQuery(
-                    distributed, "name, " + Aspect.LAYOUT.getExpression() + " AS _layout"),
+                    "name, " + Aspect.LAYOUT.getExpression() + " AS _layout",
+                    String.join(" OR ", tablesByCondition.keySet())),
                 ServerSettings.formatIgnoredSettingsQuery());
     return new Source.ShardLayouts(
         distributed.name(),
         join.formatFromClause(distributed, query, settings),
         Source.Assumption.createFingerprint(
             Stream.concat(
-                definitions.stream().map(table -> table.createSource(Aspect.LAYOUT).fingerprint()),
+                listTables().stream().map(table -> table.createSource(Aspect.LAYOUT).fingerprint()),
                 ignoredSettings.stream())),
         createProbe(distributed, settings, mayHaveReplicas));
   }
@@ -140,18 +193,25 @@ record ShardTables(
   /**
    * For a join, a shard evaluates the scalar subqueries of its view or row policy, which takes
    * unbounded time. {@link ShardJoin#NONE} has a constant cost, but needs a grant and does not show
-   * the table's replicas. So a MergeTree table is joined where that does not suffice.
+   * the table's replicas, or the shards below a shard. So a MergeTree table is joined where that
+   * does not suffice.
    */
   private ShardProbe createProbe(
       TableDefinition distributed, ServerSettings settings, boolean mayHaveReplicas) {
     boolean isJoinable =
-        definitions.stream().allMatch(table -> table.engine().endsWith("MergeTree"));
+        listTables().stream().allMatch(table -> table.isMergeTree() || table.readsShards());
     boolean tracksReplicas = isJoinable && mayHaveReplicas;
-    List<ShardJoin> joins =
-        tracksReplicas
-            ? List.of(join)
-            : isJoinable ? List.of(ShardJoin.NONE, join) : List.of(ShardJoin.NONE);
-    String tableQuery = formatTableQuery(distributed, "name");
+    boolean isNested = listTables().stream().anyMatch(TableDefinition::readsShards);
+    List<ShardJoin> joins = new ArrayList<>();
+    if (distributed.getFunctionName().matches("|cluster")
+        && !tracksReplicas
+        && !(isJoinable && isNested)) {
+      joins.add(ShardJoin.NONE);
+    }
+    if (isJoinable) {
+      joins.add(join);
+    }
+    String tableQuery = formatTableQuery("name", Targets.formatCondition(distributed));
     return new ShardProbe(
         distributed.listEngineArguments().getFirst(),
         joins.stream()
@@ -167,15 +227,7 @@ record ShardTables(
         mayHaveReplicas);
   }
 
-  /** The configured server would fold {@code currentDatabase()} itself. */
-  private static String formatTableQuery(TableDefinition distributed, String selectList) {
-    List<String> arguments = distributed.listEngineArguments();
-    return "SELECT %s FROM system.tables WHERE name = %s AND %s"
-        .formatted(
-            selectList,
-            quoteText(arguments.get(2)),
-            arguments.get(1).isEmpty()
-                ? "has(currentSchemas(materialize(true)), database)"
-                : "database = " + quoteText(arguments.get(1)));
+  private static String formatTableQuery(String selectList, String condition) {
+    return "SELECT %s FROM system.tables WHERE %s".formatted(selectList, condition);
   }
 }

@@ -166,7 +166,15 @@ final class SourceResolver {
             .noneMatch(table -> table.engine().matches("(Replicated|Shared).*"));
   }
 
+  /** Only the configured server's clusters are known, so a nested table may have replicas. */
   private boolean mayHaveReplicas(TableDefinition distributed) {
+    if (tables.readShardTables(distributed).listTables().stream()
+        .anyMatch(TableDefinition::readsShards)) {
+      return true;
+    }
+    if (distributed.getFunctionName().startsWith("remote")) {
+      return distributed.listEngineArguments().getFirst().contains("|");
+    }
     String query =
         "SELECT '' FROM system.clusters WHERE cluster = %s HAVING max(replica_num) = 1"
             .formatted(quoteText(distributed.listEngineArguments().getFirst()));
@@ -362,10 +370,10 @@ final class SourceResolver {
 
     /** Adds the assumptions about the tables that decide the relation's RowMerging and pruning. */
     private void addTargets(TableDefinition relation, Route route) {
-      if (relation.isTableFunction() || !visited.add(List.of(relation))) {
+      if (!visited.add(List.of(relation))) {
         return;
       }
-      if (relation.engine().equals("Distributed")) {
+      if (relation.readsShards()) {
         addSource(
             tables
                 .readShardTables(relation)
@@ -373,7 +381,7 @@ final class SourceResolver {
             route);
         return;
       }
-      if (relation.engine().equals("Merge")) {
+      if (relation.engine().equals("Merge") && !relation.isTableFunction()) {
         addSource(tables.createMergedTablesSource(relation), route);
       }
       for (TableDefinition target : tables.listTargets(relation)) {

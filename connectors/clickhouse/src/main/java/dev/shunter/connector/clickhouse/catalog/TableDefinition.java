@@ -143,14 +143,50 @@ record TableDefinition(
   }
 
   boolean isTableFunction() {
-    return engineClause.isEmpty()
-        && query.isEmpty()
-        && TABLE_FUNCTION.matcher(createStatement).find();
+    return !getFunctionName().isEmpty();
   }
 
-  /** Returns the values of the string literals in the engine's clause. */
+  /** Returns the name of the table function that defines the table; empty if there is none. */
+  String getFunctionName() {
+    Matcher call = TABLE_FUNCTION.matcher(createStatement);
+    return engineClause.isEmpty() && query.isEmpty() && call.find() ? call.group(1) : "";
+  }
+
+  /** Tests whether the engine's arguments are a cluster or addresses, a database and a table. */
+  boolean readsShards() {
+    return isTableFunction()
+        ? !getFunctionName().equals("merge") && listEngineArguments().size() == 3
+        : engine.equals("Distributed");
+  }
+
+  /** Tests whether the engine's arguments are a database and a pattern of table names. */
+  boolean readsByPattern() {
+    return isTableFunction()
+        ? getFunctionName().equals("merge") && listEngineArguments().size() == 2
+        : engine.equals("Merge");
+  }
+
+  /**
+   * Returns the values of the string literals in the engine's clause. Those of a table function
+   * have the form of a Distributed or Merge table.
+   */
   List<String> listEngineArguments() {
-    return NativeType.listStringLiterals(engineClause);
+    Matcher call = TABLE_FUNCTION.matcher(createStatement);
+    if (!isTableFunction() || !call.find()) {
+      return NativeType.listStringLiterals(engineClause);
+    }
+    String text = createStatement.substring(call.end());
+    if (call.group(1).equals("merge")) {
+      return NativeType.listStringLiterals(text).stream().limit(2).toList();
+    }
+    List<String> values =
+        NativeType.splitArguments(text).stream()
+            .takeWhile(argument -> argument.startsWith("'"))
+            .map(argument -> NativeType.listStringLiterals(argument).getFirst())
+            .toList();
+    return values.size() > 1 && values.get(1).contains(".")
+        ? Stream.concat(Stream.of(values.get(0)), Stream.of(values.get(1).split("\\.", 2))).toList()
+        : values.stream().limit(3).toList();
   }
 
   boolean isMergeTree() {

@@ -1,7 +1,5 @@
 package dev.shunter.connector.clickhouse.catalog;
 
-import static dev.shunter.connector.clickhouse.format.Quoting.quoteText;
-
 import dev.shunter.connector.clickhouse.catalog.ClickHouseTable.RowMerging;
 import dev.shunter.connector.clickhouse.http.ClickHouseClient;
 import dev.shunter.connector.clickhouse.snapshot.Source;
@@ -45,6 +43,7 @@ final class TableResolver {
   private final Map<String, Boolean> isAcceptedByKey = new HashMap<>();
   private final Map<TableName, ShardTables> shardTablesByName = new HashMap<>();
   private final Map<String, List<TableName>> mergedNamesByCondition = new HashMap<>();
+  private final Map<String, BackendUnavailableException> failuresByCluster = new HashMap<>();
 
   TableResolver(
       ClickHouseClient client,
@@ -104,19 +103,23 @@ final class TableResolver {
   /** Every query verifies the definitions, so an outdated one causes no wrong answer. */
   private ShardTables readOrRecallShardTables(TableDefinition distributed) {
     List<String> arguments = distributed.listEngineArguments();
+    String key =
+        distributed.isTableFunction() ? distributed.createStatement() : distributed.engineClause();
+    TableDefinition localShard = findDefinition(new TableName(arguments.get(1), arguments.get(2)));
     try {
       return shardReader.readResult(
-          distributed.engineClause(),
+          key,
           "the cluster " + arguments.getFirst(),
-          listener -> ShardTables.readFromShards(client, distributed, listener));
+          listener -> ShardTables.readFromShards(client, distributed, localShard, listener));
     } catch (BackendUnavailableException exception) {
-      if (shardReader.findEarlierResult(distributed.engineClause()) instanceof ShardTables tables) {
+      if (shardReader.findEarlierResult(key) instanceof ShardTables tables) {
         return tables;
       }
-      if (findDefinition(new TableName(arguments.get(1), arguments.get(2)))
-          instanceof TableDefinition localShard) {
+      failuresByCluster.put(arguments.getFirst(), exception);
+      if (localShard != null) {
         return new ShardTables(
             List.of(localShard),
+            Map.of(Targets.formatCondition(distributed), List.of(localShard)),
             Set.of(),
             !client.getSettings().isReplicaChoiceStable(),
             Set.of(),
@@ -128,21 +131,14 @@ final class TableResolver {
 
   /** Returns the tables that a forwarding engine reads; none if they are unknown. */
   List<TableDefinition> listTargets(TableDefinition relation) {
-    List<String> arguments = relation.listEngineArguments();
     if (relation.isTableFunction()) {
       return List.of();
     }
     return switch (relation.engine()) {
-      case "MaterializedView" -> listDefinitions(relation.getTarget());
       case "Distributed" -> readShardTables(relation).definitions();
       case "Merge" -> listMergedTables(relation);
-      case "Buffer", "Alias" ->
-          switch (arguments.size()) {
-            case 0 -> List.of();
-            case 1 -> listDefinitions(new TableName(relation.name().database(), arguments.get(0)));
-            default -> listDefinitions(new TableName(arguments.get(0), arguments.get(1)));
-          };
-      default -> List.of();
+      default ->
+          Targets.findName(relation) instanceof TableName name ? listDefinitions(name) : List.of();
     };
   }
 
@@ -151,9 +147,9 @@ final class TableResolver {
   }
 
   /** The patterns have the syntax of RE2, so ClickHouse must evaluate them. */
-  private List<TableDefinition> listMergedTables(TableDefinition table) {
+  List<TableDefinition> listMergedTables(TableDefinition table) {
     return mergedNamesByCondition
-        .computeIfAbsent(formatMergeCondition(table), this::readTableNames)
+        .computeIfAbsent(Targets.formatCondition(table), this::readTableNames)
         .stream()
         .flatMap(name -> listDefinitions(name).stream())
         .toList();
@@ -167,29 +163,13 @@ final class TableResolver {
         .toList();
   }
 
-  /** Formats the condition on {@code system.tables} that selects the inputs of a Merge table. */
-  private static String formatMergeCondition(TableDefinition table) {
-    List<String> arguments = table.listEngineArguments();
-    return (hasDatabasePattern(table) ? "match(database, %s)" : "database = %s")
-            .formatted(quoteText(arguments.getFirst()))
-        + " AND match(name, %s) AND (database, name) <> (%s, %s)"
-            .formatted(
-                quoteText(arguments.getLast()),
-                quoteText(table.name().database()),
-                quoteText(table.name().table()));
-  }
-
   /** Returns the assumption that a Merge table reads the same tables as in this discovery. */
   Source.MergedTables createMergedTablesSource(TableDefinition table) {
     return new Source.MergedTables(
         table.name(),
-        formatMergeCondition(table),
+        Targets.formatCondition(table),
         Source.Assumption.createFingerprint(
             listMergedTables(table).stream().map(merged -> merged.name().toString())));
-  }
-
-  private static boolean hasDatabasePattern(TableDefinition table) {
-    return table.engineClause().startsWith("Merge(REGEXP");
   }
 
   static boolean isForwarding(TableDefinition relation) {
@@ -285,6 +265,7 @@ final class TableResolver {
         key,
         _ -> {
           try {
+            requireRespondingCluster(relation, key);
             return probeReader.readResult(
                 key, relation.name().toString(), _ -> client.isAccepted(statement, errorName));
           } catch (BackendUnavailableException exception) {
@@ -294,5 +275,16 @@ final class TableResolver {
             throw exception;
           }
         });
+  }
+
+  /** Keeps each relation of a silent cluster from waiting for the timeout of its first probe. */
+  private void requireRespondingCluster(TableDefinition relation, String key) {
+    if (relation.readsShards() && probeReader.findEarlierResult(key) == null) {
+      readShardTables(relation);
+      if (failuresByCluster.get(relation.listEngineArguments().getFirst())
+          instanceof BackendUnavailableException failure) {
+        throw failure;
+      }
+    }
   }
 }

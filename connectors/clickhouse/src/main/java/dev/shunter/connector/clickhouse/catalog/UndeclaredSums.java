@@ -1,16 +1,18 @@
 package dev.shunter.connector.clickhouse.catalog;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.shunter.connector.clickhouse.format.Quoting;
 import dev.shunter.connector.clickhouse.http.ServerSettings;
 import dev.shunter.connector.clickhouse.snapshot.TableName;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The summed columns that a forwarding engine does not declare. FINAL drops a row if the sums that
@@ -19,13 +21,32 @@ import java.util.stream.Collectors;
 final class UndeclaredSums {
   private UndeclaredSums() {}
 
+  /**
+   * A table with the known tables that its FINAL reaches. A view has none: it returns what its
+   * definition says.
+   *
+   * @param shards those of the topmost Distributed table on the path; null above it
+   */
+  private record Node(TableDefinition table, @Nullable ShardTables shards, List<Node> targets) {
+    Stream<Node> streamNodes() {
+      return Stream.concat(Stream.of(this), targets.stream().flatMap(Node::streamNodes));
+    }
+
+    List<String> listSums() {
+      return streamNodes()
+          .flatMap(node -> node.table.listSummedColumns().stream())
+          .distinct()
+          .toList();
+    }
+
+    List<String> listUndeclaredSums() {
+      return listSums().stream().filter(column -> !table.hasColumn(column)).toList();
+    }
+  }
+
   /** Lists the summed columns below {@code relation} that it lacks. */
   static List<String> listColumns(TableDefinition relation, TableResolver tables) {
-    return listDependencies(relation, tables).stream()
-        .flatMap(table -> table.listSummedColumns().stream())
-        .filter(column -> !relation.hasColumn(column))
-        .distinct()
-        .toList();
+    return createNode(relation, null, tables, List.of()).listUndeclaredSums();
   }
 
   /**
@@ -35,50 +56,58 @@ final class UndeclaredSums {
   static Map<TableName, String> createShardFilters(
       TableDefinition relation, TableResolver tables, ServerSettings settings) {
     Map<TableName, String> filters = new HashMap<>();
-    for (TableDefinition table : listDependencies(relation, tables)) {
-      List<String> columns = listColumns(table, tables);
-      if (columns.isEmpty() || (table.equals(relation) && tables.needsSeparateScans(relation))) {
+    for (Node node : createNode(relation, null, tables, List.of()).streamNodes().toList()) {
+      List<String> columns = node.listUndeclaredSums();
+      if (columns.isEmpty()
+          || (node.table.equals(relation) && tables.needsSeparateScans(relation))) {
         continue;
       }
-      if (!table.engine().equals("Distributed")
+      if (!node.table.readsShards()
           || !settings.allowsTableFilters()
-          || tables.readShardTables(table).ignoresTableFilters()) {
+          || requireNonNull(node.shards).ignoresTableFilters()) {
         throw new SqlException(
             SqlState.FDW_ERROR,
             "FINAL could lose rows, because %s lacks the summed columns %s; add them to it"
-                .formatted(table.name(), quoteNames(columns)));
+                .formatted(node.table.name(), quoteNames(columns)));
       }
-      for (TableDefinition target : tables.listTargets(table)) {
-        if (!target.listSummedColumns().isEmpty()) {
-          filters.put(target.name(), "NOT ignore(" + quoteNames(target.listSummedColumns()) + ")");
-        }
-      }
+      addFilters(node, filters);
     }
     return Map.copyOf(filters);
   }
 
-  /**
-   * Lists {@code relation} and the known tables that its FINAL reaches. A view returns what its
-   * definition says, and the names in a definition on a shard mean that shard's tables.
-   */
-  private static Set<TableDefinition> listDependencies(
-      TableDefinition relation, TableResolver tables) {
-    Set<TableDefinition> dependencies = new LinkedHashSet<>();
-    if (TableResolver.isForwarding(relation)) {
-      addDependencies(relation, tables, dependencies);
+  private static void addFilters(Node node, Map<TableName, String> filters) {
+    if (node.table.readsShards()) {
+      node.targets.forEach(target -> addFilters(target, filters));
+    } else if (!node.listSums().isEmpty()) {
+      filters.put(node.table.name(), "NOT ignore(" + quoteNames(node.listSums()) + ")");
     }
-    return dependencies;
   }
 
-  private static void addDependencies(
-      TableDefinition relation, TableResolver tables, Set<TableDefinition> dependencies) {
-    if (dependencies.add(relation)) {
-      for (TableDefinition target : tables.listTargets(relation)) {
-        if (!relation.engine().equals("Distributed") || !TableResolver.isForwarding(target)) {
-          addDependencies(target, tables, dependencies);
-        }
-      }
+  /**
+   * @param parentShards null unless {@code table} is on a shard, whose tables its definition names
+   * @param parents the relations above {@code table}, which a Merge table's pattern can match
+   */
+  private static Node createNode(
+      TableDefinition table,
+      @Nullable ShardTables parentShards,
+      TableResolver tables,
+      List<TableDefinition> parents) {
+    ShardTables shards =
+        parentShards == null && table.readsShards() ? tables.readShardTables(table) : parentShards;
+    List<TableDefinition> targets;
+    if (shards != null) {
+      targets = shards.listTargets(table);
+    } else {
+      targets = table.readsByPattern() ? tables.listMergedTables(table) : tables.listTargets(table);
     }
+    List<TableDefinition> path = Stream.concat(parents.stream(), Stream.of(table)).toList();
+    return new Node(
+        table,
+        shards,
+        targets.stream()
+            .filter(target -> !path.contains(target))
+            .map(target -> createNode(target, shards, tables, path))
+            .toList());
   }
 
   private static String quoteNames(List<String> columns) {

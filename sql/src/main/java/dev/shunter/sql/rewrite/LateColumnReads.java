@@ -1,5 +1,6 @@
 package dev.shunter.sql.rewrite;
 
+import dev.shunter.sql.algebra.HiddenRowErrors;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.catalog.TableColumn;
 import dev.shunter.core.expression.Column;
@@ -82,7 +83,22 @@ final class LateColumnReads {
     return ViewBarriers.isBarrier(node) ? new LateColumnReads(factory).rewriteView(node) : node;
   }
 
-  private PlanNode rewriteView(PlanNode barrier) {
+  /**
+   * Closes the barrier of each view whose scans can fail on a hidden row even with deferred reads,
+   * so that no filter of the reader decides whether they do.
+   */
+  static PlanNode closeFallibleViews(PlanNode plan, PlanFactory factory) {
+    PlanNode node = Plans.mapChildren(plan, child -> closeFallibleViews(child, factory));
+    if (!ViewBarriers.isBarrier(node)) {
+      return node;
+    }
+    PlanNode view = Plans.mapChildren(node, child -> deferReads(child, factory));
+    return HiddenRowErrors.canScanFail(new LateColumnReads(factory).narrowView(view))
+        ? ViewBarriers.closeBarrier(node)
+        : node;
+  }
+
+  private PlanNode narrowView(PlanNode barrier) {
     Plans.visitAll(
         barrier,
         node -> {
@@ -93,7 +109,11 @@ final class LateColumnReads {
           usedColumns.addAll(PlanExpressions.collectColumns(expressions));
           usedColumns.addAll(ColumnMapper.getInputColumns(node));
         });
-    PlanNode plan = narrowScans(barrier, false, PlanProperties.isVolatile(barrier));
+    return narrowScans(barrier, false, PlanProperties.isVolatile(barrier));
+  }
+
+  private PlanNode rewriteView(PlanNode barrier) {
+    PlanNode plan = narrowView(barrier);
     if (lookups.isEmpty()) {
       return barrier;
     }

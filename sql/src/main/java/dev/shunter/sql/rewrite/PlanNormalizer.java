@@ -54,8 +54,11 @@ public final class PlanNormalizer {
       if (PlanProperties.hasSideEffects(plan)) {
         // Such a query gets no second run, so its filters must not decide which rows are decoded.
         plan = ViewBarriers.closeBarriers(plan);
-      } else if (factory.getLaziness() == Laziness.HIDDEN_ROWS) {
-        plan = LateColumnReads.deferReads(plan, factory);
+      } else {
+        plan = LateColumnReads.closeFallibleViews(plan, factory);
+        if (factory.getLaziness() == Laziness.HIDDEN_ROWS) {
+          plan = LateColumnReads.deferReads(plan, factory);
+        }
       }
       plan = liftExpressions(ViewBarriers.removeUnneededBarriers(plan), factory);
     }

@@ -126,15 +126,14 @@ final class PostgresStandbyTest {
     }
   }
 
+  /** HIST11. */
   @Test
-  @KnownBug(id = "HIST11", symptom = "the balance after the start.*\\[\"1\"]")
   void ignoresAFormerPrimaryAtItsStart() throws Exception {
     servers.primary.stop();
     executeOn(servers.standby, "SELECT pg_promote()");
     executeOn(servers.standby, "UPDATE balances SET amount = 3");
     servers.primary.start();
     try (ConnectorHarness harness = createHarness(servers.primary, servers.standby)) {
-      harness.getConnector().checkHealth();
       assertThat(harness.readRows(BALANCE)).as("the balance after the start").containsExactly("3");
     }
   }

@@ -13,7 +13,6 @@ import dev.shunter.sandbox.SandboxSecrets;
 import dev.shunter.sandbox.data.Sql;
 import dev.shunter.systemtest.support.Queries;
 import dev.shunter.systemtest.support.SharedFixtures;
-import dev.shunter.testing.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -42,6 +41,8 @@ class HiddenValuesTest {
       CREATE TABLE sales.events AS SELECT n AS id, n::text AS name,
         (CASE n WHEN 99999 THEN '{{1},{2}}' ELSE '{1}' END)::integer[] AS grades FROM generate_series(1, 99999) n;
       CREATE TABLE sales.keyless AS TABLE sales.staff;
+      CREATE VIEW sales.staff_view AS TABLE sales.staff;
+      CREATE VIEW sales.ratios AS SELECT id, team, salary, 0 AS grades, 100 / (id - 9) AS ratio FROM sales.staff;
       CREATE TABLE billing.teams (team integer PRIMARY KEY, name text, is_open boolean);
       INSERT INTO billing.teams VALUES (1, 'a', true), (2, 'b', true), (3, 'c', false), (5, 'e', true);
       CREATE TABLE sales.deals AS SELECT CASE WHEN n > 100 THEN 'merger' ELSE (n % 5)::text END AS name, n <= 100 AS is_public
@@ -282,18 +283,50 @@ class HiddenValuesTest {
     }
   }
 
+  /** USER22. */
   @Test
-  @KnownBug(id = "USER22", symptom = "feature not supported")
-  void revealsNoHiddenRowThroughAColumnOfTheViewsCondition() throws SQLException {
-    try (Connection viewer = connectViewer();
-        Connection administrator = SharedFixtures.openConnection(sandbox, 0)) {
-      Sql.executeStatement(
-          administrator,
-          "CREATE VIEW reports.graded AS SELECT id, salary FROM sales.staff WHERE to_json(grades)::text = '[1]'");
-      assertThat(
-              Queries.readRows(
-                  viewer, "SELECT id FROM reports.graded WHERE id = 9 AND salary > 89"))
-          .isEmpty();
+  void revealsNoHiddenRowThroughAnErrorThatNoSecondRunAvoids() throws SQLException {
+    String open = " JOIN billing.teams USING (team) WHERE is_open";
+    String columns = "SELECT id, salary, grades FROM ";
+    List<String> definitions =
+        List.of(
+            columns + "sales.staff WHERE to_json(grades)::text = '[1]'",
+            columns + "(TABLE sales.staff UNION ALL TABLE sales.keyless) s" + open,
+            "WITH s AS MATERIALIZED (TABLE sales.staff) " + columns + "s" + open,
+            columns + "sales.staff_view" + open,
+            columns + "sales.ratios" + open + " AND ratio <> 7",
+            columns + "reports.paid_staff" + open,
+            columns + "(SELECT *, rank() OVER (PARTITION BY id, salary) FROM sales.keyless) s" + open,
+            columns + "sales.staff WHERE now() + salary * interval '5000 years' < now()",
+            columns + "sales.staff WHERE salary::numeric * 2e131070 < 0",
+            "SELECT id, salary, 0 AS grades FROM (SELECT id, salary, salary * 1.5e306::float8 AS x"
+                + " FROM sales.staff, (VALUES (1), (2)) v) s GROUP BY 1, 2 HAVING sum(x) < 0");
+    TwoBackendFixture.runScript(
+        SharedFixtures.openConnection(sandbox, 0),
+        "CREATE VIEW reports.paid_staff AS SELECT * FROM sales.staff WHERE salary > 0");
+    Map<String, List<String>> leaks = new TreeMap<>();
+    try (Connection viewer = connectViewer()) {
+      for (int index = 0; index < definitions.size(); index++) {
+        String view = "reports.fallible_" + index;
+        TwoBackendFixture.runScript(
+            SharedFixtures.openConnection(sandbox, 0),
+            "CREATE VIEW " + view + " AS " + definitions.get(index));
+        String text = "SELECT grades FROM " + view + " WHERE id = 9 AND salary > ";
+        List<String> outcomes =
+            List.of(readOutcome(viewer, text + 89), readOutcome(viewer, text + 90));
+        if (!outcomes.getFirst().equals(outcomes.getLast())) {
+          leaks.put(definitions.get(index), outcomes);
+        }
+      }
+    }
+    assertThat(leaks).isEmpty();
+  }
+
+  private static String readOutcome(Connection connection, String text) {
+    try {
+      return Queries.readRows(connection, text).toString();
+    } catch (SQLException error) {
+      return error.getSQLState();
     }
   }
 

@@ -291,7 +291,8 @@ final class PostgresCatalog {
                     .filter(column -> column.getBoolean(8))
                     .map(column -> column.getString(1))
                     .toList(),
-                collationsByColumn));
+                collationsByColumn,
+                profile.isUtf8()));
   }
 
   private void addColumn(TableBuilder table, Row column, TypeCatalog.Usage usage) {

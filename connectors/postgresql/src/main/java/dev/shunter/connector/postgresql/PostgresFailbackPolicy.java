@@ -1,5 +1,11 @@
 package dev.shunter.connector.postgresql;
 
+import org.jspecify.annotations.Nullable;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Comparator;
+import java.util.Map;
 import dev.shunter.connector.sql.network.FailoverConnector;
 import dev.shunter.core.connector.BackendUnavailableException;
 import dev.shunter.core.connector.Connector;
@@ -52,16 +58,43 @@ final class PostgresFailbackPolicy implements FailoverConnector.StatefulFailback
             || currentState.walPosition() >= returnPosition;
     return hasOnlyWalOfFirstHost
         && firstState.canBePrimaryOf(currentState)
-        && others.stream().noneMatch(other -> isPromoted(other, firstState.timeline()));
+        && findSuccessor(first, others) == null;
   }
 
-  private static boolean isPromoted(Connector connector, long formerTimeline) {
+  /** Prefers the latest timeline, and on it the primary. */
+  @Override
+  public @Nullable Connector findSuccessor(Connector candidate, List<Connector> others) {
+    ReplicationState former = others.isEmpty() ? null : findState(candidate);
+    if (former == null || former.isStandby()) {
+      return null;
+    }
+    Map<Connector, ReplicationState> states = new ConcurrentHashMap<>();
+    try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      for (Connector other : others) {
+        threads.execute(
+            () -> {
+              if (findState(other) instanceof ReplicationState state && state.succeeds(former)) {
+                states.put(other, state);
+              }
+            });
+      }
+    }
+    return states.entrySet().stream()
+        .max(
+            Map.Entry.comparingByValue(
+                Comparator.comparingLong(ReplicationState::timeline)
+                    .thenComparing(state -> !state.isStandby())))
+        .map(Map.Entry::getKey)
+        .orElse(null);
+  }
+
+  private static @Nullable ReplicationState findState(Connector connector) {
     try {
       connector.checkHealth();
-      ReplicationState state = readState(connector);
-      return !state.isStandby() && state.timeline() > formerTimeline;
-    } catch (BackendUnavailableException _) {
-      return false;
+      return readState(connector);
+    } catch (SqlException failure) {
+      LOGGER.debug("Could not read the replication state of a host", failure);
+      return null;
     }
   }
 

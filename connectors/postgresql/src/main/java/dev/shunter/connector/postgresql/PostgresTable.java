@@ -1,5 +1,6 @@
 package dev.shunter.connector.postgresql;
 
+import dev.shunter.core.type.TypeKind;
 import dev.shunter.connector.sql.SqlTable;
 import dev.shunter.connector.sql.SqlText;
 import dev.shunter.core.catalog.ColumnCollation;
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param typeOids the backend's OID of each enum and citext type of a column, and of its array
  * @param citextSchema the quoted schema of citext's operators; null if no column can use them
+ * @param isUtf8 whether the database's encoding is UTF-8, so that its text needs no conversion
  */
 record PostgresTable(
     SqlTable sqlTable,
@@ -28,7 +30,8 @@ record PostgresTable(
     @Nullable String citextSchema,
     boolean isPartition,
     List<String> generatedColumnNames,
-    Map<String, ColumnCollation> collationsByColumn)
+    Map<String, ColumnCollation> collationsByColumn,
+    boolean isUtf8)
     implements Table.Collated, Table.InheritanceMember, Table.Indexable, Table.Stored {
 
   /** The values of {@code pg_class.relkind} whose rows lie in pages of their own. */
@@ -57,6 +60,12 @@ record PostgresTable(
   }
 
   @Override
+  public boolean canDecodingFail(Type type) {
+    return type.containsKind(TypeKind.ARRAY)
+        || (!isUtf8 && Table.Stored.super.canDecodingFail(type));
+  }
+
+  @Override
   public PostgresTable withoutChildren() {
     return new PostgresTable(
         new SqlTable("ONLY " + definition.sqlName(), sqlTable.storageTypes(), sqlTable.kind()),
@@ -65,7 +74,8 @@ record PostgresTable(
         citextSchema,
         isPartition,
         generatedColumnNames,
-        collationsByColumn);
+        collationsByColumn,
+        isUtf8);
   }
 
   @Override

@@ -11,8 +11,9 @@ import dev.shunter.core.type.Type;
  * @param timeline on a standby, a lower bound, which follows a switch at the next restartpoint
  * @param walPosition the end of the WAL that the server has written, received or replayed
  * @param isStreaming whether a standby receives WAL, or a primary sends it
+ * @param systemId equal on all physical copies of a server
  */
-record ReplicationState(boolean isStandby, long timeline, long walPosition, boolean isStreaming) {
+record ReplicationState(boolean isStandby, long timeline, long walPosition, boolean isStreaming, long systemId) {
   private static final WireStatement QUERY =
       WireStatement.createPrepared(
           """
@@ -29,18 +30,25 @@ record ReplicationState(boolean isStandby, long timeline, long walPosition, bool
             CASE WHEN standby
               THEN EXISTS (SELECT FROM pg_catalog.pg_stat_wal_receiver)
               ELSE EXISTS (SELECT FROM pg_catalog.pg_stat_replication)
-            END
+            END,
+            (pg_catalog.pg_control_system()).system_identifier
           FROM pg_catalog.pg_is_in_recovery() AS standby
           """,
           Type.BOOLEAN,
           Type.BIGINT,
           Type.BIGINT,
-          Type.BOOLEAN);
+          Type.BOOLEAN,
+          Type.BIGINT);
 
   static ReplicationState readState(WireBackend backend) {
     Row row = backend.queryRows(QUERY).getFirst();
     return new ReplicationState(
-        row.getBoolean(0), row.getLong(1), row.getLong(2), row.getBoolean(3));
+        row.getBoolean(0), row.getLong(1), row.getLong(2), row.getBoolean(3), row.getLong(4));
+  }
+
+  /** Tests whether this server is, or follows, a copy of {@code former} that was promoted. */
+  boolean succeeds(ReplicationState former) {
+    return systemId == former.systemId && timeline > former.timeline;
   }
 
   /** Tests whether this server can be the source of {@code standby}, which was read earlier. */

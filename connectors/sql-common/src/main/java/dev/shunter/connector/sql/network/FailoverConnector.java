@@ -61,6 +61,11 @@ public final class FailoverConnector implements Connector {
   public interface FailbackPolicy {
     /** Tests whether {@code current} replays the data of {@code first}, and so may lag. */
     boolean allowsFailback(Connector current, Connector first, List<Connector> others);
+
+    /** Returns the one of {@code others} that has succeeded {@code candidate} as the primary. */
+    default @Nullable Connector findSuccessor(Connector candidate, List<Connector> others) {
+      return null;
+    }
   }
 
   /** A policy that also needs the state of a host at the failover. */
@@ -82,6 +87,7 @@ public final class FailoverConnector implements Connector {
   private CompletableFuture<?> latestCheck = CompletableFuture.completedFuture(null);
   private CompletableFuture<?> latestFailback = CompletableFuture.completedFuture(null);
   private boolean hasPreviousCheckFailed;
+  private volatile boolean hasDiscovered;
 
   private FailoverConnector(String backendName, List<Host> hosts, FailbackPolicy failbackPolicy) {
     this.failbackPolicy = failbackPolicy;
@@ -134,12 +140,37 @@ public final class FailoverConnector implements Connector {
 
   @Override
   public Discovery discoverRelations(RelationFilter filter) {
+    Discovery discovery;
     try {
-      return callCurrentHost(connector -> connector.discoverRelations(filter));
+      discovery = callCurrentHost(connector -> connector.discoverRelations(filter));
     } catch (BackendUnavailableException _) {
       checkNewConnection();
-      return callCurrentHost(connector -> connector.discoverRelations(filter));
+      discovery = callCurrentHost(connector -> connector.discoverRelations(filter));
     }
+    // No query precedes the first discovery, so none reads a former primary.
+    Host host = getHost();
+    if (!hasDiscovered && host.equals(hosts.getFirst())) {
+      Host successor = findSuccessor(host, host);
+      if (!successor.equals(host)) {
+        replaceHost(host, successor, "it has a later timeline than " + host.endpoint());
+        discovery = callCurrentHost(connector -> connector.discoverRelations(filter));
+      }
+    }
+    hasDiscovered = true;
+    return discovery;
+  }
+
+  /** Returns {@code candidate}, unless a host other than {@code excluded} has succeeded it. */
+  private Host findSuccessor(Host candidate, Host excluded) {
+    List<Host> others =
+        hosts.stream().filter(host -> !host.equals(candidate) && !host.equals(excluded)).toList();
+    Connector successor =
+        failbackPolicy.findSuccessor(
+            candidate.connector(), others.stream().map(Host::connector).toList());
+    return others.stream()
+        .filter(host -> host.connector().equals(successor))
+        .findFirst()
+        .orElse(candidate);
   }
 
   @Override
@@ -287,7 +318,7 @@ public final class FailoverConnector implements Connector {
       if (isBusy(host, startNanos, failure)) {
         throw failure;
       }
-      Host replacement = findReplacement(host, failure);
+      Host replacement = findSuccessor(findReplacement(host, failure), host);
       if (replaceHost(host, replacement, String.valueOf(failure.getMessage()))
           && failbackPolicy instanceof StatefulFailbackPolicy policy) {
         policy.recordFailover(replacement.connector(), host.equals(hosts.getFirst()));

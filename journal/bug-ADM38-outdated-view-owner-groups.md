@@ -8,7 +8,7 @@ served the view again.
 **Cause.** The fix of USER16 represented "no group" like "never looked up", so the planners that knew of the revocation
 asked their peers, and got only the outdated answer.
 
-**Fix.** An empty membership is kept, stored and sent to peers. A planner intersects its stored groups with its peers'
+**Fix.** An empty membership is kept, stored and sent to peers. A planner compares its stored groups with its peers' (see ADM45)
 before it uses them, and again whenever a peer becomes reachable, until the server has answered.
 Cost: revoked users stay in the refresh until a restart; not measured.
 

@@ -1,4 +1,4 @@
-# ADM45: during an LDAP outage, an outdated record takes a view owner's new group away (open)
+# ADM45: during an LDAP outage, an outdated record takes a view owner's new group away
 
 **Found by** independent testing of the operator's tools.
 
@@ -7,8 +7,10 @@ that restarts after it, refuses the view until the server returns.
 
 **Cause.** A starting planner uses the groups that all records have in common (ADM38), since records have no order.
 
-**Why it is open.** Two orders were considered, and neither was implemented: the model version at the look-up, and whether the
-process has heard from the server. Under both, a planner that lost LDAP earlier than another can outrank a known revocation.
-The present rule errs only towards a refusal.
+**Fix.** Each record has the time of its look-up, and the latest wins. Records without a time are still intersected. The model
+version was rejected as the order, since it does not advance in an idle cluster.
 
-**Test**, expected to fail: `LdapTest.keepsAViewOwnersNewGroupWhenAnOutdatedPlannerStartsDuringAnOutage`.
+**Cost.** The stored groups are rewritten after each refresh, once a minute. A planner whose clock is ahead by more than the time between its last look-up
+and a peer's can outrank that peer's revocation until the server returns.
+
+**Test.** `LdapTest.keepsAViewOwnersNewGroupWhenAnOutdatedPlannerStartsDuringAnOutage`.

@@ -1,4 +1,4 @@
-# ADM51: the history of names took an LDAP user's views, and hid a new user's queries (partly fixed)
+# ADM51: the history of names took an LDAP user's views, and hid a new user's queries
 
 **Found by.** Independent testing of the fixes of ADM17 and ADM41.
 
@@ -11,8 +11,9 @@ change, and preferred that to its peers' records.
 **Fix.** `NameHistory` keeps the periods in which a name may have been an LDAP user's, and their views keep the owner. A
 time that is only the planner's start yields to a peer's earlier record of the same change. Cost: none.
 
-**Open.** If only one planner loads a file without a hand-written name, the planners that start later adopt that removal.
-Its record is the same as that of a real reuse, and ignoring it would give a new account the earlier one's views
-(`NameHistoryTest.keepsTheViewsOfANameThatOnlyOnePeerRemoved`, an expected failure).
+If only one planner loaded a file without a hand-written name, its views failed there, and on the planners that started later. When the name
+returns with its verifier, `AccountRegistry` asks the peers, and reverts the removal if one of them has had the name all the time. The verifier alone
+was rejected as proof, since operators copy one between accounts. The removal stays if the planner restarts before the name returns, or no peer answers.
 
-**Test.** `LdapTest.keepsTheViewsOfAnLdapUserAfterTemporaryEntriesInTheUsersFile` and `NameHistoryTest.adoptsTheEarlierTimeOfAReuse`.
+**Test.** `LdapTest.keepsTheViewsOfAnLdapUserAfterTemporaryEntriesInTheUsersFile`, `NameHistoryTest.adoptsTheEarlierTimeOfAReuse` and
+`AccountIdentityTest.keepsTheViewsOfANameThatOnlyOnePlannerRemoved`.

@@ -13,12 +13,13 @@ unprivileged role sees a standby's new timeline only after a delay, so those tes
 down or unlisted. A standby that has received any WAL since the failover must therefore also reach the position that
 `host` had at its return, which only a follower of `host` does, short of a coincidence of positions.
 
-**Cost.** A new connection to `host` every 2 s while a planner reads a standby. A planner stays on a standby whose
-replication broke after the failover, until that is repaired.
+At its first discovery, and at a failover, a planner leaves a primary if another host has its system identifier and a later timeline.
+
+**Cost.** A new connection to `host` every 2 s while a planner reads a standby. A planner stays on a standby whose replication broke after the failover.
+The first discovery waits for the health check of a silent other host. A promoted copy that stays in `failover_hosts` counts as the successor.
 
 **No fix is possible** for a planner that starts while only the unfenced former primary responds: that server's state is
 the same as if nobody had been promoted.
 
-**Test.** `PostgresStandbyTest.keepsAStandbyOfAnotherPrimary`, also with the promoted server down.
-`ignoresAFormerPrimaryAtItsStart` is an expected failure: a planner starts at `host` even if the promoted server responds.
-That server could also be a detached copy, which a later timeline does not distinguish from a successor.
+**Test.** `PostgresStandbyTest.keepsAStandbyOfAnotherPrimary` and `ignoresAFormerPrimaryAtItsStart`.
+`refusesAFormerPrimaryWhoseSuccessorIsDown` is an expected failure.

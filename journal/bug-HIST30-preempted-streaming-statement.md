@@ -1,4 +1,4 @@
-# HIST30: behind a full pooler, a statement that sent rows was cancelled until it got 40001 (partly fixed)
+# HIST30: behind a full pooler, a statement that sent rows was cancelled until it got 40001
 
 **Found by.** Independent testing of the fix of HIST12.
 
@@ -10,7 +10,7 @@ server alive. A statement that has returned rows can be repeated only with its w
 **Fix.** Behind a pooler, every row counts as a response. Cost: one clock read per row (not measured), and rows that the
 network has buffered delay the detection of a frozen server until they are read.
 
-**Open.** If no statement sends rows for 1.5 s, the newest is still cancelled. If that recurs after its first rows at each
-attempt, the query gets 40001. Without the cancellation, all queries would get HV00N (see HIST12).
+If no statement sends rows for 1.5 s, the newest is still cancelled, since all queries would otherwise get HV00N (see HIST12). That repetition
+does not count against the query's retries: it ends when an older statement does, or at `statement_timeout`.
 
-**Test.** `PostgresPoolerTest.cancelsNoStatementThatSendsRows`.
+**Test.** `PostgresPoolerTest.cancelsNoStatementThatSendsRows` and `reportsTheCancellationOfAStatementWithRowsAsAPreemption`, and `PreemptionTest`.

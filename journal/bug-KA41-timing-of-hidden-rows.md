@@ -11,5 +11,5 @@ PostgreSQL's security barriers have the same limit.
 on the reader's values, and a lookup in a large view would then be a scan. The counters that gave exact answers are
 hidden from such readers.
 
-**Test.** None, since no threshold of time is reliable on a busy machine, and the work happens inside the backend, where a
-count of rows or pages would show the dependence for every system that uses an index below a view.
+**Test**, expected to fail: `HiddenValuesTest.transfersTheSameRowsWhetherOrNotAHiddenRowMatches`. It counts rows, since no threshold of
+time is reliable on a busy machine.

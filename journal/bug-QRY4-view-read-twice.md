@@ -11,9 +11,10 @@ each with its own transaction time.
 **Fix.** A view, a foreign table and a table with row security are not `Table.Stored`, so no rewrite copies their scans
 ([QRY3](bug-QRY3-copied-domain.md)), and their statements run on the session's first connection. 
 
-**Open, and no exact fix exists.** A view's `now()` differs from `now()` in the query. PostgreSQL's `now()` is the start of the
-server's own transaction; no setting changes it, an imported snapshot does not carry it, and a stored view binds the function by
-OID, so `search_path` cannot replace it. Adopting the backend's time fails for views on two servers, and for the second query of a
+**Open, and no exact fix exists.** A view's `now()` differs from `now()` in the query. Three attempts to set the server's time failed on PostgreSQL 18.6.
+A function `now()` earlier in `search_path` changes a statement's own call, but not a view's, which is bound by OID. A transaction that
+imports a snapshot keeps its own time, 1 s later. No setting changes the time. So views on two servers return two times, and
+their rows do not show which values depend on them. Adopting the backend's time fails for views on two servers, and for the second query of a
 client's transaction, whose `now()` must not change. Expanding the view's text needs grants on its tables, and misses `now()`
 in functions and policies. A view that is created in Shunter has the query's time.
 

@@ -10,10 +10,8 @@ those planners could not restart.
 **Fix.** The time is the entry `created_at=TIME` of the user's grants, which 98c91eca ignores and its commands keep.
 A YAML comment was rejected because those commands drop it, and the salt because they replace it and every client sees
 it. Cost: `check-config` of 98c91eca warns that the entry matches no relation. That release stores a plain name as a
-view's owner. `NameHistory` gives such a view to the account if the view is younger than it. A planner of 98c91eca
-refuses, until its own upgrade, a view that such an account creates on an upgraded one. Storing a plain name there too
-was rejected, because ownership would then always depend on clocks.
+view's owner. `NameHistory` gives such a view to the account if the view is younger than it. While a member runs 98c91eca, an upgraded planner
+stores a plain name too, if that resolves to the same account; otherwise the older planner would refuse the view.
 
-**Test.** `UserCommandTest.writesOnlyTheKeysOfFormat1`; `AccountIdentityTest` still covers ADM17 and ADM31,
-and `readsAViewThatAnEarlierReleaseCreatedForANewAccount` the view's owner.
-`storesAnOwnerThatAnEarlierReleaseFinds` is an expected failure. It checks the stored owner, and does not run 98c91eca.
+**Test.** `UserCommandTest.writesOnlyTheKeysOfFormat1`; `AccountIdentityTest.readsAViewThatAnEarlierReleaseCreatedForANewAccount` and
+`storesAnOwnerThatAnEarlierReleaseFinds`, which checks the stored owner, and does not run 98c91eca.

@@ -9,7 +9,7 @@ and the refusal named neither cause nor remedy.
 
 **Fix.** The error of an operation on an opaque type is an `OpaqueTypeException`, which names only the type and the operation, and is not redacted. It has no cost.
 
-**Limits.** The comparison is still refused ([QRY40](bug-QRY40-collations-of-one-name.md)). Other 0A000 errors and failed name lookups of a running
-query stay redacted, also for the reader's own `'nope'::regclass`, since an error does not record where its value came from.
+**Limits.** The comparison is still refused ([QRY40](bug-QRY40-collations-of-one-name.md)). Errors that occur while a query's constants
+are evaluated, such as that of `'nope'::regclass`, precede the first row, and are not redacted either. Those of a running query are, since an error does not record where its value came from.
 
-**Test.** `HiddenValuesTest.namesTheCauseOfARefusedOperationOnAnOpaqueType`.
+**Test.** `HiddenValuesTest.namesTheCauseOfARefusedOperationOnAnOpaqueType` and `quotesTheReadersOwnConstantInAnError`.

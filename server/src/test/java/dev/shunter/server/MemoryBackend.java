@@ -59,6 +59,10 @@ public final class MemoryBackend implements ConnectorFactory<MemoryBackend.Keys>
 
   public volatile @Nullable Error healthError;
   public final AtomicInteger nameSearchCount = new AtomicInteger();
+
+  /** The number of further statements that end with a preemption. */
+  public final AtomicInteger preemptionCount = new AtomicInteger();
+
   public volatile boolean isDown;
   public volatile boolean hasAddedColumn;
 
@@ -171,6 +175,9 @@ public final class MemoryBackend implements ConnectorFactory<MemoryBackend.Keys>
       statementStart.join();
       scannedTableNames.add(((Scan) fragment).scan().table().getQualifiedName());
       checkHealth();
+      if (preemptionCount.getAndUpdate(count -> Math.max(0, count - 1)) > 0) {
+        throw SnapshotChangedException.createPreemption(name);
+      }
       if ("restricted".equals(keys.password())) {
         throw new SqlException(SqlState.INSUFFICIENT_PRIVILEGE, "permission denied");
       }

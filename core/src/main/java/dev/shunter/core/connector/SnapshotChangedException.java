@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 public final class SnapshotChangedException extends SqlException {
   private final String backend;
   private final boolean isRetryable;
+  private boolean isPreemption;
   private final transient @Nullable RetainedSnapshot retainedSnapshot;
 
   public SnapshotChangedException(String backend) {
@@ -39,6 +40,18 @@ public final class SnapshotChangedException extends SqlException {
   /** Reports that the connector has spent its own repeats, so that a retry would only add load. */
   public static SnapshotChangedException createNonRetryable(String backend, String remedy) {
     return new SnapshotChangedException(backend, ": " + remedy, false, null);
+  }
+
+  /** Reports a statement that its connector cancelled in favor of older ones, which will end. */
+  public static SnapshotChangedException createPreemption(String backend) {
+    SnapshotChangedException exception = new SnapshotChangedException(backend);
+    exception.isPreemption = true;
+    return exception;
+  }
+
+  /** Tests whether the query is repeated regardless of its limit of retries. */
+  public boolean isPreemption() {
+    return isPreemption;
   }
 
   public String getBackend() {

@@ -3,8 +3,10 @@ package dev.shunter.server.account;
 import dev.shunter.cluster.ClusterNode;
 import dev.shunter.cluster.storage.DurableFiles;
 import dev.shunter.core.catalog.View;
+import dev.shunter.pgwire.ScramVerifier;
 import dev.shunter.server.PeriodicTask;
 import dev.shunter.server.activity.ClusterCall;
+import dev.shunter.server.catalog.AccountId;
 import dev.shunter.server.peer.Json;
 import dev.shunter.server.security.User;
 import dev.shunter.server.security.UserDirectory;
@@ -16,11 +18,15 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -31,13 +37,26 @@ import org.slf4j.LoggerFactory;
 public final class AccountRegistry implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(AccountRegistry.class);
 
-  /** A member that cannot read this model format does not answer {@link #peerCall}. */
+  /**
+   * A member that cannot read this model format does not answer {@link #peerCall}, and knows no
+   * {@link AccountId}.
+   */
   private static final int PEER_CALL_FORMAT = 4;
+
+  /** A planner returns this request if its users file has had {@code name} ever {@code since}. */
+  record ContinuityRequest(String name, Instant since) {}
+
+  /** A hand-written account that left the users file, with its name's removal before that. */
+  private record RemovedAccount(
+      String verifier, Instant removedAt, NameHistory.@Nullable Removal earlierRemoval) {}
 
   private final Path file;
   private final Supplier<UserDirectory> users;
   private final ClusterNode<?> cluster;
   private final ClusterCall<String, NameHistory> peerCall;
+  private final ClusterCall<ContinuityRequest, ContinuityRequest> continuityCall;
+  private final Map<String, RemovedAccount> removedAccounts = new ConcurrentHashMap<>();
+  private Map<String, String> verifiersByName;
   private final Instant startTime = Instant.now();
   private final PeriodicTask task = new PeriodicTask("user-names");
   private volatile NameHistory history = NameHistory.EMPTY;
@@ -57,7 +76,7 @@ public final class AccountRegistry implements AutoCloseable {
     } catch (IOException | UncheckedIOException exception) {
       LOGGER.warn("Cannot read {}: {}", file, exception.getMessage());
     }
-    setHistory(storedHistory.applyUsers(users.get(), startTime, true));
+    setHistory(storedHistory.applyUsers(users.get(), startTime));
     peerCall =
         new ClusterCall<>(
             cluster,
@@ -66,12 +85,78 @@ public final class AccountRegistry implements AutoCloseable {
             String.class,
             NameHistory[].class,
             _ -> List.of(history));
-    task.start(Duration.ofSeconds(1), this::mergePeerHistories);
+    continuityCall =
+        new ClusterCall<>(
+            cluster,
+            nodeName,
+            "users.continuity.1",
+            ContinuityRequest.class,
+            ContinuityRequest[].class,
+            request ->
+                startTime.isBefore(request.since())
+                        && history.hasAccountSince(request.name(), request.since())
+                    ? List.of(request)
+                    : List.of());
+    verifiersByName = collectVerifiers(users.get());
+    task.start(
+        Duration.ofSeconds(1),
+        () -> {
+          restoreAccounts();
+          mergePeerHistories();
+        });
   }
 
   /** Records the accounts that a reload of the users has removed or added. */
   public synchronized void applyUsers() {
-    setHistory(history.applyUsers(users.get(), Instant.now(), false));
+    UserDirectory directory = users.get();
+    Instant now = Instant.now();
+    Map<String, String> nextVerifiers = collectVerifiers(directory);
+    verifiersByName.forEach(
+        (name, verifier) -> {
+          if (!nextVerifiers.containsKey(name)) {
+            removedAccounts.put(
+                name, new RemovedAccount(verifier, now, history.removals().get(name)));
+          }
+        });
+    verifiersByName = nextVerifiers;
+    setHistory(history.applyUsers(directory, now));
+  }
+
+  /** Returns the password verifier of each hand-written account. */
+  private static Map<String, String> collectVerifiers(UserDirectory directory) {
+    Map<String, String> verifiers = new HashMap<>();
+    for (User user : directory.getUsers()) {
+      if (user.createdAt() == null && user.verifier() instanceof ScramVerifier verifier) {
+        verifiers.put(user.name(), verifier.format());
+      }
+    }
+    return verifiers;
+  }
+
+  /**
+   * Reverts the removal of each account that has returned with its verifier, if a peer has accepted
+   * that name all the time: the account then never ended in the cluster.
+   */
+  private void restoreAccounts() {
+    removedAccounts.forEach(
+        (name, account) -> {
+          if (findVerifier(name) instanceof String verifier
+              && removedAccounts.remove(name, account)
+              && verifier.equals(account.verifier())
+              && !continuityCall
+                  .gatherRows(new ContinuityRequest(name, account.removedAt()), LOGGER::debug)
+                  .isEmpty()) {
+            revertRemoval(name, account);
+          }
+        });
+  }
+
+  private synchronized @Nullable String findVerifier(String name) {
+    return verifiersByName.get(name);
+  }
+
+  private synchronized void revertRemoval(String name, RemovedAccount account) {
+    setHistory(history.revertRemoval(name, account.removedAt(), account.earlierRemoval()));
   }
 
   /** Returns a number that changes with the results of {@link #resolveOwner}. */
@@ -81,14 +166,37 @@ public final class AccountRegistry implements AutoCloseable {
 
   /** Returns the created view {@code view} with its owner's account instead of a plain name. */
   public View resolveOwner(View view) {
+    return replaceOwner(view, history.resolveOwner(getOwner(view), getCreationTime(view)));
+  }
+
+  /**
+   * Returns the form in which {@code view} is stored. Its owner is a plain name while a member
+   * knows no other owners, provided that {@link #resolveOwner} restores the account.
+   */
+  public View convertForStorage(View view) {
+    View plainView = replaceOwner(view, AccountId.getUserName(getOwner(view)));
+    return cluster.getWriteFormat() < PEER_CALL_FORMAT && resolveOwner(plainView).equals(view)
+        ? plainView
+        : view;
+  }
+
+  private static String getOwner(View view) {
+    return Objects.requireNonNull(view.creation()).owner();
+  }
+
+  private static Instant getCreationTime(View view) {
+    return Instant.EPOCH.plus(
+        Objects.requireNonNull(view.creation()).timeMicros(), ChronoUnit.MICROS);
+  }
+
+  private static View replaceOwner(View view, String owner) {
     View.Creation creation = Objects.requireNonNull(view.creation());
-    Instant creationTime = Instant.EPOCH.plus(creation.timeMicros(), ChronoUnit.MICROS);
     return new View(
         view.schema(),
         view.name(),
         view.definition(),
         new View.Creation(
-            history.resolveOwner(creation.owner(), creationTime),
+            owner,
             creation.columnNames(),
             creation.searchPath(),
             creation.dependencies(),
@@ -127,7 +235,7 @@ public final class AccountRegistry implements AutoCloseable {
   }
 
   private synchronized void mergeHistory(NameHistory peerHistory) {
-    setHistory(history.mergeHistory(peerHistory, startTime));
+    setHistory(history.mergeHistory(peerHistory, startTime, users.get().hasLdap()));
   }
 
   private synchronized void setHistory(NameHistory next) {

@@ -60,11 +60,10 @@ record NameHistory(
   record Period(Instant start, Instant end) {}
 
   /**
-   * Returns the history after a load of {@code users} at {@code now}.
-   *
-   * @param isStart whether the file may have changed long before {@code now}
+   * Returns the history after a load of {@code users} at {@code now}. An account's {@code
+   * created_at} does not date a change, since the entry may have had another name, or been unused.
    */
-  NameHistory applyUsers(UserDirectory users, Instant now, boolean isStart) {
+  NameHistory applyUsers(UserDirectory users, Instant now) {
     if (!users.isPasswordRequired()) {
       return new NameHistory(accountIds, removals, null);
     }
@@ -77,19 +76,16 @@ record NameHistory(
       }
     }
     for (User user : users.getUsers()) {
-      Instant changeTime = isStart ? Objects.requireNonNullElse(user.createdAt(), now) : now;
       String previousId = accountIds.get(user.name());
       if (previousId == null) {
         if (removals.get(user.name()) instanceof Removal removal) {
-          nextRemovals.put(user.name(), removal.recordReuse(changeTime, users.hasLdap()));
+          nextRemovals.put(user.name(), removal.recordReuse(now, users.hasLdap()));
         } else if (!accountIds.isEmpty() && users.hasLdap()) {
           // The name may have been an LDAP user's, whose views stay with it.
-          nextRemovals.put(
-              user.name(), new Removal(Instant.EPOCH, null).recordReuse(changeTime, true));
+          nextRemovals.put(user.name(), new Removal(Instant.EPOCH, null).recordReuse(now, true));
         }
       } else if (!previousId.equals(user.getAccountId()) && !isRestored(user)) {
-        nextRemovals.put(
-            user.name(), new Removal(changeTime, changeTime, listLdapPeriods(user.name())));
+        nextRemovals.put(user.name(), new Removal(now, now, listLdapPeriods(user.name())));
       }
     }
     return new NameHistory(
@@ -112,11 +108,12 @@ record NameHistory(
    * Adds what {@code peer} saw before {@code startTime}, which this planner may have missed. A name
    * that is only missing from the peer's file is no reuse.
    */
-  NameHistory mergeHistory(NameHistory peer, Instant startTime) {
+  NameHistory mergeHistory(NameHistory peer, Instant startTime, boolean hasLdap) {
     Map<String, Removal> nextRemovals = new HashMap<>(removals);
     peer.removals.forEach(
         (name, removal) -> {
-          if (isEarlierRecord(name, peer, removal, startTime)) {
+          if (isEarlierRecord(name, peer, removal, startTime)
+              || isMissedRemoval(name, removal, hasLdap)) {
             nextRemovals.put(name, removal);
           } else if (removal.reusedAt() != null && removal.removedAt().isBefore(startTime)) {
             nextRemovals.merge(
@@ -135,6 +132,21 @@ record NameHistory(
   }
 
   /**
+   * Tests whether {@code other} ends an account that this planner never saw, of a name that its own
+   * file lacks too. A later time alone can also be the peer's start, which must not end the
+   * ownership of an LDAP user.
+   */
+  private boolean isMissedRemoval(String name, Removal other, boolean hasLdap) {
+    if (accountIds.containsKey(name) || other.reusedAt() != null) {
+      return false;
+    }
+    return !(removals.get(name) instanceof Removal own)
+        || (hasLdap
+            ? other.ldapPeriods().stream().anyMatch(period -> period.end().isAfter(own.removedAt()))
+            : other.removedAt().isAfter(own.removedAt()));
+  }
+
+  /**
    * Tests whether {@code other}, of {@code peer}, has the earlier time of a change of {@code name}
    * that this planner found only at {@code startTime}.
    */
@@ -150,8 +162,25 @@ record NameHistory(
     }
     return startTime.equals(own.reusedAt())
         && other.reusedAt() instanceof Instant reusedAt
-        && reusedAt.isAfter(own.removedAt())
+        && (reusedAt.isAfter(own.removedAt()) || own.removedAt().equals(startTime))
         && reusedAt.isBefore(startTime);
+  }
+
+  /**
+   * Tests whether {@code name} is a hand-written account that has not changed since {@code time}.
+   */
+  boolean hasAccountSince(String name, Instant time) {
+    return name.equals(accountIds.get(name))
+        && (!(removals.get(name) instanceof Removal removal)
+            || (removal.reusedAt() instanceof Instant reusedAt && reusedAt.isBefore(time)));
+  }
+
+  /** Replaces the removal of {@code name} at {@code removedAt}, unless a later one has followed. */
+  NameHistory revertRemoval(String name, Instant removedAt, @Nullable Removal earlierRemoval) {
+    Map<String, Removal> nextRemovals = new HashMap<>(removals);
+    nextRemovals.computeIfPresent(
+        name, (_, removal) -> removal.removedAt().equals(removedAt) ? earlierRemoval : removal);
+    return new NameHistory(accountIds, nextRemovals, unauthenticatedUntil);
   }
 
   /** Returns the account that owns a view which stores {@code owner} and {@code creationTime}. */

@@ -11,6 +11,7 @@ import dev.shunter.core.error.SqlState;
 import dev.shunter.server.FileThread;
 import dev.shunter.server.configuration.ConfigurationException;
 import dev.shunter.server.session.StatementOutcome;
+import java.io.FileNotFoundException;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -152,21 +153,22 @@ public final class AuditLog implements AutoCloseable {
     }
   }
 
-  /** Creates the file if it is missing. */
+  /** Creates the file if it is missing. Another program can rename it again at once. */
   private BasicFileAttributes readAttributes() throws IOException {
-    try {
-      return Files.readAttributes(file, BasicFileAttributes.class);
-    } catch (NoSuchFileException _) {
-      Files.createDirectories(requireNonNull(file.getParent()));
-      new FileOutputStream(file.toFile(), true).close();
-      return Files.readAttributes(file, BasicFileAttributes.class);
+    while (true) {
+      try {
+        return Files.readAttributes(file, BasicFileAttributes.class);
+      } catch (NoSuchFileException _) {
+        Files.createDirectories(requireNonNull(file.getParent()));
+        new FileOutputStream(file.toFile(), true).close();
+      }
     }
   }
 
   private FileOutputStream openFile() throws IOException {
     closeFile();
     BasicFileAttributes attributes = readAttributes();
-    boolean hasTruncatedLine = endsWithinLine(attributes.size());
+    boolean hasTruncatedLine = endsWithinLine();
     FileOutputStream opened = new FileOutputStream(file.toFile(), true);
     if (!tryLock(opened)) {
       opened.close();
@@ -182,13 +184,17 @@ public final class AuditLog implements AutoCloseable {
   }
 
   /** Must precede the lock, which closing any descriptor of the file releases. */
-  private boolean endsWithinLine(long length) throws IOException {
-    if (length == 0 || !Files.isReadable(file)) {
+  private boolean endsWithinLine() throws IOException {
+    if (file.toFile().length() == 0) {
       return false;
     }
     try (RandomAccessFile input = new RandomAccessFile(file.toFile(), "r")) {
-      input.seek(length - 1);
-      return input.read() != '\n';
+      input.seek(Math.max(0, input.length() - 1));
+      int lastByte = input.read();
+      return lastByte >= 0 && lastByte != '\n';
+    } catch (FileNotFoundException _) {
+      // The file is write-only, or was renamed.
+      return false;
     }
   }
 

@@ -11,6 +11,7 @@ import com.unboundid.ldap.sdk.SearchResultEntry;
 import com.unboundid.ldap.sdk.SearchScope;
 import dev.shunter.server.configuration.LdapConfiguration;
 import dev.shunter.server.security.LdapUsers.Membership;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -53,11 +54,9 @@ final class LdapSearch {
   }
 
   Membership searchMembership(@Nullable String userDn) throws LDAPException {
-    if (userDn == null) {
-      return LdapUsers.NO_GROUP;
-    }
-    return new Membership(
-        searchGroups(userDn).stream().map(DN::toNormalizedString).sorted().toList());
+    Instant readAt = Instant.now();
+    Set<DN> groups = userDn == null ? Set.of() : searchGroups(userDn);
+    return new Membership(groups.stream().map(DN::toNormalizedString).sorted().toList(), readAt);
   }
 
   /** Takes one search, or one per configured group if that exceeds a limit of the server. */

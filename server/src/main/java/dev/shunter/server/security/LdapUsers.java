@@ -6,6 +6,7 @@ import com.unboundid.ldap.sdk.LDAPException;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
 import dev.shunter.server.configuration.LdapConfiguration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -19,10 +20,23 @@ import org.slf4j.LoggerFactory;
 public final class LdapUsers {
   private static final Logger LOGGER = LoggerFactory.getLogger(LdapUsers.class);
 
-  /** The normalized distinguished names of a user's groups. */
-  public record Membership(List<String> groups) {
+  /**
+   * @param groups the normalized distinguished names of a user's groups
+   * @param readAt when the server was asked for them; null in a record that does not say
+   */
+  public record Membership(List<String> groups, @Nullable Instant readAt) {
     public Membership {
       Objects.requireNonNull(groups, "the property \"groups\" is missing");
+    }
+
+    /** Returns the later record, or the common groups if the two records have no order. */
+    public Membership mergeWith(Membership other) {
+      if (readAt != null && other.readAt != null && !readAt.equals(other.readAt)) {
+        return readAt.isAfter(other.readAt) ? this : other;
+      }
+      return new Membership(
+          groups.stream().filter(other.groups::contains).toList(),
+          other.readAt == null ? null : readAt);
     }
 
     private boolean hasGroup(@Nullable String groupDn) {
@@ -38,8 +52,7 @@ public final class LdapUsers {
   /** What a user's groups give under the current settings. */
   record Rights(boolean isAdministrator, List<String> roles) {}
 
-  /** A known revocation, which differs from a user who was never looked up. */
-  static final Membership NO_GROUP = new Membership(List.of());
+  private static final Membership NO_GROUP = new Membership(List.of(), null);
 
   private volatile LdapSettings settings;
   private volatile Function<String, @Nullable Membership> peerSearch = _ -> null;
@@ -74,13 +87,13 @@ public final class LdapUsers {
     return memberships.getOrDefault(userName, storedMemberships.get(userName));
   }
 
-  /** Removes from the stored memberships the groups that a peer knows to be revoked. */
-  public void restrictStoredMemberships() {
+  /** Replaces each stored membership with the latest that any planner knows. */
+  public void updateStoredMemberships() {
     for (String userName : storedMemberships.keySet()) {
-      if (peerSearch.apply(userName) instanceof Membership common) {
-        storedMemberships.replace(userName, common);
+      if (peerSearch.apply(userName) instanceof Membership latest) {
+        storedMemberships.replace(userName, latest);
         memberships.computeIfPresent(
-            userName, (_, current) -> storedMemberships.containsKey(userName) ? common : current);
+            userName, (_, current) -> storedMemberships.containsKey(userName) ? latest : current);
       }
     }
   }

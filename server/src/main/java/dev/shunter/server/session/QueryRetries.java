@@ -130,7 +130,8 @@ final class QueryRetries implements RequestSource {
     } else if (findVariant(error) instanceof PreparedQuery found) {
       variant = found;
     } else {
-      throw handle.redactError(error);
+      // An error in the binding of constants and parameters precedes the first row.
+      throw isBound ? handle.redactError(error) : error;
     }
   }
 

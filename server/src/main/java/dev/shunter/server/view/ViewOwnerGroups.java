@@ -30,8 +30,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Loads the LDAP groups of all view owners in advance, and stores them, so that their views work
- * during an LDAP outage, also after a restart. Until the server answers, a planner uses the groups
- * that its own and its peers' records have in common.
+ * during an LDAP outage, also after a restart. Until the server answers, a planner uses the latest
+ * of its own and its peers' records.
  */
 public final class ViewOwnerGroups implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(ViewOwnerGroups.class);
@@ -73,7 +73,7 @@ public final class ViewOwnerGroups implements AutoCloseable {
     ldapUsers.setPeerSearch(
         name ->
             call.gatherRows(name, LOGGER::warn).stream()
-                .reduce(ViewOwnerGroups::intersectMemberships)
+                .reduce(Membership::mergeWith)
                 .orElse(null));
     this.createdViews = createdViews;
     try {
@@ -89,14 +89,10 @@ public final class ViewOwnerGroups implements AutoCloseable {
     task.start(Duration.ofSeconds(1), this::updateGroups);
   }
 
-  private static Membership intersectMemberships(Membership first, Membership second) {
-    return new Membership(first.groups().stream().filter(second.groups()::contains).toList());
-  }
-
   private void updateGroups() {
     Set<String> peers = reachablePeers.get();
     if (!queriedPeers.containsAll(peers)) {
-      ldapUsers.restrictStoredMemberships();
+      ldapUsers.updateStoredMemberships();
     }
     queriedPeers = peers;
     storeGroups();

@@ -79,7 +79,7 @@ public final class ViewStore {
         (name, view) ->
             encoded.put(
                 Quoting.quoteIdentifier(name.schema()) + "." + Quoting.quoteIdentifier(name.name()),
-                view.map(Json::encodeValue).orElse(new byte[0])));
+                view.map(accounts::convertForStorage).map(Json::encodeValue).orElse(new byte[0])));
     try {
       Snapshot current;
       do {

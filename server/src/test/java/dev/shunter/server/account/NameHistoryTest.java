@@ -2,11 +2,14 @@ package dev.shunter.server.account;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.shunter.server.account.NameHistory.Period;
 import dev.shunter.server.account.NameHistory.Removal;
-import dev.shunter.testing.KnownBug;
 import java.time.Instant;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** ADM17, on a planner that was not running when the users file changed. */
 class NameHistoryTest {
@@ -22,7 +25,7 @@ class NameHistoryTest {
 
   @Test
   void adoptsAReuseThatPrecedesItsStart() {
-    NameHistory merged = OWN_HISTORY.mergeHistory(PEER_HISTORY, Instant.ofEpochSecond(50));
+    NameHistory merged = OWN_HISTORY.mergeHistory(PEER_HISTORY, Instant.ofEpochSecond(50), false);
     assertThat(merged.resolveOwner("ana", Instant.ofEpochSecond(10))).isNotEqualTo("ana");
     assertThat(merged.resolveOwner("ana", Instant.ofEpochSecond(40))).isEqualTo("ana");
     assertThat(merged.precedesReuse("ana", Instant.ofEpochSecond(25))).isTrue();
@@ -31,7 +34,7 @@ class NameHistoryTest {
 
   @Test
   void ignoresARemovalThatItsOwnFileNeverHad() {
-    assertThat(OWN_HISTORY.mergeHistory(PEER_HISTORY, Instant.ofEpochSecond(5)))
+    assertThat(OWN_HISTORY.mergeHistory(PEER_HISTORY, Instant.ofEpochSecond(5), false))
         .isEqualTo(OWN_HISTORY);
   }
 
@@ -44,18 +47,42 @@ class NameHistoryTest {
             Map.of("ana", "ana"),
             Map.of("ana", new Removal(Instant.ofEpochSecond(21), startTime)),
             Instant.EPOCH);
-    NameHistory merged = own.mergeHistory(PEER_HISTORY, startTime);
+    NameHistory merged = own.mergeHistory(PEER_HISTORY, startTime, false);
     assertThat(merged.precedesReuse("ana", Instant.ofEpochSecond(40))).isFalse();
     assertThat(merged.precedesReuse("ana", Instant.ofEpochSecond(25))).isTrue();
   }
 
-  /** ADM51. The file of the first peer lacked the name for a moment, and the second's never did. */
+  /** ADM53. The planner found both the removal and the reuse only at its start. */
   @Test
-  @KnownBug(id = "ADM51", symptom = "but was: .ana:1970")
-  void keepsTheViewsOfANameThatOnlyOnePeerRemoved() {
+  void adoptsTheEarlierTimeOfAReplacement() {
     Instant startTime = Instant.ofEpochSecond(50);
     NameHistory merged =
-        OWN_HISTORY.mergeHistory(PEER_HISTORY, startTime).mergeHistory(OWN_HISTORY, startTime);
-    assertThat(merged.resolveOwner("ana", Instant.ofEpochSecond(10))).isEqualTo("ana");
+        createHistory(Map.of("ana", new Removal(startTime, startTime)))
+            .mergeHistory(PEER_HISTORY, startTime, false);
+    assertThat(merged.precedesReuse("ana", Instant.ofEpochSecond(40))).isFalse();
+    assertThat(merged.precedesReuse("ana", Instant.ofEpochSecond(25))).isTrue();
+  }
+
+  /** ADM52. The planner has a new disk, or was down during a reuse and the second removal. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void adoptsTheRemovalOfANameThatItsOwnFileLacks(boolean hasLdap) {
+    Instant firstRemoval = Instant.ofEpochSecond(2);
+    List<Period> periods =
+        hasLdap ? List.of(new Period(firstRemoval, Instant.ofEpochSecond(5))) : List.of();
+    NameHistory peer =
+        createHistory(Map.of("bob", new Removal(Instant.ofEpochSecond(20), null, periods)));
+    for (NameHistory own :
+        List.of(
+            createHistory(Map.of()),
+            createHistory(Map.of("bob", new Removal(firstRemoval, null))))) {
+      NameHistory merged = own.mergeHistory(peer, Instant.ofEpochSecond(50), hasLdap);
+      assertThat(merged.resolveOwner("bob", Instant.ofEpochSecond(10))).isNotEqualTo("bob");
+      assertThat(merged.precedesReuse("bob", Instant.ofEpochSecond(10))).isTrue();
+    }
+  }
+
+  private static NameHistory createHistory(Map<String, Removal> removals) {
+    return new NameHistory(Map.of("ana", "ana"), removals, Instant.EPOCH);
   }
 }

@@ -11,6 +11,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.shunter.server.MemoryBackend;
 import dev.shunter.server.TestNode;
+import dev.shunter.server.session.StatementOutcome;
 import java.io.BufferedReader;
 import java.io.FileInputStream;
 import java.io.InputStreamReader;
@@ -25,6 +26,8 @@ import java.sql.Types;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -64,6 +67,35 @@ class AuditLogTest {
     Files.writeString(file, "");
     runSql(connection, "SELECT 'third'");
     assertThat(file).content().startsWith("{").contains("third");
+  }
+
+  /** SES1. */
+  @Test
+  void writesEveryLineWhileTheFileIsRenamed() throws Exception {
+    Path logDirectory = Files.createDirectory(directory.resolve("renamed"));
+    Path renamedFile = logDirectory.resolve("audit.log");
+    int lineCount = 3000;
+    var outcome =
+        new StatementOutcome("ana", "", 1, "SELECT 1", null, true, true, 0, 1, null, null);
+    try (AuditLog log = new AuditLog(renamedFile, "first")) {
+      var writer =
+          CompletableFuture.runAsync(
+              () -> IntStream.range(0, lineCount).forEach(_ -> log.recordOutcome(outcome)),
+              Thread::startVirtualThread);
+      for (int index = 0; !writer.isDone(); ) {
+        if (renamedFile.toFile().renameTo(logDirectory.resolve("audit." + index).toFile())) {
+          index++;
+        }
+      }
+      writer.join();
+    }
+    List<String> lines = new ArrayList<>();
+    try (var files = Files.list(logDirectory)) {
+      for (Path part : files.toList()) {
+        lines.addAll(Files.readAllLines(part));
+      }
+    }
+    assertThat(lines).hasSize(lineCount);
   }
 
   /** ADM43. A write to a named pipe blocks until its reader takes the bytes. */

@@ -6,14 +6,13 @@ import static dev.shunter.server.TestNode.runSql;
 import static dev.shunter.server.TestNode.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.shunter.cluster.ClusterNode;
 import dev.shunter.core.catalog.View;
 import dev.shunter.pgwire.ScramVerifier;
 import dev.shunter.server.MemoryBackend;
+import dev.shunter.server.MixedCluster;
+import dev.shunter.server.TestCluster;
 import dev.shunter.server.TestNode;
-import dev.shunter.server.configuration.ConfigurationLoader;
 import dev.shunter.server.peer.Json;
-import dev.shunter.server.query.ModelAdapter;
 import dev.shunter.testing.KnownBug;
 import java.io.StringWriter;
 import java.nio.file.Files;
@@ -25,6 +24,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.postgresql.PGConnection;
 
 /** Two accounts that have the same name, one after the other. */
@@ -89,26 +90,63 @@ class AccountIdentityTest {
     assertThat(runSql(administrator, "TABLE team.sums")).hasSize(10);
   }
 
-  /** A planner of 98c91eca refuses a view unless the stored owner is a name in the users file. */
+  /** USER27. A planner of 98c91eca refuses a view whose stored owner is not a plain name. */
   @Test
-  @KnownBug(id = "USER27", symptom = "the stored owners.*\"max:")
   void storesAnOwnerThatAnEarlierReleaseFinds() throws Exception {
-    try (Connection session = node.connect("max")) {
-      runSql(session, "CREATE VIEW team.sums AS TABLE sales.orders");
-    }
-    stopNode();
-    var loader =
-        new ConfigurationLoader(directory.resolve("shunter.yaml"), List.of(new MemoryBackend()));
-    try (var cluster =
-        ClusterNode.start(
-            ConfigurationLoader.createClusterOptions(loader.loadConfiguration()),
-            new ModelAdapter())) {
+    String users = Files.readString(directory.resolve("users.yaml"));
+    try (MixedCluster cluster = new MixedCluster(directory);
+        Connection reloader = cluster.current.connect("admin")) {
+      cluster.current.writeUsers(users);
+      runSql(reloader, "SELECT pg_reload_conf()");
+      try (Connection session = cluster.current.connect("max")) {
+        runSql(session, "CREATE VIEW team.sums AS TABLE sales.orders");
+        runSql(session, "CREATE OR REPLACE VIEW team.sums AS TABLE sales.orders");
+        assertThat(runSql(session, "TABLE team.sums")).hasSize(10);
+      }
       waitUntil(
-          () -> assertThat(cluster.getDefinitionStore().getDefinitions().values()).hasSize(1));
-      assertThat(cluster.getDefinitionStore().getDefinitions().values().values())
-          .extracting(value -> Json.decodeValue(value, View.class).creation().owner())
-          .as("the stored owners")
-          .containsExactly("max");
+          () ->
+              assertThat(cluster.earlier.getDefinitionStore().getDefinitions().values().values())
+                  .extracting(value -> Json.decodeValue(value, View.class).creation().owner())
+                  .containsExactly("max"));
+    }
+  }
+
+  /** ADM51. Only the first planner loads a file without the name. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void keepsTheViewsOfANameThatOnlyOnePlannerRemoved(boolean hasSameVerifier) throws Exception {
+    String entry = "  eve: {password: \"%s\", administrator: true}\n";
+    String users =
+        TestNode.BASE_USERS + entry.formatted(ScramVerifier.createFromPassword(PASSWORD).format());
+    List<TestNode> nodes =
+        TestCluster.startNodes(directory, TestNode.BASE_CONFIGURATION, "first", "second");
+    try (TestNode first = nodes.getFirst();
+        TestNode second = nodes.getLast();
+        Connection session = first.connect("admin");
+        Connection peerSession = second.connect("admin")) {
+      first.writeUsers(users);
+      second.writeUsers(users);
+      runSql(session, "SELECT pg_reload_conf()");
+      runSql(peerSession, "SELECT pg_reload_conf()");
+      try (Connection owner = first.connect("eve")) {
+        runSql(owner, "CREATE VIEW team.sums AS TABLE sales.orders");
+      }
+      first.writeUsers(TestNode.BASE_USERS);
+      runSql(session, "SELECT pg_reload_conf()");
+      assertThat(catchState(session, "TABLE team.sums")).isEqualTo("42501");
+      first.writeUsers(
+          hasSameVerifier
+              ? users
+              : TestNode.BASE_USERS
+                  + entry.formatted(ScramVerifier.createFromPassword(PASSWORD).format()));
+      runSql(session, "SELECT pg_reload_conf()");
+      if (hasSameVerifier) {
+        waitUntil(() -> assertThat(catchState(session, "TABLE team.sums")).isNull());
+      } else {
+        // The peers are asked once per second.
+        Thread.sleep(1500);
+        assertThat(catchState(session, "TABLE team.sums")).isEqualTo("42501");
+      }
     }
   }
 
@@ -137,6 +175,28 @@ class AccountIdentityTest {
       assertThat(catchState(administrator, "TABLE team.sums")).isEqualTo("42501");
       runSql(administrator, "CREATE OR REPLACE VIEW team.sums AS TABLE sales.orders");
       assertThat(runSql(administrator, "TABLE team.sums")).hasSize(10);
+      assertThat(catchState(session, "DROP VIEW team.sums")).isEqualTo("42501");
+    }
+  }
+
+  /** ADM53. The account {@code max} is older than the view of the name that it takes over. */
+  @Test
+  void givesAnAccountThatIsRenamedAtARestartNoViews() throws Exception {
+    Path usersFile = directory.resolve("users.yaml");
+    applyCommands("user alter ana --grant team:create");
+    try (Connection session = node.connect("ana")) {
+      runSql(session, "CREATE VIEW team.sums AS SELECT 1");
+    }
+    stopNode();
+    assertThat(
+            UserCommandTest.runCommand(usersFile, new StringWriter(), "", "user", "remove", "ana"))
+        .isZero();
+    Files.writeString(
+        directory.resolve("renamed.yaml"), Files.readString(usersFile).replace("max:", "ana:"));
+    String configuration = TestNode.BASE_CONFIGURATION.replace("users.yaml", "renamed.yaml");
+    node = new TestNode(directory, configuration, new MemoryBackend());
+    administrator = node.connect("admin");
+    try (Connection session = node.connect("ana")) {
       assertThat(catchState(session, "DROP VIEW team.sums")).isEqualTo("42501");
     }
   }

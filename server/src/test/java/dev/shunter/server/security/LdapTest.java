@@ -20,7 +20,6 @@ import dev.shunter.server.TestCluster;
 import dev.shunter.server.TestNode;
 import dev.shunter.server.configuration.LdapConfiguration;
 import dev.shunter.server.configuration.ServerConfiguration;
-import dev.shunter.testing.KnownBug;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.URI;
@@ -398,8 +397,8 @@ class LdapTest {
     }
   }
 
+  /** ADM45. */
   @Test
-  @KnownBug(id = "ADM45", symptom = "view owner .root. no longer exists", isIntermittent = true)
   void keepsAViewOwnersNewGroupWhenAnOutdatedPlannerStartsDuringAnOutage() throws Exception {
     String configuration =
         Files.readString(directory.resolve("shunter.yaml")).replace("ldap.crt", "../ldap.crt");
@@ -425,6 +424,9 @@ class LdapTest {
       String thirdConfiguration = Files.readString(thirdDirectory.resolve("shunter.yaml"));
       try (TestNode third = new TestNode(thirdDirectory, thirdConfiguration, new MemoryBackend());
           Connection reader = third.connect("ana")) {
+        assertThat(runSql(reader, "TABLE reports.copy")).hasSize(10);
+        // The planner compares its record with the peers' again within a second of its start.
+        Thread.sleep(1500);
         assertThat(runSql(reader, "TABLE reports.copy")).hasSize(10);
       }
     }

@@ -24,7 +24,16 @@ import java.util.Set;
 /** Tests whether a view can fail on a row that it hides. */
 public final class HiddenRowErrors {
   private static final Set<String> INFALLIBLE_FUNCTIONS =
-      Set.of("count", "min", "max", "bool_and", "bool_or", "every", "row_number", "rank", "dense_rank");
+      Set.of(
+          "count",
+          "min",
+          "max",
+          "bool_and",
+          "bool_or",
+          "every",
+          "row_number",
+          "rank",
+          "dense_rank");
 
   private HiddenRowErrors() {}
 

@@ -1,6 +1,5 @@
 package dev.shunter.sql.rewrite;
 
-import dev.shunter.sql.algebra.HiddenRowErrors;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.catalog.TableColumn;
 import dev.shunter.core.expression.Column;
@@ -34,6 +33,7 @@ import dev.shunter.core.type.Type;
 import dev.shunter.core.type.Types;
 import dev.shunter.sql.algebra.ColumnMapper;
 import dev.shunter.sql.algebra.CommonTables;
+import dev.shunter.sql.algebra.HiddenRowErrors;
 import dev.shunter.sql.algebra.Nodes;
 import dev.shunter.sql.algebra.PlanCopier;
 import dev.shunter.sql.algebra.PlanExpressions;

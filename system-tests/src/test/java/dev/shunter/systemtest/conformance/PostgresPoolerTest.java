@@ -276,6 +276,37 @@ final class PostgresPoolerTest {
     }
   }
 
+  /** HIST30. Each statement sends rows that exceed the server's send buffer, and then waits. */
+  @Test
+  void reportsTheCancellationOfAStatementWithRowsAsAPreemption() throws Exception {
+    server.executeStatement(
+        "CREATE VIEW stalled AS SELECT repeat('x', 20000) || id AS line FROM generate_series(1, 9) id"
+            + " WHERE CASE WHEN id = 9 THEN pg_advisory_xact_lock_shared(30) IS NULL END IS NOT TRUE");
+    try (ConnectorHarness harness =
+        server.createHarness(Map.of("port", poolerPort)).discoverTables()) {
+      harness.getConnector().checkHealth();
+      List<FutureTask<?>> queries = new ArrayList<>();
+      server.executeStatement("BEGIN; SELECT pg_advisory_xact_lock(30)");
+      try {
+        for (int count = 0; count < POOL_SIZE; count++) {
+          queries.add(ConnectorConformance.startTask(() -> harness.readRows("TABLE stalled")));
+        }
+        waitUntil("all statements wait for the lock", TIMEOUT, () -> countLockWaits() == POOL_SIZE);
+        harness.getConnector().checkHealth();
+        waitUntil("a statement ends", TIMEOUT, () -> queries.stream().anyMatch(Future::isDone));
+      } finally {
+        server.executeStatement("COMMIT");
+      }
+      waitUntil("all statements end", TIMEOUT, () -> queries.stream().allMatch(Future::isDone));
+      assertThat(queries)
+          .filteredOn(query -> query.state() == Future.State.FAILED)
+          .extracting(Future::exceptionNow)
+          .singleElement()
+          .isInstanceOfSatisfying(
+              SnapshotChangedException.class, change -> assertThat(change.isPreemption()).isTrue());
+    }
+  }
+
   @Test
   @KnownBug(id = "HIST12", symptom = "Read timed out")
   void staysHealthyWhileAllServerConnectionsAreBusy() throws Exception {

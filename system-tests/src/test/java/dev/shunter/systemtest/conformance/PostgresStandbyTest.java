@@ -138,6 +138,23 @@ final class PostgresStandbyTest {
     }
   }
 
+  @Test
+  @KnownBug(id = "HIST11", symptom = "the balance without the successor")
+  void refusesAFormerPrimaryWhoseSuccessorIsDown() throws Exception {
+    servers.primary.stop();
+    executeOn(servers.standby, "SELECT pg_promote()");
+    executeOn(servers.standby, "UPDATE balances SET amount = 3");
+    servers.standby.stop();
+    servers.primary.start();
+    try (ConnectorHarness harness = createHarness(servers.primary, servers.standby)) {
+      assertThat(harness.readRows(BALANCE))
+          .as("the balance without the successor")
+          .doesNotContain("1");
+    } catch (BackendUnavailableException refusal) {
+      assertThat(refusal).hasMessageContaining("shop");
+    }
+  }
+
   /** HIST10. In a smart shutdown, the connection of the health checks keeps working. */
   @Test
   void failsOverFromAPrimaryThatRefusesNewConnections() throws Exception {

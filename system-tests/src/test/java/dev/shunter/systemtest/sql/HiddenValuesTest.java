@@ -13,6 +13,7 @@ import dev.shunter.sandbox.SandboxSecrets;
 import dev.shunter.sandbox.data.Sql;
 import dev.shunter.systemtest.support.Queries;
 import dev.shunter.systemtest.support.SharedFixtures;
+import dev.shunter.testing.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -20,6 +21,7 @@ import java.nio.file.StandardCopyOption;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -219,6 +221,41 @@ class HiddenValuesTest {
     }
   }
 
+  /** USER71. */
+  @Test
+  void quotesTheReadersOwnConstantInAnError() throws SQLException {
+    try (Connection viewer = connectViewer()) {
+      for (String value : List.of("'nope'::regclass", "current_setting('nope')")) {
+        assertThat(catchError(viewer, "SELECT " + value + " FROM reports.deals").getMessage())
+            .contains("nope");
+      }
+    }
+  }
+
+  /** A query's time follows the rows that it transfers. The view's condition runs in Shunter. */
+  @Test
+  @KnownBug(id = "KA41", symptom = "the transferred rows")
+  void transfersTheSameRowsWhetherOrNotAHiddenRowMatches() throws SQLException {
+    List<String> counts = new ArrayList<>();
+    try (Connection viewer = connectViewer();
+        Connection administrator = SharedFixtures.openConnection(sandbox, 0)) {
+      for (int bound : List.of(89, 90)) {
+        String alias = "above_" + bound;
+        String text =
+            "SELECT id AS %s FROM reports.whole WHERE salary > %d".formatted(alias, bound);
+        assertThat(Queries.readRows(viewer, text)).isEmpty();
+        counts.add(
+            Queries.readValue(
+                administrator,
+                "SELECT max(transferred_rows) FROM shunter.local_queries WHERE user_name = 'viewer'"
+                    + " AND NOT is_exploration AND text LIKE '%"
+                    + alias
+                    + "%'"));
+      }
+    }
+    assertThat(counts.getFirst()).as("the transferred rows").isEqualTo(counts.getLast());
+  }
+
   /** USER52. Each condition fails on the row 9 only. */
   @Test
   void failsOnAViewsConditionWhateverTheFilter() throws SQLException {
@@ -296,7 +333,9 @@ class HiddenValuesTest {
             columns + "sales.staff_view" + open,
             columns + "sales.ratios" + open + " AND ratio <> 7",
             columns + "reports.paid_staff" + open,
-            columns + "(SELECT *, rank() OVER (PARTITION BY id, salary) FROM sales.keyless) s" + open,
+            columns
+                + "(SELECT *, rank() OVER (PARTITION BY id, salary) FROM sales.keyless) s"
+                + open,
             columns + "sales.staff WHERE now() + salary * interval '5000 years' < now()",
             columns + "sales.staff WHERE salary::numeric * 2e131070 < 0",
             "SELECT id, salary, 0 AS grades FROM (SELECT id, salary, salary * 1.5e306::float8 AS x"

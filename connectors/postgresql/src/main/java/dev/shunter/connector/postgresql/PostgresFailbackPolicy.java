@@ -1,16 +1,15 @@
 package dev.shunter.connector.postgresql;
 
-import org.jspecify.annotations.Nullable;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Comparator;
-import java.util.Map;
 import dev.shunter.connector.sql.network.FailoverConnector;
-import dev.shunter.core.connector.BackendUnavailableException;
 import dev.shunter.core.connector.Connector;
 import dev.shunter.core.error.SqlException;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

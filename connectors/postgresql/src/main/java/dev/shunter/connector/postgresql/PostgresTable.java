@@ -1,6 +1,5 @@
 package dev.shunter.connector.postgresql;
 
-import dev.shunter.core.type.TypeKind;
 import dev.shunter.connector.sql.SqlTable;
 import dev.shunter.connector.sql.SqlText;
 import dev.shunter.core.catalog.ColumnCollation;
@@ -8,6 +7,7 @@ import dev.shunter.core.catalog.Table;
 import dev.shunter.core.plan.PlanNode;
 import dev.shunter.core.plan.Plans;
 import dev.shunter.core.type.Type;
+import dev.shunter.core.type.TypeKind;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

@@ -13,7 +13,8 @@ import dev.shunter.core.type.Type;
  * @param isStreaming whether a standby receives WAL, or a primary sends it
  * @param systemId equal on all physical copies of a server
  */
-record ReplicationState(boolean isStandby, long timeline, long walPosition, boolean isStreaming, long systemId) {
+record ReplicationState(
+    boolean isStandby, long timeline, long walPosition, boolean isStreaming, long systemId) {
   private static final WireStatement QUERY =
       WireStatement.createPrepared(
           """

@@ -283,6 +283,9 @@ public final class Attempt {
   }
 
   private void prepareSnapshotRetry(SnapshotChangedException change) {
+    if (change.isPreemption()) {
+      return;
+    }
     if (!change.isRetryable() || ++snapshotRetryCount > getSnapshotRetryLimit()) {
       throw change;
     }

@@ -217,7 +217,10 @@ public final class WireSession implements BackendSession {
   }
 
   private SqlException translateFailure(Member member, IOException exception) {
-    if (member.connection.isDropped() || member.connection.isPreemption(exception)) {
+    if (member.connection.isPreemption(exception)) {
+      return SnapshotChangedException.createPreemption(backend.getName());
+    }
+    if (member.connection.isDropped()) {
       return new SnapshotChangedException(backend.getName());
     }
     if (snapshotId != null

@@ -269,6 +269,11 @@ final class LateColumnReads {
 
   private PlanNode readCandidates(PlanNode visibleRows, Lookup lookup, Set<Column> nonNullColumns) {
     PlanNode input = PlanCopier.copyPlan(visibleRows, factory);
+    if (lookup.presence() instanceof Column presence) {
+      // The NULL keys of a padded row are those of no visible row.
+      Column copy = input.columns().get(visibleRows.columns().indexOf(presence));
+      input = Nodes.addFilter(input, List.of(new ColumnReference(copy)));
+    }
     List<Assignment> nullTests = new ArrayList<>();
     List<AggregateCall> calls = new ArrayList<>();
     List<Correlation> correlation = new ArrayList<>();

@@ -208,6 +208,20 @@ class HiddenValuesTest {
     }
   }
 
+  /** USER72. The padded row has a NULL key, as has the hidden row 7. */
+  @Test
+  void looksUpNoKeyOfAPaddedRow() throws SQLException {
+    TwoBackendFixture.runScript(
+        SharedFixtures.openConnection(sandbox, 0),
+        "CREATE VIEW reports.padded_posts AS SELECT id, grades FROM billing.teams t"
+            + " LEFT JOIN sales.posts p ON p.region = t.name");
+    try (Connection viewer = connectViewer()) {
+      assertThat(Queries.readRows(viewer, "SELECT grades FROM reports.padded_posts WHERE id = 7"))
+          .isEmpty();
+      assertThat(Queries.readRows(viewer, "TABLE reports.padded_posts")).hasSize(4);
+    }
+  }
+
   /** USER71. */
   @Test
   void namesTheCauseOfARefusedOperationOnAnOpaqueType() throws SQLException {
@@ -331,6 +345,9 @@ class HiddenValuesTest {
             columns + "(TABLE sales.staff UNION ALL TABLE sales.keyless) s" + open,
             "WITH s AS MATERIALIZED (TABLE sales.staff) " + columns + "s" + open,
             columns + "sales.staff_view" + open,
+            // USER73.
+            columns + "(SELECT DISTINCT * FROM sales.staff) s" + open,
+            columns + "sales.keyless s JOIN billing.teams t ON s.team = t.team::float8 AND is_open",
             columns + "sales.ratios" + open + " AND ratio <> 7",
             columns + "reports.paid_staff" + open,
             columns

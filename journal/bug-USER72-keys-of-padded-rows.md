@@ -1,0 +1,12 @@
+# USER72, USER73: further views whose second run decoded hidden rows
+
+**Found by.** Independent testing of the fix of [USER22](bug-USER22-error-in-hidden-row.md).
+
+**Symptom.** A query failed exactly if it matched a hidden row with an undecodable value: below an outer join, if that row's key was NULL (USER72),
+and below `DISTINCT`, `GROUP BY` or an inexact join key (USER73).
+
+**Cause.** The look-up of a table without a primary key also searched for the NULL keys of padded rows. Below the other operators, no read is deferred.
+
+**Fix.** The look-up omits padded rows. A view whose reads cannot be deferred admits no filter, as USER22 describes, with the same cost.
+
+**Test.** `HiddenValuesTest.looksUpNoKeyOfAPaddedRow` and `revealsNoHiddenRowThroughAnErrorThatNoSecondRunAvoids`.

@@ -10,7 +10,7 @@ import java.util.concurrent.atomic.AtomicInteger;
  * whether the node is recovering, so that a backlog is likely to drain by itself. Thread-safe.
  */
 public final class ClientLoad {
-  /** The queries that end a recovery; a JVM optimizes after as many calls. */
+  /** The queries without a backlog that end a recovery; a JVM optimizes after as many calls. */
   private static final int RECOVERY_QUERY_COUNT = 5000;
 
   /** Bounds a recovery that cannot end, because the load also exceeds a warm site's capacity. */
@@ -87,6 +87,11 @@ public final class ClientLoad {
   /** Records that a backend may be cold, or that clients have a backlog from an outage. */
   public void startRecovery() {
     remainingRecoveryCount.set(RECOVERY_QUERY_COUNT);
+  }
+
+  /** Records a backlog, which shows that a recovery in progress is not complete. */
+  void extendRecovery() {
+    remainingRecoveryCount.updateAndGet(count -> count > 0 ? RECOVERY_QUERY_COUNT : count);
   }
 
   boolean isRecovering() {

@@ -32,6 +32,9 @@ final class OverloadDetector {
     peakQueueLength = Math.max(peakQueueLength, queueLength);
     boolean isDraining = 2 * queueLength < peakQueueLength;
     hasBacklog = longestWaitNanos > BACKLOG_WAIT_NANOS;
+    if (hasBacklog) {
+      clients.extendRecovery();
+    }
     if (hasBacklog
         && !isDraining
         && clients.hasPersisted(Duration.ofNanos(nowNanos - backlogStartNanos), PERSISTENCE)) {

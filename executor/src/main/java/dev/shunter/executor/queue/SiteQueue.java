@@ -1,5 +1,7 @@
 package dev.shunter.executor.queue;
 
+import java.util.HashSet;
+import java.util.Set;
 import dev.shunter.core.connector.BackendOverloadedException;
 import dev.shunter.core.error.SqlException;
 import java.time.Duration;
@@ -46,6 +48,9 @@ public final class SiteQueue {
   /** The short lane's slots that are running a statement, oldest first. */
   private final SequencedSet<Slot> runningSlots = new LinkedHashSet<>();
 
+  /** The long slots that count against the lease's {@link SlotLimits#longCount}. */
+  private final Set<Slot> leasedLongSlots = new HashSet<>();
+
   /** The flows that have had a short statement since the last outage, direct-mapped. */
   private final int[] warmFlows = new int[1024];
 
@@ -53,7 +58,6 @@ public final class SiteQueue {
   private int activeCount;
   private int heldCount;
   private int longCount;
-  private int beyondLeaseCount;
 
   /** Whether a statement has run for half the quantum, and no later one has completed. */
   private boolean isSilent;
@@ -115,7 +119,7 @@ public final class SiteQueue {
   }
 
   synchronized SlotDemand getLongDemand() {
-    return new SlotDemand(longCount - beyondLeaseCount, longCount + longLane.getWaitingCount());
+    return new SlotDemand(leasedLongSlots.size(), longCount + longLane.getWaitingCount());
   }
 
   /** Returns the slots that may be in use even if the lease falls to its minimum. */
@@ -251,9 +255,8 @@ public final class SiteQueue {
     slot.isSuspended = isSuspended;
     runningSlots.remove(slot);
     longCount += slot.isLong ? 0 : 1;
-    beyondLeaseCount += slot.isBeyondLease ? 0 : 1;
+    leasedLongSlots.remove(slot);
     slot.isLong = true;
-    slot.isBeyondLease = true;
     addWidth(slot, width);
     grantWaiters();
   }
@@ -314,7 +317,7 @@ public final class SiteQueue {
     runningSlots.remove(slot);
     addWidth(slot, -slot.width);
     longCount -= slot.isLong ? 1 : 0;
-    beyondLeaseCount -= slot.isBeyondLease ? 1 : 0;
+    leasedLongSlots.remove(slot);
     grantWaiters();
   }
 
@@ -353,8 +356,9 @@ public final class SiteQueue {
         boolean isLongSlotFree = hasLongCapacity(0) && longLane.getWaitingCount() == 0;
         if (slot.requeueAction == null || (!isBlocking && isLongSlotFree)) {
           slot.isLong = true;
-          slot.isBeyondLease = !isLongSlotFree;
-          beyondLeaseCount += slot.isBeyondLease ? 1 : 0;
+          if (isLongSlotFree) {
+            leasedLongSlots.add(slot);
+          }
           longCount++;
           longWidth += slot.width;
         } else {
@@ -381,8 +385,7 @@ public final class SiteQueue {
   private int getDesiredCount() {
     return activeCount
         + shortLane.getWaitingCount()
-        - longCount
-        + beyondLeaseCount
+        - leasedLongSlots.size()
         + 2 * Math.clamp(limits.longCount(), 0, longCount + longLane.getWaitingCount());
   }
 
@@ -431,12 +434,13 @@ public final class SiteQueue {
   private void grantWaiters(Lane lane) {
     while (lane.getWaitingCount() > 0 && lane.findNext(this::hasCapacity) instanceof Slot slot) {
       if (slot.grant.complete(true)) {
-        slot.isBeyondLease = slot.isLong && !hasLongCapacity(slot.flow.hasUserSlots() ? 1 : 0);
+        if (slot.isLong && hasLeasedSlotFor(slot)) {
+          leasedLongSlots.add(slot);
+        }
         lane.recordGrant(slot, clock.getAsLong());
         addWidth(slot, 1);
         if (slot.isLong) {
           slot.startNanos = clock.getAsLong();
-          beyondLeaseCount += slot.isBeyondLease ? 1 : 0;
           longCount++;
         } else if (!slot.request.isHeld()) {
           startRunning(slot);
@@ -479,8 +483,20 @@ public final class SiteQueue {
     if (slot.flow.hasAllowance() && longWidth < getLongCapacity()) {
       return hasSlot;
     }
-    // The last long slot is left for a user who has none.
-    return hasSlot && hasLongCapacity(slot.flow.hasUserSlots() ? 1 : 0);
+    return hasSlot && hasLeasedSlotFor(slot);
+  }
+
+  /**
+   * The last long slot is left for a user who has none. A client's slots beyond the lease do not
+   * count, since a steady series of them would keep its other statements waiting forever.
+   */
+  private boolean hasLeasedSlotFor(Slot slot) {
+    boolean hasUserSlot =
+        slot.request.isHedge()
+            ? slot.flow.hasUserSlots()
+            : leasedLongSlots.stream()
+                .anyMatch(leased -> leased.request.user().equals(slot.request.user()));
+    return hasLongCapacity(hasUserSlot ? 1 : 0);
   }
 
   /**
@@ -496,7 +512,7 @@ public final class SiteQueue {
   }
 
   private boolean hasLongCapacity(int reserve) {
-    return longCount - beyondLeaseCount + reserve < limits.longCount()
+    return leasedLongSlots.size() + reserve < limits.longCount()
         && longWidth < getLongCapacity();
   }
 

@@ -10,7 +10,6 @@ public final class Slot {
   final CompletableFuture<Boolean> grant;
   final Lane.Group flow;
   boolean isLong;
-  boolean isBeyondLease;
   boolean isSuspended;
   boolean isFirstRun;
   boolean hasProvedShort;

@@ -47,6 +47,10 @@ final class SimulatedSite {
     queue.setClientLoad(clients);
   }
 
+  void setLimits(SlotLimits limits) {
+    queue.setLimits(limits);
+  }
+
   /** Sends all later queries through one pool of {@code user}. */
   void openPool(String user, int connectionCount) {
     idleConnectionCount = connectionCount;

@@ -64,6 +64,20 @@ class SiteQueueTest {
     assertThat(site.getP99Millis(query -> query.arrivalMillis > 20_000)).isLessThan(100);
   }
 
+  /** HIST31: the site serves many queries before it is fast enough to drain its backlog. */
+  @ParameterizedTest
+  @ValueSource(ints = {300, 5000})
+  void recoveryLastsUntilItsBacklogHasDrained(int connectionCount) {
+    site.openPool("pool", connectionCount);
+    site.clients.startRecovery();
+    site.speed = 0.4;
+    runLookups(25, 0.5);
+    site.speed = 1;
+    runLookups(30, 0.5);
+    assertThat(site.queries).noneMatch(query -> query.isRefused);
+    assertThat(site.clients.isRecovering()).isFalse();
+  }
+
   @Test
   void backlogOfAPauseDrainsWithoutARefusal() {
     site.openPool("pool", 300);
@@ -277,6 +291,34 @@ class SiteQueueTest {
         .isNotNull();
     queue.release(first);
     assertThat(queue.tryAcquire(report)).isNotNull();
+  }
+
+  /** HIST31: a suspended slot is beyond the lease, as is that of a flow that proves short. */
+  @Test
+  void ownSlotsBeyondTheLeaseDoNotStarveALongStatement() {
+    SiteQueue queue = new SiteQueue("site", new SlotLimits(16, 1, 4, true), () -> 0);
+    Slot repeating = queue.tryAcquire(new SlotRequest("pool", 0, true, false));
+    SlotRequest report = new SlotRequest("pool", OTHER_FLOW, true, false);
+    assertThat(queue.tryAcquire(report)).isNull();
+
+    new SlotLender(queue, repeating).lendOwnConnections(() -> {});
+
+    assertThat(queue.tryAcquire(report)).isNotNull();
+    assertThat(queue.tryAcquire(report)).isNull();
+  }
+
+  /** HIST31. */
+  @Test
+  void flowThatProvesShortDoesNotStarveTheLongStatementsOfItsUser() {
+    site.setLimits(new SlotLimits(64, 1, 16, true));
+    SlotRequest lookup = new SlotRequest("pool", 0, true, false);
+    for (int index = 0; index < 20_000; index++) {
+      site.addQuery(lookup, LOOKUP_MILLIS + index % 7);
+    }
+    site.runSeconds(1, () -> {});
+    Query report = site.addQuery(new SlotRequest("pool", OTHER_FLOW, true, false), 200);
+    site.runSeconds(10, () -> {});
+    assertThat(report.latencyMillis).isLessThan(5000);
   }
 
   @Test

@@ -53,15 +53,21 @@ final class BackendLeases {
     this.resources = resources;
   }
 
-  /** Fails with 53000 if one of the backends is overloaded. Only the first run can be refused. */
+  /**
+   * Fails with 53000 if a backend is overloaded that has not admitted the query yet. Only the first
+   * run can be refused.
+   */
   private void admitExecution(List<BackendWork> work, List<FragmentRun> fragments) {
     for (BackendWork backendWork : work) {
       Backend backend = request.backends().apply(backendWork.backendName());
       backend.requireAvailable();
-      for (int index : backendWork.fragmentIndexes()) {
-        backend.getQueue().admitQuery(fragments.get(index).getSlotRequest());
+      if (!request.admittedBackends().contains(backendWork.backendName())) {
+        for (int index : backendWork.fragmentIndexes()) {
+          backend.getQueue().admitQuery(fragments.get(index).getSlotRequest());
+        }
       }
     }
+    work.forEach(backendWork -> request.admittedBackends().add(backendWork.backendName()));
     isAdmitted = true;
   }
 

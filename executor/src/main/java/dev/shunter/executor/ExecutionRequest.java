@@ -1,5 +1,7 @@
 package dev.shunter.executor;
 
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.concurrent.CancellationToken;
 import dev.shunter.core.connector.RepeatTimeBudget;
@@ -20,6 +22,8 @@ import java.util.function.Predicate;
  * @param user the user whose share of each queue the attempt takes
  * @param copyFilter selects the tables that may be read from validated copies
  * @param repeatBudget shared by all attempts of the query
+ * @param admittedBackends the backends that have admitted an attempt of the query, and must refuse
+ *     no later one; a thread-safe set that the execution adds to
  */
 public record ExecutionRequest(
     EvaluationContext context,
@@ -31,7 +35,8 @@ public record ExecutionRequest(
     Map<String, RetainedSnapshot> retainedSnapshots,
     String user,
     Predicate<Table> copyFilter,
-    RepeatTimeBudget repeatBudget) {
+    RepeatTimeBudget repeatBudget,
+    Set<String> admittedBackends) {
 
   /** Creates the request of a first attempt, on behalf of no user, that may read any copy. */
   public ExecutionRequest(
@@ -51,6 +56,7 @@ public record ExecutionRequest(
         Map.of(),
         "",
         _ -> true,
-        new RepeatTimeBudget());
+        new RepeatTimeBudget(),
+ ConcurrentHashMap.newKeySet());
   }
 }

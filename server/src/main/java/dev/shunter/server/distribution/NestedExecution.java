@@ -1,5 +1,6 @@
 package dev.shunter.server.distribution;
 
+import java.util.concurrent.ConcurrentHashMap;
 import dev.shunter.core.concurrent.CancellationToken;
 import dev.shunter.core.connector.BackendSession;
 import dev.shunter.core.connector.Connector;
@@ -63,7 +64,8 @@ record NestedExecution(
             Map.of(),
             user,
             _ -> false,
-            new RepeatTimeBudget());
+            new RepeatTimeBudget(),
+ ConcurrentHashMap.newKeySet());
     try (Execution execution = executor.createExecution(request)) {
       // A heavy fragment is never restarted in another lane.
       return execution.run(

@@ -1,0 +1,63 @@
+package dev.shunter.server.query;
+
+import static dev.shunter.server.TestNode.runSql;
+import static dev.shunter.server.TestNode.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.shunter.server.MemoryBackend;
+import dev.shunter.server.TestNode;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.concurrent.locks.LockSupport;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ExperimentTest {
+  private static final String JOIN = " FROM store.a JOIN store.b ON b.id = a.parent WHERE a.id = 5";
+
+  /**
+   * The same queries without the side effect show that experiments run. Their number depends on
+   * the learned model, so new nodes repeat the trial until there have been enough.
+   */
+  @Test
+  void queryWithAVolatileFunctionGetsNoExperiment(@TempDir Path directory) throws Exception {
+    int controlCount = 0;
+    for (int trial = 0; trial < 20 && controlCount < 5; trial++) {
+      controlCount += runTrial(Files.createDirectory(directory.resolve("node" + trial)));
+    }
+    assertThat(controlCount).isGreaterThanOrEqualTo(5);
+  }
+
+  /** Returns the number of experiments of the queries without a side effect. */
+  private static int runTrial(Path directory) throws Exception {
+    String configuration =
+        TestNode.BASE_CONFIGURATION + "  store: {type: stalling}\nexploration: {query_share: 1}\n";
+    var backend = new StallingBackend(directory, 16);
+    // A query must outlast the search for a challenger and the request for a permit.
+    backend.shouldStall =
+        _ -> {
+          LockSupport.parkNanos(Duration.ofMillis(10).toNanos());
+          return false;
+        };
+    try (var node = new TestNode(directory, configuration, new MemoryBackend(), backend);
+        Connection connection = node.connect("admin")) {
+      waitUntil(() -> runSql(connection, "EXPLAIN SELECT id FROM store.a"));
+      for (int index = 0; index < 18; index++) {
+        String tail = ", b.id".repeat(index / 3) + JOIN;
+        runSql(connection, "SELECT set_config('application_name', b.parent::text, false)" + tail);
+        runSql(connection, "SELECT upper(b.parent::text)" + tail);
+      }
+      assertThat(countExperiments(connection, "set_config")).isZero();
+      return countExperiments(connection, "upper");
+    }
+  }
+
+  private static int countExperiments(Connection connection, String function) throws SQLException {
+    String text =
+        "SELECT count(*) FROM shunter.queries WHERE reason = 'experiment' AND text LIKE 'SELECT %s%%'";
+    return Integer.parseInt(runSql(connection, text.formatted(function)).getFirst());
+  }
+}

@@ -1,13 +1,13 @@
 package dev.shunter.executor;
 
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.concurrent.CancellationToken;
 import dev.shunter.core.connector.RepeatTimeBudget;
 import dev.shunter.core.connector.RetainedSnapshot;
 import dev.shunter.core.function.EvaluationContext;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
 
@@ -57,6 +57,6 @@ public record ExecutionRequest(
         "",
         _ -> true,
         new RepeatTimeBudget(),
- ConcurrentHashMap.newKeySet());
+        ConcurrentHashMap.newKeySet());
   }
 }

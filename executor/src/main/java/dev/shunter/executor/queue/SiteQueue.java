@@ -1,15 +1,15 @@
 package dev.shunter.executor.queue;
 
-import java.util.HashSet;
-import java.util.Set;
 import dev.shunter.core.connector.BackendOverloadedException;
 import dev.shunter.core.error.SqlException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -512,8 +512,7 @@ public final class SiteQueue {
   }
 
   private boolean hasLongCapacity(int reserve) {
-    return leasedLongSlots.size() + reserve < limits.longCount()
-        && longWidth < getLongCapacity();
+    return leasedLongSlots.size() + reserve < limits.longCount() && longWidth < getLongCapacity();
   }
 
   /** Returns the slots that long statements with their ranges, or else held requests, may fill. */

@@ -1,6 +1,5 @@
 package dev.shunter.server.distribution;
 
-import java.util.concurrent.ConcurrentHashMap;
 import dev.shunter.core.concurrent.CancellationToken;
 import dev.shunter.core.connector.BackendSession;
 import dev.shunter.core.connector.Connector;
@@ -24,6 +23,7 @@ import dev.shunter.executor.FragmentControl;
 import dev.shunter.executor.QueryExecutor;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
@@ -65,7 +65,7 @@ record NestedExecution(
             user,
             _ -> false,
             new RepeatTimeBudget(),
- ConcurrentHashMap.newKeySet());
+            ConcurrentHashMap.newKeySet());
     try (Execution execution = executor.createExecution(request)) {
       // A heavy fragment is never restarted in another lane.
       return execution.run(

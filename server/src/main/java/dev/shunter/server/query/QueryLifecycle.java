@@ -24,6 +24,8 @@ import dev.shunter.server.query.race.RaceOutcome;
 import dev.shunter.server.query.report.QueryLog;
 import dev.shunter.server.query.report.QueryProgress;
 import java.util.Locale;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -40,6 +42,7 @@ final class QueryLifecycle {
   private final StatementTicket<Model> ticket;
   private final long startNanos = System.nanoTime();
   private final RepeatTimeBudget repeatBudget = new RepeatTimeBudget();
+  private final Set<String> admittedBackends = ConcurrentHashMap.newKeySet();
   private VersionedModel<Model> model;
   private long planningNanos;
 
@@ -78,7 +81,12 @@ final class QueryLifecycle {
     RaceOutcome outcome =
         services
             .races()
-            .runRace(request, decision, repeatBudget, requests.getProgress()::startAttempt);
+            .runRace(
+                request,
+                decision,
+                repeatBudget,
+                admittedBackends,
+                requests.getProgress()::startAttempt);
     if (outcome.failure() instanceof SqlException error) {
       logQuery(request, decision, outcome, null, 0, error.getState());
     }
@@ -134,7 +142,8 @@ final class QueryLifecycle {
                 0,
                 Attempt.Kind.QUERY,
                 request.user(),
-                repeatBudget));
+                repeatBudget,
+                admittedBackends));
     requests.getProgress().startAttempt(attempt);
     BatchSource rows = attempt.run();
     long version = awaitQuorum(rows, ticket::finish).version();

@@ -275,7 +275,8 @@ public final class WarmUp implements AutoCloseable {
             ROW_CAP,
             Attempt.Kind.EXPERIMENT,
             "",
-            new RepeatTimeBudget());
+            new RepeatTimeBudget(),
+            ConcurrentHashMap.newKeySet());
     var attempt =
         new Attempt(
             runner, decision.subject(), decision.plan(), query.context(), Policy.LEARNED, limits);

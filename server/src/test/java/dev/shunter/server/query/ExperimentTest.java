@@ -19,8 +19,8 @@ class ExperimentTest {
   private static final String JOIN = " FROM store.a JOIN store.b ON b.id = a.parent WHERE a.id = 5";
 
   /**
-   * The same queries without the side effect show that experiments run. Their number depends on
-   * the learned model, so new nodes repeat the trial until there have been enough.
+   * The same queries without the side effect show that experiments run. Their number depends on the
+   * learned model, so new nodes repeat the trial until there have been enough.
    */
   @Test
   void queryWithAVolatileFunctionGetsNoExperiment(@TempDir Path directory) throws Exception {

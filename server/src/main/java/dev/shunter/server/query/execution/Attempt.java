@@ -32,6 +32,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
@@ -59,6 +60,7 @@ public final class Attempt {
    *
    * @param rowCap the most rows that one statement of an experiment may move
    * @param user whose share of the queues it takes; challengers share the empty name
+   * @param admittedBackends the backends that have admitted the query, shared by all its attempts
    */
   public record Limits(
       long deadlineNanos,
@@ -66,7 +68,8 @@ public final class Attempt {
       long rowCap,
       Kind kind,
       String user,
-      RepeatTimeBudget repeatBudget) {}
+      RepeatTimeBudget repeatBudget,
+      Set<String> admittedBackends) {}
 
   public record RunningPlan(PhysicalPlan plan, Execution execution) {}
 

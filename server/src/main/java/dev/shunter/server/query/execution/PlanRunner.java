@@ -90,7 +90,8 @@ public final class PlanRunner {
             retainedSnapshots,
             limits.user(),
             copyFilter,
-            limits.repeatBudget()));
+            limits.repeatBudget(),
+            limits.admittedBackends()));
   }
 
   /** Tests whether a statement that started at {@code startNanos} may be waiting for a worker. */

@@ -191,7 +191,8 @@ final class StagedExecution {
             0,
             Attempt.Kind.QUERY,
             limits.user(),
-            new RepeatTimeBudget());
+            new RepeatTimeBudget(),
+            limits.admittedBackends());
     List<RowSample> samples = new CopyOnWriteArrayList<>();
     List<Attempt> attempts = new ArrayList<>();
     try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {

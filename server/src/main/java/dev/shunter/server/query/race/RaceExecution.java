@@ -35,6 +35,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
@@ -67,6 +68,7 @@ final class RaceExecution implements RaceDriver {
   private final QueryRequest request;
   private final Decision decision;
   private final RepeatTimeBudget repeatBudget;
+  private final Set<String> admittedBackends;
   private final Consumer<Attempt> incumbentListener;
   private final long startNanos = System.nanoTime();
   private final Race race;
@@ -79,10 +81,12 @@ final class RaceExecution implements RaceDriver {
       QueryRequest request,
       Decision decision,
       RepeatTimeBudget repeatBudget,
+      Set<String> admittedBackends,
       Consumer<Attempt> incumbentListener) {
     this.services = services;
     this.incumbentListener = incumbentListener;
     this.repeatBudget = repeatBudget;
+    this.admittedBackends = admittedBackends;
     this.request = request;
     this.decision = decision;
     // The side effect of a volatile function's second run could follow the query's result.
@@ -218,14 +222,16 @@ final class RaceExecution implements RaceDriver {
                 services.limits().experimentRowCap(),
                 Attempt.Kind.EXPERIMENT,
                 "",
-                new RepeatTimeBudget())
+                new RepeatTimeBudget(),
+                ConcurrentHashMap.newKeySet())
             : new Attempt.Limits(
                 deadlineNanos,
                 cancellation,
                 0,
                 Attempt.Kind.QUERY,
                 isPrimary ? request.user() : SlotRequest.HEDGE_USER,
-                repeatBudget);
+                repeatBudget,
+                admittedBackends);
     Attempt attempt =
         new Attempt(
             services.runner(),

@@ -13,6 +13,7 @@ import dev.shunter.server.query.execution.PlanRunner;
 import dev.shunter.server.query.execution.QueryRequest;
 import dev.shunter.server.query.report.BackendMetrics;
 import dev.shunter.server.query.report.QueryLog;
+import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 
@@ -37,8 +38,10 @@ public final class RaceRunner implements AutoCloseable {
       QueryRequest request,
       Decision decision,
       RepeatTimeBudget repeatBudget,
+      Set<String> admittedBackends,
       Consumer<Attempt> incumbentListener) {
-    return new RaceExecution(services, request, decision, repeatBudget, incumbentListener)
+    return new RaceExecution(
+            services, request, decision, repeatBudget, admittedBackends, incumbentListener)
         .runRace();
   }
 

@@ -1,6 +1,7 @@
 package dev.shunter.core.connector;
 
 import java.time.Duration;
+import java.util.function.LongSupplier;
 
 /**
  * The time that one query may spend on repeating reads that overlapped a commit, in all its retries
@@ -14,22 +15,32 @@ public final class RepeatTimeBudget {
 
   public static final int MINIMUM_SHORT_REPEAT_COUNT = 30;
 
+  private final LongSupplier clock;
+  private long limitNanos = LIMIT_NANOS;
   private int shortRepeatCount;
   private long shortRepeatNanos;
   private int chargeCount;
   private long chargeStartNanos;
   private long spentNanos;
 
+  public RepeatTimeBudget() {
+    this(System::nanoTime);
+  }
+
+  public RepeatTimeBudget(LongSupplier nanoClock) {
+    clock = nanoClock;
+  }
+
   /** Each call needs one call of {@link #stopCharge}. */
   public synchronized void startCharge() {
     if (chargeCount++ == 0) {
-      chargeStartNanos = System.nanoTime();
+      chargeStartNanos = clock.getAsLong();
     }
   }
 
   public synchronized void stopCharge() {
     if (--chargeCount == 0) {
-      spentNanos += System.nanoTime() - chargeStartNanos;
+      spentNanos += clock.getAsLong() - chargeStartNanos;
     }
   }
 
@@ -38,7 +49,16 @@ public final class RepeatTimeBudget {
   }
 
   public synchronized long getRemainingNanos() {
-    return LIMIT_NANOS - spentNanos - (chargeCount == 0 ? 0 : System.nanoTime() - chargeStartNanos);
+    return limitNanos - getSpentNanos();
+  }
+
+  public synchronized long getSpentNanos() {
+    return spentNanos + (chargeCount == 0 ? 0 : clock.getAsLong() - chargeStartNanos);
+  }
+
+  /** Sets the limit to at least {@code minimumNanos} for the rest of the query. */
+  public synchronized void raiseLimit(long minimumNanos) {
+    limitNanos = Math.max(limitNanos, minimumNanos);
   }
 
   public synchronized void recordShortRepeat(long durationNanos) {

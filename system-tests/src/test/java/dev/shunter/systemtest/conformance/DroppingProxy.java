@@ -13,7 +13,7 @@ import java.util.function.Consumer;
 
 /** Forwards connections to a local port, and can delay or discard their traffic without a reset. */
 final class DroppingProxy implements AutoCloseable {
-  private final ServerSocket listener = new ServerSocket(0, 0, InetAddress.getLoopbackAddress());
+  private final ServerSocket listener;
   private final Set<Socket> sockets = ConcurrentHashMap.newKeySet();
   private final Set<Socket> droppedSockets = ConcurrentHashMap.newKeySet();
 
@@ -26,6 +26,12 @@ final class DroppingProxy implements AutoCloseable {
 
   /** Sends {@code header} to the target at the start of each connection. */
   DroppingProxy(int targetPort, String header) throws IOException {
+    this(0, targetPort, header);
+  }
+
+  /** A {@code listenPort} of 0 selects a free one. */
+  DroppingProxy(int listenPort, int targetPort, String header) throws IOException {
+    listener = new ServerSocket(listenPort, 0, InetAddress.getLoopbackAddress());
     Thread.startVirtualThread(() -> acceptConnections(targetPort, header));
   }
 

@@ -18,8 +18,12 @@ import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.bson.Document;
@@ -35,6 +39,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 final class InferredQueriesTest {
   private static final String BACKEND = MongoDeployment.DATABASE;
+  private static final String PLANNER = "planner1";
 
   private Sandbox sandbox;
   private MongoClient client;
@@ -85,6 +90,42 @@ final class InferredQueriesTest {
     } finally {
       sandbox.resume(BACKEND);
       waitUntilServed(() -> readValue("learned", query));
+    }
+  }
+
+  /**
+   * HIST32. The first query's read of the clock, or its sample, times out because of the pause, and
+   * the second query shares that read. The backend is frozen for 1.6 s of the planner's own time.
+   */
+  @ParameterizedTest
+  @CsvSource({"SELECT _id FROM %s WHERE _id = 7, 3300", "SELECT * FROM %s WHERE _id = 7, 5200"})
+  void answersQueriesThatShareAReadFromBeforeAPause(String template, long pauseMillis)
+      throws Exception {
+    String query = template.formatted(BACKEND + "." + createPrices(10));
+    try (Connection first = SharedFixtures.openConnection(sandbox, 0);
+        Connection second = SharedFixtures.openConnection(sandbox, 0);
+        ExecutorService clients = Executors.newVirtualThreadPerTaskExecutor()) {
+      Queries.readValue(first, query);
+      Queries.readValue(second, query);
+      List<Future<String>> answers = new ArrayList<>();
+      try {
+        sandbox.pause(BACKEND);
+        answers.add(clients.submit(() -> Queries.readValue(first, query)));
+        Thread.sleep(300);
+        sandbox.pause(PLANNER);
+        Thread.sleep(pauseMillis);
+        sandbox.resume(PLANNER);
+        Thread.sleep(150);
+        answers.add(clients.submit(() -> Queries.readValue(second, query)));
+        Thread.sleep(1100);
+      } finally {
+        sandbox.resume(BACKEND);
+        sandbox.resume(PLANNER);
+      }
+
+      for (Future<String> answer : answers) {
+        assertThat(answer.get()).isEqualTo("7");
+      }
     }
   }
 

@@ -5,7 +5,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
+import com.google.common.util.concurrent.Uninterruptibles;
+import dev.shunter.connector.neo4j.bolt.BoltConnection;
+import dev.shunter.connector.neo4j.bolt.BoltConnection.Request;
+import dev.shunter.connector.sql.network.Endpoint;
 import dev.shunter.core.concurrent.ParallelTasks;
+import dev.shunter.core.connector.BackendUnavailableException;
+import dev.shunter.sandbox.process.PortAllocator;
 import dev.shunter.core.connector.BackendSession;
 import dev.shunter.core.connector.PushdownRejectedException;
 import dev.shunter.core.connector.RepeatTimeBudget;
@@ -48,6 +54,9 @@ final class Neo4jSnapshotTest extends Neo4jFixture {
   private static final String LONG_QUERY =
       "SELECT count(*), sum(a.balance) FROM account a JOIN account b ON a.id + b.id > 0"
           + " WHERE b.id <= 200";
+
+  private static final String MARKED_QUERY =
+      "SELECT balance FROM account WHERE id = 1 AND element_id <> 'marker'";
 
   @BeforeAll
   void createGraph() {
@@ -98,10 +107,7 @@ final class Neo4jSnapshotTest extends Neo4jFixture {
   @Test
   void repeatsAReadBeyondTheTimeBudgetOnceWritersHaveStopped() throws InterruptedException {
     RepeatTimeBudget budget = new RepeatTimeBudget();
-    long deadlineNanos = System.nanoTime() + Duration.ofMinutes(1).toNanos();
-    var options =
-        new SessionOptions(true, 1, deadlineNanos, SpareConnections.NONE, List.of(), budget);
-    try (BackendSession session = harness.getConnector().openSession(options)) {
+    try (BackendSession session = openSession(harness, true, budget)) {
       readBalance(session, 1);
       runCypher("CREATE (:other)");
       readBalance(session, 2);
@@ -115,47 +121,155 @@ final class Neo4jSnapshotTest extends Neo4jFixture {
     }
   }
 
-  /** KC3. The proxy commits before each statement, so that no repeat is proven. */
+  /** KC3. */
   @Test
   void repeatsAShortReadThirtyTimesBeyondTheTimeBudget() throws Exception {
-    RepeatTimeBudget budget = new RepeatTimeBudget();
-    budget.startCharge();
+    assertThirtyRepeats(createBudget(Duration.ofSeconds(5)), 0);
+  }
+
+  /** KC3. The second connector stands for the first one after its server's warm-up. */
+  @Test
+  void repeatsAShortReadThirtyTimesAfterAWaitForARestartedServer() throws Exception {
+    Map<String, Object> configuration = copyConfiguration();
+    int port = PortAllocator.allocateRange(1);
+    int serverPort = (Integer) configuration.put("port", port);
+    RepeatTimeBudget budget = createBudget(Duration.ofSeconds(12));
+    try (ConnectorHarness restarted = new ConnectorHarness("store", configuration)) {
+      assertThatThrownBy(restarted.getConnector()::checkHealth)
+          .isInstanceOf(BackendUnavailableException.class);
+      try (DroppingProxy _ = new DroppingProxy(port, serverPort, "");
+          BackendSession session = openSession(restarted.discoverTables(), true, budget)) {
+        BoundFragment query = restarted.prepareQuery("SELECT balance FROM account WHERE id = 1");
+        query.readRows(session);
+        runCypher("CREATE (:other)");
+        query.readRows(session);
+        session.verifySnapshot();
+      }
+    }
+
+    assertThirtyRepeats(budget, 1);
+  }
+
+  /** KC3. */
+  @Test
+  void repeatsAShortReadThirtyTimesAfterAWaitWithoutWriters() throws Exception {
+    RepeatTimeBudget budget = createBudget(Duration.ofSeconds(12));
+    try (BackendSession session = openSession(harness, true, budget)) {
+      readBalance(session, 1);
+      runCypher("CREATE (:other)");
+      readBalance(session, 2);
+      harness.getConnector().checkHealth();
+      Thread.sleep(1100);
+      harness.getConnector().checkHealth();
+      session.verifySnapshot();
+    }
+
+    assertThirtyRepeats(budget, 1);
+  }
+
+  /** KC3. The first run is long only because it is delayed, as by a compilation. */
+  @Test
+  void repeatsALongReadOnceBeyondTheTimeBudget() throws Exception {
     Map<String, Object> configuration = copyConfiguration();
     try (DroppingProxy proxy = new DroppingProxy((Integer) configuration.get("port"))) {
       configuration.put("port", proxy.getPort());
-      try (ConnectorHarness proxied = new ConnectorHarness("store", configuration)) {
-        var query =
-            proxied
-                .discoverTables()
-                .prepareQuery(
-                    "SELECT balance FROM account WHERE id = 1 AND element_id <> 'marker'");
-        for (int index = 0; index < 20; index++) {
-          try (BackendSession session = proxied.openSession(false, 1)) {
-            query.readRows(session);
-          }
-        }
-        Conditions.waitUntil("the budget is exhausted", Duration.ofMinutes(1), budget::isExhausted);
+      try (ConnectorHarness proxied = new ConnectorHarness("store", configuration);
+          BackendSession session =
+              openSession(proxied.discoverTables(), false, createBudget(Duration.ofSeconds(12)))) {
         AtomicInteger runCount = new AtomicInteger();
         var _ =
             proxy.delayRequests(
                 "marker",
                 () -> {
-                  if (runCount.incrementAndGet() <= 30) {
+                  if (runCount.incrementAndGet() == 1) {
+                    runCypher("CREATE (:other)");
+                    Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(200));
+                  }
+                });
+
+        assertThat(proxied.prepareQuery(MARKED_QUERY).readRows(session)).hasSize(1);
+        assertThat(runCount).hasValue(2);
+      }
+    }
+  }
+
+  /**
+   * KC3. The second response is complete before it is read. A duration near 0 would put all parts
+   * of a read on one connection, where they do not fit between two commits.
+   */
+  @Test
+  void measuresAPipelinedStatementWhoseResponseIsBuffered() throws Exception {
+    Map<String, Object> configuration = copyConfiguration();
+    Endpoint endpoint = new Endpoint("127.0.0.1", (Integer) configuration.get("port"), null);
+    try (BoltConnection connection = new BoltConnection(endpoint, null, Map.of("scheme", "none"))) {
+      connection.open(60_000);
+      List<Request> requests =
+          List.of(
+              new Request(
+                  "RETURN 1",
+                  Map.of(),
+                  null,
+                  (_, _) -> Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(2))),
+              new Request(
+                  "UNWIND range(1, 2000000) AS n RETURN sum(n % 7)", Map.of(), null, (_, _) -> {}));
+
+      assertThat(connection.runStatements(requests, 60_000).getLast().durationNanos())
+          .isGreaterThan(Duration.ofMillis(5).toNanos());
+    }
+  }
+
+  private RepeatTimeBudget createBudget(Duration spentTime) {
+    AtomicLong offsetNanos = new AtomicLong();
+    RepeatTimeBudget budget = new RepeatTimeBudget(() -> System.nanoTime() + offsetNanos.get());
+    budget.startCharge();
+    offsetNanos.set(spentTime.toNanos());
+    budget.stopCharge();
+    return budget;
+  }
+
+  private static BackendSession openSession(
+      ConnectorHarness target, boolean isMultiStatement, RepeatTimeBudget budget) {
+    long deadlineNanos = System.nanoTime() + Duration.ofMinutes(1).toNanos();
+    return target
+        .getConnector()
+        .openSession(
+            new SessionOptions(
+                isMultiStatement, 1, deadlineNanos, SpareConnections.NONE, List.of(), budget));
+  }
+
+  /**
+   * The proxy commits before each statement, so that only the last of the query's 30 repeats is
+   * proven. {@code earlierCount} of them are already charged to {@code budget}.
+   */
+  private void assertThirtyRepeats(RepeatTimeBudget budget, int earlierCount) throws Exception {
+    Map<String, Object> configuration = copyConfiguration();
+    try (DroppingProxy proxy = new DroppingProxy((Integer) configuration.get("port"))) {
+      configuration.put("port", proxy.getPort());
+      try (ConnectorHarness proxied = new ConnectorHarness("store", configuration)) {
+        var query = proxied.discoverTables().prepareQuery(MARKED_QUERY);
+        for (int index = 0; index < 20; index++) {
+          try (BackendSession session = proxied.openSession(false, 1)) {
+            query.readRows(session);
+          }
+        }
+        AtomicInteger runCount = new AtomicInteger();
+        var _ =
+            proxy.delayRequests(
+                "marker",
+                () -> {
+                  if (runCount.incrementAndGet() <= 30 - earlierCount) {
                     runCypher("CREATE (:other)");
                   }
                 });
-        long deadlineNanos = System.nanoTime() + Duration.ofMinutes(1).toNanos();
-        var options =
-            new SessionOptions(false, 1, deadlineNanos, SpareConnections.NONE, List.of(), budget);
         long startNanos = System.nanoTime();
         Throwable failure;
-        try (BackendSession session = proxied.getConnector().openSession(options)) {
+        try (BackendSession session = openSession(proxied, false, budget)) {
           failure = catchThrowable(() -> query.readRows(session));
         }
 
         // On a busy machine, the read may not be short.
         if (failure == null) {
-          assertThat(runCount).hasValue(31);
+          assertThat(runCount).hasValue(31 - earlierCount);
         } else {
           assertThat((System.nanoTime() - startNanos) / runCount.get())
               .as("the mean duration of the runs before %s", failure)

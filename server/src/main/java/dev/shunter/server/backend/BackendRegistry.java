@@ -5,6 +5,7 @@ import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Multimap;
 import com.google.common.collect.Multimaps;
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.catalog.View;
 import dev.shunter.core.concurrent.WorkMeter;
@@ -47,6 +48,7 @@ public final class BackendRegistry implements BackendDirectory, AutoCloseable {
   private static final Duration SAMPLING_REFRESH_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration COLUMN_SEARCH_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration AVAILABILITY_INTERVAL = Duration.ofMillis(100);
+  private static final Duration RESUMPTION_DURATION = Duration.ofSeconds(1);
   private static final int CANCELLATION_POLL_MILLIS = 20;
   private static final int SYSTEM_CONNECTION_LIMIT = 4096;
 
@@ -54,7 +56,8 @@ public final class BackendRegistry implements BackendDirectory, AutoCloseable {
   private final Backend systemBackend;
   private final Discovery systemTables;
   private final PeriodicTask scheduler = new PeriodicTask("backend-availability");
-  private final PauseDetector pauses = new PauseDetector(System.nanoTime());
+  private final long creationNanos = System.nanoTime();
+  private final PauseDetector pauses = new PauseDetector(creationNanos);
 
   /** Not in service. One outlives a rejected reload only to finish a slow first discovery. */
   private final List<ManagedBackend> candidates = new CopyOnWriteArrayList<>();
@@ -79,9 +82,19 @@ public final class BackendRegistry implements BackendDirectory, AutoCloseable {
         });
   }
 
-  /** Tests whether a pause of this process ended after {@code timeNanos}. */
+  /**
+   * Tests whether a pause of this process may have caused a timeout in work that started at {@code
+   * timeNanos}. Work that starts just after a pause can share a check or a probe from before it, so
+   * a true result is returned only once those have failed too.
+   */
   public boolean wasPausedSince(long timeNanos) {
-    return pauses.findPauseEnd(System.nanoTime()) - timeNanos > 0;
+    long pauseEndNanos = pauses.findPauseEnd(System.nanoTime());
+    long resumptionEndNanos = pauseEndNanos + RESUMPTION_DURATION.toNanos();
+    if (pauseEndNanos == creationNanos || resumptionEndNanos - timeNanos <= 0) {
+      return false;
+    }
+    Uninterruptibles.sleepUninterruptibly(Duration.ofNanos(resumptionEndNanos - System.nanoTime()));
+    return true;
   }
 
   /**

@@ -82,7 +82,7 @@ public final class InferredColumnCheck {
     }
     CompletableFuture<Void> update =
         CompletableFuture.runAsync(
-            () -> refreshIfOutdated(backends, backend, searchesFractions),
+            () -> refreshAcrossPauses(backends, backend, searchesFractions),
             Thread::startVirtualThread);
     backend.failOnOutage(update);
     cancellation.addListener(update::completeExceptionally);
@@ -95,6 +95,22 @@ public final class InferredColumnCheck {
       }
       throw new SqlException(
           SqlState.QUERY_CANCELED, "canceling statement due to statement timeout", exception);
+    }
+  }
+
+  /** A driver's timeout can expire while this process is paused, although the backend responds. */
+  private void refreshAcrossPauses(
+      BackendRegistry backends, Backend backend, boolean searchesFractions) {
+    while (true) {
+      long startNanos = System.nanoTime();
+      try {
+        refreshIfOutdated(backends, backend, searchesFractions);
+        return;
+      } catch (SqlException failure) {
+        if (!backends.wasPausedSince(startNanos)) {
+          throw failure;
+        }
+      }
     }
   }
 

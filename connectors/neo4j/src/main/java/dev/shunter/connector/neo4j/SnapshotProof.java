@@ -7,6 +7,7 @@ import dev.shunter.core.connector.RepeatTimeBudget;
 import dev.shunter.core.connector.SessionOptions;
 import dev.shunter.core.connector.SnapshotChangedException;
 import dev.shunter.core.connector.SpareConnections;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -40,6 +41,9 @@ final class SnapshotProof {
 
   /** The repeats that do not wait for the {@link RepeatQueue} if they are likely to succeed. */
   private static final int IMMEDIATE_REPEAT_COUNT = 2;
+
+  /** A restarted server is slow, but the backlog of repeats drains once it is warm. */
+  private static final long WARM_UP_LIMIT_NANOS = Duration.ofSeconds(20).toNanos();
 
   /**
    * A committed state.
@@ -194,18 +198,35 @@ final class SnapshotProof {
     }
   }
 
-  /** Tests whether a further wait would leave too little time for the guaranteed repeats. */
-  private boolean needsRemainingTime(long durationNanos) {
+  /** Returns the query's budget, with the limit that the state of the server allows. */
+  private RepeatTimeBudget updateTimeBudget() {
     RepeatTimeBudget time = options.repeatBudget();
-    long slowNanos = Math.min(CONTENTION_FACTOR * durationNanos, RepeatTimeBudget.SHORT_READ_NANOS);
-    return hasGuaranteedRepeat(durationNanos)
-        && time.getRemainingNanos() <= time.getGuaranteedRepeatCount() * slowNanos
-        && !isTimeLimitSuspended();
+    if (runner.getBackend().isWarmingUp()) {
+      time.raiseLimit(WARM_UP_LIMIT_NANOS);
+    }
+    if (haveWritersPaused()) {
+      // A wait beyond the limit must not use up the guaranteed repeats.
+      time.raiseLimit(time.getSpentNanos());
+    }
+    return time;
   }
 
+  /** Tests whether a further wait would leave too little time for the guaranteed repeats. */
+  private boolean needsRemainingTime(long durationNanos) {
+    RepeatTimeBudget time = updateTimeBudget();
+    long slowNanos = Math.min(CONTENTION_FACTOR * durationNanos, RepeatTimeBudget.SHORT_READ_NANOS);
+    long reservedNanos =
+        RepeatBudget.isShort(durationNanos) ? time.getGuaranteedRepeatCount() * slowNanos : 0;
+    return hasGuaranteedRepeat(durationNanos)
+        && time.getRemainingNanos() <= reservedNanos
+        && !haveWritersPaused();
+  }
+
+  /** Each read gets one repeat, since its first run may have been long only for a compilation. */
   private boolean hasGuaranteedRepeat(long durationNanos) {
-    return RepeatBudget.isShort(durationNanos)
-        && options.repeatBudget().getGuaranteedRepeatCount() > 0;
+    return repeatNanos == 0
+        || (RepeatBudget.isShort(durationNanos)
+            && options.repeatBudget().getGuaranteedRepeatCount() > 0);
   }
 
   /** Returns whether reads of {@code durationNanos} continue to wait, or throws to end them. */
@@ -219,17 +240,16 @@ final class SnapshotProof {
   }
 
   private void checkRepeatTime(long durationNanos) {
-    if (options.repeatBudget().isExhausted()
+    if (updateTimeBudget().isExhausted()
         && !hasGuaranteedRepeat(durationNanos)
-        && !isTimeLimitSuspended()) {
+        && !haveWritersPaused()) {
       throw RepeatBudget.createFailure(runner.getBackend().getName());
     }
   }
 
-  /** A read will succeed once a restarted server is warm, or in its turn while writers pause. */
-  private boolean isTimeLimitSuspended() {
-    return runner.getBackend().isWarmingUp()
-        || runner.getBackend().getBookmarks().haveWritersPaused();
+  /** While writers pause, a read succeeds in its turn, so the time limit does not apply. */
+  private boolean haveWritersPaused() {
+    return runner.getBackend().getBookmarks().haveWritersPaused();
   }
 
   private State readState(List<StatementRead> reads) {
@@ -264,7 +284,6 @@ final class SnapshotProof {
         expectedNanos
             < SERVER_DELAY_FACTOR * runner.getBackend().getTrivialLatency().getDelayNanos();
     boolean isShort = isDelayed || RepeatBudget.isShort(expectedNanos);
-    repeatNanos += totalNanos;
     Runnable repeat =
         () ->
             borrowConnections(
@@ -273,6 +292,7 @@ final class SnapshotProof {
                 isShort,
                 connectionCount -> runPipelines(reads, state, connectionCount));
     checkRepeatTime(expectedNanos);
+    repeatNanos += totalNanos;
     if (isShort) {
       // Only the time bounds the repeats of reads that are slow because the server is.
       if (!isDelayed || isLatencyBound(reads)) {

@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,7 +51,7 @@ public final class BoltConnection extends BackendConnection {
    * The end of a statement.
    *
    * @param bookmark of the latest transaction that the database had committed by then
-   * @param durationNanos since the end of the previous statement, or else since the request
+   * @param durationNanos since the end of the previous statement, or else since the request. At least the server's own time, since several responses can be read at once
    */
   public record Summary(String bookmark, long durationNanos) {}
 
@@ -146,15 +147,21 @@ public final class BoltConnection extends BackendConnection {
     PackStreamWriter.writeMessages(output, messages);
     List<Summary> summaries = new ArrayList<>(requests.size());
     for (Request request : requests) {
-      readSummary(request.consumer);
-      if (!(readSummary(request.consumer).get("bookmark") instanceof String bookmark)) {
+      Map<?, ?> header = readSummary(request.consumer);
+      Map<?, ?> footer = readSummary(request.consumer);
+      if (!(footer.get("bookmark") instanceof String bookmark)) {
         throw new ProtocolException("the server returned no bookmark");
       }
       long endNanos = System.nanoTime();
-      summaries.add(new Summary(bookmark, endNanos - startNanos));
+      long serverNanos = getNanos(header, "t_first") + getNanos(footer, "t_last");
+      summaries.add(new Summary(bookmark, Math.max(serverNanos, endNanos - startNanos)));
       startNanos = endNanos;
     }
     return summaries;
+  }
+
+  private static long getNanos(Map<?, ?> metadata, String key) {
+    return metadata.get(key) instanceof Long millis ? TimeUnit.MILLISECONDS.toNanos(millis) : 0;
   }
 
   private Structure createRunMessage(Request request, int timeoutMillis) {

@@ -10,6 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 
 /** Forwards connections to a local port, and can delay or discard their traffic without a reset. */
 final class DroppingProxy implements AutoCloseable {
@@ -26,11 +27,11 @@ final class DroppingProxy implements AutoCloseable {
 
   /** Sends {@code header} to the target at the start of each connection. */
   DroppingProxy(int targetPort, String header) throws IOException {
-    this(0, targetPort, header);
+    this(0, () -> targetPort, header);
   }
 
-  /** A {@code listenPort} of 0 selects a free one. */
-  DroppingProxy(int listenPort, int targetPort, String header) throws IOException {
+  /** A {@code listenPort} of 0 selects a free one. Each connection calls {@code targetPort}. */
+  DroppingProxy(int listenPort, IntSupplier targetPort, String header) throws IOException {
     listener = new ServerSocket(listenPort, 0, InetAddress.getLoopbackAddress());
     Thread.startVirtualThread(() -> acceptConnections(targetPort, header));
   }
@@ -70,11 +71,11 @@ final class DroppingProxy implements AutoCloseable {
     }
   }
 
-  private void acceptConnections(int targetPort, String header) {
+  private void acceptConnections(IntSupplier targetPort, String header) {
     try {
       while (true) {
         Socket client = listener.accept();
-        Socket server = new Socket(InetAddress.getLoopbackAddress(), targetPort);
+        Socket server = new Socket(InetAddress.getLoopbackAddress(), targetPort.getAsInt());
         server.getOutputStream().write(header.getBytes(StandardCharsets.ISO_8859_1));
         sockets.addAll(Set.of(client, server));
         Thread.startVirtualThread(() -> forwardBytes(client, server));

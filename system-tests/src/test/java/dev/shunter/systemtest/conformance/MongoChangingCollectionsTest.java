@@ -305,11 +305,26 @@ final class MongoChangingCollectionsTest extends MongoStandaloneFixture {
     assertThat(readRareField(path, "SELECT * FROM items WHERE _id = 1500")).contains(columnName);
   }
 
+  /** KA15. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT *, _id + 1 FROM items WHERE _id = 1500",
+        "SELECT * FROM items WHERE _id >= 1500 ORDER BY place_n, _id LIMIT 2",
+        "SELECT *, abs(_id - 1500) AS distance FROM items ORDER BY distance LIMIT 1"
+      })
+  void findsARareFieldThroughAnAggregation(String query) {
+    assertThat(readRareField("rare", query)).containsExactly("_id", "place_n", "rare");
+    assertThat(harness.runPushed(query, ZoneOffset.UTC).outcome())
+        .isEqualTo(harness.runUnpushed(query, ZoneOffset.UTC));
+  }
+
   @Test
   @KnownBug(id = "KA15", symptom = "could not find.*\\s+\\[\"rare\"]")
-  void findsARareFieldThroughAnAggregation() {
-    assertThat(readRareField("rare", "SELECT *, _id + 1 FROM items WHERE _id = 1500"))
-        .contains("rare");
+  void findsARareFieldThroughAJoin() {
+    String query = "SELECT * FROM items a JOIN items b ON b._id = a.place_n WHERE a._id = 1500";
+
+    assertThat(readRareField("rare", query)).contains("rare");
   }
 
   /** DOC44. More documents than one sample holds have the first field. */
@@ -436,8 +451,8 @@ final class MongoChangingCollectionsTest extends MongoStandaloneFixture {
     assertThat(search.isOutdated(view)).isTrue();
   }
 
+  /** DOC25. */
   @Test
-  @KnownBug(id = "DOC25", symptom = "the scanned documents")
   void samplesOnlyTheNewDocumentsOfAView() {
     Table view = createSelectiveView();
     ColumnSearch search = getSchema().getColumnSearch();
@@ -448,6 +463,43 @@ final class MongoChangingCollectionsTest extends MongoStandaloneFixture {
     search.sampleNewRows(view);
 
     assertThat(countScannedDocuments() - scannedCount).as("the scanned documents").isLessThan(100);
+  }
+
+  /** DOC25. */
+  @Test
+  void samplesTheNewDocumentsOfAViewThroughAllItsPipelines() {
+    createSelectiveView();
+    server.runCommand("{create: 'brief', viewOn: 'open', pipeline: [{$unset: 'isOpen'}]}");
+    Table view = harness.discoverTables().getTable("brief");
+    ColumnSearch search = getSchema().getColumnSearch();
+    search.sampleNewRows(view);
+    server.insertDocuments("items", "{_id: -1, isOpen: true, late: 1}", "{_id: -2, closed: 1}");
+    server.insertSeries("items", 300, "{_id: 4%03d}");
+
+    search.sampleNewRows(view);
+
+    assertThat(search.isOutdated(view)).isTrue();
+    harness.discoverTables();
+    assertThat(listColumnNames("brief")).containsExactly("_id", "late");
+  }
+
+  /** DOC26. */
+  @Test
+  void limitsEachCommandToTheTimeoutOfTheUri() {
+    server.insertDocuments("items", "{_id: 1}");
+    String failPoint =
+        "{configureFailPoint: 'failCommand', mode: %s, data: {failCommands: ['aggregate'], appName: 'limited', blockConnection: true, blockTimeMS: 1500}}";
+    try (ConnectorHarness limited =
+        MongoDeployment.createHarness(server.getUri() + "?appName=limited&timeoutMS=500")
+            .discoverTables()) {
+      server.runAdminCommand(failPoint.formatted("{times: 1}"));
+
+      assertThatThrownBy(() -> limited.readRows("SELECT sum(_id) FROM items"))
+          .hasFieldOrPropertyWithValue("state", SqlState.QUERY_CANCELED)
+          .hasMessageContaining("timeoutMS");
+    } finally {
+      server.runAdminCommand(failPoint.formatted("'off'"));
+    }
   }
 
   private Table createSelectiveView() {

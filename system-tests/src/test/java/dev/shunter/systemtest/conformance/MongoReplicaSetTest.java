@@ -12,7 +12,6 @@ import dev.shunter.core.connector.BackendUnavailableException;
 import dev.shunter.core.connector.SnapshotChangedException;
 import dev.shunter.sandbox.process.PortAllocator;
 import dev.shunter.systemtest.conformance.MongoDeployment.Server;
-import dev.shunter.testing.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
@@ -192,9 +191,8 @@ final class MongoReplicaSetTest {
     }
   }
 
-  /** On a busy machine, a failed health check can replace the client, which repeats the search. */
+  /** HIST19. */
   @Test
-  @KnownBug(id = "HIST19", symptom = "the search is complete", isIntermittent = true)
   void repeatsASearchForFractionsAfterOnlyItsConnectionIsDropped() throws Exception {
     Server server = deployment.startPrimary("test", PortAllocator.allocateRange(1));
     server.insertDocuments("items", "{n: 1}");
@@ -212,6 +210,24 @@ final class MongoReplicaSetTest {
           });
 
       assertThat(search.join()).as("the search is complete").isTrue();
+    }
+  }
+
+  /** HIST19. */
+  @Test
+  void repeatsASampleAfterOnlyItsConnectionIsDropped() throws Exception {
+    Server server = deployment.startPrimary("test", PortAllocator.allocateRange(1));
+    server.insertDocuments("items", "{n: 1}");
+    try (DroppingProxy proxy = new DroppingProxy(server.port());
+        ConnectorHarness harness =
+            createHarness("mongodb://127.0.0.1:" + proxy.getPort()).discoverTables()) {
+      var search = harness.getConnector().findInferredSchema().getColumnSearch();
+      server.insertDocuments("items", "{late: 1}");
+      proxy.dropNextRequest("count");
+
+      search.sampleNewRows(harness.getTable("items"));
+
+      assertThat(search.isOutdated(harness.getTable("items"))).isTrue();
     }
   }
 

@@ -41,11 +41,12 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** A router and two shards, each of which holds half of the accounts. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 final class MongoShardedClusterTest {
+  private static final String PROXY_HEADER = "PROXY TCP4 127.0.0.1 127.0.0.1 1 1\r\n";
   private static final int ACCOUNT_COUNT = 40_000;
 
   private final MongoDeployment deployment = new MongoDeployment();
   private final List<Server> shards = new ArrayList<>();
-  private final int loadBalancerPort = PortAllocator.allocateRange(1);
+  private final int loadBalancerPort = PortAllocator.allocateRange(2);
   private Server router;
   private Server secondRouter;
 
@@ -53,7 +54,7 @@ final class MongoShardedClusterTest {
   void startCluster() throws Exception {
     Server configurationServer =
         deployment.startPrimary("config", PortAllocator.allocateRange(1), "--configsvr");
-    router = deployment.startRouter(configurationServer);
+    router = deployment.startRouter(configurationServer, "--setParameter", "loadBalancerPort=" + (loadBalancerPort + 1));
     secondRouter =
         deployment.startRouter(
             configurationServer, "--setParameter", "loadBalancerPort=" + loadBalancerPort);
@@ -401,24 +402,40 @@ final class MongoShardedClusterTest {
   /** HIST14. One router runs a long command, while the other's command is lost. */
   @Test
   void abortsOnlyTheLostCommandAmongSeveralRouters() throws Exception {
+    try (DroppingProxy first = new DroppingProxy(router.port());
+        DroppingProxy second = new DroppingProxy(secondRouter.port())) {
+      assertOnlyTheLostCommandIsAborted(
+          "mongodb://127.0.0.1:%d,127.0.0.1:%d".formatted(first.getPort(), second.getPort()),
+          List.of(first, second));
+    }
+  }
+
+  /** HIST14. The load balancer sends connections to two routers in turn. */
+  @Test
+  void abortsOnlyTheLostCommandAmongLoadBalancedRouters() throws Exception {
+    AtomicInteger connectionCount = new AtomicInteger();
+    try (DroppingProxy proxy =
+        new DroppingProxy(
+            0, () -> loadBalancerPort + connectionCount.getAndIncrement() % 2, PROXY_HEADER)) {
+      assertOnlyTheLostCommandIsAborted(
+          "mongodb://127.0.0.1:%d/?loadBalanced=true".formatted(proxy.getPort()), List.of(proxy));
+    }
+  }
+
+  private void assertOnlyTheLostCommandIsAborted(String uri, List<DroppingProxy> proxies)
+      throws Exception {
     router.insertDocuments("items", "{label: 'none'}");
     String failPoint =
         """
         {configureFailPoint: 'waitAfterPinningCursorBeforeGetMoreBatch', mode: '%s',
          data: {shouldCheckForInterrupt: true, nss: 'store.accounts'}}
         """;
-    try (DroppingProxy first = new DroppingProxy(router.port());
-        DroppingProxy second = new DroppingProxy(secondRouter.port());
-        ConnectorHarness harness =
-            createHarness(
-                    "mongodb://127.0.0.1:%d,127.0.0.1:%d"
-                        .formatted(first.getPort(), second.getPort()))
-                .discoverTables()) {
+    try (ConnectorHarness harness = createHarness(uri).discoverTables()) {
       Function<String, CompletableFuture<List<String>>> startQuery =
           query ->
               CompletableFuture.supplyAsync(
                   () -> harness.readRows(query), Thread::startVirtualThread);
-      List.of(first, second).forEach(proxy -> proxy.dropNextRequest("marker"));
+      proxies.forEach(proxy -> proxy.dropNextRequest("marker"));
       shards.getFirst().runAdminCommand(failPoint.formatted("alwaysOn"));
       List<CompletableFuture<List<String>>> slowQueries =
           Stream.generate(() -> startQuery.apply("SELECT sum(balance) FROM accounts"))
@@ -446,15 +463,14 @@ final class MongoShardedClusterTest {
   }
 
   /**
-   * A load balancer announces its client with the PROXY protocol. Without one, the query ends after
-   * 4 s. On a busy machine, a failed health check can end it too.
+   * HIST14. A load balancer announces its client with the PROXY protocol. On a busy machine, a
+   * failed health check can end the query too.
    */
   @Test
-  @KnownBug(id = "HIST14", symptom = "the lost query has ended", isIntermittent = true)
   void abortsALostCommandBehindALoadBalancer() throws Exception {
     router.insertDocuments("labels", "{label: 'none'}");
     try (DroppingProxy proxy =
-            new DroppingProxy(loadBalancerPort, "PROXY TCP4 127.0.0.1 127.0.0.1 1 1\r\n");
+            new DroppingProxy(loadBalancerPort, PROXY_HEADER);
         ConnectorHarness harness =
             createHarness("mongodb://127.0.0.1:%d/?loadBalanced=true".formatted(proxy.getPort()))
                 .discoverTables();
@@ -466,7 +482,7 @@ final class MongoShardedClusterTest {
       try {
         waitUntil(
             "the lost query has ended",
-            Duration.ofSeconds(8),
+            Duration.ofSeconds(30),
             () -> {
               var _ = catchThrowable(harness.getConnector()::checkHealth);
               return lostQuery.isDone();

@@ -137,7 +137,7 @@ final class Neo4jSnapshotTest extends Neo4jFixture {
     try (ConnectorHarness restarted = new ConnectorHarness("store", configuration)) {
       assertThatThrownBy(restarted.getConnector()::checkHealth)
           .isInstanceOf(BackendUnavailableException.class);
-      try (DroppingProxy _ = new DroppingProxy(port, serverPort, "");
+      try (DroppingProxy _ = new DroppingProxy(port, () -> serverPort, "");
           BackendSession session = openSession(restarted.discoverTables(), true, budget)) {
         BoundFragment query = restarted.prepareQuery("SELECT balance FROM account WHERE id = 1");
         query.readRows(session);

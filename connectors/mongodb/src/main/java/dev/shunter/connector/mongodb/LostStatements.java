@@ -1,5 +1,6 @@
 package dev.shunter.connector.mongodb;
 
+import com.mongodb.MongoClientSettings;
 import com.mongodb.MongoException;
 import com.mongodb.ServerAddress;
 import com.mongodb.client.ClientSession;
@@ -12,6 +13,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.bson.BsonDocument;
@@ -49,13 +51,15 @@ final class LostStatements {
           BsonDocument.parse("{$group: {_id: '$lsid.id'}}"));
 
   private final String backend;
+  private final MongoClientSettings settings;
   private final AtomicBoolean isSearching = new AtomicBoolean();
   private Map<MongoStatement.Call, Long> absenceStartsByCall = Map.of();
   private Duration timeout = INITIAL_TIMEOUT;
   private long lastAbortNanos = System.nanoTime();
 
-  LostStatements(String backend) {
+  LostStatements(String backend, MongoClientSettings settings) {
     this.backend = backend;
+    this.settings = settings;
   }
 
   /** Looks up the slow calls of {@code statements} in the background. */
@@ -66,14 +70,18 @@ final class LostStatements {
             .flatMap(statement -> statement.findCall().stream())
             .filter(call -> nowNanos - call.startNanos() > SLOW_CALL_DURATION.toNanos())
             .toList();
-    // Behind a load balancer, the look-up cannot choose the router that runs a given command.
-    if (!calls.isEmpty()
-        && client.getClusterDescription().getType() != ClusterType.LOAD_BALANCED
-        && isSearching.compareAndSet(false, true)) {
+    if (!calls.isEmpty() && isSearching.compareAndSet(false, true)) {
       Thread.startVirtualThread(
           () -> {
             try {
-              abortAbsentCalls(client, calls);
+              if (client.getClusterDescription().getType() == ClusterType.LOAD_BALANCED) {
+                // Only a new connection can reach another router than the previous look-up.
+                try (MongoClient newClient = SocketTransport.createClient(settings)) {
+                  abortAbsentCalls(newClient, calls);
+                }
+              } else {
+                abortAbsentCalls(client, calls);
+              }
             } catch (MongoException | IllegalStateException exception) {
               LOGGER.debug("Could not list the running MongoDB operations", exception);
             } finally {
@@ -86,10 +94,11 @@ final class LostStatements {
   private synchronized void abortAbsentCalls(MongoClient client, List<MongoStatement.Call> calls) {
     long startNanos = System.nanoTime();
     Set<BsonValue> sessionIds = new HashSet<>();
+    RouterRecorder router = new RouterRecorder();
     try (ClientSession session = client.startSession()) {
       BsonValue ownId = session.getServerSession().getIdentifier().get("id");
       for (ServerAddress server : OwnOperations.listServers(client)) {
-        OwnOperations.runPipeline(client, session, server, STAGES)
+        router.runCall(() -> OwnOperations.runPipeline(client, session, server, STAGES))
             .forEach(group -> sessionIds.add(group.get("_id")));
         if (!sessionIds.remove(ownId)) {
           // The list omits this look-up too, so absence from it proves nothing.
@@ -103,7 +112,11 @@ final class LostStatements {
     Map<MongoStatement.Call, Long> absenceStarts = new HashMap<>();
     boolean hasAborted = false;
     for (MongoStatement.Call call : calls) {
-      if (!sessionIds.contains(call.statement().getSessionId())) {
+      if (!Objects.equals(call.router().findRouterId(), router.findRouterId())) {
+        if (absenceStartsByCall.get(call) instanceof Long absenceStartNanos) {
+          absenceStarts.put(call, absenceStartNanos);
+        }
+      } else if (!sessionIds.contains(call.statement().getSessionId())) {
         long absenceStartNanos = absenceStartsByCall.getOrDefault(call, System.nanoTime());
         absenceStarts.put(call, absenceStartNanos);
         if (startNanos - absenceStartNanos > timeout.toNanos()

@@ -1,6 +1,8 @@
 package dev.shunter.connector.mongodb;
 
 import dev.shunter.connector.mongodb.schema.CollectionSampler;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 
 /** What the sessions of one backend share. */
 record MongoBackend(
@@ -10,4 +12,5 @@ record MongoBackend(
     IndexChecks indexChecks,
     ClusterClock clock,
     RangeLimiter rangeLimiter,
-    boolean allowsTornReads) {}
+    boolean allowsTornReads,
+    @Nullable Duration commandTimeout) {}

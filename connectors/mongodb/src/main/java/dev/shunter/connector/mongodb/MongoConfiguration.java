@@ -4,7 +4,10 @@ import com.mongodb.ConnectionString;
 import com.mongodb.MongoNamespace;
 import dev.shunter.connector.mongodb.schema.TableDeclaration;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +34,9 @@ public record MongoConfiguration(
     @Nullable Integer sampleSize,
     @Nullable Boolean allowTornReads,
     Map<String, TableDeclaration> tables) {
+  private static final Pattern TIMEOUT_OPTION =
+      Pattern.compile("(?i)(?<=[?&;])timeoutMS=(\\d{0,18})(?:[&;]|$)");
+
   public MongoConfiguration {
     if (!uri.startsWith("mongodb://") && !uri.startsWith("mongodb+srv://")) {
       throw new IllegalArgumentException("uri must start with mongodb:// or mongodb+srv://");
@@ -52,7 +58,14 @@ public record MongoConfiguration(
     int optionsStart = Math.max(0, uri.indexOf('?'));
     return new ConnectionString(
         uri.substring(0, optionsStart)
-            + uri.substring(optionsStart).replaceAll("(?i)(?<=[?&;])timeoutMS=\\d*[&;]?", ""));
+            + TIMEOUT_OPTION.matcher(uri.substring(optionsStart)).replaceAll(""));
+  }
+
+  /** Returns {@code timeoutMS}, or null if it is absent or 0. */
+  @Nullable Duration findCommandTimeout() {
+    Matcher option = TIMEOUT_OPTION.matcher(uri.substring(Math.max(0, uri.indexOf('?'))));
+    long millis = option.find() && !option.group(1).isEmpty() ? Long.parseLong(option.group(1)) : 0;
+    return millis == 0 ? null : Duration.ofMillis(Math.min(millis, Integer.MAX_VALUE));
   }
 
   /** Omits the connection string and the password, which are secret. */

@@ -59,7 +59,8 @@ final class MongoConnector implements Connector {
             new IndexChecks(backend, client, sampler),
             clock,
             new RangeLimiter(System::nanoTime),
-            Boolean.TRUE.equals(configuration.allowTornReads()));
+            Boolean.TRUE.equals(configuration.allowTornReads()),
+            configuration.findCommandTimeout());
   }
 
   @Override

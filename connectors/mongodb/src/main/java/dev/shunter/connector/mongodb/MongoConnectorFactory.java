@@ -1,5 +1,6 @@
 package dev.shunter.connector.mongodb;
 
+import com.mongodb.ConnectionString;
 import com.mongodb.MongoClientSettings;
 import com.mongodb.MongoCredential;
 import dev.shunter.core.connector.Connector;
@@ -27,6 +28,7 @@ public final class MongoConnectorFactory implements ConnectorFactory<MongoConfig
 
   @Override
   public Connector createConnector(String backendName, MongoConfiguration configuration) {
+    ConnectionString uri = configuration.parseUri();
     MongoClientSettings.Builder settings =
         MongoClientSettings.builder()
             .applicationName("shunter")
@@ -37,13 +39,16 @@ public final class MongoConnectorFactory implements ConnectorFactory<MongoConfig
                         .serverSelector(ServerPin::selectServers))
             .applyToSocketSettings(
                 socket -> socket.connectTimeout(CONNECT_TIMEOUT_SECONDS, TimeUnit.SECONDS))
-            .applyConnectionString(configuration.parseUri())
+            .applyConnectionString(uri)
             // The executor limits concurrency, so the pool never makes a statement wait.
             .applyToConnectionPoolSettings(
                 pool ->
                     pool.maxSize(0)
                         .maxConnecting(CONCURRENT_HANDSHAKE_LIMIT)
                         .maxConnectionIdleTime(IDLE_TIMEOUT_SECONDS, TimeUnit.SECONDS));
+    if (Boolean.TRUE.equals(uri.isLoadBalanced())) {
+      settings.addCommandListener(RouterRecorder.LISTENER);
+    }
     if (configuration.user() != null && configuration.password() != null) {
       settings.credential(
           MongoCredential.createCredential(

@@ -110,6 +110,14 @@ final class MongoSession implements BackendSession {
                       new FragmentArguments(arguments.context(), arguments.tables(), rangeCount),
                       sink));
     } catch (MongoException exception) {
+      if (exception instanceof MongoExecutionTimeoutException
+          && backend.commandTimeout() instanceof Duration timeout
+          && options.deadlineNanos() - System.nanoTime() > 0) {
+        throw new SqlException(
+            SqlState.QUERY_CANCELED,
+            "canceling statement due to timeoutMS=%d in the uri of backend \"%s\""
+                .formatted(timeout.toMillis(), backend.name()));
+      }
       SqlException error = MongoErrors.translate(backend.name(), fragment, exception);
       if (error instanceof MismatchException mismatch) {
         widenColumn(fragment, mismatch);
@@ -378,11 +386,15 @@ final class MongoSession implements BackendSession {
 
   private synchronized MongoStatement startStatement(Transaction transaction) {
     throwIfCancelled();
+    long deadlineNanos = options.deadlineNanos();
+    if (backend.commandTimeout() instanceof Duration timeout) {
+      deadlineNanos += Math.min(0, System.nanoTime() + timeout.toNanos() - deadlineNanos);
+    }
     statements.add(
         backend
             .client()
             .openStatement(
-                options.deadlineNanos(), new MongoStatement.ReadMode(snapshotTime, transaction)));
+                deadlineNanos, new MongoStatement.ReadMode(snapshotTime, transaction)));
     return statements.getLast();
   }
 

@@ -93,7 +93,7 @@ final class MongoStatement implements AutoCloseable {
   }
 
   /** One blocking call of the driver. */
-  record Call(MongoStatement statement, Thread thread, long startNanos) {}
+  record Call(MongoStatement statement, Thread thread, long startNanos, RouterRecorder router) {}
 
   private final String backend;
   private final ReadMode mode;
@@ -393,14 +393,15 @@ final class MongoStatement implements AutoCloseable {
 
   /** Confines interrupts to the driver: one that reached the sink would close a spill file. */
   private <T extends @Nullable Object> T runCall(Supplier<T> call) {
+    RouterRecorder router = new RouterRecorder();
     synchronized (this) {
       if (abortReason != null) {
         throw abortReason;
       }
-      runningCall = new Call(this, Thread.currentThread(), System.nanoTime());
+      runningCall = new Call(this, Thread.currentThread(), System.nanoTime(), router);
     }
     try {
-      return SocketTransport.runCharged(call);
+      return router.runCall(() -> SocketTransport.runCharged(call));
     } catch (MongoException exception) {
       synchronized (this) {
         throw abortReason != null ? abortReason : exception;

@@ -47,7 +47,7 @@ final class ReplaceableClient implements AutoCloseable {
     this.backend = backend;
     this.settings = settings;
     this.databaseName = databaseName;
-    lostStatements = new LostStatements(backend);
+    lostStatements = new LostStatements(backend, settings);
     orphanedTransactions = new OrphanedTransactions(backend);
     client = SocketTransport.createClient(settings);
   }
@@ -62,11 +62,12 @@ final class ReplaceableClient implements AutoCloseable {
   }
 
   /** Reads the primary, since a secondary may lag behind the snapshots of queries. */
+  MongoDatabase getDatabase() {
+    return client.getDatabase(databaseName).withReadPreference(ReadPreference.primary());
+  }
+
   MongoDatabase getDatabase(Duration timeout) {
-    return client
-        .getDatabase(databaseName)
-        .withReadPreference(ReadPreference.primary())
-        .withTimeout(Math.max(1, timeout.toMillis()), TimeUnit.MILLISECONDS);
+    return getDatabase().withTimeout(Math.max(1, timeout.toMillis()), TimeUnit.MILLISECONDS);
   }
 
   /** A replacement of the client aborts the statement, until {@link #closeStatement}. */

@@ -43,7 +43,7 @@ public final class MongoFragment implements PreparedFragment {
   private final @Nullable String source;
   private final boolean isFind;
 
-  /** Whether it finds all columns of an inferred table, as {@code SELECT *} does. */
+  /** Whether it returns the whole documents of an inferred table, as {@code SELECT *} needs. */
   private final boolean readsAllFields;
 
   private final @Nullable Splitter splitter;
@@ -79,7 +79,7 @@ public final class MongoFragment implements PreparedFragment {
         fragment.columns().stream().map(pipeline.createTranslator()::getColumn).toList();
     isFind = pipeline.getForm() != Form.GENERAL && outputs.stream().allMatch(Operand::isStored);
     readsAllFields =
-        isFind
+        (isFind || returnsDocuments(pipeline, outputs))
             && collections.getFirst().schemaKey() != null
             && Set.copyOf(pipeline.getScannedFields()).size()
                 == collections.getFirst().fields().size();
@@ -96,6 +96,10 @@ public final class MongoFragment implements PreparedFragment {
         projection.clear();
       }
       outputIndexes = outputs.stream().map(Operand::field).mapToInt(fields::indexOf).toArray();
+    } else if (readsAllFields) {
+      fields.addAll(pipeline.extendDocuments(outputs));
+      stages = pipeline.finishChecked(checkedFields);
+      outputIndexes = IntStream.range(0, fields.size()).toArray();
     } else {
       pipeline.materializeColumns(fragment.columns());
       stages = pipeline.finishChecked(checkedFields);
@@ -105,6 +109,15 @@ public final class MongoFragment implements PreparedFragment {
     }
     residual = pipeline.compileResidual();
     decoder = new RowDecoder(backend, fields);
+  }
+
+  private static boolean returnsDocuments(Pipeline pipeline, List<Operand> outputs) {
+    return pipeline.keepsDocuments()
+        && outputs.stream()
+            .filter(Operand::isStored)
+            .map(Operand::field)
+            .collect(Collectors.toSet())
+            .containsAll(pipeline.getScannedFields());
   }
 
   @Override

@@ -35,7 +35,7 @@ final class OrderTranslator {
       translator.addKey(key, pipeline.createTranslator().getColumn(key.column()));
     }
     if (!translator.helperFields.isEmpty()) {
-      pipeline.addStage("$addFields", translator.helperFields);
+      pipeline.addHelperFields(translator.helperFields);
     }
     pipeline.setFirstSortKey(translator.directions.keySet().iterator().next());
     pipeline.addStages(Form.SORTED, List.of(createDocument("$sort", translator.directions)));

@@ -39,7 +39,7 @@ final class Pipeline {
 
   /** The stages that treat each document by itself. */
   private static final Set<String> STREAMING_STAGES =
-      Set.of("$match", "$replaceWith", "$addFields", "$lookup", "$unwind");
+      Set.of("$match", "$replaceWith", "$addFields", "$unset", "$lookup", "$unwind");
 
   private final @Nullable CollectionHandle collection;
   private final List<Field> scannedFields;
@@ -47,10 +47,12 @@ final class Pipeline {
   private final List<Column> sourceColumns;
   private final List<Expression> residualConjuncts = new ArrayList<>();
   private final List<Template> stages = new ArrayList<>();
+  private final List<String> helperNames = new ArrayList<>();
   private Map<Column, Operand> columns = new LinkedHashMap<>();
   private Form form = Form.FILTERED;
   private Combination combination = Combination.CONCATENATION;
   private boolean isFirstSortKeyIndexed;
+  private boolean keepsDocuments = true;
 
   /** Starts at a collection, or without one at a stage that the caller adds. */
   Pipeline(@Nullable CollectionHandle collection, List<Column> sourceColumns, List<Field> fields) {
@@ -116,7 +118,23 @@ final class Pipeline {
     return new ExpressionTranslator(columns);
   }
 
+  /** Tests whether the results are the collection's documents, apart from helper fields. */
+  boolean keepsDocuments() {
+    return keepsDocuments;
+  }
+
   void addStage(String name, Object specification) {
+    keepsDocuments &= name.equals("$match");
+    appendStage(name, specification);
+  }
+
+  /** Adds fields to each document, which {@link #extendDocuments} removes again. */
+  void addHelperFields(Map<String, Template> values) {
+    helperNames.addAll(values.keySet());
+    appendStage("$addFields", values);
+  }
+
+  private void appendStage(String name, Object specification) {
     if (combination == Combination.CONCATENATION && !STREAMING_STAGES.contains(name)) {
       combination = name.equals("$group") ? Combination.GROUP_MERGE : Combination.NONE;
     }
@@ -171,6 +189,28 @@ final class Pipeline {
     }
     addStage("$replaceWith", values);
     columns = newColumns;
+  }
+
+  /** Adds the computed {@code outputs} to the documents, and returns the field of each output. */
+  List<Field> extendDocuments(List<Operand> outputs) {
+    Map<String, Template> values = new LinkedHashMap<>();
+    List<Field> fields = new ArrayList<>();
+    for (Operand output : outputs) {
+      if (output.isStored()) {
+        fields.add(output.field());
+      } else {
+        String name = "__shunter_output" + values.size();
+        values.put(name, output.raw());
+        fields.add(output.field().withPath(name));
+      }
+    }
+    if (!helperNames.isEmpty()) {
+      appendStage("$unset", helperNames.stream().distinct().toList());
+    }
+    if (!values.isEmpty()) {
+      appendStage("$addFields", values);
+    }
+    return fields;
   }
 
   static String getPositionName(int position) {

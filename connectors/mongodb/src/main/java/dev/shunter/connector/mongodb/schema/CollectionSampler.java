@@ -10,6 +10,7 @@ import com.mongodb.client.FindIterable;
 import com.mongodb.client.MongoIterable;
 import com.mongodb.client.model.Aggregates;
 import com.mongodb.client.model.Filters;
+import dev.shunter.connector.mongodb.schema.DocumentReader.Outcome;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.connector.BackendUnavailableException;
 import dev.shunter.core.connector.InferredSchema;
@@ -23,6 +24,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.bson.BsonDocument;
 import org.bson.BsonInt64;
 import org.bson.BsonValue;
@@ -43,6 +45,7 @@ public final class CollectionSampler implements InferredSchema.ColumnSearch {
 
   private final DocumentReader reader;
   private final NewDocumentSampler newDocuments;
+  private final ViewSourceSampler viewSources;
   private final int sampleSize;
   private final Function<MongoException, SqlException> errorTranslator;
   private final InferredSchema schema = new InferredSchema(this);
@@ -50,10 +53,6 @@ public final class CollectionSampler implements InferredSchema.ColumnSearch {
       Caffeine.newBuilder().expireAfterAccess(Duration.ofDays(1)).build();
 
   private final Cache<String, SharedCheck> sharedSamples =
-      Caffeine.newBuilder().expireAfterAccess(Duration.ofDays(1)).build();
-
-  /** A sample of a view can scan its sources, so it is repeated only if they have changed. */
-  private final Cache<String, List<?>> sampledSourceEnds =
       Caffeine.newBuilder().expireAfterAccess(Duration.ofDays(1)).build();
 
   /** Whether each slow view's sample completed. Such a view would delay every discovery. */
@@ -68,6 +67,7 @@ public final class CollectionSampler implements InferredSchema.ColumnSearch {
     this.errorTranslator = errorTranslator;
     this.reader = reader;
     newDocuments = new NewDocumentSampler(reader);
+    viewSources = new ViewSourceSampler(reader);
     this.sampleSize = sampleSize;
   }
 
@@ -249,16 +249,16 @@ public final class CollectionSampler implements InferredSchema.ColumnSearch {
           sampleView(handle.name(), schemaKey, handle.timeField(), handle.isReversible(), true);
           return;
         }
-        List<?> sourceEnds = newDocuments.readSourceEnds(handle);
-        if (sourceEnds.isEmpty() || !sourceEnds.equals(sampledSourceEnds.getIfPresent(schemaKey))) {
-          sampleNewViewDocuments(
-              handle.name(), schemaKey, handle.timeField(), handle.isReversible(), sample);
-          sampledSourceEnds.put(schemaKey, sourceEnds);
-        }
+        viewSources.sampleNewDocuments(
+            handle,
+            sample,
+            () ->
+                sampleNewViewDocuments(
+                    handle.name(), schemaKey, handle.timeField(), handle.isReversible(), sample));
       } else if (fields.isEmpty()) {
         sampleCollection(handle.name(), schemaKey, true);
       } else {
-        long documentCount = countDocuments(handle.name());
+        long documentCount = reader.readWithRetry(() -> countDocuments(handle.name()));
         long newCount = documentCount - documentCounts.asMap().getOrDefault(schemaKey, 0L);
         newDocuments.readNewDocuments(handle.name(), schemaKey, null, newCount, sample);
         documentCounts.put(schemaKey, documentCount);
@@ -321,12 +321,15 @@ public final class CollectionSampler implements InferredSchema.ColumnSearch {
     List<String> paths =
         columnIndexes.stream().map(index -> handle.fields().get(index).path()).toList();
     try {
+      Supplier<Outcome> search =
+          () -> searchFractions(handle.name(), getFields(handle), paths, Long.MAX_VALUE, timeout);
       return reader
           .repeater()
           .apply(
-              () ->
-                  searchFractions(
-                      handle.name(), getFields(handle), paths, Long.MAX_VALUE, timeout));
+              () -> {
+                Outcome outcome = search.get();
+                return (outcome == Outcome.NO_RESPONSE ? search.get() : outcome) == Outcome.COMPLETE;
+              });
     } catch (MongoException exception) {
       throw errorTranslator.apply(exception);
     }
@@ -334,10 +337,10 @@ public final class CollectionSampler implements InferredSchema.ColumnSearch {
 
   /**
    * Widens those of {@code candidatePaths} that hold a fraction in one of the newest {@code
-   * documentCount} documents, and returns false after {@code timeout}. The server searches, so only
+   * documentCount} documents. The server searches, so only
    * one document per widened column is transferred.
    */
-  private boolean searchFractions(
+  private Outcome searchFractions(
       String name,
       InferredFields fields,
       List<String> candidatePaths,
@@ -355,20 +358,24 @@ public final class CollectionSampler implements InferredSchema.ColumnSearch {
                   Filters.or(paths.stream().map(SampleFilters::selectFractions).toList())),
               Aggregates.limit(1));
       Shape sample = fields.createSample(List.of());
-      if (!readSample(
-          reader
-              .openCollection(name, Duration.ofNanos(deadlineNanos - System.nanoTime()))
-              .aggregate(stages.subList(isLimited ? 0 : 1, stages.size()))
-              .hint(isLimited ? NEWEST_FIRST : null),
-          sample)) {
-        return false;
+      Outcome outcome =
+          reader.searchDocument(
+              name,
+              Duration.ofNanos(deadlineNanos - System.nanoTime()),
+              collection ->
+                  collection
+                      .aggregate(stages.subList(isLimited ? 0 : 1, stages.size()))
+                      .hint(isLimited ? NEWEST_FIRST : null),
+              sample::addDocument);
+      if (outcome != Outcome.COMPLETE) {
+        return outcome;
       }
       sample.listPaths().forEach(fields::widenColumn);
       if (!paths.retainAll(fields.listIntegerPaths())) {
         break;
       }
     }
-    return true;
+    return Outcome.COMPLETE;
   }
 
   @Override
@@ -432,6 +439,6 @@ public final class CollectionSampler implements InferredSchema.ColumnSearch {
 
   /** Returns false after a timeout, which leaves the documents read so far in {@code sample}. */
   private boolean readSample(MongoIterable<RawBsonDocument> documents, Shape sample) {
-    return reader.readDocuments(documents, sample::addDocument) != DocumentReader.Outcome.TIMEOUT;
+    return reader.readDocuments(documents, sample::addDocument) != Outcome.TIMEOUT;
   }
 }

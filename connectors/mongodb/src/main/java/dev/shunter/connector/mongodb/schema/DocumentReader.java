@@ -1,12 +1,21 @@
 package dev.shunter.connector.mongodb.schema;
 
+import com.google.common.util.concurrent.SimpleTimeLimiter;
+import com.google.common.util.concurrent.TimeLimiter;
+import com.google.common.util.concurrent.UncheckedExecutionException;
 import com.mongodb.MongoExecutionTimeoutException;
 import com.mongodb.MongoOperationTimeoutException;
+import com.mongodb.client.AggregateIterable;
 import com.mongodb.client.MongoCollection;
 import com.mongodb.client.MongoCursor;
 import com.mongodb.client.MongoDatabase;
 import com.mongodb.client.MongoIterable;
 import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -15,26 +24,80 @@ import org.bson.RawBsonDocument;
 /**
  * Reads the documents of samples, within a limit of time and of bytes.
  *
- * @param databaseFactory returns the database with a timeout
  * @param healthCheck throws if the backend is unreachable
  * @param repeater runs a search, and again if its connections are dropped
  */
 public record DocumentReader(
-    Function<Duration, MongoDatabase> databaseFactory,
+    Supplier<MongoDatabase> database,
     Runnable healthCheck,
     Function<Supplier<Boolean>, Boolean> repeater) {
   private static final int BATCH_SIZE = 5000;
   private static final long MAXIMUM_BYTE_COUNT = 64 << 20;
 
+  /** How long after its {@code maxTimeMS} the response to a search may arrive. */
+  private static final Duration RESPONSE_TIMEOUT = Duration.ofSeconds(1);
+
+  private static final TimeLimiter TIME_LIMITER =
+      SimpleTimeLimiter.create(Executors.newVirtualThreadPerTaskExecutor());
+
   /** Why a read ended. */
   enum Outcome {
     COMPLETE,
     BYTE_LIMIT,
-    TIMEOUT
+    TIMEOUT,
+    /** The backend is healthy but has not reported a timeout, as if the connection is dropped. */
+    NO_RESPONSE
   }
 
   MongoCollection<RawBsonDocument> openCollection(String name, Duration timeout) {
-    return databaseFactory.apply(timeout).getCollection(name, RawBsonDocument.class);
+    return database
+        .get()
+        .withTimeout(Math.max(1, timeout.toMillis()), TimeUnit.MILLISECONDS)
+        .getCollection(name, RawBsonDocument.class);
+  }
+
+  /**
+   * Passes the first result of {@code search} to {@code consumer}. Only the server enforces {@code
+   * timeout}, so that a slow search differs from a lost one.
+   */
+  Outcome searchDocument(
+      String name,
+      Duration timeout,
+      Function<MongoCollection<RawBsonDocument>, AggregateIterable<RawBsonDocument>> search,
+      Consumer<RawBsonDocument> consumer) {
+    long timeoutMillis = Math.max(1, timeout.toMillis());
+    AggregateIterable<RawBsonDocument> results =
+        search
+            .apply(database.get().getCollection(name, RawBsonDocument.class))
+            .maxTime(timeoutMillis, TimeUnit.MILLISECONDS);
+    try {
+      TIME_LIMITER
+          .callUninterruptiblyWithTimeout(
+              () -> Optional.ofNullable(results.first()),
+              RESPONSE_TIMEOUT.plusMillis(timeoutMillis))
+          .ifPresent(consumer);
+      return Outcome.COMPLETE;
+    } catch (TimeoutException _) {
+      healthCheck.run();
+      return Outcome.NO_RESPONSE;
+    } catch (ExecutionException | UncheckedExecutionException exception) {
+      if (exception.getCause() instanceof MongoExecutionTimeoutException) {
+        return Outcome.TIMEOUT;
+      }
+      throw exception.getCause() instanceof RuntimeException cause
+          ? cause
+          : new IllegalStateException(exception);
+    }
+  }
+
+  /** Runs {@code read} once more if it times out in a healthy backend. */
+  <T> T readWithRetry(Supplier<T> read) {
+    try {
+      return read.get();
+    } catch (MongoOperationTimeoutException _) {
+      healthCheck.run();
+      return read.get();
+    }
   }
 
   void runRepeatably(Runnable reads) {

@@ -2,9 +2,7 @@ package dev.shunter.connector.mongodb.schema;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import com.mongodb.MongoException;
 import com.mongodb.client.FindIterable;
-import com.mongodb.client.MongoCollection;
 import dev.shunter.connector.mongodb.schema.DocumentReader.Outcome;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -12,7 +10,6 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
-import java.util.TreeSet;
 import org.bson.BsonDocument;
 import org.bson.BsonInt32;
 import org.bson.RawBsonDocument;
@@ -91,29 +88,6 @@ final class NewDocumentSampler {
     return outcome != Outcome.TIMEOUT || !newestHashes.isEmpty();
   }
 
-  /**
-   * Returns the size and the newest document of each source of {@code view}, or nothing if one of
-   * them is a time series, is unknown, or cannot be read.
-   */
-  List<?> readSourceEnds(CollectionHandle view) {
-    List<Object> ends = new ArrayList<>();
-    try {
-      for (String name : new TreeSet<>(view.sourceNames())) {
-        if (!(view.identities().get(name) instanceof BsonDocument identity
-            && identity.getString("type").getValue().equals("collection"))) {
-          return List.of();
-        }
-        MongoCollection<RawBsonDocument> source = reader.openCollection(name, TIMEOUT);
-        ends.add(source.estimatedDocumentCount());
-        source.find().hint(NEWEST_FIRST).limit(1).forEach(one -> ends.add(hashIdentity(one)));
-      }
-      return ends;
-    } catch (MongoException _) {
-      // The sample of the view reports an outage.
-      return List.of();
-    }
-  }
-
   /** Reads a view from its start. Returns false if the timeout passed before its end. */
   boolean readForwards(String name, Shape sample) {
     return reader.readDocuments(
@@ -121,7 +95,7 @@ final class NewDocumentSampler {
         != Outcome.TIMEOUT;
   }
 
-  private static int hashIdentity(RawBsonDocument document) {
+  static int hashIdentity(RawBsonDocument document) {
     return document.get("_id") instanceof Object id
         ? id.hashCode()
         : document.getByteBuffer().asNIO().hashCode();

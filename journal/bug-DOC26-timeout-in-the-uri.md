@@ -7,6 +7,7 @@
 **Cause.** With that option, the driver adds its own `maxTimeMS` to each command. It also ignores those that Shunter sets,
 such as the 400 ms of a transaction.
 
-**Fix.** The option is removed from the URI. Cost: only `statement_timeout` limits a query.
+**Fix.** The option is removed from the URI, and Shunter applies it as the `maxTimeMS` of a query's commands. Merely removing it took away a limit that the first release had.
+Cost: it does not limit samples, which have their own timeouts, or the time in the network.
 
-**Test.** `MongoShardedClusterTest.servesAUriWithATimeout`.
+**Test.** `MongoShardedClusterTest.servesAUriWithATimeout`, `MongoChangingCollectionsTest.limitsEachCommandToTheTimeoutOfTheUri`.

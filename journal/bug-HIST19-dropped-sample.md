@@ -6,8 +6,9 @@
 
 **Cause.** A replacement of the client restarted only statements. A search waited for its timeout, which it took for a slow scan.
 
-**Fix.** A search for fractions, and the sample before a `SELECT *`, start again as soon as the client is replaced. Left: if
-only the search's own connection is dropped, the client stays, and the query gets 0A000. Cost: one more virtual thread per search.
+**Fix.** A search for fractions, and the sample before a `SELECT *`, start again as soon as the client is replaced.
+If only the search's own connection is dropped, the client stays. So only the server enforces the search's timeout: if it has not even reported that 1 s later,
+and is healthy, the search runs once more. So does the count that starts a sample. Cost: two more virtual threads per search, and 6 s for a dropped one.
 
-**Test.** `MongoReplicaSetTest.repeatsASearchForFractionsAfterTheConnectionsAreDropped`.
-`repeatsASearchForFractionsAfterOnlyItsConnectionIsDropped` is an expected failure.
+**Test.** `MongoReplicaSetTest.repeatsASearchForFractionsAfterTheConnectionsAreDropped`,
+`repeatsASearchForFractionsAfterOnlyItsConnectionIsDropped` and `repeatsASampleAfterOnlyItsConnectionIsDropped`.

@@ -19,7 +19,7 @@ commits queues from its first repeat on. The queue serves whoever will have used
 that immediate repeats held.
 
 A budget of 5 s also failed 106 of 269 reports and 14 look-ups after a restart of the server, which all used to succeed, in up to 22 s.
-So the budget is suspended for 25 s after a refused connection, and a short read gets one immediate repeat. Treating every read of small tables as
+So the budget is larger for 25 s after a refused connection, and a short read gets one immediate repeat. Treating every read of small tables as
 short during that time was tried and removed: on a busy machine it filled the queue.
 
 The budget also cut the documented 30 repeats of a short read, and the run with less pushed. A query counts its short repeats,
@@ -27,9 +27,16 @@ leaves the queue when the rest of them needs the rest of its time, and gets them
 Reserving only the fastest run's duration for each left 4 of 1,122 reads at up to 11.7 s, so four times that is reserved. The case then passed
 once, and on a busier machine had 12 of 1,030 reads at up to 19 s; cancelled repeats and waits beyond the budget therefore count towards the 4.5 s too.
 
+**Needless failures.** A trace of every repeat in KC3's case showed three more causes of 40001:
+
+- The budget was at first suspended during those 25 s. At their end, 100 of the run's 141 failures came within a second, many after under 5 of the 30 repeats. A query that repeats in that time has 20 s of its own.
+- Pipelined responses that were read together seemed to take no time. The read's parts then ran on one connection, in 150 ms instead of 45. A duration is at least the server's own figure.
+- A look-up whose first run included a compilation waited in the long queue, and failed without any repeat. Each read gets its first repeat.
+
 **Result and cost.** In the first case no read took over 5.5 s, and 195 of 1,074 got 40001. After a restart, 7 of 277 reports still got 40001,
 so KC3's case, which allows no error, does not pass. These are single runs on a busy machine.
 The first 48 concurrent reads after a start took up to 14 s, and later ones 7 s. In 2 of 8 starts on a busy machine, one of the first got 53000 or the timeout of 20 s;
 `Neo4jWriterTest` runs them as an expected failure, and then repeats them without that marker.
 
-**Tests.** `Neo4jWriterTest`, `Neo4jSnapshotTest.repeatsAShortReadThirtyTimesBeyondTheTimeBudget`, `SiteQueueTest.lendsALongSlotDuringTheWait`.
+**Tests.** `Neo4jWriterTest`, `SiteQueueTest.lendsALongSlotDuringTheWait`, and in `Neo4jSnapshotTest` `repeatsAShortReadThirtyTimes*`, `repeatsALongReadOnceBeyondTheTimeBudget` and
+`measuresAPipelinedStatementWhoseResponseIsBuffered`. `answersALookUpOnAServerThatIsSlowerThanItsWriter` is an expected failure.

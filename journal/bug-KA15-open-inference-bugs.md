@@ -3,9 +3,9 @@
 **Found by.** Reviews of the design. Each is reproduced by an expected failure in `MongoChangingCollectionsTest`.
 
 **KA15 (partly fixed).** `SELECT *` lacked a field that no sample had met. A MongoDB `find` of all columns fetches whole
-documents, and the decoder reports those with an unknown field, which becomes a column. Open: a pushed join, aggregation or
-computed sort returns no whole documents, nor does Neo4j; and a large result has sent rows before the field is met. Cost: such a
-`find` is never covered by an index; not measured. Test: `findsAFieldThatOneOldDocumentHasGained`.
+documents, and the decoder reports those with an unknown field, which becomes a column. So does a pipeline that only filters, sorts,
+limits and adds computed columns. Open: a pushed join, union or grouping returns no whole documents, nor does Neo4j. Cost: such a
+command is never covered by an index; not measured. Tests: `findsAFieldThatOneOldDocumentHasGained` and `findsARareFieldThroughAnAggregation`.
 
 **KA17 (open, no fix was built).** A mistyped value in an excluded row raises HV004 only if the plan reads that row. No plan
 returns a wrong row. Raising it under every plan needs a scan for each look-up; never raising it needs an error value that

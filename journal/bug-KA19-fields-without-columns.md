@@ -9,7 +9,7 @@
 **Fix.** Such a field has an encoded path that no query uses: pipelines, type checks and samples read it with `$getField`.
 Evaluating all its operations in Shunter was tried first, and lost the pushdown of sorts for `SELECT *`. A ZONED TIME is a `jsonb` string; as `text`, a search of
 an index would miss it. Both kinds of facts have their own key, which an older planner ignores: it would query the encoded path,
-and fail on the time. Open: VECTOR, which only Enterprise Edition stores, so that no test could be written. Cost: not measured.
+and fail on the time. Open: VECTOR, which only Enterprise Edition stores, and which Bolt 5 sends as a placeholder without its values. Cost: not measured.
 
 **Test.** `MongoChangingCollectionsTest.servesFieldsWithADotOrADollarSign` and `searchesAFieldWithADotAndItsFractions`,
-`Neo4jInferenceTest.servesAZonedTimeAsAJsonString`.
+`Neo4jInferenceTest.servesAZonedTimeAsAJsonString`. `infersAColumnForAVector` is an expected failure.

@@ -6,8 +6,8 @@
 
 **Cause.** Community Edition does not tell a reader what a commit changed, so only an interval without commits proves a read
 ([neo4j-snapshots](neo4j-snapshots.md#what-can-be-proven-without-a-declaration)). No exact answer is possible without a declared `version` or `append_only`.
-KC6 was not reproduced; the limit of 64 waiting repeats is its likely cause.
+KC6 is the documented limit of 64 waiting repeats, which the backlog after an outage can exceed.
 
 **What changed.** The refusal is [prompt](bug-HIST7-neo4j-reads-wait-beside-writes.md).
 
-**Test**, expected to fail: `Neo4jWriterTest.queryBesideAWriterOfAnotherLabelIsAnswered`.
+**Tests**, expected to fail: `Neo4jWriterTest.queryBesideAWriterOfAnotherLabelIsAnswered`, `Neo4jSnapshotTest.refusesNoReadOfTheBacklogAfterAnOutage`.

@@ -488,17 +488,17 @@ final class MongoChangingCollectionsTest extends MongoStandaloneFixture {
   void limitsEachCommandToTheTimeoutOfTheUri() {
     server.insertDocuments("items", "{_id: 1}");
     String failPoint =
-        "{configureFailPoint: 'failCommand', mode: %s, data: {failCommands: ['aggregate'], appName: 'limited', blockConnection: true, blockTimeMS: 1500}}";
+        "{configureFailPoint: 'shardWaitInFindBeforeMakingBatch', mode: '%s', data: {shouldCheckForInterrupt: true, nss: 'store.items'}}";
     try (ConnectorHarness limited =
-        MongoDeployment.createHarness(server.getUri() + "?appName=limited&timeoutMS=500")
+        MongoDeployment.createHarness(server.getUri() + "?timeoutMS=500")
             .discoverTables()) {
-      server.runAdminCommand(failPoint.formatted("{times: 1}"));
+      server.runAdminCommand(failPoint.formatted("alwaysOn"));
 
-      assertThatThrownBy(() -> limited.readRows("SELECT sum(_id) FROM items"))
+      assertThatThrownBy(() -> limited.readRows("SELECT _id FROM items"))
           .hasFieldOrPropertyWithValue("state", SqlState.QUERY_CANCELED)
           .hasMessageContaining("timeoutMS");
     } finally {
-      server.runAdminCommand(failPoint.formatted("'off'"));
+      server.runAdminCommand(failPoint.formatted("off"));
     }
   }
 

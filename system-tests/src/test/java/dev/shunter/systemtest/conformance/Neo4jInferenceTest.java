@@ -11,6 +11,11 @@ import dev.shunter.sandbox.process.PortAllocator;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import dev.shunter.connector.neo4j.bolt.BoltConnection;
+import dev.shunter.connector.neo4j.schema.PropertySampler;
+import dev.shunter.connector.sql.network.Endpoint;
+import dev.shunter.testing.KnownBug;
+import java.util.ArrayList;
 import org.junit.jupiter.api.Test;
 
 /** The tables and columns of a graph that changes after its discovery. */
@@ -151,6 +156,27 @@ final class Neo4jInferenceTest extends Neo4jFixture {
 
       assertThat(replicatedSchema.getFacts()).anyMatch(fact -> fact.contains("damage"));
     }
+  }
+
+  /** Community Edition computes a vector but cannot store it, so the test hands it to the sampler. */
+  @Test
+  @KnownBug(id = "KA19", symptom = "the facts of the property")
+  void infersAColumnForAVector() throws Exception {
+    Endpoint endpoint = new Endpoint("127.0.0.1", (Integer) copyConfiguration().get("port"), null);
+    List<Object> values = new ArrayList<>();
+    try (BoltConnection connection = new BoltConnection(endpoint, null, Map.of("scheme", "none"))) {
+      connection.open(60_000);
+      String text = "CYPHER 25 RETURN vector([1, 2], 2, INTEGER)";
+      connection.runStatements(
+          List.of(new BoltConnection.Request(text, Map.of(), null, (row, _) -> values.addAll(row))),
+          60_000);
+    }
+    PropertySampler sampler = new PropertySampler((_, _, _) -> List.of());
+
+    sampler.addValues("item", Map.of("embedding", values));
+
+    assertThat(values).hasSize(1);
+    assertThat(sampler.getSchema().getFacts()).as("the facts of the property").isNotEmpty();
   }
 
   private ColumnSearch getSearch() {

@@ -21,12 +21,15 @@ import dev.shunter.core.connector.SnapshotChangedException;
 import dev.shunter.core.connector.SpareConnections;
 import dev.shunter.systemtest.conformance.ConnectorHarness.BoundFragment;
 import dev.shunter.systemtest.support.Conditions;
+import dev.shunter.testing.KnownBug;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ScheduledFuture;
@@ -38,6 +41,7 @@ import java.util.function.Function;
 import java.util.function.LongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -218,7 +222,55 @@ final class Neo4jSnapshotTest extends Neo4jFixture {
     }
   }
 
-  private RepeatTimeBudget createBudget(Duration spentTime) {
+  /** Also KC3. The proxy stands for a busy server, which takes 200 ms for a look-up. */
+  @Test
+  @KnownBug(id = "HIST7", symptom = "longer than the intervals between commits")
+  void answersALookUpOnAServerThatIsSlowerThanItsWriter() throws Exception {
+    runOnSlowServer(1).forEach(CompletableFuture::join);
+  }
+
+  /** Each read may be answered or get 40001, but none may be refused after it has run. */
+  @Test
+  @KnownBug(id = "KC6", symptom = "too many reads are waiting", isIntermittent = true)
+  void refusesNoReadOfTheBacklogAfterAnOutage() throws Exception {
+    for (CompletableFuture<?> read : runOnSlowServer(80)) {
+      if (read.isCompletedExceptionally()
+          && !(read.exceptionNow() instanceof SnapshotChangedException)) {
+        read.join();
+      }
+    }
+  }
+
+  /** Returns the ended look-ups of {@code clientCount} sessions. A commit overlaps each run. */
+  private List<CompletableFuture<?>> runOnSlowServer(int clientCount) throws Exception {
+    Map<String, Object> configuration = copyConfiguration();
+    try (DroppingProxy proxy = new DroppingProxy((Integer) configuration.get("port"))) {
+      configuration.put("port", proxy.getPort());
+      try (ConnectorHarness proxied = new ConnectorHarness("store", configuration);
+          ExecutorService clients = Executors.newVirtualThreadPerTaskExecutor()) {
+        BoundFragment query =
+            proxied.discoverTables().prepareQuery("SELECT id FROM item WHERE element_id = 'marker'");
+        var _ =
+            proxy.delayRequests(
+                "marker",
+                () -> {
+                  runCypher("CREATE (:other)");
+                  Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(200));
+                });
+        Runnable read =
+            () -> {
+              try (BackendSession session = proxied.openSession(false, 1)) {
+                query.readRows(session);
+              }
+            };
+        return Stream.<CompletableFuture<?>>generate(() -> CompletableFuture.runAsync(read, clients))
+            .limit(clientCount)
+            .toList();
+      }
+    }
+  }
+
+  private static RepeatTimeBudget createBudget(Duration spentTime) {
     AtomicLong offsetNanos = new AtomicLong();
     RepeatTimeBudget budget = new RepeatTimeBudget(() -> System.nanoTime() + offsetNanos.get());
     budget.startCharge();

@@ -237,7 +237,7 @@ public final class MongoFragment implements PreparedFragment {
         command,
         document -> {
           if (writer.writeDocument(document) && readsAllFields) {
-            unknownFieldConsumer.accept(document);
+            unknownFieldConsumer.accept(Pipeline.removeOutputs(document));
           }
         });
     writer.finish();

@@ -17,7 +17,10 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import org.bson.BsonArray;
+import org.bson.BsonDocument;
 import org.bson.BsonValue;
+import org.bson.RawBsonDocument;
+import org.bson.codecs.BsonDocumentCodec;
 import org.jspecify.annotations.Nullable;
 
 /** A pipeline under construction: a source, its query, later stages, and the current columns. */
@@ -40,6 +43,8 @@ final class Pipeline {
   /** The stages that treat each document by itself. */
   private static final Set<String> STREAMING_STAGES =
       Set.of("$match", "$replaceWith", "$addFields", "$unset", "$lookup", "$unwind");
+
+  private static final String OUTPUT_PREFIX = "__shunter_output";
 
   private final @Nullable CollectionHandle collection;
   private final List<Field> scannedFields;
@@ -199,8 +204,9 @@ final class Pipeline {
       if (output.isStored()) {
         fields.add(output.field());
       } else {
-        String name = "__shunter_output" + values.size();
-        values.put(name, output.raw());
+        String name = OUTPUT_PREFIX + values.size();
+        // Without the first output, a document would seem to have none.
+        values.put(name, Template.createCall("$ifNull", output.raw(), Template.NULL));
         fields.add(output.field().withPath(name));
       }
     }
@@ -211,6 +217,16 @@ final class Pipeline {
       appendStage("$addFields", values);
     }
     return fields;
+  }
+
+  /** Returns {@code document} without the fields that {@link #extendDocuments} has added. */
+  static RawBsonDocument removeOutputs(RawBsonDocument document) {
+    if (!document.containsKey(OUTPUT_PREFIX + 0)) {
+      return document;
+    }
+    BsonDocument stored = document.decode(new BsonDocumentCodec());
+    stored.keySet().removeIf(name -> name.startsWith(OUTPUT_PREFIX));
+    return new RawBsonDocument(stored, new BsonDocumentCodec());
   }
 
   static String getPositionName(int position) {

@@ -490,8 +490,7 @@ final class MongoChangingCollectionsTest extends MongoStandaloneFixture {
     String failPoint =
         "{configureFailPoint: 'shardWaitInFindBeforeMakingBatch', mode: '%s', data: {shouldCheckForInterrupt: true, nss: 'store.items'}}";
     try (ConnectorHarness limited =
-        MongoDeployment.createHarness(server.getUri() + "?timeoutMS=500")
-            .discoverTables()) {
+        MongoDeployment.createHarness(server.getUri() + "?timeoutMS=500").discoverTables()) {
       server.runAdminCommand(failPoint.formatted("alwaysOn"));
 
       assertThatThrownBy(() -> limited.readRows("SELECT _id FROM items"))

@@ -54,7 +54,9 @@ final class MongoShardedClusterTest {
   void startCluster() throws Exception {
     Server configurationServer =
         deployment.startPrimary("config", PortAllocator.allocateRange(1), "--configsvr");
-    router = deployment.startRouter(configurationServer, "--setParameter", "loadBalancerPort=" + (loadBalancerPort + 1));
+    router =
+        deployment.startRouter(
+            configurationServer, "--setParameter", "loadBalancerPort=" + (loadBalancerPort + 1));
     secondRouter =
         deployment.startRouter(
             configurationServer, "--setParameter", "loadBalancerPort=" + loadBalancerPort);
@@ -469,8 +471,7 @@ final class MongoShardedClusterTest {
   @Test
   void abortsALostCommandBehindALoadBalancer() throws Exception {
     router.insertDocuments("labels", "{label: 'none'}");
-    try (DroppingProxy proxy =
-            new DroppingProxy(loadBalancerPort, PROXY_HEADER);
+    try (DroppingProxy proxy = new DroppingProxy(loadBalancerPort, PROXY_HEADER);
         ConnectorHarness harness =
             createHarness("mongodb://127.0.0.1:%d/?loadBalanced=true".formatted(proxy.getPort()))
                 .discoverTables();

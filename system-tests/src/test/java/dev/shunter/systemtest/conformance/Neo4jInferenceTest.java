@@ -2,20 +2,20 @@ package dev.shunter.systemtest.conformance;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.shunter.connector.neo4j.bolt.BoltConnection;
+import dev.shunter.connector.neo4j.schema.PropertySampler;
+import dev.shunter.connector.sql.network.Endpoint;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.catalog.TableColumn;
 import dev.shunter.core.connector.InferredSchema;
 import dev.shunter.core.connector.InferredSchema.ColumnSearch;
 import dev.shunter.core.type.Type;
 import dev.shunter.sandbox.process.PortAllocator;
+import dev.shunter.testing.KnownBug;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import dev.shunter.connector.neo4j.bolt.BoltConnection;
-import dev.shunter.connector.neo4j.schema.PropertySampler;
-import dev.shunter.connector.sql.network.Endpoint;
-import dev.shunter.testing.KnownBug;
-import java.util.ArrayList;
 import org.junit.jupiter.api.Test;
 
 /** The tables and columns of a graph that changes after its discovery. */
@@ -158,7 +158,9 @@ final class Neo4jInferenceTest extends Neo4jFixture {
     }
   }
 
-  /** Community Edition computes a vector but cannot store it, so the test hands it to the sampler. */
+  /**
+   * Community Edition computes a vector but cannot store it, so the test hands it to the sampler.
+   */
   @Test
   @KnownBug(id = "KA19", symptom = "the facts of the property")
   void infersAColumnForAVector() throws Exception {

@@ -10,15 +10,15 @@ import dev.shunter.connector.neo4j.bolt.BoltConnection;
 import dev.shunter.connector.neo4j.bolt.BoltConnection.Request;
 import dev.shunter.connector.sql.network.Endpoint;
 import dev.shunter.core.concurrent.ParallelTasks;
-import dev.shunter.core.connector.BackendUnavailableException;
-import dev.shunter.sandbox.process.PortAllocator;
 import dev.shunter.core.connector.BackendSession;
+import dev.shunter.core.connector.BackendUnavailableException;
 import dev.shunter.core.connector.PushdownRejectedException;
 import dev.shunter.core.connector.RepeatTimeBudget;
 import dev.shunter.core.connector.RetainedSnapshot;
 import dev.shunter.core.connector.SessionOptions;
 import dev.shunter.core.connector.SnapshotChangedException;
 import dev.shunter.core.connector.SpareConnections;
+import dev.shunter.sandbox.process.PortAllocator;
 import dev.shunter.systemtest.conformance.ConnectorHarness.BoundFragment;
 import dev.shunter.systemtest.support.Conditions;
 import dev.shunter.testing.KnownBug;
@@ -249,7 +249,9 @@ final class Neo4jSnapshotTest extends Neo4jFixture {
       try (ConnectorHarness proxied = new ConnectorHarness("store", configuration);
           ExecutorService clients = Executors.newVirtualThreadPerTaskExecutor()) {
         BoundFragment query =
-            proxied.discoverTables().prepareQuery("SELECT id FROM item WHERE element_id = 'marker'");
+            proxied
+                .discoverTables()
+                .prepareQuery("SELECT id FROM item WHERE element_id = 'marker'");
         var _ =
             proxy.delayRequests(
                 "marker",
@@ -263,7 +265,8 @@ final class Neo4jSnapshotTest extends Neo4jFixture {
                 query.readRows(session);
               }
             };
-        return Stream.<CompletableFuture<?>>generate(() -> CompletableFuture.runAsync(read, clients))
+        return Stream.<CompletableFuture<?>>generate(
+                () -> CompletableFuture.runAsync(read, clients))
             .limit(clientCount)
             .toList();
       }

@@ -98,7 +98,8 @@ final class LostStatements {
     try (ClientSession session = client.startSession()) {
       BsonValue ownId = session.getServerSession().getIdentifier().get("id");
       for (ServerAddress server : OwnOperations.listServers(client)) {
-        router.runCall(() -> OwnOperations.runPipeline(client, session, server, STAGES))
+        router
+            .runCall(() -> OwnOperations.runPipeline(client, session, server, STAGES))
             .forEach(group -> sessionIds.add(group.get("_id")));
         if (!sessionIds.remove(ownId)) {
           // The list omits this look-up too, so absence from it proves nothing.

@@ -393,8 +393,7 @@ final class MongoSession implements BackendSession {
     statements.add(
         backend
             .client()
-            .openStatement(
-                deadlineNanos, new MongoStatement.ReadMode(snapshotTime, transaction)));
+            .openStatement(deadlineNanos, new MongoStatement.ReadMode(snapshotTime, transaction)));
     return statements.getLast();
   }
 

@@ -328,7 +328,8 @@ public final class CollectionSampler implements InferredSchema.ColumnSearch {
           .apply(
               () -> {
                 Outcome outcome = search.get();
-                return (outcome == Outcome.NO_RESPONSE ? search.get() : outcome) == Outcome.COMPLETE;
+                return (outcome == Outcome.NO_RESPONSE ? search.get() : outcome)
+                    == Outcome.COMPLETE;
               });
     } catch (MongoException exception) {
       throw errorTranslator.apply(exception);
@@ -337,8 +338,8 @@ public final class CollectionSampler implements InferredSchema.ColumnSearch {
 
   /**
    * Widens those of {@code candidatePaths} that hold a fraction in one of the newest {@code
-   * documentCount} documents. The server searches, so only
-   * one document per widened column is transferred.
+   * documentCount} documents. The server searches, so only one document per widened column is
+   * transferred.
    */
   private Outcome searchFractions(
       String name,

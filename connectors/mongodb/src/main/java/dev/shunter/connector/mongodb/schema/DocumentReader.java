@@ -11,6 +11,7 @@ import com.mongodb.client.MongoCursor;
 import com.mongodb.client.MongoDatabase;
 import com.mongodb.client.MongoIterable;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executors;
@@ -71,11 +72,11 @@ public record DocumentReader(
             .apply(database.get().getCollection(name, RawBsonDocument.class))
             .maxTime(timeoutMillis, TimeUnit.MILLISECONDS);
     try {
-      TIME_LIMITER
-          .callUninterruptiblyWithTimeout(
+      Optional<RawBsonDocument> match =
+          TIME_LIMITER.callUninterruptiblyWithTimeout(
               () -> Optional.ofNullable(results.first()),
-              RESPONSE_TIMEOUT.plusMillis(timeoutMillis))
-          .ifPresent(consumer);
+              RESPONSE_TIMEOUT.plusMillis(timeoutMillis));
+      Objects.requireNonNull(match).ifPresent(consumer);
       return Outcome.COMPLETE;
     } catch (TimeoutException _) {
       healthCheck.run();

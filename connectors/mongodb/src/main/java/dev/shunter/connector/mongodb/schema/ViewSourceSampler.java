@@ -31,8 +31,8 @@ import org.bson.conversions.Bson;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Samples a view by applying its pipeline to the new documents of its collection. A read of the view
- * itself scans that collection until enough documents match. Thread-safe.
+ * Samples a view by applying its pipeline to the new documents of its collection. A read of the
+ * view itself scans that collection until enough documents match. Thread-safe.
  */
 final class ViewSourceSampler {
   private static final int MAXIMUM_NEW_COUNT = 10_000;

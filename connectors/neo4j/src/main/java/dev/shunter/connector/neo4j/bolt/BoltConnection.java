@@ -51,7 +51,8 @@ public final class BoltConnection extends BackendConnection {
    * The end of a statement.
    *
    * @param bookmark of the latest transaction that the database had committed by then
-   * @param durationNanos since the end of the previous statement, or else since the request. At least the server's own time, since several responses can be read at once
+   * @param durationNanos since the end of the previous statement, or else since the request. At
+   *     least the server's own time, since several responses can be read at once
    */
   public record Summary(String bookmark, long durationNanos) {}
 

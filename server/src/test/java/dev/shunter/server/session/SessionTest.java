@@ -101,6 +101,34 @@ class SessionTest {
     assertThat(getReportedParameter("application_name")).isEqualTo("outer");
   }
 
+  /** QRY54. The expected values are PostgreSQL's. */
+  @ParameterizedTest
+  @CsvSource({
+    "-7, <-07>+07",
+    "+2, <+02>-02",
+    "5.5, <+05:30>-05:30",
+    "0, <+00>-00",
+    "europe/berlin, Europe/Berlin",
+    "+05:30, +05:30"
+  })
+  void storesTheCanonicalFormOfATimeZone(String value, String expected) throws SQLException {
+    assertThat(
+            run(
+                "SET TIME ZONE '" + value + "'",
+                "SELECT current_setting('TimeZone'), now() AT TIME ZONE current_setting('TimeZone') = now()::timestamp"))
+        .containsExactly(expected + "|t");
+  }
+
+  /** QRY57. */
+  @Test
+  void listsATimeoutInMilliseconds() throws SQLException {
+    assertThat(
+            run(
+                "SET statement_timeout = '90s'",
+                "SELECT setting, unit FROM pg_settings WHERE name = 'statement_timeout'"))
+        .containsExactly("90000|ms");
+  }
+
   @Test
   void appliesTheTimeZoneAndTheSearchPath() throws SQLException {
     assertThat(run("SET TIME ZONE 'Asia/Kolkata'", "SELECT timestamptz '2025-01-01 00:00+00'"))

@@ -72,6 +72,14 @@ class PartialCatalogTest {
     }
   }
 
+  /** SES2. */
+  @Test
+  void listsTheTypesForJdbc() throws SQLException {
+    assertThat(TestNode.readRows(connection.getMetaData().getTypeInfo(), "TYPE_NAME"))
+        .contains("int4")
+        .doesNotContain("orders");
+  }
+
   /** USER29. */
   @Test
   void answersWhatIsLimitedToTheSearchPathOrNamesNoMissingSchema() throws SQLException {

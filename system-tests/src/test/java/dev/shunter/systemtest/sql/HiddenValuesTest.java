@@ -56,6 +56,8 @@ class HiddenValuesTest {
         (4, 'us', NULL, '{4}'), (7, NULL, 2, '{{1},{2}}'), (8, 'eu', NULL, '{{1},{2}}'), (9, 'eu', 2, '{{1},{2}}');
       CREATE TABLE billing.shown (region text, level integer);
       INSERT INTO billing.shown VALUES ('eu', 1), ('us', 2), (NULL, 1), ('us', NULL);
+      CREATE TYPE sales.priority AS ENUM ('low', 'high');
+      CREATE TABLE sales.tasks (priority sales.priority, validity daterange);
       CREATE COLLATION sales.ignoring_case (provider = icu, locale = 'und-u-ks-level2', deterministic = false);
       CREATE TABLE sales.people (id integer PRIMARY KEY, name text COLLATE sales.ignoring_case,
         nickname text COLLATE sales.ignoring_case);
@@ -268,6 +270,35 @@ class HiddenValuesTest {
       }
     }
     assertThat(counts.getFirst()).as("the transferred rows").isEqualTo(counts.getLast());
+  }
+
+  /** USER74. */
+  @Test
+  void listsTheLabelsOfAViewsEnum() throws SQLException {
+    try (Connection viewer = connectViewer()) {
+      String text = "SELECT enumlabel FROM pg_enum ORDER BY enumsortorder";
+      assertThat(Queries.readRows(viewer, text)).isEmpty();
+      TwoBackendFixture.runScript(
+          SharedFixtures.openConnection(sandbox, 0),
+          "CREATE VIEW reports.tasks AS SELECT priority FROM sales.tasks");
+      assertThat(Queries.readRows(viewer, text)).containsExactly(List.of("low"), List.of("high"));
+    }
+  }
+
+  /** SQLAlchemy expects the driver to decode the type that the catalogs name. */
+  @Test
+  @KnownBug(id = "USER75", symptom = "the type in the result")
+  void describesARangeAsTheCatalogsDo() throws SQLException {
+    try (Connection administrator = SharedFixtures.openConnection(sandbox, 0);
+        var statement = administrator.prepareStatement("SELECT validity FROM sales.tasks")) {
+      assertThat(statement.getMetaData().getColumnTypeName(1))
+          .as("the type in the result")
+          .isEqualTo(
+              Queries.readValue(
+                  administrator,
+                  "SELECT format_type(atttypid, NULL) FROM pg_attribute"
+                      + " WHERE attrelid = 'sales.tasks'::regclass AND attname = 'validity'"));
+    }
   }
 
   /** USER52. Each condition fails on the row 9 only. */

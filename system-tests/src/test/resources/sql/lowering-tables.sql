@@ -27,6 +27,6 @@ CREATE TABLE sales.brands AS SELECT 'Alpha'::text COLLATE sales.ignoring_case AS
 INSERT INTO sales.brands VALUES ('ALPHA'), ('beta'), ('Gamma'), (NULL);
 CREATE COLLATION billing.ignoring_case (provider = icu, locale = 'und-u-ks-level1', deterministic = false);
 CREATE TABLE sales.people (name text COLLATE sales.ignoring_case, nickname text COLLATE billing.ignoring_case,
-  code char(5) COLLATE sales.ignoring_case);
-INSERT INTO sales.people VALUES ('Ann', 'Ann', 'Ann'), ('Änn', 'Änn', 'Änn');
+  code char(5) COLLATE sales.ignoring_case, codes char(3)[] COLLATE sales.ignoring_case);
+INSERT INTO sales.people VALUES ('Ann', 'Ann', 'Ann', '{a,NULL}'), ('Änn', 'Änn', 'Änn', NULL);
 ANALYZE;

@@ -71,6 +71,9 @@ public final class Casts {
     if (source == to.kind()) {
       return to.components().isEmpty() ? value : castComponents((List<?>) value, from, to, context);
     }
+    if (Types.isPaddedOpaque(from)) {
+      return convert(value, Type.BPCHAR, to, context);
+    }
     if (source == TypeKind.UNKNOWN || TypeCategory.classify(from) == TypeCategory.STRING) {
       String text =
           source == TypeKind.BPCHAR && isTargetString

@@ -403,6 +403,11 @@ public final class Types {
         : error;
   }
 
+  /** Tests for {@code char(n)} with a nondeterministic collation, whose values keep their padding. */
+  public static boolean isPaddedOpaque(Type type) {
+    return type.kind() == TypeKind.OPAQUE && type.toString().startsWith("bpchar COLLATE ");
+  }
+
   /** Creates the 0A000 error for {@code operation} on a type that is or contains an opaque type. */
   public static SqlException createOpaqueError(Type type, String operation) {
     return new OpaqueTypeException(type.toString(), operation);

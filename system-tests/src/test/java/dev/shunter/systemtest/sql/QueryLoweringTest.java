@@ -704,10 +704,19 @@ class QueryLoweringTest {
         "UTC", 1, "SELECT name::text, name = 'ann', nickname = 'ann' FROM sales.people");
   }
 
+  /** QRY41. */
   @Test
-  @KnownBug(id = "QRY41", symptom = "policy learned: row")
   void keepsThePaddingOfAnOpaqueColumn() throws SQLException {
-    assertSameOutcomes("UTC", 1, "SELECT concat(code, '|') FROM sales.people");
+    for (String query :
+        List.of(
+            "SELECT concat(code, '|'), ROW(code)::text, ARRAY[code]::text",
+            "SELECT code::text || '|', code::varchar || '|', concat(code::char(7), code::bpchar, '|')",
+            "SELECT codes::text, codes::text[]::text, concat(codes[1], '|'), codes[2] IS NULL",
+            "SELECT length(code::text), concat(code::varchar(4), code::name, '|')")) {
+      assertSameOutcomes("UTC", 1, query + " FROM sales.people");
+    }
+    assertSameOutcomes(
+        "UTC", 1, "SELECT count(*) FROM sales.people WHERE code::text COLLATE \"default\" IN ('Ann', 'Änn')");
   }
 
   /** QRY42, QRY51. */

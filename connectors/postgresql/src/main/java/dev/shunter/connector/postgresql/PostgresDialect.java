@@ -173,7 +173,12 @@ final class PostgresDialect extends SqlDialect {
           .createValue(operand.text() + "::text", type)
           .withStored(operand.getStoredText() + "::text", operand.stored().storageType());
     }
-    SqlExpression cast = values.createValue(operand.text() + "::" + formatType(type), type);
+    boolean isArray = operand.getKind() == TypeKind.ARRAY;
+    String source = operand.text();
+    if (Types.isPaddedOpaque(isArray ? operand.type().getElementType() : operand.type())) {
+      source += isArray ? "::bpchar[]" : "::bpchar";
+    }
+    SqlExpression cast = values.createValue(source + "::" + formatType(type), type);
     if (type.equals(Type.TEXT)
         && PARSED_KEY_KINDS.contains(operand.getKind())
         && isComparable(operand.type())) {

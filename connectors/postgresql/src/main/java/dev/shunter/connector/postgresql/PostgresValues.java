@@ -1,5 +1,6 @@
 package dev.shunter.connector.postgresql;
 
+import dev.shunter.core.type.Types;
 import static dev.shunter.connector.sql.UnsupportedPushdownException.requireSupport;
 
 import dev.shunter.connector.sql.SqlExpression;
@@ -124,6 +125,13 @@ record PostgresValues(DatabaseProfile profile) {
   private static String convertOpaqueParts(String text, Type type) {
     if (!type.containsKind(TypeKind.OPAQUE)) {
       return text;
+    }
+    // Unlike the output function, a cast of char(n) to text removes the padding.
+    if (Types.isPaddedOpaque(type)) {
+      return "pg_catalog.textin(pg_catalog.bpcharout(" + text + "))";
+    }
+    if (type.kind() == TypeKind.ARRAY && Types.isPaddedOpaque(type.getElementType())) {
+      return text + "::text::text[]";
     }
     if (type.kind() != TypeKind.RECORD) {
       return text + (type.kind() == TypeKind.ARRAY ? "::text[]" : "::text");

@@ -1,5 +1,6 @@
 package dev.shunter.server.console;
 
+import dev.shunter.server.MixedCluster;
 import static dev.shunter.server.TestNode.runSql;
 import static dev.shunter.server.TestNode.waitUntil;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -7,16 +8,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
-import com.google.common.reflect.Reflection;
-import dev.shunter.cluster.ClusterNode;
-import dev.shunter.cluster.ClusterOptions;
-import dev.shunter.cluster.Member;
-import dev.shunter.cluster.ModelMachine;
-import dev.shunter.server.MemoryBackend;
 import dev.shunter.server.TestCluster;
 import dev.shunter.server.TestNode;
-import dev.shunter.server.query.ModelAdapter;
-import dev.shunter.testing.ReservedPorts;
 import java.net.URI;
 import java.net.URLConnection;
 import java.nio.file.Path;
@@ -77,28 +70,8 @@ class ConsoleClusterTest {
   @Test
   void sendsNoNewCallToAMemberOfAnEarlierRelease() throws Exception {
     observer.close();
-    List<Member> members =
-        List.of(
-            new Member("current", "127.0.0.1", ReservedPorts.reservePort()),
-            new Member("earlier", "127.0.0.1", ReservedPorts.reservePort()));
-    ClusterOptions options =
-        new ClusterOptions("earlier", directory.resolve("earlier"), members, null);
-    String keys =
-        "node: {name: current}\ncluster: {members: [{name: current, host: 127.0.0.1, port: %d}, {name: earlier, host: 127.0.0.1, port: %d}]}\n"
-            .formatted(members.getFirst().port(), members.getLast().port());
-    ModelAdapter adapter = new ModelAdapter();
-    ModelMachine<?> earlierAdapter =
-        Reflection.newProxy(
-            ModelMachine.class,
-            (_, method, arguments) ->
-                method.getName().equals("getNewestFormat") ? 3 : method.invoke(adapter, arguments));
-    try (ClusterNode<?> _ = ClusterNode.start(options, earlierAdapter);
-        TestNode _ =
-            observer =
-                new TestNode(
-                    directory.resolve("current"),
-                    keys + TestNode.BASE_CONFIGURATION,
-                    new MemoryBackend())) {
+    try (MixedCluster cluster = new MixedCluster(directory)) {
+      observer = cluster.current;
       assertThat(openResource("templates").getHeaderFields().values().toString())
           .contains("until every planner runs this release");
     }

@@ -8,6 +8,5 @@
 could not limit that scan to a schema.
 
 **Fix.** The condition excludes the constraints of all tables, so the scan counts as limited. Cost: none.
-pgJDBC's `getTypeInfo()`, which lists all row types, still gets HV00N until every backend is discovered.
 
 **Test.** `PartialCatalogTest.answersAListingOfDomainConstraints`.

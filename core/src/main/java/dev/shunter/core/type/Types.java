@@ -403,7 +403,9 @@ public final class Types {
         : error;
   }
 
-  /** Tests for {@code char(n)} with a nondeterministic collation, whose values keep their padding. */
+  /**
+   * Tests for {@code char(n)} with a nondeterministic collation, whose values keep their padding.
+   */
   public static boolean isPaddedOpaque(Type type) {
     return type.kind() == TypeKind.OPAQUE && type.toString().startsWith("bpchar COLLATE ");
   }

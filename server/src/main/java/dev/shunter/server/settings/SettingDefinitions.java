@@ -1,5 +1,6 @@
 package dev.shunter.server.settings;
 
+import com.google.common.primitives.Doubles;
 import dev.shunter.core.datetime.TimeZones;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
@@ -8,6 +9,8 @@ import dev.shunter.core.text.Quoting;
 import dev.shunter.pgwire.ClientEncoding;
 import dev.shunter.planner.Policy;
 import dev.shunter.server.configuration.Durations;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
@@ -146,6 +149,10 @@ public final class SettingDefinitions {
     return SETTINGS.values();
   }
 
+  public static boolean isDuration(String name) {
+    return name.equals(STATEMENT_TIMEOUT) || name.equals(IDLE_TRANSACTION_TIMEOUT);
+  }
+
   /** Finds a definition by its name in any case. */
   public static @Nullable Setting find(String name) {
     return SETTINGS.get(name);
@@ -206,8 +213,13 @@ public final class SettingDefinitions {
   }
 
   private static String normalizeTimeZone(String value) {
-    TimeZones.parse(value);
-    return value.equalsIgnoreCase("utc") ? "UTC" : value;
+    ZoneId zone = TimeZones.parse(value);
+    if (zone instanceof ZoneOffset offset && Doubles.tryParse(value) != null) {
+      // A bare number means hours east only here, so it becomes a POSIX zone, as in PostgreSQL.
+      String magnitude = offset.getId().replace("Z", "+00").substring(1).replaceFirst(":00$", "");
+      return (offset.getTotalSeconds() < 0 ? "<-%1$s>+%1$s" : "<+%1$s>-%1$s").formatted(magnitude);
+    }
+    return zone.getId().equalsIgnoreCase(value) ? zone.getId() : value;
   }
 
   private static String normalizeSearchPath(String value) {

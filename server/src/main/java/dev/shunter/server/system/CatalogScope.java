@@ -124,6 +124,9 @@ final class CatalogScope {
           filteredColumns.addAll(join.left().columns());
         }
         addConditionRules(join.condition(), filteredColumns, rules);
+        if (join.kind() == JoinKind.SINGLE) {
+          addRowTypeRule(join, rules);
+        }
       }
       case PlanNode.Apply apply ->
           apply
@@ -177,6 +180,20 @@ final class CatalogScope {
                 rules.add(new Rule(List.of(), scan));
               }
             });
+      }
+    }
+  }
+
+  /** A subquery for each type's relation omits none of the types, whose listing is not refused. */
+  private static void addRowTypeRule(PlanNode.Join join, List<Rule> rules) {
+    for (Expression conjunct : Expressions.splitConjuncts(join.condition())) {
+      if (conjunct instanceof Comparison(var operator, var left, var right)
+          && operator == ComparisonOperator.EQUAL
+          && getTerm(left) instanceof Column relationOid
+          && getTerm(right) instanceof Column key
+          && key.name().equals("typrelid")
+          && join.right().columns().contains(relationOid)) {
+        rules.add(new Rule(List.of(), relationOid));
       }
     }
   }

@@ -1,6 +1,7 @@
 package dev.shunter.server.system;
 
 import dev.shunter.server.catalog.CatalogSnapshot;
+import dev.shunter.server.configuration.Durations;
 import dev.shunter.server.security.User;
 import dev.shunter.server.settings.SettingDefinitions;
 import dev.shunter.server.system.SystemTable.RowSource;
@@ -101,12 +102,18 @@ final class ServerTables {
   private static Stream<Row> listSettings(SessionContext session) {
     return SettingDefinitions.getAll().stream()
         .map(
-            setting ->
-                new Row()
-                    .set("name", setting.name())
-                    .set("setting", session.getSetting(setting.name()))
-                    .set("short_desc", setting.description())
-                    .set("boot_val", setting.defaultValue()));
+            setting -> {
+              String value = session.getSetting(setting.name());
+              Row row =
+                  new Row()
+                      .set("name", setting.name())
+                      .set("short_desc", setting.description())
+                      .set("boot_val", setting.defaultValue());
+              return SettingDefinitions.isDuration(setting.name())
+                  ? row.set("setting", Long.toString(Durations.parse(value).toMillis()))
+                      .set("unit", "ms")
+                  : row.set("setting", value);
+            });
   }
 
   private static Stream<Row> listActivity(SessionContext session) {

@@ -1,17 +1,15 @@
 package dev.shunter.server.system;
 
-import dev.shunter.core.catalog.Table;
+import dev.shunter.core.catalog.TableColumn;
 import dev.shunter.core.type.Type;
 import dev.shunter.core.type.TypeKind;
 import dev.shunter.core.type.Types;
 import dev.shunter.pgwire.CatalogVectors;
 import dev.shunter.server.catalog.CatalogSnapshot;
-import dev.shunter.server.catalog.Relation;
 import dev.shunter.server.system.SystemTable.RowSource;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -109,12 +107,12 @@ final class TypeTables {
         .flatMap(type -> Stream.of(type, Type.createArray(type)));
   }
 
-  /** Labels are data, so a user sees only those of the tables that are listed for that user. */
+  /** Labels are data, so a user sees only those of the relations that are listed for that user. */
   private static Stream<Row> listEnumLabels(SessionContext session) {
     return RelationTables.listRelations(session)
-        .map(Relation::table)
-        .filter(Objects::nonNull)
-        .flatMap(Table::streamBackendTypes)
+        .flatMap(relation -> session.listColumns(relation).stream())
+        .map(TableColumn::type)
+        .map(type -> type.kind() == TypeKind.ARRAY ? type.getElementType() : type)
         .filter(type -> type.kind() == TypeKind.ENUM)
         .distinct()
         .flatMap(

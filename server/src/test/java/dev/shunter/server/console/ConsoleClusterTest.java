@@ -1,6 +1,5 @@
 package dev.shunter.server.console;
 
-import dev.shunter.server.MixedCluster;
 import static dev.shunter.server.TestNode.runSql;
 import static dev.shunter.server.TestNode.waitUntil;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -8,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.shunter.server.MixedCluster;
 import dev.shunter.server.TestCluster;
 import dev.shunter.server.TestNode;
 import java.net.URI;

@@ -716,7 +716,9 @@ class QueryLoweringTest {
       assertSameOutcomes("UTC", 1, query + " FROM sales.people");
     }
     assertSameOutcomes(
-        "UTC", 1, "SELECT count(*) FROM sales.people WHERE code::text COLLATE \"default\" IN ('Ann', 'Änn')");
+        "UTC",
+        1,
+        "SELECT count(*) FROM sales.people WHERE code::text COLLATE \"default\" IN ('Ann', 'Änn')");
   }
 
   /** QRY42, QRY51. */

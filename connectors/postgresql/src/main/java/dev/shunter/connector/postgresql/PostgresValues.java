@@ -1,6 +1,5 @@
 package dev.shunter.connector.postgresql;
 
-import dev.shunter.core.type.Types;
 import static dev.shunter.connector.sql.UnsupportedPushdownException.requireSupport;
 
 import dev.shunter.connector.sql.SqlExpression;
@@ -8,6 +7,7 @@ import dev.shunter.connector.sql.SqlText;
 import dev.shunter.connector.sql.UnsupportedPushdownException;
 import dev.shunter.core.type.Type;
 import dev.shunter.core.type.TypeKind;
+import dev.shunter.core.type.Types;
 import java.util.StringJoiner;
 
 /**

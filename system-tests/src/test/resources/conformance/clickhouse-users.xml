@@ -93,6 +93,17 @@
       <grants><query>GRANT SELECT ON guarded.*</query></grants>
       <databases><guarded><merged><filter>k = 2</filter></merged></guarded></databases>
     </unlisted_merge_policy>
+    <view_policy>
+      <password/>
+      <profile>read_only</profile>
+      <databases><indexed><guarded><filter>k = 2</filter></guarded></indexed></databases>
+    </view_policy>
+    <unlisted_view_policy>
+      <password/>
+      <profile>read_only</profile>
+      <grants><query>GRANT SELECT ON indexed.*</query></grants>
+      <databases><indexed><guarded><filter>k = 2</filter></guarded></indexed></databases>
+    </unlisted_view_policy>
     <unqualified_policy>
       <password/>
       <profile>default</profile>

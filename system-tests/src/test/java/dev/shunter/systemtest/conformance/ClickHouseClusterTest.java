@@ -574,7 +574,7 @@ final class ClickHouseClusterTest {
     }
   }
 
-  /** REL46: the user may not read system.clusters. */
+  /** REL46: the statement itself must fail, since the first replica can be back at the end. */
   @Test
   void noticesAFailoverBelowAVersionedViewWithoutAGrantOnClusters() throws Exception {
     executeOnAll("INSERT INTO @.t VALUES (1, 1)");
@@ -587,34 +587,70 @@ final class ClickHouseClusterTest {
       BoundFragment count = own.prepareQuery("SELECT count(*) FROM viewed");
       assertThat(count.readRows(session)).containsExactly("4");
       servers.get(1).getProcess().kill();
-      assertThatThrownBy(
-              () -> {
-                count.readRows(session);
-                session.verifySnapshot();
-              })
-          .isInstanceOf(SnapshotChangedException.class);
+      assertThatThrownBy(() -> count.readRows(session)).isInstanceOf(SnapshotChangedException.class);
+    }
+  }
+
+  /** REL1: the other replica has the highest version too, but lacks a lower one. */
+  @ParameterizedTest
+  @ValueSource(strings = {"called", "above"})
+  void noticesAFailoverToALaggingReplicaBelowAVersionedViewOfATableFunction(String view) throws Exception {
+    createViewsOfATableFunction();
+    executeOn(0, "INSERT INTO @.t VALUES (3, 3)");
+    executeOn(1, "INSERT INTO @.t VALUES (2, 2)");
+    try (ConnectorHarness own = createHarness(Map.of("version_columns", Map.of(view, "v")));
+        BackendSession session = own.openSession(true, 1)) {
+      BoundFragment count = own.prepareQuery("SELECT count(*) FROM " + view);
+      assertThat(count.readRows(session)).containsExactly("4");
+      servers.get(1).getProcess().kill();
+      count.readRows(session);
+      assertThatThrownBy(session::verifySnapshot).isInstanceOf(SnapshotChangedException.class);
+    }
+  }
+
+  /** REL1 and REL46. */
+  @ParameterizedTest
+  @CsvSource({"default, called", "default, above", "default, viewed", "unprivileged, viewed"})
+  void hidesAnInsertBelowAVersionedViewOverReplicas(String user, String view) throws Exception {
+    createViewsOfATableFunction();
+    try (ConnectorHarness own = createHarness(Map.of("user", user, "version_columns", Map.of(view, "v")));
+        BackendSession session = own.openSession(true, 1)) {
+      BoundFragment count = own.prepareQuery("SELECT count(*) FROM " + view);
+      assertThat(count.readRows(session)).containsExactly("2");
+      executeOnAll("INSERT INTO @.t VALUES (2, 2)", "OPTIMIZE TABLE @.t FINAL");
+      assertThat(count.readRows(session)).containsExactly("2");
+      session.verifySnapshot();
     }
   }
 
   @Test
   @KnownBug(id = "REL1", symptom = "the counts of one snapshot.*\\[\"2\"]")
-  void noticesAFailoverToALaggingReplicaBelowAVersionedViewOfATableFunction() throws Exception {
-    executeOnAll("INSERT INTO @.t VALUES (1, 1)");
+  void noticesALagThatEndsBelowAVersionedViewOfATableFunction() throws Exception {
+    createViewsOfATableFunction();
     executeOn(1, "INSERT INTO @.t VALUES (2, 2)");
-    executeOn(0, "CREATE VIEW @.called AS SELECT k, v FROM cluster(main, @, t)");
     try (ConnectorHarness own = createHarness(Map.of("version_columns", Map.of("called", "v")));
         BackendSession session = own.openSession(true, 1)) {
       BoundFragment count = own.prepareQuery("SELECT count(*) FROM called");
       assertThat(count.readRows(session)).containsExactly("3");
       servers.get(1).getProcess().kill();
-      assertThatThrownBy(
+      Throwable failure =
+          catchThrowable(
               () -> {
                 List<String> rows = count.readRows(session);
+                executeOn(2, "INSERT INTO @.t VALUES (2, 2)");
                 session.verifySnapshot();
                 assertThat(rows).as("the counts of one snapshot").containsExactly("3");
-              })
-          .isInstanceOf(SnapshotChangedException.class);
+              });
+      assertThat(failure).isInstanceOf(SnapshotChangedException.class);
     }
+  }
+
+  private void createViewsOfATableFunction() throws Exception {
+    executeOnAll("INSERT INTO @.t VALUES (1, 1)");
+    executeOn(
+        0,
+        "CREATE VIEW @.called AS SELECT k, v FROM cluster(main, @, t)",
+        "CREATE VIEW @.above AS SELECT k, v FROM @.called");
   }
 
   /** REL1: the second shard lags behind the first, and catches up during the query. */

@@ -536,6 +536,22 @@ final class ClickHouseDerivedRelationTest extends ClickHouseFixture {
     }
   }
 
+  /** The view's table filter replaces the one that would hide the insert. */
+  @Test
+  void noticesAnInsertBelowAViewWithItsOwnTableFilter() throws Exception {
+    createDatabase(
+        "CREATE TABLE @.t (k Int32) ORDER BY k AS SELECT 1",
+        "SYSTEM STOP MERGES @.t",
+        "CREATE VIEW @.positive AS SELECT k FROM @.t SETTINGS additional_table_filters = {'@.t': 'k > 0'}");
+    try (ConnectorHarness own = createHarness(Map.of());
+        BackendSession session = own.openSession(true, 1)) {
+      BoundFragment scan = own.prepareQuery("SELECT k FROM positive");
+      assertThat(scan.readRows(session)).containsExactly("1");
+      executeStatement("INSERT INTO @.t VALUES (2)");
+      assertThatThrownBy(() -> scan.readRows(session)).isInstanceOf(SnapshotChangedException.class);
+    }
+  }
+
   /** USER20. */
   @Test
   void findsARelationThatIsNewerThanTheDiscovery() throws Exception {

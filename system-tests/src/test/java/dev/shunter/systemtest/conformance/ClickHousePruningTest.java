@@ -163,19 +163,104 @@ final class ClickHousePruningTest extends ClickHouseFixture {
     softly.assertAll();
   }
 
+  /** REL4. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      value = {
+        "SELECT k FROM @.t WHERE v = 1 OR v = # | 100",
+        "SELECT * FROM @.t AS x WHERE (x.v = 1 OR x.v = #) AND k < 30 | 10",
+        "SELECT k, 'FROM @.t' AS s FROM @.t FINAL WHERE (v = 1 OR v = #) AND length(s) < 20 | 100",
+        "SELECT k FROM @.plain WHERE v = 1 OR v = # | 100",
+        "SELECT k FROM @.renamed WHERE w = 1 OR w = # | 100",
+        "SELECT k FROM @.merged WHERE v = 1 OR v = # | 100",
+        "SELECT k FROM @.definer WHERE v = 1 OR v = # | 100",
+        "SELECT k FROM @.t WHERE label = 'a' OR label = toString(#) | 150",
+        "SELECT k FROM @.t WHERE shifted = 2 OR shifted = # | 100",
+        "SELECT t.k AS k FROM @.plain AS p, @.t WHERE p.k = t.k AND (t.v = 1 OR t.v = #) | 100",
+        "SELECT k FROM @.plain WHERE k IN (SELECT k FROM @.t WHERE v = 1 OR v = #) | 100",
+        "SELECT _part AS k FROM @.t PREWHERE k < 30 WHERE v = 1 | 10"
+      })
+  void findsEveryRowThatMatchesAViewsOwnCondition(String query, String expectedCount)
+      throws Exception {
+    createIndexedTable();
+    executeStatements(
+        "CREATE VIEW @.plain AS SELECT * FROM @.t",
+        "CREATE VIEW @.definer DEFINER = default SQL SECURITY DEFINER AS SELECT k, v FROM @.t",
+        "CREATE VIEW @.renamed (k Int64, w Int32) AS SELECT k, v AS w FROM @.t",
+        "CREATE TABLE @.merged (k Int32, v Int32) ENGINE = Merge(@, '^t$')",
+        "CREATE VIEW @.filtered AS " + query.replace("#", "CAST(NULL AS Nullable(Int32))"));
+    for (String user : List.of("default", "read_only")) {
+      try (ConnectorHarness own = createHarness(Map.of("user", user))) {
+        assertThat(own.readRows("SELECT count(*) FROM filtered")).as(user).containsExactly(expectedCount);
+        assertThat(own.readRows("SELECT count(*), count(k), (SELECT count(*) FROM t) FROM filtered"))
+            .as(user)
+            .containsExactly(expectedCount + "|" + expectedCount + "|300");
+      }
+    }
+  }
+
+  /** REL4: the view's condition on the key still prunes. */
+  @Test
+  void prunesByTheKeyBelowAViewWithAConditionOnAnIndex() throws Exception {
+    createIndexedTable();
+    executeStatements(
+        "INSERT INTO @.t (k, v) SELECT number + 300, number % 3 FROM numbers(1000000)",
+        "SYSTEM STOP MERGES @.t",
+        "CREATE VIEW @.filtered AS SELECT k FROM @.t WHERE k < 30 AND v = 1");
+    try (ConnectorHarness own = createHarness(Map.of("user", "read_only"))) {
+      long earlierCount = countSelectedRows();
+      assertThat(own.readRows("SELECT count(k) FROM filtered")).containsExactly("10");
+      assertThat(countSelectedRows() - earlierCount).isLessThan(500_000);
+    }
+  }
+
+  /** REL4: the query of the view alone would not apply its policy. */
+  @ParameterizedTest
+  @CsvSource({"view_policy, guarded", "view_policy, above", "unlisted_view_policy, guarded"})
+  void appliesTheRowPolicyOfAViewWithAConditionOnAnIndex(String user, String view) throws Exception {
+    executeStatements(
+        "CREATE DATABASE IF NOT EXISTS indexed ENGINE = Atomic",
+        "CREATE OR REPLACE TABLE indexed.t (k Int32, v Int32, INDEX i v TYPE minmax) ORDER BY k AS SELECT number, 1 FROM numbers(5)",
+        "CREATE OR REPLACE VIEW indexed.guarded AS SELECT k, v FROM indexed.t WHERE v = 1",
+        "CREATE OR REPLACE VIEW indexed.above AS SELECT k FROM indexed.guarded WHERE v > 0");
+    try (ConnectorHarness own = createHarness(Map.of("user", user, "database", "indexed"))) {
+      assertThat(own.readRows("SELECT k FROM " + view)).containsExactly("2");
+    }
+  }
+
   @Test
   @KnownBug(id = "REL4", symptom = "the rows of the view.*\\[\"0\"]")
-  void findsEveryRowThatMatchesAViewsOwnConditionAsAReadOnlyUser() throws Exception {
-    createDatabase(
-        "CREATE TABLE @.t (k Int32, v Int32, INDEX i v TYPE set(100) GRANULARITY 4) ORDER BY k"
-            + " AS SELECT number, number % 3 FROM numbers(300)",
-        "CREATE VIEW @.filtered AS SELECT k FROM @.t WHERE v = 1 OR v = CAST(NULL AS Nullable(Int32))");
+  void findsEveryRowThatMatchesADefinerViewsOwnConditionAsAReadOnlyUser() throws Exception {
+    createIndexedTable();
+    executeStatement(
+        "CREATE VIEW @.filtered DEFINER = default SQL SECURITY DEFINER AS SELECT k FROM @.t WHERE v = 1 OR v = CAST(NULL AS Nullable(Int32))");
     String query = "SELECT count(*) FROM filtered";
     try (ConnectorHarness own = createHarness(Map.of());
         ConnectorHarness readOnly = createHarness(Map.of("user", "read_only"))) {
       assertThat(own.readRows(query)).containsExactly("100");
       assertThat(readOnly.readRows(query)).as("the rows of the view").containsExactly("100");
     }
+  }
+
+  /** REL4. */
+  @Test
+  void findsEveryMatchingRowOfAViewThatEnablesIndexes() throws Exception {
+    createIndexedTable();
+    executeStatement("CREATE VIEW @.enabling AS SELECT k, v FROM @.t SETTINGS use_skip_indexes = 1");
+    try (ConnectorHarness own = createHarness(Map.of())) {
+      assertThat(own.readRows("SELECT count(*) FROM enabling WHERE v IN (1, NULL)")).containsExactly("100");
+    }
+  }
+
+  private void createIndexedTable() throws Exception {
+    createDatabase(
+        """
+        CREATE TABLE @.t (k Int32, v Int32, label LowCardinality(String) MATERIALIZED if(k % 2 = 0, 'a', 'b'), shifted Int64 ALIAS v + 1,
+            INDEX i v TYPE set(100) GRANULARITY 4, INDEX j label TYPE set(100) GRANULARITY 4) ENGINE = ReplacingMergeTree ORDER BY k
+        """,
+        "INSERT INTO @.t SELECT number, number % 3 FROM numbers(300)");
   }
 
   /** PUB14: a projection with fewer granules than its table is chosen under any condition. */

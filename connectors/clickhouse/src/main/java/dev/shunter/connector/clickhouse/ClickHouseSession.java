@@ -114,7 +114,7 @@ final class ClickHouseSession implements BackendSession {
             .allMatch(
                 read ->
                     read.source().isAtomic()
-                        && !(read.source() instanceof Source.Versioned && readsShards(scans)))) {
+                        && !(read.source() instanceof Source.Versioned versioned && (versioned.hasChecksum() || readsShards(scans))))) {
       runStatement(request, Map.of(), sink);
       return;
     }

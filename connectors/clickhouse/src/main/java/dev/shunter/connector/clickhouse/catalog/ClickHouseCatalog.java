@@ -118,6 +118,10 @@ public final class ClickHouseCatalog {
       TableResolver resolver,
       SourceResolver sources) {
     boolean hasSeparateScans = resolver.needsSeparateScans(definition);
+    InlinedView view =
+        client.getSettings().canDisableSkippingIndexes()
+            ? InlinedView.createUnchanged(definition)
+            : InlinedView.hideIndexes(definition, resolver, sources);
     String name = definition.name().table();
     TableBuilder table =
         new TableBuilder(
@@ -126,7 +130,7 @@ public final class ClickHouseCatalog {
             name,
             hasSeparateScans
                 ? formatSeparateScans(definition, columns, resolver)
-                : definition.name().formatSql(),
+                : view.sql(),
             definition.engine());
     Set<String> inexactKeyColumns = new HashSet<>();
     Map<String, NativeType> types = new HashMap<>();
@@ -153,7 +157,7 @@ public final class ClickHouseCatalog {
     addAccessPath(table, definition.sortKey());
     addAccessPath(table, definition.partitionKey());
     table.declarePrimaryKey(declarations.primaryKeys().getOrDefault(name, List.of()));
-    List<SourceAccess> accesses = sources.findSources(definition);
+    List<SourceAccess> accesses = sources.findSources(definition, view.inlinedNames());
     return table.buildTable(
         sqlTable ->
             new ClickHouseTable(
@@ -164,7 +168,7 @@ public final class ClickHouseCatalog {
                     types,
                     resolver.listDependencies(definition),
                     sources.needsTextIndexes(definition, accesses),
-                    resolver.hasInexactShards(definition)),
+                    resolver.overridesScanSettings(definition)),
                 columns.stream()
                     .filter(row -> !row.getString(3).isEmpty())
                     .map(row -> row.getString(1))

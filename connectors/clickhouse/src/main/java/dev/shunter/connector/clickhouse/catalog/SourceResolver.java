@@ -1,5 +1,6 @@
 package dev.shunter.connector.clickhouse.catalog;
 
+import dev.shunter.connector.clickhouse.http.ServerSettings;
 import static dev.shunter.connector.clickhouse.format.Quoting.quoteName;
 import static dev.shunter.connector.clickhouse.format.Quoting.quoteText;
 
@@ -36,6 +37,8 @@ final class SourceResolver {
 
   private static final Pattern TEXT_SEARCH =
       Pattern.compile("(?i)\\b(has(All|Any)?Token\\w*|(has|match)Phrase)\\(");
+  private static final Pattern TABLE_FILTERS =
+      Pattern.compile("\\b" + ServerSettings.TABLE_FILTERS + " = ");
   private static final Pattern SHARD_SKIPPING =
       Pattern.compile("\\bskip_unavailable_shards = (?!'?(0|false)\\b)");
 
@@ -62,11 +65,14 @@ final class SourceResolver {
     }
   }
 
-  List<SourceAccess> findSources(TableDefinition relation) {
+  /**
+   * @param inlinedViews those whose queries a statement contains in place of their names
+   */
+  List<SourceAccess> findSources(TableDefinition relation, Set<TableName> inlinedViews) {
     if (tables.needsSeparateScans(relation)) {
       requireNoRowPolicy(relation);
     }
-    Traversal traversal = new Traversal(relation.name());
+    Traversal traversal = new Traversal(relation.name(), inlinedViews);
     traversal.addRelation(relation.name(), Route.DIRECT);
     traversal.addLayouts(relation);
     return List.copyOf(traversal.sources);
@@ -81,11 +87,7 @@ final class SourceResolver {
       relations.addAll(tables.listTargets(relation));
     }
     for (TableDefinition table : relations) {
-      boolean mayHavePolicy =
-          !canListRowPolicies()
-              || policiesByTable.containsKey(table.name())
-              || policiesByTable.containsKey(new TableName(table.name().database(), ""));
-      if (mayHavePolicy && UnlistedPolicies.hasPolicy(client.createCatalogRunner(), table.name())) {
+      if (mayHaveRowPolicy(table)) {
         throw new SqlException(
             SqlState.FDW_ERROR,
             "FINAL needs separate scans of its tables, which the row policy of "
@@ -93,6 +95,15 @@ final class SourceResolver {
                 + " forbids; query those tables, or a view of them");
       }
     }
+  }
+
+  boolean mayHaveRowPolicy(TableDefinition table) {
+    boolean mayHavePolicy =
+        !canListRowPolicies()
+            || policiesByTable.containsKey(table.name())
+            || policiesByTable.containsKey(new TableName(table.name().database(), ""));
+    return mayHavePolicy
+        && UnlistedPolicies.hasPolicy(client.createCatalogRunner(), table.name(), table.engine());
   }
 
   /** Tests whether a view or a row policy of {@code relation} may search a text index. */
@@ -141,29 +152,27 @@ final class SourceResolver {
         policy.name(), _ -> UnlistedPolicies.mayReadTables(client.createCatalogRunner(), policy));
   }
 
-  /**
-   * The highest version on one replica says nothing about the rows of another, and only a
-   * Distributed table itself shows which replica has a row. Above one, the replicas must be absent,
-   * or be tracked.
-   */
+  /** The highest version on one replica says nothing about the rows of another. */
   private boolean canPinVersion(TableDefinition relation) {
     return tables.listDistributedTables(relation).stream()
-        .noneMatch(
-            table ->
-                tables.readShardTables(table).isReplicaChoiceRandom()
-                    || (!table.equals(relation)
-                        && mayHaveReplicas(table)
-                        && !canTrackReplicas(table)));
+        .noneMatch(table -> tables.readShardTables(table).isReplicaChoiceRandom());
   }
 
   /**
-   * Tests whether {@link Source.Replicas} can replace the grant on {@code system.clusters}. It does
-   * not notice the rows that replication delivers late.
+   * Only a Distributed table itself shows which replica has a row. Above a known one, {@link
+   * Source.Replicas} shows a failover, but not the rows that replication delivers late.
    */
-  private boolean canTrackReplicas(TableDefinition distributed) {
-    return !isGranted("clusters")
-        && tables.listTargets(distributed).stream()
-            .noneMatch(table -> table.engine().matches("(Replicated|Shared).*"));
+  private boolean needsChecksum(TableDefinition relation) {
+    if (relation.engine().equals("Distributed")) {
+      return false;
+    }
+    if (tables.listDependencies(relation) == null) {
+      return tables.mayReadOtherServers(relation);
+    }
+    return tables.listDistributedTables(relation).stream()
+        .filter(this::mayHaveReplicas)
+        .flatMap(table -> tables.listTargets(table).stream())
+        .anyMatch(table -> table.engine().matches("(Replicated|Shared).*"));
   }
 
   /** Only the configured server's clusters are known, so a nested table may have replicas. */
@@ -267,12 +276,14 @@ final class SourceResolver {
   /** Collects the sources of the relation {@code root}. */
   private final class Traversal {
     private final TableName root;
+    private final Set<TableName> inlinedViews;
     private final Set<SourceAccess> sources = new LinkedHashSet<>();
     private final Set<List<?>> visited = new HashSet<>();
     private boolean isBelowDefiner;
 
-    Traversal(TableName root) {
+    Traversal(TableName root, Set<TableName> inlinedViews) {
       this.root = root;
+      this.inlinedViews = inlinedViews;
     }
 
     void addRelation(TableName name, Route route) {
@@ -297,13 +308,16 @@ final class SourceResolver {
                 .find();
         addSource(
             new Source.Versioned(
-                name, column, isTimestamp, relation.engine().equals("Distributed")),
+                name, column, isTimestamp, relation.engine().equals("Distributed"), needsChecksum(relation)),
             route);
-        addReplicas(relation, route);
+        addReplicas(relation);
         addTargets(relation, route);
       } else if (relation.engine().equals("View")) {
         addSource(relation.createSource(Aspect.IDENTITY), route);
-        addQuery(relation.query(), route == Route.DIRECT ? Route.VIEW : route);
+        // The view's own table filters replace those of the statement.
+        boolean isFilterable =
+            route != Route.INDIRECT && !TABLE_FILTERS.matcher(relation.query()).find();
+        addQuery(relation.query(), isFilterable ? Route.VIEW : Route.INDIRECT);
       } else if (isPinnedThroughTargets(relation)) {
         addSource(
             relation.createSource(
@@ -315,7 +329,7 @@ final class SourceResolver {
         addStorage(relation, route);
       }
       boolean isBypassed =
-          name.equals(root) && relation != null && tables.needsSeparateScans(relation);
+          inlinedViews.contains(name) || (name.equals(root) && relation != null && tables.needsSeparateScans(relation));
       for (TableName target : List.of(name, new TableName(name.database(), ""))) {
         List<String> conditions = policiesByTable.getOrDefault(target, List.of());
         if (canListRowPolicies()) {
@@ -336,7 +350,7 @@ final class SourceResolver {
       isBelowDefiner = wasBelowDefiner;
     }
 
-    private void addReplicas(TableDefinition versioned, Route route) {
+    private void addReplicas(TableDefinition versioned) {
       for (TableDefinition table : tables.listDistributedTables(versioned)) {
         if (!table.equals(versioned) && mayHaveReplicas(table)) {
           String fromClause =
@@ -344,7 +358,7 @@ final class SourceResolver {
                   .readShardTables(table)
                   .join()
                   .formatFromClause(table, "SELECT '' AS name", client.getSettings());
-          addSource(new Source.Replicas(table.name(), fromClause), route);
+          addSource(new Source.Replicas(table.name(), fromClause), Route.INDIRECT);
         }
       }
     }
@@ -393,14 +407,18 @@ final class SourceResolver {
       }
     }
 
-    /** If the user cannot disable indexes, pushdown assumes that no local table gets one. */
+    /**
+     * If the user cannot disable indexes, pushdown assumes that no local table gets one. An inlined
+     * view also depends on the columns that they cover.
+     */
     void addLayouts(TableDefinition relation) {
+      Aspect aspect = inlinedViews.isEmpty() ? Aspect.LAYOUT : Aspect.COLUMNS;
       if (!client.getSettings().canDisableIndexes()
           && tables.listDependencies(relation) instanceof List<TableDefinition> dependencies) {
         dependencies.stream()
             .filter(
                 table -> table.isMergeTree() && table.equals(tables.findDefinition(table.name())))
-            .forEach(table -> addSource(table.createSource(Aspect.LAYOUT), Route.INDIRECT));
+            .forEach(table -> addSource(table.createSource(aspect), Route.INDIRECT));
       }
     }
 

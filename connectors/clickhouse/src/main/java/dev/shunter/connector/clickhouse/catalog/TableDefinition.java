@@ -56,14 +56,13 @@ record TableDefinition(
   private static final Pattern POSITIONAL_CLAUSE =
       Pattern.compile(" (UNION|INTERSECT|EXCEPT|APPLY) |\\) AS \\w+ ?\\(");
 
-  private static final String IDENTIFIER = "(\\w+|`(?:[^`\\\\]|\\\\.)*`)";
+  static final String IDENTIFIER = "(\\w+|`(?:[^`\\\\]|\\\\.)*`)";
   private static final Pattern TARGET =
       Pattern.compile(
           "CREATE MATERIALIZED VIEW %1$s\\.%1$s[^(]* TO %1$s\\.%1$s".formatted(IDENTIFIER));
 
-  private static final Pattern COLUMN_LIST =
-      Pattern.compile(
-          "CREATE TABLE %1$s\\.%1$s[^(]*\\((?<columns>.*?)\\) ENGINE = ".formatted(IDENTIFIER));
+  private static final Pattern ELEMENT_LIST_START =
+      Pattern.compile("CREATE [A-Z ]+ %1$s\\.%1$s[^(]*\\(".formatted(IDENTIFIER));
   private static final Pattern SUMMING_ENGINE =
       Pattern.compile("\\w*SummingMergeTree(.*?)(?: (?:PARTITION BY|PRIMARY KEY|ORDER BY) |$)");
   private static final Pattern SUMMABLE_COLUMN =
@@ -120,6 +119,14 @@ record TableDefinition(
 
   boolean hasIndexes() {
     return INDEX.matcher(createStatement).find();
+  }
+
+  /** Returns the declarations of the columns, indexes and projections. */
+  List<String> listElements() {
+    Matcher start = ELEMENT_LIST_START.matcher(createStatement);
+    return start.lookingAt()
+        ? NativeType.splitArguments(createStatement.substring(start.end()))
+        : List.of();
   }
 
   boolean hasColumn(String column) {
@@ -204,10 +211,9 @@ record TableDefinition(
 
   /** Returns the names of the columns whose sums may decide whether FINAL keeps a row. */
   List<String> listSummedColumns() {
-    Matcher columns = COLUMN_LIST.matcher(createStatement);
     Matcher arguments =
         SUMMING_ENGINE.matcher(engineClause.replaceAll("'(?:[^'\\\\]|\\\\.)*'", ""));
-    if (!arguments.lookingAt() || !columns.lookingAt()) {
+    if (!arguments.lookingAt()) {
       return List.of();
     }
     List<String> declaredNames =
@@ -216,8 +222,8 @@ record TableDefinition(
             .results()
             .map(name -> unquoteName(name.group()))
             .toList();
-    return NativeType.splitArguments(columns.group("columns")).stream()
-        .map(column -> SUMMABLE_COLUMN.matcher(column.strip()))
+    return listElements().stream()
+        .map(column -> SUMMABLE_COLUMN.matcher(column))
         .filter(Matcher::lookingAt)
         .filter(column -> isSummable(unquoteName(column.group(1)), column.group("type")))
         .map(column -> unquoteName(column.group(1)))

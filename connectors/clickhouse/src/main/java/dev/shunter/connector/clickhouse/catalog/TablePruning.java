@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param hasIndexes whether the relation may read a table with a skipping index or a projection
  * @param needsTextIndexes whether the relation's rows may depend on the tokenizer of a text index
  * @param readsParts whether the relation may read a MergeTree table, which has a condition cache
- * @param hasInexactShards whether a shard may ignore the settings that disable all of these
+ * @param overridesSettings whether a shard or a view may override the settings that disable all of these
  */
 public record TablePruning(
     Set<String> inexactColumns,
@@ -24,7 +24,7 @@ public record TablePruning(
     boolean hasIndexes,
     boolean needsTextIndexes,
     boolean readsParts,
-    boolean hasInexactShards) {
+    boolean overridesSettings) {
   private static final String COLUMN = "(?:\\w+|`[^`]*`)";
 
   /** These keep the order of dates and times, at least from 1971 to 2105. */
@@ -54,10 +54,10 @@ public record TablePruning(
       Map<String, NativeType> columns,
       @Nullable List<TableDefinition> dependencies,
       boolean needsTextIndexes,
-      boolean hasInexactShards) {
+      boolean overridesSettings) {
     if (dependencies == null) {
       return new TablePruning(
-          Set.copyOf(columns.keySet()), Set.of(), true, needsTextIndexes, true, hasInexactShards);
+          Set.copyOf(columns.keySet()), Set.of(), true, needsTextIndexes, true, overridesSettings);
     }
     List<TableDefinition> tables =
         dependencies.stream().filter(TableDefinition::isMergeTree).toList();
@@ -83,7 +83,7 @@ public record TablePruning(
         tables.stream().anyMatch(TableDefinition::hasIndexes),
         needsTextIndexes,
         !tables.isEmpty(),
-        hasInexactShards);
+        overridesSettings);
   }
 
   private static boolean hasExactKeys(TableDefinition table, String column, NativeType type) {

@@ -1,5 +1,9 @@
 package dev.shunter.connector.clickhouse.catalog;
 
+import dev.shunter.connector.clickhouse.http.ServerSettings;
+import dev.shunter.core.error.SqlException;
+import java.util.function.BooleanSupplier;
+import java.util.Objects;
 import dev.shunter.connector.clickhouse.catalog.ClickHouseTable.RowMerging;
 import dev.shunter.connector.clickhouse.http.ClickHouseClient;
 import dev.shunter.connector.clickhouse.snapshot.Source;
@@ -22,6 +26,8 @@ import org.jspecify.annotations.Nullable;
 final class TableResolver {
   private static final Set<String> FORWARDING_ENGINES =
       Set.of("MaterializedView", "Distributed", "Merge", "Buffer", "Alias");
+  private static final Pattern CLUSTER_FUNCTION =
+      Pattern.compile("\\b(remote(Secure)?|cluster(AllReplicas)?)\\(");
   private static final Pattern REMOTE_FUNCTION = Pattern.compile("\\bremote(Secure)?\\(");
 
   /**
@@ -94,10 +100,15 @@ final class TableResolver {
         : List.of();
   }
 
-  /** Tests whether a shard below {@code relation} may ignore the settings that make scans exact. */
-  boolean hasInexactShards(TableDefinition relation) {
-    return listDistributedTables(relation).stream()
-        .anyMatch(table -> readShardTables(table).hasInexactScans());
+  /**
+   * Tests whether a shard or a view below {@code relation} may override the settings that make scans
+   * exact.
+   */
+  boolean overridesScanSettings(TableDefinition relation) {
+    return Objects.requireNonNullElse(listDependencies(relation), List.of(relation)).stream()
+            .anyMatch(view -> view.engine().equals("View") && ServerSettings.overridesExactScans(view.query()))
+        || listDistributedTables(relation).stream()
+            .anyMatch(table -> readShardTables(table).hasInexactScans());
   }
 
   /** Every query verifies the definitions, so an outdated one causes no wrong answer. */
@@ -259,15 +270,54 @@ final class TableResolver {
 
   /** Runs a query of one text column, and returns false if it fails with {@code errorName}. */
   boolean isAcceptedByShards(TableDefinition relation, String query, String errorName) {
-    String key = query + "\n" + relation.createStatement();
     String statement = query + client.getSettings().formatSettingsClause(SEQUENTIAL_SHARDS);
+    return runProbe(relation, query, () -> client.isAccepted(statement, errorName));
+  }
+
+  /** Tests whether the plan of {@code relation} reads another server, or is not known in time. */
+  boolean mayReadOtherServers(TableDefinition relation) {
+    if (relation.readsShards() || CLUSTER_FUNCTION.matcher(relation.query()).find()) {
+      return true;
+    }
+    String query = "EXPLAIN SELECT * FROM " + relation.name().formatSql();
+    try {
+      return runProbe(
+          relation,
+          query,
+          () ->
+              client.queryTextsIfGranted(query, 1).stream()
+                  .anyMatch(row -> row.getString(0).contains("ReadFromRemote")));
+    } catch (BackendUnavailableException _) {
+      return true;
+    }
+  }
+
+  /**
+   * Tests whether ClickHouse accepts {@code subquery} in place of {@code view}. The analysis
+   * evaluates scalar subqueries, so it is not repeated after a success.
+   */
+  boolean isValidReplacement(TableDefinition view, String subquery) {
+    String query = "SELECT '' FROM " + subquery + " WHERE 0";
+    try {
+      return Boolean.TRUE.equals(probeReader.findEarlierResult(formatProbeKey(view, query)))
+          || runProbe(view, query, () -> client.queryTexts(query, 1).isEmpty());
+    } catch (SqlException _) {
+      return false;
+    }
+  }
+
+  private static String formatProbeKey(TableDefinition relation, String query) {
+    return query + "\n" + relation.createStatement();
+  }
+
+  private boolean runProbe(TableDefinition relation, String query, BooleanSupplier probe) {
+    String key = formatProbeKey(relation, query);
     return isAcceptedByKey.computeIfAbsent(
         key,
         _ -> {
           try {
             requireRespondingCluster(relation, key);
-            return probeReader.readResult(
-                key, relation.name().toString(), _ -> client.isAccepted(statement, errorName));
+            return probeReader.readResult(key, relation.name().toString(), _ -> probe.getAsBoolean());
           } catch (BackendUnavailableException exception) {
             if (probeReader.findEarlierResult(key) instanceof Boolean isAccepted) {
               return isAccepted;

@@ -67,7 +67,7 @@ public final class ScanTranslator {
       return Restriction.FILTER;
     }
     if (!hasParts) {
-      return Restriction.NONE;
+      return source instanceof Source.Replicas ? Restriction.EARLY_ASSERTION : Restriction.NONE;
     }
     return source.isAtomic() && !access.isBelowDefiner() && settings.isStorageSnapshotShared()
         ? Restriction.ASSERTION
@@ -141,7 +141,7 @@ public final class ScanTranslator {
     TablePruning pruning = getHandle(scan.table()).pruning();
     String column = scan.table().columns().get(columnIndex).name();
     return !pruning.inexactColumns().contains(column)
-        && ((settings.canDisableStatistics() && !pruning.hasInexactShards())
+        && ((settings.canDisableStatistics() && !pruning.overridesSettings())
             || !pruning.nonKeyColumns().contains(column));
   }
 
@@ -152,7 +152,7 @@ public final class ScanTranslator {
   private boolean needsIndexBarrier(Scan scan) {
     TablePruning pruning = getHandle(scan.table()).pruning();
     boolean usesIndexes =
-        pruning.hasIndexes() && (!settings.canDisableIndexes() || pruning.hasInexactShards());
+        pruning.hasIndexes() && (!settings.canDisableIndexes() || pruning.overridesSettings());
     return (usesIndexes || pruning.needsTextIndexes()) && sampleCondition == null;
   }
 
@@ -160,7 +160,7 @@ public final class ScanTranslator {
   private boolean needsCacheBarrier(Scan scan) {
     TablePruning pruning = getHandle(scan.table()).pruning();
     return pruning.readsParts()
-        && (!settings.canDisableConditionCache() || pruning.hasInexactShards())
+        && (!settings.canDisableConditionCache() || pruning.overridesSettings())
         && !scan.columns().isEmpty()
         && sampleCondition == null;
   }

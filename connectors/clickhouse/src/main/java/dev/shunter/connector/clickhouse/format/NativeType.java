@@ -59,7 +59,7 @@ public record NativeType(
         .toList();
   }
 
-  /** Splits at the commas outside parentheses and quotes. */
+  /** Splits at the commas outside parentheses and quotes, up to an unmatched closing parenthesis. */
   public static List<String> splitArguments(String text) {
     List<String> parts = new ArrayList<>();
     int depth = 0;
@@ -72,6 +72,9 @@ public record NativeType(
         quote = character == quote ? 0 : quote;
       } else if (character == '\'' || character == '`') {
         quote = character;
+      } else if (character == ')' && depth == 0) {
+        parts.add(text.substring(start, index).strip());
+        return parts;
       } else if (character == '(' || character == ')') {
         depth += character == '(' ? 1 : -1;
       } else if (character == ',' && depth == 0) {

@@ -232,7 +232,11 @@ public final class ServerSettings {
 
   /** Tests whether statements use neither skipping indexes nor projections. */
   public boolean canDisableIndexes() {
-    return canApply(NO_SKIPPING_INDEXES) && canApply(NO_PROJECTIONS);
+    return canDisableSkippingIndexes() && canApply(NO_PROJECTIONS);
+  }
+
+  public boolean canDisableSkippingIndexes() {
+    return canApply(NO_SKIPPING_INDEXES);
   }
 
   /** Tests whether statements skip no part by its column statistics. */
@@ -293,6 +297,13 @@ public final class ServerSettings {
             formatDeviationTest(List.of(MANDATORY)),
             TABLE_FILTERS,
             formatDeviationTest(EXACT_SCANS));
+  }
+
+  /** Tests whether a SETTINGS clause in {@code query} enables an inexact way to skip rows. */
+  public static boolean overridesExactScans(String query) {
+    return Stream.of(NO_SKIPPING_INDEXES, NO_PROJECTIONS, NO_STATISTICS, NO_CONDITION_CACHE)
+        .flatMap(group -> group.keySet().stream())
+        .anyMatch(name -> Pattern.compile("\\b" + name + " = (?!'?(0|false)\\b)").matcher(query).find());
   }
 
   private static String formatDeviationTest(List<Map<String, String>> groups) {

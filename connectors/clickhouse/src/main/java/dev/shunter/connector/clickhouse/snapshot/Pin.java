@@ -54,7 +54,7 @@ public record Pin(Source.Tracked source, ChangeToken token, Check check) {
    */
   public String formatReplicaCheck() {
     List<String> replicas =
-        (source instanceof Source.Versioned
+        (source instanceof Source.Versioned || source instanceof Source.Replicas
                 ? token.revision().lines()
                 : token.parts().stream().map(Part::name))
             .map(Pin::getReplica)
@@ -74,6 +74,14 @@ public record Pin(Source.Tracked source, ChangeToken token, Check check) {
    * storage snapshot has a part that is not pinned.
    */
   public String formatAssertion() {
+    if (source instanceof Source.Replicas replicas) {
+      return "toUInt8(if((SELECT countIf(_replica NOT IN (%s)) FROM (SELECT %s AS _replica FROM %s)) = 0, '1', '%s'))"
+          .formatted(
+              quoteTexts(Stream.concat(Stream.of(""), token.revision().lines())),
+              Source.ScannedParts.REPLICA,
+              replicas.fromClause(),
+              PartReplacedException.MESSAGE);
+    }
     if (check == Check.NONE) {
       return "TRUE";
     }
@@ -90,7 +98,8 @@ public record Pin(Source.Tracked source, ChangeToken token, Check check) {
 
   private String formatVersionCondition(Source.Versioned versioned) {
     if (!versioned.isOnShards()) {
-      return versioned.formatVersion() + " <= " + quoteText(token.revision());
+      String revision = token.revision();
+      return versioned.formatVersion() + " <= " + quoteText(revision.substring(revision.lastIndexOf('/') + 1));
     }
     return formatReplicaCheck()
         + token
@@ -105,6 +114,19 @@ public record Pin(Source.Tracked source, ChangeToken token, Check check) {
                             versioned.formatVersion(),
                             quoteText(line.substring(getReplica(line).length()))))
             .collect(Collectors.joining(" OR ", " AND (", ")"));
+  }
+
+  /**
+   * Formats a query that returns a row if the rows up to the pinned version have the pinned
+   * checksum.
+   */
+  String formatChecksumQuery(Source.Versioned versioned) {
+    return "SELECT '' FROM %s WHERE %s HAVING startsWith(%s, %s)"
+        .formatted(
+            versioned.name().formatSql(),
+            formatVersionCondition(versioned),
+            quoteText(token.revision()),
+            versioned.formatChecksum());
   }
 
   /** Returns the prefix of a part's name or of a version on a shard. */

@@ -1,5 +1,6 @@
 package dev.shunter.connector.clickhouse.snapshot;
 
+import dev.shunter.core.type.Type;
 import static java.util.Objects.requireNonNull;
 
 import dev.shunter.connector.clickhouse.http.QueryRunner;
@@ -180,6 +181,24 @@ public final class SessionSnapshot {
     if (!isOneLateRead && !changedReads.stream().allMatch(read -> hasReadCut(read, current))) {
       throw createConflict();
     }
+    changedReads.stream()
+        .filter(Read::isPinned)
+        .map(Read::source)
+        .distinct()
+        .forEach(source -> verifyChecksum(source, runner));
+  }
+
+  private void verifyChecksum(Source source, QueryRunner runner) {
+    if (source instanceof Source.Versioned versioned
+        && versioned.hasChecksum()
+        && !getToken(cut, versioned).revision().isEmpty()) {
+      String query =
+          createPin(versioned).formatChecksumQuery(versioned)
+              + TokenReader.formatSettingsClause(versioned, runner.getSettings());
+      if (runner.queryRowsWithRetries(query, Type.TEXT).isEmpty()) {
+        throw createConflict();
+      }
+    }
   }
 
   /** An ALTER that applied to a statement is either still pending, or has rewritten the parts. */
@@ -217,7 +236,7 @@ public final class SessionSnapshot {
     // A single read applies whatever policies exist.
     for (Source.UnlistedPolicy policy : unlistedPolicies) {
       if (policy.isBypassed()
-          ? UnlistedPolicies.hasPolicy(runner, policy.name())
+          ? UnlistedPolicies.hasPolicy(runner, policy.name(), policy.engine())
           : reads.size() > 1 && UnlistedPolicies.mayReadTables(runner, policy)) {
         throw ServerErrorException.createSchemaChange(
             backendName, policy.name() + " has a new row policy");

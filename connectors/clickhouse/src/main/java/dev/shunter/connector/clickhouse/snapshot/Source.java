@@ -124,21 +124,35 @@ public sealed interface Source {
     }
   }
 
-  /** An append-only relation whose every insert has higher values of {@code column}. */
-  record Versioned(TableName name, String column, boolean isTimestamp, boolean isOnShards)
+  /**
+   * An append-only relation whose every insert has higher values of {@code column}.
+   *
+   * @param hasChecksum whether the rows up to a version can still change, through a failover or a
+   *     late replication that the relation does not show
+   */
+  record Versioned(TableName name, String column, boolean isTimestamp, boolean isOnShards, boolean hasChecksum)
       implements Tracked {
     /**
      * The revision is the highest version, and empty without rows. On shards, it has a line for
      * each replica with rows, since a replica can lag. The subquery keeps out the inserts between
-     * the reads of two shards.
+     * the reads of two shards. A checksum precedes the version, with a slash.
      */
     @Override
     public String formatTokenQuery(Stream<String> rowKeys) {
-      String query =
-          isOnShards
-              ? "'', concat(%3$s, toString(max(%1$s))), '', toInt64(0) FROM %2$s WHERE %1$s <= (SELECT max(%1$s) FROM %2$s) GROUP BY %3$s"
-              : "'', toString(max(%1$s)), '', toInt64(0) FROM %2$s HAVING count() > 0";
-      return query.formatted(formatVersion(), name.formatSql(), ScannedParts.REPLICA);
+      String latest = "FROM %2$s WHERE %1$s <= (SELECT max(%1$s) FROM %2$s)";
+      String query;
+      if (isOnShards) {
+        query = "'', concat(%3$s, toString(max(%1$s))), '', toInt64(0) " + latest + " GROUP BY %3$s";
+      } else if (hasChecksum) {
+        query = "'', concat(%4$s, toString(max(%1$s))), '', toInt64(0) " + latest + " HAVING count() > 0";
+      } else {
+        query = "'', toString(max(%1$s)), '', toInt64(0) FROM %2$s HAVING count() > 0";
+      }
+      return query.formatted(formatVersion(), name.formatSql(), ScannedParts.REPLICA, formatChecksum());
+    }
+
+    String formatChecksum() {
+      return "concat(toString(sum(cityHash64(" + quoteName(column) + "))), '/')";
     }
 
     /** The text of a timestamp is ambiguous in a zone with daylight saving time. */

@@ -139,7 +139,7 @@ public final class TokenReader {
   }
 
   /** A token must count the rows that a scan sees through views and row policies. */
-  private static String formatSettingsClause(Tracked source, ServerSettings settings) {
+  static String formatSettingsClause(Tracked source, ServerSettings settings) {
     StringJoiner clause = new StringJoiner(", ", " SETTINGS ", "").setEmptyValue("");
     if (source instanceof Source.Listed) {
       return settings.formatSettingsClause(SYSTEM_TABLE_SETTINGS);

@@ -1,5 +1,9 @@
 <clickhouse>
   <users>
+    <cluster_listing>
+      <password/><profile>default</profile>
+      <grants><query>GRANT SELECT ON database*.*</query><query>GRANT SELECT ON system.clusters</query></grants>
+    </cluster_listing>
     <slow_policy>
       <password/><profile>default</profile>
       <databases><filtered><t>

@@ -20,6 +20,13 @@ public final class ClickHouseMain {
   private ClickHouseMain() {}
 
   public static void main(String[] arguments) throws Throwable {
+    // Only in interactive mode does clickhouse-local 26.7 survive an error of a connection.
+    redirectInputToTerminal();
+    runClickHouse(arguments, "--interactive");
+  }
+
+  /** Runs the library in the first of {@code arguments} with the others, and {@code options}. */
+  public static void runClickHouse(String[] arguments, String... options) throws Throwable {
     Arena arena = Arena.global();
     SymbolLookup library = SymbolLookup.libraryLookup(Path.of(arguments[0]), arena);
     MethodHandle runCommandLine =
@@ -33,9 +40,8 @@ public final class ClickHouseMain {
             .downcallHandle(
                 library.findOrThrow("chdb_result_error"),
                 FunctionDescriptor.of(ValueLayout.ADDRESS, ValueLayout.ADDRESS));
-    // Only in interactive mode does clickhouse-local 26.7 survive an error of a connection.
-    redirectInputToTerminal();
-    List<String> commandLine = new ArrayList<>(List.of("clickhouse", "--interactive"));
+    List<String> commandLine = new ArrayList<>(List.of("clickhouse"));
+    commandLine.addAll(List.of(options));
     commandLine.addAll(List.of(arguments).subList(1, arguments.length));
     MemorySegment argumentVector = arena.allocate(ValueLayout.ADDRESS, commandLine.size() + 1L);
     for (int index = 0; index < commandLine.size(); index++) {

@@ -11,13 +11,18 @@ import dev.shunter.core.connector.SnapshotChangedException;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
 import dev.shunter.sandbox.data.BackendKind;
+import dev.shunter.sandbox.engine.ClickHouseMain;
 import dev.shunter.sandbox.engine.ClickHouseServer;
+import dev.shunter.sandbox.engine.EngineInstaller;
 import dev.shunter.sandbox.engine.ServerAddress;
+import dev.shunter.sandbox.process.Commands;
+import dev.shunter.sandbox.process.ManagedProcess;
 import dev.shunter.sandbox.process.PortAllocator;
 import dev.shunter.sandbox.support.LocalFiles;
 import dev.shunter.systemtest.conformance.ConnectorHarness.BoundFragment;
 import dev.shunter.systemtest.support.SharedFixtures;
 import dev.shunter.testing.KnownBug;
+import java.io.IOException;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
@@ -29,6 +34,8 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import org.assertj.core.api.InstanceOfAssertFactories;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -325,13 +332,27 @@ final class ClickHouseClusterTest {
   /** REL43: the subquery of the shard's row policy takes 4 seconds per row of "delays". */
   @Test
   void servesAShardWhoseRowPolicyHasASlowSubquery() throws Exception {
+    readShardWithASlowRowPolicy("default");
+  }
+
+  /** The user can list the clusters, but may not call cluster(). */
+  @Test
+  @KnownBug(
+      id = "REL43",
+      symptom = "a shard of the cluster slow_policy does not respond",
+      isIntermittent = true)
+  void servesAShardWhoseRowPolicyHasASlowSubqueryWithoutTheClusterFunction() throws Exception {
+    readShardWithASlowRowPolicy("cluster_listing");
+  }
+
+  private void readShardWithASlowRowPolicy(String user) throws Exception {
     executeOn(
         1,
         "CREATE DATABASE filtered ENGINE = Atomic",
         "CREATE TABLE filtered.t ORDER BY k AS SELECT toInt32(1) AS k, k AS v",
         "CREATE TABLE filtered.delays (k Int32) ORDER BY k");
     executeOn(0, "CREATE TABLE @.d2 AS @.d ENGINE = Distributed(slow_policy, filtered, t)");
-    try (ConnectorHarness own = createHarness("default")) {
+    try (ConnectorHarness own = createHarness(user)) {
       executeOn(1, "INSERT INTO filtered.delays VALUES (1)");
       Future<List<String>> rows =
           ConnectorConformance.startTask(() -> own.readRows("SELECT sum(v) FROM d2"));
@@ -346,8 +367,9 @@ final class ClickHouseClusterTest {
   }
 
   /** REL43: the query lasts longer than the silence after which a shard counts as frozen. */
-  @Test
-  void survivesTheDroppedConnectionOfAShardProbe() throws Exception {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void survivesTheDroppedConnectionOfAShardProbe(int dropCount) throws Exception {
     executeOnAll("INSERT INTO @.t VALUES (1, 1)");
     executeOn(
         0,
@@ -356,8 +378,15 @@ final class ClickHouseClusterTest {
     try (DroppingProxy proxy = new DroppingProxy(servers.getFirst().getAddress().port());
         ConnectorHarness own = createHarness(Map.of("port", proxy.getPort()))) {
       String probeText = "SELECT concat(hostName()";
-      CompletableFuture<?> probe = proxy.delayRequests(probeText, () -> {});
-      proxy.dropNextRequest(probeText);
+      AtomicInteger probeCount = new AtomicInteger();
+      CompletableFuture<?> probe =
+          proxy.delayRequests(
+              probeText,
+              () -> {
+                if (probeCount.incrementAndGet() <= dropCount) {
+                  proxy.dropNextRequest(probeText);
+                }
+              });
       assertThat(own.readRows("SELECT sum(v) FROM slow")).containsExactly("2");
       assertThat(probe).isDone();
     }
@@ -393,6 +422,35 @@ final class ClickHouseClusterTest {
           "CREATE TABLE @.called%d%s AS cluster(main, @, t)".formatted(index, COLUMNS));
     }
     completesTheFirstDiscoveryWhileAShardIsFrozen();
+  }
+
+  /** REL50: the proxy delays each of the two statements that read a table's shards by 100 ms. */
+  @Test
+  void readsTheShardsOfOnlySomeTablesInEachLaterDiscovery() throws Exception {
+    int tableCount = 8;
+    for (int index = 0; index < tableCount; index++) {
+      executeOnAll("CREATE TABLE @.t%d AS @.t".formatted(index));
+      executeOn(
+          0, "CREATE TABLE @.d%1$d AS @.t ENGINE = Distributed(main, @, t%1$d)".formatted(index));
+    }
+    try (DroppingProxy proxy = new DroppingProxy(servers.getFirst().getAddress().port());
+        ConnectorHarness own = createHarness(Map.of("port", proxy.getPort()))) {
+      AtomicInteger statementCount = new AtomicInteger();
+      var _ =
+          proxy.delayRequests(
+              "RIGHT JOIN",
+              () -> {
+                statementCount.incrementAndGet();
+                LockSupport.parkNanos(Duration.ofMillis(100).toNanos());
+              });
+      own.discoverTables();
+      assertThat(statementCount).hasValueBetween(1, tableCount);
+      executeOnAll(
+          "CREATE OR REPLACE TABLE @.t7" + COLUMNS + "ENGINE = ReplacingMergeTree ORDER BY k");
+      String query = "SELECT count(*) FROM d7";
+      assertThatThrownBy(() -> own.readRows(query)).hasMessageContaining("has changed");
+      assertThat(own.discoverTables().readRows(query)).containsExactly("0");
+    }
   }
 
   /** REL3. */
@@ -479,7 +537,49 @@ final class ClickHouseClusterTest {
   @Test
   void keepsAShardRunningWhenItsConnectionIsReset() throws Exception {
     ClickHouseServer shard = servers.get(1);
-    int nativePort = Integer.parseInt(shard.executeStatement("SELECT tcpPort()").strip());
+    resetConnections(Integer.parseInt(shard.executeStatement("SELECT tcpPort()").strip()));
+    assertThat(shard.executeStatement("SELECT 1")).isEqualTo("1\n");
+  }
+
+  /** Runs clickhouse-local without the options that the sandbox adds. */
+  static final class NonInteractiveMain {
+    private NonInteractiveMain() {}
+
+    public static void main(String[] arguments) throws Throwable {
+      ClickHouseMain.runClickHouse(arguments);
+    }
+  }
+
+  @Test
+  @KnownBug(id = "KA9", symptom = "the shard has ended", isIntermittent = true)
+  void keepsANonInteractiveShardRunningWhenItsConnectionIsReset() throws Exception {
+    int port = PortAllocator.allocateRange(1);
+    Path directory = SharedFixtures.createDirectory("shard");
+    ManagedProcess shard = new ManagedProcess("shard", directory);
+    try {
+      shard.launch(
+          Commands.createCommand(
+              "env",
+              "AWS_EC2_METADATA_DISABLED=true",
+              Commands.createJavaCommand(
+                  NonInteractiveMain.class.getName(),
+                  EngineInstaller.createDefault().installClickHouse(),
+                  "--path=" + directory.resolve("data"),
+                  "--listen_host=" + HOST,
+                  "--tcp_port=" + port,
+                  "--query=SYSTEM START LISTEN TCP; SELECT sleepEachRow(1) FROM numbers(300) SETTINGS max_block_size = 1 FORMAT Null")));
+      shard.waitUntilReady(() -> new Socket(HOST, port).close());
+      Throwable failure = catchThrowable(() -> resetConnections(port));
+      assertThat(shard.waitUntilEnded(Duration.ofSeconds(failure == null ? 1 : 60)))
+          .as("the shard has ended")
+          .isFalse();
+      assertThat(failure).isNull();
+    } finally {
+      shard.kill();
+    }
+  }
+
+  private static void resetConnections(int nativePort) throws IOException {
     // The Hello packet of protocol revision 1, for the default user.
     byte[] hello = "\0\1x\1\1\1\0\7default\0".getBytes(StandardCharsets.US_ASCII);
     for (int index = 0; index < 200; index++) {
@@ -490,7 +590,6 @@ final class ClickHouseClusterTest {
         assertThat(socket.getInputStream().read()).as("the type of the server's Hello").isZero();
       }
     }
-    assertThat(shard.executeStatement("SELECT 1")).isEqualTo("1\n");
   }
 
   /** KA9. */
@@ -587,14 +686,16 @@ final class ClickHouseClusterTest {
       BoundFragment count = own.prepareQuery("SELECT count(*) FROM viewed");
       assertThat(count.readRows(session)).containsExactly("4");
       servers.get(1).getProcess().kill();
-      assertThatThrownBy(() -> count.readRows(session)).isInstanceOf(SnapshotChangedException.class);
+      assertThatThrownBy(() -> count.readRows(session))
+          .isInstanceOf(SnapshotChangedException.class);
     }
   }
 
   /** REL1: the other replica has the highest version too, but lacks a lower one. */
   @ParameterizedTest
   @ValueSource(strings = {"called", "above"})
-  void noticesAFailoverToALaggingReplicaBelowAVersionedViewOfATableFunction(String view) throws Exception {
+  void noticesAFailoverToALaggingReplicaBelowAVersionedViewOfATableFunction(String view)
+      throws Exception {
     createViewsOfATableFunction();
     executeOn(0, "INSERT INTO @.t VALUES (3, 3)");
     executeOn(1, "INSERT INTO @.t VALUES (2, 2)");
@@ -613,7 +714,8 @@ final class ClickHouseClusterTest {
   @CsvSource({"default, called", "default, above", "default, viewed", "unprivileged, viewed"})
   void hidesAnInsertBelowAVersionedViewOverReplicas(String user, String view) throws Exception {
     createViewsOfATableFunction();
-    try (ConnectorHarness own = createHarness(Map.of("user", user, "version_columns", Map.of(view, "v")));
+    try (ConnectorHarness own =
+            createHarness(Map.of("user", user, "version_columns", Map.of(view, "v")));
         BackendSession session = own.openSession(true, 1)) {
       BoundFragment count = own.prepareQuery("SELECT count(*) FROM " + view);
       assertThat(count.readRows(session)).containsExactly("2");

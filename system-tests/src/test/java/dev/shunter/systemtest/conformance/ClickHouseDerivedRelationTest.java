@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.shunter.core.catalog.UnservedRelation;
 import dev.shunter.core.connector.BackendSession;
+import dev.shunter.core.connector.PushdownRejectedException;
 import dev.shunter.core.connector.RelationFilter;
 import dev.shunter.core.connector.SnapshotChangedException;
 import dev.shunter.systemtest.conformance.ConnectorHarness.BoundFragment;
@@ -405,17 +406,27 @@ final class ClickHouseDerivedRelationTest extends ClickHouseFixture {
     }
   }
 
+  /** REL45: the backend's database has a table with the target's name too. */
   @Test
-  @KnownBug(id = "REL45", symptom = "the unserved relations[\\s\\S]*UNKNOWN_TABLE")
   void resolvesAnEmptyDatabaseNameInTheDefaultDatabaseOfEveryShard() throws Exception {
     createDatabase(
         "CREATE OR REPLACE TABLE default.unqualified_shard (k Int32) ORDER BY k AS SELECT 1",
-        "CREATE TABLE @.d (k Int32) ENGINE = Distributed(local_shards, '', unqualified_shard)");
+        "CREATE TABLE @.unqualified_shard (k Int32) ORDER BY k",
+        "CREATE TABLE @.d (k Int32) ENGINE = Distributed(local_shards, '', unqualified_shard)",
+        "CREATE VIEW @.viewed AS SELECT k FROM @.d",
+        "CREATE VIEW @.named AS SELECT currentDatabase() AS name, toInt32(1) AS k",
+        "CREATE VIEW @.mixed AS SELECT currentDatabase() AS name, k FROM @.d");
     try (ConnectorHarness own = createHarness(Map.of())) {
       assertThat(own.getConnector().discoverRelations(RelationFilter.ALL).unservedRelations())
-          .as("the unserved relations")
-          .isEmpty();
+          .singleElement()
+          .asString()
+          .contains("mixed", "default database");
       assertThat(own.readRows("SELECT count(*) FROM d")).containsExactly("2");
+      assertThat(own.readRows("SELECT count(*) FROM viewed JOIN d USING (k)")).containsExactly("4");
+      assertThat(own.readRows("SELECT name FROM named WHERE name <> '`" + getDatabase() + "`.`d`'"))
+          .containsExactly(getDatabase());
+      assertThatThrownBy(() -> own.readRows("SELECT name FROM named JOIN d USING (k)"))
+          .isInstanceOf(PushdownRejectedException.class);
     }
   }
 

@@ -180,7 +180,7 @@ final class ClickHousePruningTest extends ClickHouseFixture {
         "SELECT k FROM @.t WHERE shifted = 2 OR shifted = # | 100",
         "SELECT t.k AS k FROM @.plain AS p, @.t WHERE p.k = t.k AND (t.v = 1 OR t.v = #) | 100",
         "SELECT k FROM @.plain WHERE k IN (SELECT k FROM @.t WHERE v = 1 OR v = #) | 100",
-        "SELECT _part AS k FROM @.t PREWHERE k < 30 WHERE v = 1 | 10"
+        "SELECT k FROM @.t PREWHERE k < 30 WHERE v = 1 | 10"
       })
   void findsEveryRowThatMatchesAViewsOwnCondition(String query, String expectedCount)
       throws Exception {
@@ -193,8 +193,11 @@ final class ClickHousePruningTest extends ClickHouseFixture {
         "CREATE VIEW @.filtered AS " + query.replace("#", "CAST(NULL AS Nullable(Int32))"));
     for (String user : List.of("default", "read_only")) {
       try (ConnectorHarness own = createHarness(Map.of("user", user))) {
-        assertThat(own.readRows("SELECT count(*) FROM filtered")).as(user).containsExactly(expectedCount);
-        assertThat(own.readRows("SELECT count(*), count(k), (SELECT count(*) FROM t) FROM filtered"))
+        assertThat(own.readRows("SELECT count(*) FROM filtered"))
+            .as(user)
+            .containsExactly(expectedCount);
+        assertThat(
+                own.readRows("SELECT count(*), count(k), (SELECT count(*) FROM t) FROM filtered"))
             .as(user)
             .containsExactly(expectedCount + "|" + expectedCount + "|300");
       }
@@ -219,7 +222,8 @@ final class ClickHousePruningTest extends ClickHouseFixture {
   /** REL4: the query of the view alone would not apply its policy. */
   @ParameterizedTest
   @CsvSource({"view_policy, guarded", "view_policy, above", "unlisted_view_policy, guarded"})
-  void appliesTheRowPolicyOfAViewWithAConditionOnAnIndex(String user, String view) throws Exception {
+  void appliesTheRowPolicyOfAViewWithAConditionOnAnIndex(String user, String view)
+      throws Exception {
     executeStatements(
         "CREATE DATABASE IF NOT EXISTS indexed ENGINE = Atomic",
         "CREATE OR REPLACE TABLE indexed.t (k Int32, v Int32, INDEX i v TYPE minmax) ORDER BY k AS SELECT number, 1 FROM numbers(5)",
@@ -248,9 +252,11 @@ final class ClickHousePruningTest extends ClickHouseFixture {
   @Test
   void findsEveryMatchingRowOfAViewThatEnablesIndexes() throws Exception {
     createIndexedTable();
-    executeStatement("CREATE VIEW @.enabling AS SELECT k, v FROM @.t SETTINGS use_skip_indexes = 1");
+    executeStatement(
+        "CREATE VIEW @.enabling AS SELECT k, v FROM @.t SETTINGS use_skip_indexes = 1");
     try (ConnectorHarness own = createHarness(Map.of())) {
-      assertThat(own.readRows("SELECT count(*) FROM enabling WHERE v IN (1, NULL)")).containsExactly("100");
+      assertThat(own.readRows("SELECT count(*) FROM enabling WHERE v IN (1, NULL)"))
+          .containsExactly("100");
     }
   }
 

@@ -21,6 +21,7 @@ import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntUnaryOperator;
 import java.util.function.Supplier;
 import javax.net.ServerSocketFactory;
 import org.junit.jupiter.api.Test;
@@ -61,21 +62,27 @@ final class ClickHouseRaceTest extends ClickHouseFixture {
     }
   }
 
-  /** The proxy reports two server names in turn. With one name, the recovery takes 5 seconds. */
+  /** HIST14. */
   @Test
-  @KnownBug(id = "HIST14", symptom = "^java.util.concurrent.TimeoutException")
   void repeatsTheStatementOfADroppedConnectionToALoadBalancer() throws Exception {
     createDatabase("CREATE TABLE @.t ORDER BY k AS SELECT 'marker' AS k");
-    try (CuttingProxy proxy = createProxy();
+    try (CuttingProxy proxy = createBalancer(count -> count % 2);
+        ConnectorHarness own = createHarness(Map.of("port", proxy.getPort()))) {
+      AtomicBoolean isLost = new AtomicBoolean();
+      proxy.setInterceptor(chunk -> !chunk.contains("marker") || isLost.getAndSet(true));
+      assertThat(readWithHealthChecks(own, "SELECT k FROM t")).containsExactly("marker");
+    }
+  }
+
+  /** No probe reaches the server that sent the first response, and that may run the statement. */
+  @Test
+  @KnownBug(id = "HIST14", symptom = "^java.util.concurrent.TimeoutException")
+  void repeatsTheStatementOfADroppedConnectionAfterAServerHasLeftTheLoadBalancer()
+      throws Exception {
+    createDatabase("CREATE TABLE @.t ORDER BY k AS SELECT 'marker' AS k");
+    try (CuttingProxy proxy = createBalancer(count -> Math.min(count, 1));
         ConnectorHarness own = createHarness(Map.of("port", proxy.getPort()));
         BackendSession session = own.openSession(false, 1)) {
-      String header = "X-ClickHouse-Server-Display-Name: ";
-      AtomicInteger responseCount = new AtomicInteger();
-      proxy.setRewriter(
-          chunk ->
-              chunk.contains(header)
-                  ? chunk.replace(header, header + responseCount.incrementAndGet() % 2)
-                  : chunk);
       AtomicBoolean isLost = new AtomicBoolean();
       proxy.setInterceptor(chunk -> !chunk.contains("marker") || isLost.getAndSet(true));
       BoundFragment fragment = own.prepareQuery("SELECT k FROM t");
@@ -304,6 +311,20 @@ final class ClickHouseRaceTest extends ClickHouseFixture {
     } catch (Exception exception) {
       throw new IllegalStateException(exception);
     }
+  }
+
+  /** Creates a proxy that reports a server name, given the count of earlier responses. */
+  private CuttingProxy createBalancer(IntUnaryOperator serverNumber) throws IOException {
+    CuttingProxy proxy = createProxy();
+    String header = "X-ClickHouse-Server-Display-Name: ";
+    AtomicInteger responseCount = new AtomicInteger();
+    proxy.setRewriter(
+        chunk ->
+            chunk.contains(header)
+                ? chunk.replace(
+                    header, header + serverNumber.applyAsInt(responseCount.getAndIncrement()))
+                : chunk);
+    return proxy;
   }
 
   private CuttingProxy createProxy() throws IOException {

@@ -18,6 +18,7 @@ import dev.shunter.connector.clickhouse.snapshot.SessionSnapshot;
 import dev.shunter.connector.clickhouse.snapshot.SessionSnapshot.Read;
 import dev.shunter.connector.clickhouse.snapshot.Source;
 import dev.shunter.connector.clickhouse.snapshot.SourceAccess;
+import dev.shunter.connector.clickhouse.snapshot.TableName;
 import dev.shunter.connector.clickhouse.snapshot.TokenReader;
 import dev.shunter.connector.sql.SqlStatement;
 import dev.shunter.connector.sql.StatementGenerator;
@@ -26,6 +27,9 @@ import dev.shunter.core.connector.FragmentArguments;
 import dev.shunter.core.connector.PreparedFragment;
 import dev.shunter.core.connector.PushdownRejectedException;
 import dev.shunter.core.connector.SessionOptions;
+import dev.shunter.core.connector.SnapshotChangedException;
+import dev.shunter.core.error.SqlException;
+import dev.shunter.core.error.SqlState;
 import dev.shunter.core.plan.PlanNode;
 import dev.shunter.core.plan.PlanNode.Scan;
 import dev.shunter.core.type.Type;
@@ -38,6 +42,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -65,6 +70,7 @@ final class ClickHouseSession implements BackendSession {
   private final boolean isMultiStatement;
   private final QueryRunner runner;
   private final SessionSnapshot snapshot;
+  private final Set<TableName> sourceNames = ConcurrentHashMap.newKeySet();
 
   ClickHouseSession(
       ClickHouseClient client,
@@ -84,6 +90,23 @@ final class ClickHouseSession implements BackendSession {
   @Override
   public void executeFragment(
       PreparedFragment prepared, FragmentArguments arguments, BatchSink sink) {
+    reportSchemaChange(() -> runFragment(prepared, arguments, sink));
+  }
+
+  /** A discovery reads the shards of only some tables, unless a query has met a change. */
+  private void reportSchemaChange(Runnable action) {
+    try {
+      action.run();
+    } catch (SqlException exception) {
+      if (exception.getState() == SqlState.SERIALIZATION_FAILURE
+          && !(exception instanceof SnapshotChangedException)) {
+        sourceNames.forEach(name -> client.addOutdatedRelation(name.formatSql()));
+      }
+      throw exception;
+    }
+  }
+
+  private void runFragment(PreparedFragment prepared, FragmentArguments arguments, BatchSink sink) {
     if (prepared instanceof ProbeFragment probe) {
       runProbe(probe, arguments, sink);
       return;
@@ -94,6 +117,7 @@ final class ClickHouseSession implements BackendSession {
           client.getBackendName(), "the user's settings change the semantics of SQL");
     }
     List<FilteredScan> scans = FilteredScan.listScans(plan);
+    requireOneDatabase(scans);
     expectSources(scans);
     List<Read> reads = listReads(scans);
     Map<Boolean, List<KeyLookup>> lookups =
@@ -114,7 +138,8 @@ final class ClickHouseSession implements BackendSession {
             .allMatch(
                 read ->
                     read.source().isAtomic()
-                        && !(read.source() instanceof Source.Versioned versioned && (versioned.hasChecksum() || readsShards(scans))))) {
+                        && !(read.source() instanceof Source.Versioned versioned
+                            && (versioned.hasChecksum() || readsShards(scans))))) {
       runStatement(request, Map.of(), sink);
       return;
     }
@@ -144,7 +169,7 @@ final class ClickHouseSession implements BackendSession {
         runner.isCancelled()
             ? QueryRunner.createUnattended(client, System.nanoTime() + VERIFICATION_TIMEOUT_NANOS)
             : runner;
-    snapshot.verifyReads(verifier);
+    reportSchemaChange(() -> snapshot.verifyReads(verifier));
   }
 
   @Override
@@ -176,6 +201,20 @@ final class ClickHouseSession implements BackendSession {
             .toList());
   }
 
+  private void requireOneDatabase(List<FilteredScan> scans) {
+    long databaseCount =
+        scans.stream()
+            .map(scan -> ClickHouseTable.getSqlTable(scan.scan().table()).sqlName())
+            .map(client.getDatabaseChoice()::needsDefaultDatabase)
+            .distinct()
+            .count();
+    if (databaseCount > 1) {
+      throw new PushdownRejectedException(
+          client.getBackendName(),
+          "its relations resolve unqualified names in different databases");
+    }
+  }
+
   private boolean tryUseZoneMap(KeyLookup lookup) {
     return zoneMaps.isNarrowed(lookup)
         && !settings.appliesPendingMutations()
@@ -186,6 +225,7 @@ final class ClickHouseSession implements BackendSession {
   private void expectSources(List<FilteredScan> scans) {
     streamSources(scans).forEach(access -> snapshot.expectSource(access.source()));
     for (SourceAccess access : streamSources(scans).toList()) {
+      sourceNames.add(access.source().name());
       if (access.source() instanceof Source.ShardLayouts shards) {
         runner.watchShards(shards.probe());
       }

@@ -8,6 +8,7 @@ import com.github.benmanes.caffeine.cache.LoadingCache;
 import dev.shunter.connector.clickhouse.catalog.ClickHouseTable.RowMerging;
 import dev.shunter.connector.clickhouse.format.NativeType;
 import dev.shunter.connector.clickhouse.http.ClickHouseClient;
+import dev.shunter.connector.clickhouse.http.DatabaseChoice;
 import dev.shunter.connector.clickhouse.snapshot.Source.Definition.Aspect;
 import dev.shunter.connector.clickhouse.snapshot.SourceAccess;
 import dev.shunter.connector.sql.RowCollector.Row;
@@ -17,6 +18,7 @@ import dev.shunter.core.catalog.UnservedRelation;
 import dev.shunter.core.connector.Discovery;
 import dev.shunter.core.connector.RelationFilter;
 import dev.shunter.core.error.SqlException;
+import dev.shunter.core.error.SqlState;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -117,6 +119,9 @@ public final class ClickHouseCatalog {
       List<Row> columns,
       TableResolver resolver,
       SourceResolver sources) {
+    client
+        .getDatabaseChoice()
+        .setRelation(definition.name().formatSql(), resolver.needsDefaultDatabase(definition));
     boolean hasSeparateScans = resolver.needsSeparateScans(definition);
     InlinedView view =
         client.getSettings().canDisableSkippingIndexes()
@@ -128,9 +133,7 @@ public final class ClickHouseCatalog {
             client.getBackendName(),
             client.getBackendName(),
             name,
-            hasSeparateScans
-                ? formatSeparateScans(definition, columns, resolver)
-                : view.sql(),
+            hasSeparateScans ? formatSeparateScans(definition, columns, resolver) : view.sql(),
             definition.engine());
     Set<String> inexactKeyColumns = new HashSet<>();
     Map<String, NativeType> types = new HashMap<>();
@@ -158,6 +161,7 @@ public final class ClickHouseCatalog {
     addAccessPath(table, definition.partitionKey());
     table.declarePrimaryKey(declarations.primaryKeys().getOrDefault(name, List.of()));
     List<SourceAccess> accesses = sources.findSources(definition, view.inlinedNames());
+    requireOneDatabase(definition, accesses);
     return table.buildTable(
         sqlTable ->
             new ClickHouseTable(
@@ -177,6 +181,22 @@ public final class ClickHouseCatalog {
                 accesses,
                 definition.createSource(Aspect.COLUMNS),
                 sources.canListRowPolicies()));
+  }
+
+  /** The statements on {@code relation} can name its sources, and so choose their database. */
+  private void requireOneDatabase(TableDefinition relation, List<SourceAccess> accesses) {
+    DatabaseChoice choice = client.getDatabaseChoice();
+    if (choice.needsDefaultDatabase(relation.name().formatSql())) {
+      return;
+    }
+    for (SourceAccess access : accesses) {
+      if (choice.needsDefaultDatabase(access.source().name().formatSql())) {
+        throw new SqlException(
+            SqlState.FDW_ERROR,
+            "it may need the backend's database, but %s needs the user's default database; name the database in the arguments of the Distributed table"
+                .formatted(access.source().name()));
+      }
+    }
   }
 
   /**

@@ -78,7 +78,10 @@ record InlinedView(String sql, Set<TableName> inlinedNames) {
    * @param words those in the queries of all views
    */
   private record Rewriter(
-      TableResolver tables, SourceResolver sources, Set<String> words, Set<TableName> inlinedNames) {
+      TableResolver tables,
+      SourceResolver sources,
+      Set<String> words,
+      Set<TableName> inlinedNames) {
     /** A definer's grants, a view's settings and its row policy need the view itself. */
     boolean isInlinable(TableDefinition view) {
       return !listIndexedColumns(view).isEmpty()
@@ -130,7 +133,10 @@ record InlinedView(String sql, Set<TableName> inlinedNames) {
           .formatted(
               hasAsterisk ? "*" : "COLUMNS('.*')",
               listIndexedColumns(table).stream()
-                  .map(column -> "CAST(arrayJoin([%1$s]), toTypeName(%1$s)) AS %1$s".formatted(quoteName(column)))
+                  .map(
+                      column ->
+                          "CAST(arrayJoin([%1$s]), toTypeName(%1$s)) AS %1$s"
+                              .formatted(quoteName(column)))
                   .collect(joining(", ")),
               table.name().formatSql(),
               modifier);
@@ -159,7 +165,10 @@ record InlinedView(String sql, Set<TableName> inlinedNames) {
           .filter(element -> element.startsWith("`") && !indexWords.isEmpty())
           .flatMap(element -> WORD.matcher(element).results().limit(1))
           .map(name -> unquoteName(name.group()))
-          .filter(column -> table.mayCompute(column) || indexWords.containsAll(collectWords(quoteName(column))));
+          .filter(
+              column ->
+                  table.mayCompute(column)
+                      || indexWords.containsAll(collectWords(quoteName(column))));
     }
   }
 }

@@ -7,6 +7,7 @@ import dev.shunter.connector.clickhouse.http.ClickHouseClient;
 import dev.shunter.core.connector.BackendUnavailableException;
 import dev.shunter.core.error.SqlException;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -30,6 +31,9 @@ final class ShardTableReader<T> {
   /** Without an earlier result, a discovery waits until the shards are silent for this long. */
   private static final long SILENCE_TIMEOUT_MILLIS = 4_000;
 
+  /** After waiting this long, a discovery leaves the remaining refreshes to the next ones. */
+  private static final long REFRESH_BUDGET_NANOS = MILLISECONDS.toNanos(300);
+
   private static final int MAXIMUM_TABLE_COUNT = 10_000;
 
   private final ClickHouseClient client;
@@ -38,8 +42,22 @@ final class ShardTableReader<T> {
   private final Map<String, CompletableFuture<T>> lastReadByCluster = new HashMap<>();
   private final Set<String> pendingKeys = ConcurrentHashMap.newKeySet();
 
+  /** The keys that were read since the last discovery that deferred none. */
+  private final Set<String> refreshedKeys = new HashSet<>();
+
+  private boolean hasDeferredRefresh;
+  private long waitNanos;
+
   ShardTableReader(ClickHouseClient client) {
     this.client = client;
+  }
+
+  synchronized void startDiscovery() {
+    if (!hasDeferredRefresh) {
+      refreshedKeys.clear();
+    }
+    hasDeferredRefresh = false;
+    waitNanos = 0;
   }
 
   /** Returns the result of the last successful read, which may be outdated. */
@@ -51,9 +69,31 @@ final class ShardTableReader<T> {
    * Throws {@link BackendUnavailableException} if a shard is unreachable or responds too late.
    *
    * @param key identifies the result across discoveries
+   * @param isOutdated whether a query has contradicted the earlier result, which is otherwise
+   *     refreshed in turn
    * @param reader runs its argument after each response
    */
-  synchronized T readResult(String key, String cluster, Function<Runnable, T> reader) {
+  synchronized T readResult(
+      String key, String cluster, boolean isOutdated, Function<Runnable, T> reader) {
+    if (!isOutdated && findEarlierResult(key) instanceof T earlierResult) {
+      if (refreshedKeys.contains(key)) {
+        return earlierResult;
+      }
+      if (waitNanos > REFRESH_BUDGET_NANOS) {
+        hasDeferredRefresh = true;
+        return earlierResult;
+      }
+    }
+    refreshedKeys.add(key);
+    long startNanos = System.nanoTime();
+    try {
+      return readAndWait(key, cluster, reader);
+    } finally {
+      waitNanos += System.nanoTime() - startNanos;
+    }
+  }
+
+  private T readAndWait(String key, String cluster, Function<Runnable, T> reader) {
     CompletableFuture<?> previousRead = lastReadByCluster.get(cluster);
     if (previousRead == null) {
       previousRead = CompletableFuture.completedFuture(true);

@@ -1,11 +1,11 @@
 package dev.shunter.connector.clickhouse.catalog;
 
-import dev.shunter.connector.clickhouse.http.ServerSettings;
 import static dev.shunter.connector.clickhouse.format.Quoting.quoteName;
 import static dev.shunter.connector.clickhouse.format.Quoting.quoteText;
 
 import dev.shunter.connector.clickhouse.catalog.ClickHouseTable.RowMerging;
 import dev.shunter.connector.clickhouse.http.ClickHouseClient;
+import dev.shunter.connector.clickhouse.http.ServerSettings;
 import dev.shunter.connector.clickhouse.snapshot.Source;
 import dev.shunter.connector.clickhouse.snapshot.Source.Definition.Aspect;
 import dev.shunter.connector.clickhouse.snapshot.SourceAccess;
@@ -308,7 +308,11 @@ final class SourceResolver {
                 .find();
         addSource(
             new Source.Versioned(
-                name, column, isTimestamp, relation.engine().equals("Distributed"), needsChecksum(relation)),
+                name,
+                column,
+                isTimestamp,
+                relation.engine().equals("Distributed"),
+                needsChecksum(relation)),
             route);
         addReplicas(relation);
         addTargets(relation, route);
@@ -329,7 +333,8 @@ final class SourceResolver {
         addStorage(relation, route);
       }
       boolean isBypassed =
-          inlinedViews.contains(name) || (name.equals(root) && relation != null && tables.needsSeparateScans(relation));
+          inlinedViews.contains(name)
+              || (name.equals(root) && relation != null && tables.needsSeparateScans(relation));
       for (TableName target : List.of(name, new TableName(name.database(), ""))) {
         List<String> conditions = policiesByTable.getOrDefault(target, List.of());
         if (canListRowPolicies()) {

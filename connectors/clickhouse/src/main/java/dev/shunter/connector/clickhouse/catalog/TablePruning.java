@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
  * @param hasIndexes whether the relation may read a table with a skipping index or a projection
  * @param needsTextIndexes whether the relation's rows may depend on the tokenizer of a text index
  * @param readsParts whether the relation may read a MergeTree table, which has a condition cache
- * @param overridesSettings whether a shard or a view may override the settings that disable all of these
+ * @param overridesSettings whether a shard or a view may override the settings that disable all of
+ *     these
  */
 public record TablePruning(
     Set<String> inexactColumns,

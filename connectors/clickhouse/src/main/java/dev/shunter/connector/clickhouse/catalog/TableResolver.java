@@ -1,21 +1,21 @@
 package dev.shunter.connector.clickhouse.catalog;
 
-import dev.shunter.connector.clickhouse.http.ServerSettings;
-import dev.shunter.core.error.SqlException;
-import java.util.function.BooleanSupplier;
-import java.util.Objects;
 import dev.shunter.connector.clickhouse.catalog.ClickHouseTable.RowMerging;
 import dev.shunter.connector.clickhouse.http.ClickHouseClient;
+import dev.shunter.connector.clickhouse.http.ServerSettings;
 import dev.shunter.connector.clickhouse.snapshot.Source;
 import dev.shunter.connector.clickhouse.snapshot.TableName;
 import dev.shunter.core.connector.BackendUnavailableException;
+import dev.shunter.core.error.SqlException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -28,6 +28,8 @@ final class TableResolver {
       Set.of("MaterializedView", "Distributed", "Merge", "Buffer", "Alias");
   private static final Pattern CLUSTER_FUNCTION =
       Pattern.compile("\\b(remote(Secure)?|cluster(AllReplicas)?)\\(");
+  private static final Pattern DATABASE_FUNCTION =
+      Pattern.compile("(?i)\\b(current_?)?(database|schemas?)\\(");
   private static final Pattern REMOTE_FUNCTION = Pattern.compile("\\bremote(Secure)?\\(");
 
   /**
@@ -45,6 +47,7 @@ final class TableResolver {
   private final ShardTableReader<ShardTables> shardReader;
   private final ShardTableReader<Boolean> probeReader;
   private final Set<String> databases;
+  private final Set<String> outdatedNames;
   private final Map<String, Map<String, TableDefinition>> definitionsByDatabase = new HashMap<>();
   private final Map<String, Boolean> isAcceptedByKey = new HashMap<>();
   private final Map<TableName, ShardTables> shardTablesByName = new HashMap<>();
@@ -64,6 +67,9 @@ final class TableResolver {
         client.queryTexts("SELECT name FROM system.databases", 1).stream()
             .map(row -> row.getString(0))
             .collect(Collectors.toSet());
+    outdatedNames = client.takeOutdatedRelations();
+    shardReader.startDiscovery();
+    probeReader.startDiscovery();
   }
 
   Map<String, TableDefinition> readDefinitions(String database) {
@@ -101,12 +107,15 @@ final class TableResolver {
   }
 
   /**
-   * Tests whether a shard or a view below {@code relation} may override the settings that make scans
-   * exact.
+   * Tests whether a shard or a view below {@code relation} may override the settings that make
+   * scans exact.
    */
   boolean overridesScanSettings(TableDefinition relation) {
     return Objects.requireNonNullElse(listDependencies(relation), List.of(relation)).stream()
-            .anyMatch(view -> view.engine().equals("View") && ServerSettings.overridesExactScans(view.query()))
+            .anyMatch(
+                view ->
+                    view.engine().equals("View")
+                        && ServerSettings.overridesExactScans(view.query()))
         || listDistributedTables(relation).stream()
             .anyMatch(table -> readShardTables(table).hasInexactScans());
   }
@@ -116,11 +125,15 @@ final class TableResolver {
     List<String> arguments = distributed.listEngineArguments();
     String key =
         distributed.isTableFunction() ? distributed.createStatement() : distributed.engineClause();
-    TableDefinition localShard = findDefinition(new TableName(arguments.get(1), arguments.get(2)));
+    boolean usesDefaultDatabase = hasTargetInDefaultDatabase(distributed);
+    client.getDatabaseChoice().setRelation(distributed.name().formatSql(), usesDefaultDatabase);
+    String database = usesDefaultDatabase ? client.getDefaultDatabase() : arguments.get(1);
+    TableDefinition localShard = findDefinition(new TableName(database, arguments.get(2)));
     try {
       return shardReader.readResult(
           key,
           "the cluster " + arguments.getFirst(),
+          outdatedNames.contains(distributed.name().formatSql()),
           listener -> ShardTables.readFromShards(client, distributed, localShard, listener));
     } catch (BackendUnavailableException exception) {
       if (shardReader.findEarlierResult(key) instanceof ShardTables tables) {
@@ -138,6 +151,29 @@ final class TableResolver {
       }
       throw exception;
     }
+  }
+
+  /**
+   * Tests whether {@code table} has an empty database name, which means the default database on
+   * other shards, and the statement's database on the configured server.
+   */
+  boolean hasTargetInDefaultDatabase(TableDefinition table) {
+    String database = client.getDefaultDatabase();
+    return table.readsShards()
+        && !database.equals(client.getDatabase())
+        && Targets.findName(table) instanceof TableName target
+        && target.database().isEmpty()
+        && findDefinition(new TableName(database, target.table())) != null;
+  }
+
+  /**
+   * Tests whether {@code relation} reads such a table, and no view below needs another database.
+   */
+  boolean needsDefaultDatabase(TableDefinition relation) {
+    List<TableDefinition> dependencies =
+        Objects.requireNonNullElse(listDependencies(relation), List.of(relation));
+    return dependencies.stream().anyMatch(this::hasTargetInDefaultDatabase)
+        && dependencies.stream().noneMatch(view -> DATABASE_FUNCTION.matcher(view.query()).find());
   }
 
   /** Returns the tables that a forwarding engine reads; none if they are unknown. */
@@ -317,7 +353,11 @@ final class TableResolver {
         _ -> {
           try {
             requireRespondingCluster(relation, key);
-            return probeReader.readResult(key, relation.name().toString(), _ -> probe.getAsBoolean());
+            return probeReader.readResult(
+                key,
+                relation.name().toString(),
+                outdatedNames.contains(relation.name().formatSql()),
+                _ -> probe.getAsBoolean());
           } catch (BackendUnavailableException exception) {
             if (probeReader.findEarlierResult(key) instanceof Boolean isAccepted) {
               return isAccepted;

@@ -59,7 +59,9 @@ public record NativeType(
         .toList();
   }
 
-  /** Splits at the commas outside parentheses and quotes, up to an unmatched closing parenthesis. */
+  /**
+   * Splits at the commas outside parentheses and quotes, up to an unmatched closing parenthesis.
+   */
   public static List<String> splitArguments(String text) {
     List<String> parts = new ArrayList<>();
     int depth = 0;

@@ -11,12 +11,14 @@ import dev.shunter.core.connector.Connector;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
 import dev.shunter.core.type.Type;
+import java.net.URLEncoder;
 import java.time.Duration;
 import java.util.Base64;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
@@ -36,9 +38,12 @@ public final class ClickHouseClient implements AutoCloseable {
   private final QueryKiller killer = new QueryKiller(this);
   private final DropDetector dropDetector = new DropDetector(this);
   private final Map<List<String>, ShardMonitor> monitorsByQueries = new ConcurrentHashMap<>();
+  private final DatabaseChoice databaseChoice = new DatabaseChoice();
+  private final Set<String> outdatedRelations = ConcurrentHashMap.newKeySet();
   private final AtomicLong queryCount = new AtomicLong();
   private volatile ServerSettings settings = ServerSettings.UNKNOWN;
   private volatile boolean canKillQueries;
+  private volatile String defaultDatabase = "";
 
   public ClickHouseClient(
       String backendName, Endpoint endpoint, String database, String user, String password) {
@@ -61,18 +66,42 @@ public final class ClickHouseClient implements AutoCloseable {
     return database;
   }
 
+  /** Returns the database of the user's statements that name none. */
+  public String getDefaultDatabase() {
+    return defaultDatabase;
+  }
+
+  public DatabaseChoice getDatabaseChoice() {
+    return databaseChoice;
+  }
+
+  /** Makes the next discovery read the shards of a relation, by its quoted and qualified name. */
+  public void addOutdatedRelation(String sqlName) {
+    outdatedRelations.add(sqlName);
+  }
+
+  /** Returns the names that were added since the last call. */
+  public Set<String> takeOutdatedRelations() {
+    Set<String> sqlNames = Set.copyOf(outdatedRelations);
+    outdatedRelations.removeAll(sqlNames);
+    return sqlNames;
+  }
+
   public ServerSettings getSettings() {
     return settings;
   }
 
   /** Reads the user's profile, which decides the settings of all later statements. */
   public void loadSettings() {
-    String databaseQuery = "SELECT name FROM system.databases WHERE name = " + quoteText(database);
-    if (queryTexts(databaseQuery, 1, ServerSettings.BASE_PARAMETERS).isEmpty()) {
+    String databaseQuery =
+        "SELECT currentDatabase() FROM system.databases WHERE name = " + quoteText(database);
+    List<Row> databaseRows = queryTexts(databaseQuery, 1, ServerSettings.BASE_PARAMETERS);
+    if (databaseRows.isEmpty()) {
       throw new SqlException(
           SqlState.FDW_ERROR,
           "database \"" + database + "\" does not exist, or the user has no grant on it");
     }
+    defaultDatabase = databaseRows.getFirst().getString(0);
     Map<String, ServerSettings.Setting> profile =
         ServerSettings.parseProfile(
             queryTexts(ServerSettings.PROFILE_QUERY, 5, ServerSettings.BASE_PARAMETERS));
@@ -85,18 +114,19 @@ public final class ClickHouseClient implements AutoCloseable {
       // A server can forbid experimental settings without showing that in the profile.
       profile.remove(ServerSettings.JOIN_PRUNING);
     }
-    settings = new ServerSettings(profile, database);
+    settings = new ServerSettings(profile);
     canKillQueries = isAccepted("SELECT '' FROM system.processes WHERE 0", "ACCESS_DENIED");
   }
 
   /** Creates a runner for queries outside any session. */
   public QueryRunner createCatalogRunner() {
-    return QueryRunner.createAdministrative(this, CATALOG_TIMEOUT_MILLIS, settings.getParameters());
+    return QueryRunner.createForCatalog(this, CATALOG_TIMEOUT_MILLIS);
   }
 
   /** Runs a query of {@code columnCount} text columns outside any session. */
   public List<Row> queryTexts(String query, int columnCount) {
-    return queryTexts(query, columnCount, settings.getParameters());
+    return queryTexts(
+        query, columnCount, settings.getParameters() + formatDatabaseParameter(query));
   }
 
   private List<Row> queryTexts(String query, int columnCount, String parameters) {
@@ -144,6 +174,16 @@ public final class ClickHouseClient implements AutoCloseable {
   @Override
   public void close() {
     pool.close();
+  }
+
+  /**
+   * Formats the URL parameter with the database in which views and row policies resolve unqualified
+   * names.
+   */
+  String formatDatabaseParameter(String statement) {
+    return databaseChoice.needsDefaultDatabase(statement)
+        ? ""
+        : "&database=" + URLEncoder.encode(database, UTF_8);
   }
 
   Endpoint getEndpoint() {

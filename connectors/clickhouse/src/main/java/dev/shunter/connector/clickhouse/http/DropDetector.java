@@ -2,12 +2,15 @@ package dev.shunter.connector.clickhouse.http;
 
 import static dev.shunter.connector.clickhouse.format.Quoting.quoteText;
 
+import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.shunter.connector.clickhouse.format.ExternalTable;
 import dev.shunter.connector.sql.RowCollector.Row;
 import dev.shunter.core.error.SqlException;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.slf4j.Logger;
@@ -26,18 +29,20 @@ final class DropDetector {
   /** On a slow link, the server waits one more interval for each such part of a request. */
   private static final int REQUEST_BYTES_PER_INTERVAL = 64 << 10;
 
-  /** Behind a load balancer, new connections reach its servers in turn. */
+  /**
+   * Behind a load balancer, new connections reach its servers in turn. This count is per server.
+   */
   private static final int PROBE_CONNECTION_COUNT = 8;
 
-  /** For this time after responses of two servers, the host counts as a load balancer. */
-  private static final Duration BALANCER_DURATION = Duration.ofHours(1);
+  /** For this time after its last response, a server may still be behind a load balancer. */
+  private static final Duration SERVER_NAME_LIFETIME = Duration.ofHours(1);
 
   private record Statement(String queryId, long timeoutNanos, AtomicBoolean isInspected) {}
 
   private final ClickHouseClient client;
   private final Map<HttpConnection, Statement> statements = new ConcurrentHashMap<>();
-  private volatile String serverName = "";
-  private volatile long balancerEndNanos = System.nanoTime();
+  private final Map<String, Boolean> serverNames =
+      Caffeine.newBuilder().expireAfterWrite(SERVER_NAME_LIFETIME).<String, Boolean>build().asMap();
 
   DropDetector(ClickHouseClient client) {
     this.client = client;
@@ -64,13 +69,7 @@ final class DropDetector {
   }
 
   void recordServerName(String name) {
-    String previousName = serverName;
-    if (!name.equals(previousName)) {
-      serverName = name;
-      if (!previousName.isEmpty()) {
-        balancerEndNanos = System.nanoTime() + BALANCER_DURATION.toNanos();
-      }
-    }
+    serverNames.put(name, true);
   }
 
   /** Starts to inspect the silent statements, without blocking. */
@@ -105,25 +104,28 @@ final class DropDetector {
 
   private boolean isAbsentOnAllServers(Statement statement) {
     try {
-      AtomicBoolean isAbsent = new AtomicBoolean(!isBalanced() && isAbsent(statement.queryId));
-      for (int index = 0; index < PROBE_CONNECTION_COUNT && isAbsent.get(); index++) {
-        client.getPool().runOnNewConnection(() -> isAbsent.set(isAbsent(statement.queryId)));
+      Set<String> probedNames = new HashSet<>();
+      AtomicBoolean isAbsent = new AtomicBoolean(isAbsent(statement.queryId, probedNames));
+      for (int index = 0;
+          index < PROBE_CONNECTION_COUNT * Math.max(1, serverNames.size()) && isAbsent.get();
+          index++) {
+        client
+            .getPool()
+            .runOnNewConnection(() -> isAbsent.set(isAbsent(statement.queryId, probedNames)));
       }
-      return isAbsent.get() && !isBalanced();
+      return isAbsent.get() && probedNames.containsAll(serverNames.keySet());
     } catch (SqlException exception) {
       LOGGER.debug("Could not find a statement in backend {}", client.getBackendName(), exception);
       return false;
     }
   }
 
-  private boolean isBalanced() {
-    return balancerEndNanos - System.nanoTime() > 0;
-  }
-
   /**
    * Without a grant on system.processes, a running statement shows in the refusal to reuse its id.
+   *
+   * @param probedNames receives the name of the server that responds
    */
-  private boolean isAbsent(String queryId) {
+  private boolean isAbsent(String queryId, Set<String> probedNames) {
     boolean canList = client.canKillQueries();
     if (!canList && !client.getSettings().canKeepRunningQuery()) {
       return false;
@@ -144,7 +146,8 @@ final class DropDetector {
                     + quoteText(queryId)
                     + ")"
                 : "");
-    return runner.queryUnlessRefused(query, 1, DUPLICATE_ID_ERROR) instanceof List<Row> rows
-        && !rows.isEmpty();
+    List<Row> rows = runner.queryUnlessRefused(query, 1, DUPLICATE_ID_ERROR);
+    probedNames.add(runner.getServerName());
+    return rows != null && !rows.isEmpty();
   }
 }

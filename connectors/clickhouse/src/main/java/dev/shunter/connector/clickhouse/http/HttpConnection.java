@@ -42,6 +42,7 @@ final class HttpConnection extends BackendConnection {
   private final DefaultBHttpClientConnection http = new DefaultBHttpClientConnection(CONFIGURATION);
   private final Consumer<String> serverNameListener;
   private boolean isReusable;
+  private String serverName = "";
 
   /**
    * @param serverNameListener receives the name of the server that sent a response
@@ -50,6 +51,11 @@ final class HttpConnection extends BackendConnection {
     this.serverNameListener = serverNameListener;
     this.endpoint = endpoint;
     this.authorization = authorization;
+  }
+
+  /** Returns the name of the server that sent the latest response; empty if it is unknown. */
+  String getServerName() {
+    return serverName;
   }
 
   /** Tests whether the server keeps the connection open after the last response. */
@@ -84,7 +90,8 @@ final class HttpConnection extends BackendConnection {
             "the response is cut, or has neither Transfer-Encoding nor Content-Length");
       }
       if (response.getFirstHeader("X-ClickHouse-Server-Display-Name") instanceof Header name) {
-        serverNameListener.accept(name.getValue());
+        serverName = name.getValue();
+        serverNameListener.accept(serverName);
       }
       http.receiveResponseEntity(response);
       isReusable =

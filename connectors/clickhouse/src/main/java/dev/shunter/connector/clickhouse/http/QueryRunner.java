@@ -61,6 +61,9 @@ public final class QueryRunner {
   private volatile boolean isKillPreferred;
   private final AtomicInteger dropCount = new AtomicInteger();
 
+  private volatile String serverName = "";
+  private boolean selectsDatabase = true;
+
   /** Null gives each query a new id. */
   private @Nullable String fixedQueryId;
 
@@ -88,7 +91,23 @@ public final class QueryRunner {
     QueryRunner runner = new QueryRunner(client, 1, 0);
     runner.readTimeoutMillis = readTimeoutMillis;
     runner.administrativeParameters = parameters;
+    runner.selectsDatabase = false;
     return runner;
+  }
+
+  /**
+   * Creates a runner without a deadline, whose queries have the database and settings of a session.
+   */
+  static QueryRunner createForCatalog(ClickHouseClient client, int readTimeoutMillis) {
+    QueryRunner runner =
+        createAdministrative(client, readTimeoutMillis, client.getSettings().getParameters());
+    runner.selectsDatabase = true;
+    return runner;
+  }
+
+  /** Returns the name of the server that sent the latest response; empty if it is unknown. */
+  String getServerName() {
+    return serverName;
   }
 
   void setQueryId(String queryId) {
@@ -269,6 +288,7 @@ public final class QueryRunner {
       abortQuery(connection, queryId);
       throw exception;
     } finally {
+      serverName = connection.getServerName();
       releaseConnection(connection);
     }
   }
@@ -290,7 +310,10 @@ public final class QueryRunner {
   }
 
   private String formatParameters(Query query, String queryId) {
-    String parameters = "default_format=Native&query_id=" + queryId;
+    String parameters =
+        "default_format=Native&query_id="
+            + queryId
+            + (selectsDatabase ? client.formatDatabaseParameter(query.text()) : "");
     if (administrativeParameters != null) {
       return parameters + administrativeParameters;
     }

@@ -8,8 +8,6 @@ import static java.util.stream.Collectors.joining;
 import dev.shunter.connector.sql.RowCollector.Row;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
-import java.net.URLEncoder;
-import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -159,7 +157,7 @@ public final class ServerSettings {
       parseSettings("use_statistics=0 query_plan_remove_unused_columns=0");
 
   /** For a server whose profile was not read yet. */
-  static final ServerSettings UNKNOWN = new ServerSettings(Map.of(), "");
+  static final ServerSettings UNKNOWN = new ServerSettings(Map.of());
 
   /** A row of {@code system.settings}; an absent bound is empty. */
   record Setting(String value, boolean isChangeable, String minimum, String maximum) {}
@@ -171,13 +169,8 @@ public final class ServerSettings {
   private final boolean allowsPushdown;
   private final boolean allowsPartCopies;
 
-  /**
-   * Throws if {@code profile} can give incomplete results.
-   *
-   * @param database in which views and row policies resolve unqualified names; empty for the user's
-   *     default
-   */
-  ServerSettings(Map<String, Setting> profile, String database) {
+  /** Throws if {@code profile} can give incomplete results. */
+  ServerSettings(Map<String, Setting> profile) {
     this.profile = profile;
     for (String name : listDeviations(MANDATORY)) {
       if (!isChangeable(name)) {
@@ -191,8 +184,6 @@ public final class ServerSettings {
     // Values equal to the profile's are sent too, since the profile can change at any time.
     parameters =
         BASE_PARAMETERS
-            + "&database="
-            + URLEncoder.encode(database, StandardCharsets.UTF_8)
             + Stream.concat(OVERRIDES.stream(), Stream.of(ANALYZER, SEMANTICS, JSON_OUTPUT))
                 .flatMap(this::streamAllowedSettings)
                 .map(setting -> "&" + setting.getKey() + "=" + setting.getValue())
@@ -303,7 +294,8 @@ public final class ServerSettings {
   public static boolean overridesExactScans(String query) {
     return Stream.of(NO_SKIPPING_INDEXES, NO_PROJECTIONS, NO_STATISTICS, NO_CONDITION_CACHE)
         .flatMap(group -> group.keySet().stream())
-        .anyMatch(name -> Pattern.compile("\\b" + name + " = (?!'?(0|false)\\b)").matcher(query).find());
+        .anyMatch(
+            name -> Pattern.compile("\\b" + name + " = (?!'?(0|false)\\b)").matcher(query).find());
   }
 
   private static String formatDeviationTest(List<Map<String, String>> groups) {

@@ -77,28 +77,30 @@ final class ShardMonitor {
     }
   }
 
-  /** A dropped connection is silent too, so a late probe is repeated on a new connection. */
   private CompletableFuture<List<Row>> startProbe(ShardProbe probe) {
     CompletableFuture<List<Row>> result = new CompletableFuture<>();
-    Runnable attempt =
-        () -> {
-          try {
-            result.complete(readReplicas(probe));
-          } catch (RuntimeException exception) {
-            result.completeExceptionally(exception);
-          }
-        };
-    Thread.startVirtualThread(attempt);
-    CompletableFuture.delayedExecutor(
-            REPEAT_DELAY.toMillis(), MILLISECONDS, Thread::startVirtualThread)
+    Thread.startVirtualThread(() -> runAttempt(probe, result, REPEAT_DELAY));
+    return result;
+  }
+
+  /**
+   * A dropped connection is silent too, so a late attempt is repeated on a new connection, with
+   * twice the {@code delay}.
+   */
+  private void runAttempt(ShardProbe probe, CompletableFuture<List<Row>> result, Duration delay) {
+    CompletableFuture.delayedExecutor(delay.toMillis(), MILLISECONDS, Thread::startVirtualThread)
         .execute(
             () -> {
               if (!result.isDone()) {
                 client.getPool().closeIdleConnections();
-                attempt.run();
+                runAttempt(probe, result, delay.multipliedBy(2));
               }
             });
-    return result;
+    try {
+      result.complete(readReplicas(probe));
+    } catch (RuntimeException exception) {
+      result.completeExceptionally(exception);
+    }
   }
 
   private List<Row> readReplicas(ShardProbe probe) {

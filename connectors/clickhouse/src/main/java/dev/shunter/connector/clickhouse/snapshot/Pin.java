@@ -99,7 +99,9 @@ public record Pin(Source.Tracked source, ChangeToken token, Check check) {
   private String formatVersionCondition(Source.Versioned versioned) {
     if (!versioned.isOnShards()) {
       String revision = token.revision();
-      return versioned.formatVersion() + " <= " + quoteText(revision.substring(revision.lastIndexOf('/') + 1));
+      return versioned.formatVersion()
+          + " <= "
+          + quoteText(revision.substring(revision.lastIndexOf('/') + 1));
     }
     return formatReplicaCheck()
         + token

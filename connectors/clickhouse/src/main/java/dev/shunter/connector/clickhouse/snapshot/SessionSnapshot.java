@@ -1,6 +1,5 @@
 package dev.shunter.connector.clickhouse.snapshot;
 
-import dev.shunter.core.type.Type;
 import static java.util.Objects.requireNonNull;
 
 import dev.shunter.connector.clickhouse.http.QueryRunner;
@@ -9,6 +8,7 @@ import dev.shunter.connector.clickhouse.snapshot.Source.Definition.Aspect;
 import dev.shunter.connector.clickhouse.snapshot.Source.Tracked;
 import dev.shunter.core.connector.SnapshotChangedException;
 import dev.shunter.core.error.SqlException;
+import dev.shunter.core.type.Type;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;

@@ -130,7 +130,8 @@ public sealed interface Source {
    * @param hasChecksum whether the rows up to a version can still change, through a failover or a
    *     late replication that the relation does not show
    */
-  record Versioned(TableName name, String column, boolean isTimestamp, boolean isOnShards, boolean hasChecksum)
+  record Versioned(
+      TableName name, String column, boolean isTimestamp, boolean isOnShards, boolean hasChecksum)
       implements Tracked {
     /**
      * The revision is the highest version, and empty without rows. On shards, it has a line for
@@ -142,13 +143,18 @@ public sealed interface Source {
       String latest = "FROM %2$s WHERE %1$s <= (SELECT max(%1$s) FROM %2$s)";
       String query;
       if (isOnShards) {
-        query = "'', concat(%3$s, toString(max(%1$s))), '', toInt64(0) " + latest + " GROUP BY %3$s";
+        query =
+            "'', concat(%3$s, toString(max(%1$s))), '', toInt64(0) " + latest + " GROUP BY %3$s";
       } else if (hasChecksum) {
-        query = "'', concat(%4$s, toString(max(%1$s))), '', toInt64(0) " + latest + " HAVING count() > 0";
+        query =
+            "'', concat(%4$s, toString(max(%1$s))), '', toInt64(0) "
+                + latest
+                + " HAVING count() > 0";
       } else {
         query = "'', toString(max(%1$s)), '', toInt64(0) FROM %2$s HAVING count() > 0";
       }
-      return query.formatted(formatVersion(), name.formatSql(), ScannedParts.REPLICA, formatChecksum());
+      return query.formatted(
+          formatVersion(), name.formatSql(), ScannedParts.REPLICA, formatChecksum());
     }
 
     String formatChecksum() {

@@ -8,9 +8,9 @@
 
 **Fix.** After 2 s of silence, `DropDetector` looks for the query id in `system.processes`. Without that grant, it sends a statement with the same id, which the server refuses while the first one runs.
 If the id is absent on nine connections, and again 2 s later, the statement is repeated with twice the timeout. After its first rows, it fails with HV00N.
-A load balancer can hide a running statement, so responses with two server names disable the detection for an hour, as does a proxy that assigns its own ids. A dropped connection to those still waits.
+Behind a load balancer, it must be absent on every server whose name was in a response of the last hour. So a dropped connection still waits for an hour after a server has left, and behind a proxy that assigns its own ids.
 
 **Cost.** One probe per 2 s of a silent statement. Without the grant, the server logs each as an error. Not measured.
 
 **Test.** `ClickHouseConformanceTest.recoversFromOneDroppedConnection`, `ClickHouseRaceTest.repeatsTheStatementOfADroppedConnection` and `keepsTheConnectionOfASlowStatement`.
-`repeatsTheStatementOfADroppedConnectionToALoadBalancer` is an expected failure. Its proxy reports two server names in turn.
+`repeatsTheStatementOfADroppedConnectionToALoadBalancer` has a proxy that reports two server names in turn. `repeatsTheStatementOfADroppedConnectionAfterAServerHasLeftTheLoadBalancer` is an expected failure.

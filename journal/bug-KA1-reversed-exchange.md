@@ -8,7 +8,7 @@
 
 **Fix.** None. These attempts were run on 26.7:
 
-- Noticing the exchange afterwards. All columns of `system.tables` and `system.parts` are equal before and after two exchanges.
+- Noticing the exchange afterwards. After two exchanges, all system tables that name the table were as before ([the experiment](bug-KA3-filled-and-dropped.md)), except for a part's `refcount`, which any reader changes.
 - Checking inside the statement. `FROM t UUID` is ignored, and no virtual column identifies a table. Each subquery resolves the name anew: with an exchange during a `sleep`, two subqueries of one statement read different tables.
   So a subquery on `system.tables` or an `EXPLAIN` only narrows the interval ([its cost](clickhouse-snapshot-cuts.md#closing-the-undetected-changes)).
 - Reading the other columns only under FINAL. Neither `indexHint(ignore(*))` nor an unused `ignore(*)` in a subquery keeps the row.

@@ -8,7 +8,7 @@
 
 **Fix.** A view over shards that need no FINAL gets the pin as a table filter. Elsewhere, the final reading must show no change.
 An insert that is dropped again within one statement stays unseen there, and no fix is possible but a refusal of these views, which are promised.
-No condition reaches the view's scan, and no subquery shares its snapshot. Every check therefore precedes the insert or follows the drop, and the two leave no trace in `system.tables` or `system.parts` (compared on 26.7).
+No condition reaches the view's scan, and no subquery shares its snapshot. Every check therefore precedes the insert or follows the drop, and the two leave no trace in any system table that names the table ([the experiment](bug-KA3-filled-and-dropped.md)).
 The view's text cannot be inlined, since it runs with its definer's grants and policies. Repeating the statement helps only against a writer that does not repeat itself.
 
 **Cost.** More retries of such views beside writers. Not measured.

@@ -7,7 +7,8 @@
 **Cause.** Two equal readings prove a common moment only if no token recurs, and an emptied table has its former token.
 
 **Fix.** None is possible with the required grants. ClickHouse takes the snapshots of two tables one after the other, also within one statement, and has no lock for readers.
-After an insert and a `DROP PARTITION`, all columns of `system.tables` and `system.parts` are as before (compared on 26.7). So a writer can make every statement return what it returns for two tables that were always empty,
+An experiment on 26.7 compared the system tables that name a table, the virtual columns and `EXPLAIN indexes = 1`, with all grants and with the required one.
+After an insert and a `TRUNCATE`, `DROP PARTITION` or `DROP PART`, every value was as before. The control, `MOVE PARTITION`, left a trace. So a writer can make every statement return what it returns for two tables that were always empty,
 for which the same answer is right and promised. More readings only demand more steps of that writer. The server's counter of statements needs an optional grant, and misses rows that expire or collapse.
 
 **Cost.** None.

@@ -7,8 +7,9 @@
 **Cause.** ClickHouse has no snapshot of another system, and shows no version of its data.
 
 **Fix.** None is possible but a refusal of queries that are promised. Two reads of invisible changes return the same rows whether or not those rows ever existed together, so no protocol can tell the cases apart.
-One such read is provable only if all other tables stay unchanged around it, as for `Buffer`, `Join` and `EmbeddedRocksDB` tables. That rule would fail every long query with a `dictGet` beside inserts,
-and `external_tables` exists to switch it off. These relations are like another backend, with which no common snapshot is promised either.
+One such read is provable only if all other tables stay unchanged around it, as for `Buffer`, `Join` and `EmbeddedRocksDB` tables. That rule was implemented, and passed the test.
+On a planner, beside an insert every 40 ms, a view with `dictGet` then got 40001 in 2 of 10 queries of a few tens of milliseconds, and a query of two unchanged `external_tables` in 10 of 10. Without the rule, all were answered correctly, so it was reverted.
+These relations are like another backend, with which no common snapshot is promised either.
 
 **Cost.** None.
 

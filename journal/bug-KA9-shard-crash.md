@@ -14,3 +14,4 @@ The sandbox also passes `--log-level`, without which the engine logged every sta
 **Cost.** Cancelled statements on shards run for 200 ms longer.
 
 **Test.** `ClickHouseClusterTest.keepsAShardRunningWhenItsConnectionIsReset`, `keepsShardsRunningWhenStatementsAreCancelled` and `discoversRemoteShardsWithoutAFailingStatement`.
+`keepsANonInteractiveShardRunningWhenItsConnectionIsReset` is an expected failure.

@@ -11,9 +11,11 @@
 A read-only user with random load balancing gets no pin, and may read such a table once per query. 
 
 With `version_columns`, the token of a Distributed table has the highest version of each replica, up to the highest of all that a subquery read first. The pin has the same replica check, and hides what a lagging
-replica receives later. A view cannot show replicas, so its declaration is ignored unless every shard is known to have one, or the replicas are tracked (REL46). A view over `cluster()` or `remote()` is taken at the declaration's word.
+replica receives later. Above a Distributed table, the replicas are [tracked separately](bug-REL46-version-column-without-clusters-grant.md).
+A relation whose plan reads unknown servers, as with `cluster()`, has a checksum of its versions in the token. If the token has changed at the end, the rows up to the pinned version must still have that checksum.
+That misses a statement on a lagging replica if the final reading finds all rows again, as it can under random load balancing.
 
-**Cost.** The first replica gets all load. Each query reads the shards' definitions once more. A version token on shards scans its column, and a lone statement needs one too. Not measured.
+**Cost.** The first replica gets all load. Each query reads the shards' definitions once more. A version token on shards scans its column, and a lone statement needs one too. A checksum takes up to three more scans of it. Not measured.
 
 **Test.** `ClickHouseClusterTest.readsEveryShardIfReplicasHaveDifferentParts`, `failsAStatementThatReachesAnotherReplica`, `noticesAFailoverToALaggingReplicaDespiteAVersionColumn` and `hidesTheRowsThatAReplicaReceivesLate`.
-`noticesAFailoverToALaggingReplicaBelowAVersionedViewOfATableFunction` is an expected failure: one snapshot counts 3 rows, and then 2.
+`noticesAFailoverToALaggingReplicaBelowAVersionedViewOfATableFunction` covers the checksum. `noticesALagThatEndsBelowAVersionedViewOfATableFunction` is an expected failure: one snapshot counts 3 rows, and then 2.

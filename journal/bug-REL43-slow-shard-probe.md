@@ -6,12 +6,13 @@
 
 **Cause.** A cluster had one probe. It joined the table that started it, so the shards evaluated that table's scalar subqueries, and nothing confirmed its silence.
 
-**Fix.** Each table has its own probe, which is repeated on a new connection after 0.5 s. It reads `system.tables` through `cluster()`, at a constant cost.
+**Fix.** Each table has its own probe, which is repeated on a new connection after 0.5 s, and then at doubling intervals. It reads `system.tables` through `cluster()`, at a constant cost.
 Only a MergeTree table is joined: if its replicas must be tracked, or if the user lacks the grant for `cluster()`.
 A first attempt joined every MergeTree table, and still failed for a row policy with a subquery of 4 s.
 
-Still open, without a test: such a policy fails its own table if the join remains and takes 3 s (13 s if replicas may exist). A probe whose two connections are both dropped fails its table for up to 30 s.
+Still open: such a policy fails its own table if the join remains and takes 3 s (13 s if replicas may exist).
 
 **Cost.** One probe per second for each table with a long query; not measured. Over other engines than MergeTree, a statement on a frozen replica is not restarted, and a frozen shard is noticed only with that grant.
 
 **Test.** `ClickHouseClusterTest.servesADistributedTableOverAViewWithASlowSubquery`, `servesAShardWhoseRowPolicyHasASlowSubquery` and `survivesTheDroppedConnectionOfAShardProbe`.
+`servesAShardWhoseRowPolicyHasASlowSubqueryWithoutTheClusterFunction` is an expected failure.

@@ -4,15 +4,17 @@
 
 **Symptom.** A relation that lacks a summed column lost the rows whose declared sums are zero: 76 rows instead of 101.
 
-**Cause.** The search for undeclared sums gave up if any relation below was a view or unknown.
+**Cause.** The search for undeclared sums gave up if any relation below was a view or unknown. The tables below `cluster()`, `remote()`, `merge()` and a forwarding table on a shard were always unknown.
 
-**Fix.** The search follows every known target, and stops only at a view or at a forwarding table on a shard. That covers a Merge table over a summing table and a view.
-The list of summed columns follows measurements on 26.7. It includes `LowCardinality` numbers. It omits `Map` columns, arrays outside a nested structure named `...Map`, and tuples without `allow_tuple_element_aggregation`, which had caused needless refusals.
+**Fix.** The search stops only at a view. A table `AS cluster()` or `remote()` has its shards read like a Distributed table, and the discovery follows the forwarding tables on shards. Each query verifies their layouts.
+A table filter then names the missing columns. None reaches below a materialized view or a Merge table on a shard, or below `merge()`, so these are refused if they lack a sum. ClickHouse rejects a matcher in a table filter.
+The list of summed columns follows measurements on 26.7. It includes `LowCardinality` numbers, and omits `Map` columns, arrays outside a nested structure named `...Map`, and tuples without `allow_tuple_element_aggregation`.
 
-**Open.** The columns are unknown below a materialized view whose target the user cannot see, a table `AS cluster(...)` or `remote(...)`, and a Distributed table over another or over a materialized view.
-Table filters with `ignore(*)` and `ignore(COLUMNS('.*'))` were tried by direct queries: ClickHouse rejects a matcher there. A filter that names the column works for `cluster()` and nested Distributed tables, but needs a discovery of their shards' tables, which is not written.
-No filter reaches the target of a materialized view. Refusing all these relations would also refuse those that declare every sum.
+**Open.** A materialized view whose target the user cannot see. In an experiment, two such views got the same inserts, and only one target had a further sum with a default of 1. They returned the same rows and parts with and without FINAL,
+although FINAL on the targets gave one row and two. Selecting `_part_data_version` keeps the row in both. So no read is exact, and a refusal would also hit the views that declare every sum.
+Also unknown: an inner Distributed table that neither the configured server nor the last shards define.
 
-**Cost.** Such a Merge table is read through its tables, and so must not have a row policy. Not measured.
+**Cost.** A query of such a table function reads its shards' definitions once. Not measured.
 
-**Test.** In `ClickHouseDerivedRelationTest`: `keepsAnUndeclaredSumBelowAMergeTableThatAlsoReadsAView`, `keepsARowWithAnUndeclaredSumOfAnyType` and `servesADistributedTableThatOmitsOnlyUnsummedColumns`. `keepsAnUndeclaredSumOfAnUnknownTable` is an expected failure.
+**Test.** In `ClickHouseDerivedRelationTest`: `keepsAnUndeclaredSumBelowATableFunctionOrANestedTable`, `refusesAnUndeclaredSumThatIsOutOfReach`, `noticesANewUndeclaredSum` and `keepsAnUndeclaredSumBelowAMergeTableThatAlsoReadsAView`.
+`keepsAnUndeclaredSumOfAnInvisibleTarget` is an expected failure.

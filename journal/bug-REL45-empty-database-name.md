@@ -1,4 +1,4 @@
-# REL45: a Distributed table with an empty database name is not served (open)
+# REL45: a Distributed table with an empty database name is not served
 
 **Found by** independent testing of REL26's fix.
 
@@ -6,10 +6,10 @@
 
 **Cause.** Statements run in the backend's `database`. The local shard resolves the empty name there, and remote shards in their default database.
 
-**Not fixed**, and not attempted in code. A statement has one current database, and views need the configured one. Undoing REL26's fix would bring back silently wrong rows, which is worse than this refusal.
-`prefer_localhost_replica = 0` would read the local shard as the cluster's user, and so without the row policies of the backend's user.
-Choosing the database for each statement would serve those that read no view; that is left to try.
+**Fix.** If the user's default database has the target, a statement that names the table, or a relation above it, runs in that database. A fragment that also scans another relation is rejected, and so joined by Shunter.
+A view of the table that may itself need the backend's database is not served, and the reason names the remedy.
+`prefer_localhost_replica = 0` was no option: it would read the local shard as the cluster's user, and so without the row policies of the backend's user.
 
-**Remedy.** Name the database in the engine's arguments.
+**Cost.** No pushdown of joins between such a table and other relations. A row policy of the table resolves unqualified names in the default database. Not measured.
 
-**Test.** `ClickHouseDerivedRelationTest.resolvesAnEmptyDatabaseNameInTheDefaultDatabaseOfEveryShard` is an expected failure.
+**Test.** `ClickHouseDerivedRelationTest.resolvesAnEmptyDatabaseNameInTheDefaultDatabaseOfEveryShard`.

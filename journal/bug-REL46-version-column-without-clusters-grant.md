@@ -6,10 +6,11 @@
 
 **Cause.** A view cannot show which replica has a row, so the declaration was ignored unless `system.clusters` showed that there is no second replica.
 
-**Fix.** Without that grant the declaration applies, and the replicas that answer are a source of the snapshot. If they differ in the final reading, the query is retried.
+**Fix.** The declaration applies whatever the grants, and the replicas that answer are a source of the snapshot. Each statement checks them in a subquery, and on the shards through a table filter where the user may set one.
+With replicated engines, which can deliver a lower version late, the token also has a [checksum](bug-REL1-replicas-lose-a-shard.md).
 
-**Left.** Shards with a replicated engine still need the grant, since replication can deliver a lower version late. A failover that is reversed between two readings is not noticed by this source.
+**Left.** Under `readonly = 1`, the subquery precedes the scan. A failover between them that is reversed before the next check is not noticed. The sandbox has no Keeper, so no test runs a replicated engine.
 
-**Cost.** One more statement on the shards for each reading of the tokens. Not measured.
+**Cost.** One more statement on the shards for each reading of the tokens, and one subquery per statement. Not measured.
 
-**Test.** `ClickHouseDerivedRelationTest.pinsTheVersionOfAViewOverShardsWithoutAGrantOnClusters`.
+**Test.** `ClickHouseDerivedRelationTest.pinsTheVersionOfAViewOverShardsWithoutAGrantOnClusters`. `ClickHouseClusterTest.noticesAFailoverBelowAVersionedViewWithoutAGrantOnClusters` and `hidesAnInsertBelowAVersionedViewOverReplicas`.

@@ -1,4 +1,4 @@
-# REL49: a frozen shard delays the first ClickHouse discovery by 4 s per table (open)
+# REL49: a frozen shard delays the first ClickHouse discovery by 4 s per table
 
 **Found by** independent testing of the fix of REL23.
 
@@ -7,6 +7,8 @@ For some seconds after the shard resumed, a `readonly = 1` user also got 40001; 
 
 **Cause.** `TableResolver.isAcceptedByShards` queues its probes per relation, so each waits for its own timeout.
 
-**Fix.** Not attempted. With one queue per cluster, a view with a slow subquery would leave the cluster's other tables unserved, as in REL43.
+**Fix.** A relation's first probe follows the read of its shards' definitions, which is queued per cluster. If that cluster was silent in this discovery, the probe is not sent. Probes keep their own queues, so that a slow view delays only itself.
 
-**Test.** `ClickHouseClusterTest.completesTheFirstDiscoveryWhileTheShardOfSeveralViewsIsFrozen` is expected to fail.
+**Cost.** None.
+
+**Test.** `ClickHouseClusterTest.completesTheFirstDiscoveryWhileTheShardOfSeveralViewsIsFrozen`.

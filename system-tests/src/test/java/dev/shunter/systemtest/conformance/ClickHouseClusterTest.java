@@ -283,6 +283,20 @@ final class ClickHouseClusterTest {
     }
   }
 
+  /** The refusal is promised within 5 seconds. */
+  @Test
+  @KnownBug(id = "REL28", symptom = "^java.util.concurrent.TimeoutException")
+  void failsWhileTheShardOfAViewsTableFunctionIsFrozen() throws Exception {
+    executeOn(0, "CREATE VIEW @.called AS SELECT v FROM cluster(remote, @, t)");
+    try (ConnectorHarness own = createHarness("default")) {
+      servers.get(1).getProcess().signalTree("STOP");
+      assertThat(ConnectorConformance.startTask(() -> catchThrowable(() -> own.readRows("SELECT v FROM called"))).get(5, TimeUnit.SECONDS))
+          .isInstanceOf(BackendUnavailableException.class);
+    } finally {
+      stopServers();
+    }
+  }
+
   /** REL28: the replica is frozen after it has received the statement. */
   @Test
   void restartsAStatementWhoseReplicaIsFrozen() throws Exception {
@@ -744,6 +758,37 @@ final class ClickHouseClusterTest {
                 assertThat(rows).as("the counts of one snapshot").containsExactly("3");
               });
       assertThat(failure).isInstanceOf(SnapshotChangedException.class);
+    }
+  }
+
+  /** REL70: the shards evaluate the table filter of the versioned relation. */
+  @ParameterizedTest
+  @ValueSource(strings = {"AS cluster(main, @, t)", "AS @.d ENGINE = Merge(@, '^d$')"})
+  void hidesAnInsertBelowAViewOfAVersionedForwardingTable(String definition) throws Exception {
+    executeOnAll("INSERT INTO @.t VALUES (1, 1)");
+    executeOn(0, "CREATE TABLE @.versioned " + definition, "CREATE VIEW @.above AS SELECT k FROM @.versioned");
+    try (ConnectorHarness own = createHarness(Map.of("version_columns", Map.of("versioned", "v")));
+        BackendSession session = own.openSession(true, 1)) {
+      BoundFragment count = own.prepareQuery("SELECT count(*) FROM above");
+      assertThat(count.readRows(session)).containsExactly("2");
+      executeOnAll("INSERT INTO @.t VALUES (2, 2)");
+      assertThat(count.readRows(session)).containsExactly("2");
+      session.verifySnapshot();
+    }
+  }
+
+  /** REL70: the shards have a table with the name of the local one, but with other parts. */
+  @ParameterizedTest
+  @ValueSource(strings = {"cluster(remote, @, t)", "remote('127.0.0.1:PORT', @, t)"})
+  void keepsALocalPinFromTheShardsOfATableFunction(String call) throws Exception {
+    executeOnAll("INSERT INTO @.t VALUES (1, 1)");
+    executeOn(1, "INSERT INTO @.t VALUES (2, 2)");
+    String port = servers.get(1).executeStatement("SELECT tcpPort()").strip();
+    executeOn(
+        0,
+        "CREATE VIEW @.combined AS SELECT k FROM @.t UNION ALL SELECT k FROM " + call.replace("PORT", port));
+    try (ConnectorHarness own = createHarness("default")) {
+      assertThat(own.readRows("SELECT max(k) FROM combined")).containsExactly("2");
     }
   }
 

@@ -547,7 +547,7 @@ final class ClickHouseDerivedRelationTest extends ClickHouseFixture {
     }
   }
 
-  /** The view's table filter replaces the one that would hide the insert. */
+  /** REL70: the view's table filter replaces the one that would hide the insert. */
   @Test
   void noticesAnInsertBelowAViewWithItsOwnTableFilter() throws Exception {
     createDatabase(

@@ -41,30 +41,33 @@ record ShardTables(
 
   /**
    * @param localTarget the configured server's table with the name of the target
+   * @param earlier the previous result. One reading confirms its choice of replicas
    * @param responseListener runs after each response of all shards
    */
   static ShardTables readFromShards(
       ClickHouseClient client,
       TableDefinition distributed,
       @Nullable TableDefinition localTarget,
+      @Nullable ShardTables earlier,
       Runnable responseListener) {
     List<ShardJoin> joins = ShardJoin.listCandidates(client.getSettings());
     for (ShardJoin join : joins.subList(0, joins.size() - 1)) {
       try {
-        return readFromShards(client, distributed, localTarget, join, responseListener);
+        return readFromShards(client, distributed, localTarget, earlier, join, responseListener);
       } catch (SqlException exception) {
         if (!String.valueOf(exception.getMessage()).contains(ShardJoin.UNSUPPORTED_ERROR + ": ")) {
           throw exception;
         }
       }
     }
-    return readFromShards(client, distributed, localTarget, joins.getLast(), responseListener);
+    return readFromShards(client, distributed, localTarget, earlier, joins.getLast(), responseListener);
   }
 
   private static ShardTables readFromShards(
       ClickHouseClient client,
       TableDefinition distributed,
       @Nullable TableDefinition localTarget,
+      @Nullable ShardTables earlier,
       ShardJoin join,
       Runnable responseListener) {
     Set<String> ignoredSettings = new HashSet<>();
@@ -76,11 +79,14 @@ record ShardTables(
       responseListener.run();
       rows.addAll(readTableRows(client, distributed, join, condition));
       responseListener.run();
+      if (index == 0
+          && earlier != null
+          && !earlier.isReplicaChoiceRandom
+          && earlier.replicas.equals(collectReplicas(rows))) {
+        readingCount = 1;
+      }
     }
-    Set<String> replicas =
-        rows.stream()
-            .map(row -> row.getString(TableDefinition.COLUMN_COUNT))
-            .collect(Collectors.toUnmodifiableSet());
+    Set<String> replicas = collectReplicas(rows);
     List<TableDefinition> definitions = parseDefinitions(rows);
     // A Distributed table on a shard passes the join on, to servers that need not define it.
     List<TableDefinition> targets =
@@ -122,6 +128,12 @@ record ShardTables(
                     client.getSettings()),
                 client.getSettings().getOverrideClause());
     return client.queryTexts(query, TableDefinition.COLUMN_COUNT + 1);
+  }
+
+  private static Set<String> collectReplicas(List<Row> rows) {
+    return rows.stream()
+        .map(row -> row.getString(TableDefinition.COLUMN_COUNT))
+        .collect(Collectors.toUnmodifiableSet());
   }
 
   private static List<TableDefinition> parseDefinitions(List<Row> rows) {

@@ -311,8 +311,7 @@ final class SourceResolver {
                 name,
                 column,
                 isTimestamp,
-                relation.engine().equals("Distributed"),
-                needsChecksum(relation)),
+                relation.engine().equals("Distributed"), tables.forwardsToShards(relation), needsChecksum(relation)),
             route);
         addReplicas(relation);
         addTargets(relation, route);

@@ -134,7 +134,7 @@ final class TableResolver {
           key,
           "the cluster " + arguments.getFirst(),
           outdatedNames.contains(distributed.name().formatSql()),
-          listener -> ShardTables.readFromShards(client, distributed, localShard, listener));
+          listener -> ShardTables.readFromShards(client, distributed, localShard, shardReader.findEarlierResult(key), listener));
     } catch (BackendUnavailableException exception) {
       if (shardReader.findEarlierResult(key) instanceof ShardTables tables) {
         return tables;
@@ -308,6 +308,14 @@ final class TableResolver {
   boolean isAcceptedByShards(TableDefinition relation, String query, String errorName) {
     String statement = query + client.getSettings().formatSettingsClause(SEQUENTIAL_SHARDS);
     return runProbe(relation, query, () -> client.isAccepted(statement, errorName));
+  }
+
+  /** Tests whether {@code relation} passes its conditions on to shards. A view applies them itself. */
+  boolean forwardsToShards(TableDefinition relation) {
+    return isForwarding(relation)
+        && (listDependencies(relation) == null
+            ? mayReadOtherServers(relation)
+            : !listDistributedTables(relation).isEmpty());
   }
 
   /** Tests whether the plan of {@code relation} reads another server, or is not known in time. */

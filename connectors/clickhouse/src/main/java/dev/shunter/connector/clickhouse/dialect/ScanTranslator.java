@@ -49,7 +49,7 @@ public final class ScanTranslator {
   private final Set<String> statementSettings = new LinkedHashSet<>();
   private final Map<Source, String> viewFilters = new LinkedHashMap<>();
   private final Map<TableName, String> shardFilters = new LinkedHashMap<>();
-  private boolean hasShards;
+  private boolean mayHaveShards;
   private @Nullable String sampleCondition;
 
   public ScanTranslator(ServerSettings settings, Map<Source, Pin> pins) {
@@ -187,7 +187,7 @@ public final class ScanTranslator {
         (source, condition) -> {
           // Shards receive the setting too, and can have a table with the name of a local one.
           String filter =
-              hasShards && !source.isOnShards()
+              mayHaveShards && !source.isForwardedToShards()
                   ? "if(shardNum() = 0, " + condition + ", 1)"
                   : condition;
           filters.merge(source.name(), filter, (first, second) -> first + " AND " + second);
@@ -343,7 +343,7 @@ public final class ScanTranslator {
   private @Nullable Pin collectPins(ClickHouseTable table, List<String> conditions) {
     Pin ownPin = null;
     for (SourceAccess access : table.sources()) {
-      hasShards |= access.source() instanceof Source.ShardLayouts;
+      mayHaveShards |= mayReadShards(access.source());
       Restriction restriction = findRestriction(access, settings);
       if (!(pins.get(access.source()) instanceof Pin pin) || restriction == Restriction.NONE) {
         continue;
@@ -360,6 +360,14 @@ public final class ScanTranslator {
       }
     }
     return ownPin;
+  }
+
+  /** The table function of a view is an untracked or an external source. */
+  private static boolean mayReadShards(Source source) {
+    return source instanceof Source.ShardLayouts
+        || source instanceof Source.Untracked
+        || source instanceof Source.External
+        || (source instanceof Source.Versioned versioned && versioned.hasChecksum());
   }
 
   /** ClickHouse folds this condition before it plans, so it fails even if no row would be read. */

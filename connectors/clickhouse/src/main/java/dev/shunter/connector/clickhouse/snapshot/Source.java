@@ -27,6 +27,11 @@ public sealed interface Source {
     return false;
   }
 
+  /** Tests whether shards evaluate a table filter with the source's name. */
+  default boolean isForwardedToShards() {
+    return isOnShards();
+  }
+
   /** A source whose changes are invisible. */
   record Untracked(TableName name) implements Source {}
 
@@ -127,11 +132,12 @@ public sealed interface Source {
   /**
    * An append-only relation whose every insert has higher values of {@code column}.
    *
+   * @param isForwardedToShards whether shards evaluate its table filter
    * @param hasChecksum whether the rows up to a version can still change, through a failover or a
    *     late replication that the relation does not show
    */
   record Versioned(
-      TableName name, String column, boolean isTimestamp, boolean isOnShards, boolean hasChecksum)
+      TableName name, String column, boolean isTimestamp, boolean isOnShards, boolean isForwardedToShards, boolean hasChecksum)
       implements Tracked {
     /**
      * The revision is the highest version, and empty without rows. On shards, it has a line for

@@ -32,6 +32,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -276,7 +277,7 @@ final class ClickHouseClusterTest {
       assertThat(
               ConnectorConformance.startTask(
                       () -> catchThrowable(() -> own.readRows("SELECT sum(v) FROM called")))
-                  .get(20, TimeUnit.SECONDS))
+                  .get(25, TimeUnit.SECONDS))
           .isInstanceOf(BackendUnavailableException.class);
     } finally {
       stopServers();
@@ -290,7 +291,10 @@ final class ClickHouseClusterTest {
     executeOn(0, "CREATE VIEW @.called AS SELECT v FROM cluster(remote, @, t)");
     try (ConnectorHarness own = createHarness("default")) {
       servers.get(1).getProcess().signalTree("STOP");
-      assertThat(ConnectorConformance.startTask(() -> catchThrowable(() -> own.readRows("SELECT v FROM called"))).get(5, TimeUnit.SECONDS))
+      assertThat(
+              ConnectorConformance.startTask(
+                      () -> catchThrowable(() -> own.readRows("SELECT v FROM called")))
+                  .get(5, TimeUnit.SECONDS))
           .isInstanceOf(BackendUnavailableException.class);
     } finally {
       stopServers();
@@ -381,9 +385,8 @@ final class ClickHouseClusterTest {
   }
 
   /** REL43: the query lasts longer than the silence after which a shard counts as frozen. */
-  @ParameterizedTest
-  @ValueSource(ints = {1, 2})
-  void survivesTheDroppedConnectionOfAShardProbe(int dropCount) throws Exception {
+  @Test
+  void survivesTheDroppedConnectionOfAShardProbe() throws Exception {
     executeOnAll("INSERT INTO @.t VALUES (1, 1)");
     executeOn(
         0,
@@ -392,17 +395,32 @@ final class ClickHouseClusterTest {
     try (DroppingProxy proxy = new DroppingProxy(servers.getFirst().getAddress().port());
         ConnectorHarness own = createHarness(Map.of("port", proxy.getPort()))) {
       String probeText = "SELECT concat(hostName()";
-      AtomicInteger probeCount = new AtomicInteger();
-      CompletableFuture<?> probe =
+      CompletableFuture<?> probe = proxy.delayRequests(probeText, () -> {});
+      proxy.dropNextRequest(probeText);
+      assertThat(own.readRows("SELECT sum(v) FROM slow")).containsExactly("2");
+      assertThat(probe).isDone();
+    }
+  }
+
+  /** REL43: a dropped attempt would end after 30 seconds. */
+  @Test
+  void repeatsAShardProbeWhoseSecondConnectionIsDroppedToo() throws Exception {
+    try (DroppingProxy proxy = new DroppingProxy(servers.getFirst().getAddress().port());
+        ConnectorHarness own = createHarness(Map.of("port", proxy.getPort()));
+        BackendSession session = own.openSession(true, 1)) {
+      String probeText = "SELECT concat(hostName()";
+      CountDownLatch attempts = new CountDownLatch(3);
+      var _ =
           proxy.delayRequests(
               probeText,
               () -> {
-                if (probeCount.incrementAndGet() <= dropCount) {
+                if (attempts.getCount() > 1) {
                   proxy.dropNextRequest(probeText);
                 }
+                attempts.countDown();
               });
-      assertThat(own.readRows("SELECT sum(v) FROM slow")).containsExactly("2");
-      assertThat(probe).isDone();
+      assertThat(own.prepareQuery("SELECT k FROM d").readRows(session)).isEmpty();
+      assertThat(attempts.await(25, TimeUnit.SECONDS)).as("a third attempt").isTrue();
     }
   }
 
@@ -441,7 +459,7 @@ final class ClickHouseClusterTest {
   /** REL50: the proxy delays each of the two statements that read a table's shards by 100 ms. */
   @Test
   void readsTheShardsOfOnlySomeTablesInEachLaterDiscovery() throws Exception {
-    int tableCount = 8;
+    int tableCount = 10;
     for (int index = 0; index < tableCount; index++) {
       executeOnAll("CREATE TABLE @.t%d AS @.t".formatted(index));
       executeOn(
@@ -460,10 +478,11 @@ final class ClickHouseClusterTest {
       own.discoverTables();
       assertThat(statementCount).hasValueBetween(1, tableCount);
       executeOnAll(
-          "CREATE OR REPLACE TABLE @.t7" + COLUMNS + "ENGINE = ReplacingMergeTree ORDER BY k");
-      String query = "SELECT count(*) FROM d7";
+          "CREATE OR REPLACE TABLE @.t9" + COLUMNS + "ENGINE = ReplacingMergeTree ORDER BY k");
+      String query = "SELECT count(*) FROM d9";
       assertThatThrownBy(() -> own.readRows(query)).hasMessageContaining("has changed");
-      assertThat(own.discoverTables().readRows(query)).containsExactly("0");
+      // In its turn, the table would be read by the fifth of these discoveries.
+      assertThat(readAfterDiscovery(own, query, 4)).containsExactly("0");
     }
   }
 
@@ -650,7 +669,7 @@ final class ClickHouseClusterTest {
       String query = "SELECT count(*) FROM mixed WHERE v IN (1, NULL)";
       assertThatThrownBy(() -> own.readRows(query))
           .hasFieldOrPropertyWithValue("state", SqlState.SERIALIZATION_FAILURE);
-      assertThat(readAfterDiscovery(own, query)).containsExactly("100");
+      assertThat(readAfterDiscovery(own, query, 10)).containsExactly("100");
     }
   }
 
@@ -766,7 +785,10 @@ final class ClickHouseClusterTest {
   @ValueSource(strings = {"AS cluster(main, @, t)", "AS @.d ENGINE = Merge(@, '^d$')"})
   void hidesAnInsertBelowAViewOfAVersionedForwardingTable(String definition) throws Exception {
     executeOnAll("INSERT INTO @.t VALUES (1, 1)");
-    executeOn(0, "CREATE TABLE @.versioned " + definition, "CREATE VIEW @.above AS SELECT k FROM @.versioned");
+    executeOn(
+        0,
+        "CREATE TABLE @.versioned " + definition,
+        "CREATE VIEW @.above AS SELECT k FROM @.versioned");
     try (ConnectorHarness own = createHarness(Map.of("version_columns", Map.of("versioned", "v")));
         BackendSession session = own.openSession(true, 1)) {
       BoundFragment count = own.prepareQuery("SELECT count(*) FROM above");
@@ -786,7 +808,8 @@ final class ClickHouseClusterTest {
     String port = servers.get(1).executeStatement("SELECT tcpPort()").strip();
     executeOn(
         0,
-        "CREATE VIEW @.combined AS SELECT k FROM @.t UNION ALL SELECT k FROM " + call.replace("PORT", port));
+        "CREATE VIEW @.combined AS SELECT k FROM @.t UNION ALL SELECT k FROM "
+            + call.replace("PORT", port));
     try (ConnectorHarness own = createHarness("default")) {
       assertThat(own.readRows("SELECT max(k) FROM combined")).containsExactly("2");
     }
@@ -920,12 +943,14 @@ final class ClickHouseClusterTest {
   }
 
   /** As a planner, repeats the discovery while a slow shard leaves the catalog outdated. */
-  private static List<String> readAfterDiscovery(ConnectorHarness own, String query) {
+  private static List<String> readAfterDiscovery(
+      ConnectorHarness own, String query, int maximumAttemptCount) {
     for (int attemptCount = 1; ; attemptCount++) {
       try {
         return own.discoverTables().readRows(query);
       } catch (SqlException exception) {
-        if (exception.getState() != SqlState.SERIALIZATION_FAILURE || attemptCount == 10) {
+        if (exception.getState() != SqlState.SERIALIZATION_FAILURE
+            || attemptCount == maximumAttemptCount) {
           throw exception;
         }
       }

@@ -60,7 +60,8 @@ record ShardTables(
         }
       }
     }
-    return readFromShards(client, distributed, localTarget, earlier, joins.getLast(), responseListener);
+    return readFromShards(
+        client, distributed, localTarget, earlier, joins.getLast(), responseListener);
   }
 
   private static ShardTables readFromShards(

@@ -311,7 +311,9 @@ final class SourceResolver {
                 name,
                 column,
                 isTimestamp,
-                relation.engine().equals("Distributed"), tables.forwardsToShards(relation), needsChecksum(relation)),
+                relation.engine().equals("Distributed"),
+                tables.forwardsToShards(relation),
+                needsChecksum(relation)),
             route);
         addReplicas(relation);
         addTargets(relation, route);

@@ -134,7 +134,9 @@ final class TableResolver {
           key,
           "the cluster " + arguments.getFirst(),
           outdatedNames.contains(distributed.name().formatSql()),
-          listener -> ShardTables.readFromShards(client, distributed, localShard, shardReader.findEarlierResult(key), listener));
+          listener ->
+              ShardTables.readFromShards(
+                  client, distributed, localShard, shardReader.findEarlierResult(key), listener));
     } catch (BackendUnavailableException exception) {
       if (shardReader.findEarlierResult(key) instanceof ShardTables tables) {
         return tables;
@@ -310,7 +312,9 @@ final class TableResolver {
     return runProbe(relation, query, () -> client.isAccepted(statement, errorName));
   }
 
-  /** Tests whether {@code relation} passes its conditions on to shards. A view applies them itself. */
+  /**
+   * Tests whether {@code relation} passes its conditions on to shards. A view applies them itself.
+   */
   boolean forwardsToShards(TableDefinition relation) {
     return isForwarding(relation)
         && (listDependencies(relation) == null

@@ -137,7 +137,12 @@ public sealed interface Source {
    *     late replication that the relation does not show
    */
   record Versioned(
-      TableName name, String column, boolean isTimestamp, boolean isOnShards, boolean isForwardedToShards, boolean hasChecksum)
+      TableName name,
+      String column,
+      boolean isTimestamp,
+      boolean isOnShards,
+      boolean isForwardedToShards,
+      boolean hasChecksum)
       implements Tracked {
     /**
      * The revision is the highest version, and empty without rows. On shards, it has a line for

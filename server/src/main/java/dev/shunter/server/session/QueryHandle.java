@@ -208,6 +208,14 @@ final class QueryHandle {
       checkInferredColumns(true, cancellation);
       isWidened = query.getTemplate().getFingerprint() != template.getFingerprint();
       return isWidened;
+    } catch (ResultTypeChangedException exception) {
+      // The rows are right for the columns that the client has, unless a division has changed.
+      if (InferredColumnCheck.listChecks(template).stream()
+          .anyMatch(InferredColumnCheck::hasIntegerDivision)) {
+        throw exception;
+      }
+      isWidened = false;
+      return false;
     } finally {
       if (isWidened) {
         result.rows().close();

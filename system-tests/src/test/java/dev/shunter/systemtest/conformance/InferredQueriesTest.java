@@ -15,6 +15,7 @@ import dev.shunter.sandbox.engine.MongoDbServer;
 import dev.shunter.systemtest.support.Queries;
 import dev.shunter.systemtest.support.SharedFixtures;
 import java.sql.Connection;
+import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
@@ -34,6 +35,7 @@ import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.postgresql.PGStatement;
 
 /** Queries of inferred MongoDB collections through a planner. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
@@ -280,6 +282,26 @@ final class InferredQueriesTest {
             statement.executeQuery("SELECT * FROM store." + name + " WHERE _id = 1500")) {
       assertThat(rows.next()).isTrue();
       assertThat(rows.getString("rare")).isEqualTo("x");
+    }
+  }
+
+  /** KA15. The client has the columns before the query meets the field, which changes no value. */
+  @Test
+  void answersADescribedQueryThatMeetsARareField() throws Exception {
+    String name = createPrices(3000);
+    getCollection(name).updateOne(Filters.eq(1500), Updates.set("rare", "x"));
+
+    try (Connection connection = SharedFixtures.openConnection(sandbox, 0);
+        PreparedStatement statement =
+            connection.prepareStatement("SELECT * FROM store." + name + " WHERE _id = 1500")) {
+      // The driver repeats a statement that fails with 0A000 only outside a transaction.
+      connection.setAutoCommit(false);
+      statement.unwrap(PGStatement.class).setPrepareThreshold(-1);
+      assertThat(statement.getMetaData().getColumnCount()).isEqualTo(3);
+      try (ResultSet rows = statement.executeQuery()) {
+        assertThat(rows.next()).isTrue();
+        assertThat(rows.getInt("_id")).isEqualTo(1500);
+      }
     }
   }
 

@@ -49,7 +49,8 @@ record NameHistory(
     }
 
     private boolean endsOwnership(Instant creationTime) {
-      return !creationTime.isAfter(removedAt)
+      // Another planner can load the removal later, and create views until then.
+      return !creationTime.isAfter(Objects.requireNonNullElse(reusedAt, removedAt))
           && ldapPeriods.stream()
               .noneMatch(
                   period ->

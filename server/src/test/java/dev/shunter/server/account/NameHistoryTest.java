@@ -63,6 +63,12 @@ class NameHistoryTest {
     assertThat(merged.precedesReuse("ana", Instant.ofEpochSecond(25))).isTrue();
   }
 
+  /** ADM55. The earlier account created the view on a planner that got the removal later. */
+  @Test
+  void disownsAViewBetweenARemovalAndAReuse() {
+    assertThat(PEER_HISTORY.resolveOwner("ana", Instant.ofEpochSecond(25))).isNotEqualTo("ana");
+  }
+
   /** ADM52. The planner has a new disk, or was down during a reuse and the second removal. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})

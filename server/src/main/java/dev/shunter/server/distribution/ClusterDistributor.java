@@ -29,6 +29,9 @@ public final class ClusterDistributor implements FragmentDistributor {
   /** Several splits per member let a fast member take over the share of a slow one. */
   private static final int SPLITS_PER_MEMBER = 4;
 
+  /** Distinguishes releases that have one product version, but compute different results. */
+  private static final int EVALUATION_REVISION = 2;
+
   private final String localMember;
   private final ClusterNode<?> cluster;
   private final QueryExecutor executor;
@@ -48,7 +51,7 @@ public final class ClusterDistributor implements FragmentDistributor {
         new PeerCalls(
             cluster,
             localMember,
-            "splits." + ProductVersion.VERSION,
+            "splits." + ProductVersion.VERSION + "." + EVALUATION_REVISION,
             (request, response, cancellation) ->
                 response.write(service.handleRequest(request, cancellation)));
   }

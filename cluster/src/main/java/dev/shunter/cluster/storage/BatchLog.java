@@ -2,7 +2,6 @@ package dev.shunter.cluster.storage;
 
 import dev.shunter.cluster.state.BatchId;
 import dev.shunter.cluster.state.BatchSet;
-import dev.shunter.cluster.state.Codec;
 import dev.shunter.cluster.state.RecordBatch;
 import java.io.Closeable;
 import java.io.IOException;
@@ -50,7 +49,6 @@ public final class BatchLog implements Closeable {
 
   private static final long MINIMUM_FREE_BYTES = 1L << 30;
   private static final Logger LOGGER = LoggerFactory.getLogger(BatchLog.class);
-  private static final Codec<StoredBatch> CODEC = new Codec<>(StoredBatch.class);
   private static final String SUFFIX = ".segment";
 
   private final Path directory;
@@ -66,19 +64,9 @@ public final class BatchLog implements Closeable {
   private record Segment(Path file, BatchSet batches) {}
 
   /**
-   * The fields of a {@link RecordBatch}, which older releases store alone.
-   *
-   * @param groupOffset where the write of this frame began, so all earlier bytes were on the disk
-   */
-  private record StoredBatch(
-      BatchId id, int statementCount, List<byte[]> records, long groupOffset) {}
-
-  private record SegmentContent(List<RecordBatch> batches, List<Gap> gaps) {}
-
-  /**
    * Bytes of a segment that were written completely, and fail their checksum.
    *
-   * @param successor the first intact batch after them in {@code file}, if there is one
+   * @param successor the first intact batch after them in {@code file} that no earlier file has
    */
   public record Gap(Path file, int offset, @Nullable BatchId successor) {}
 
@@ -99,58 +87,13 @@ public final class BatchLog implements Closeable {
   private void indexSegment(Path file) throws IOException {
     // After a crash of the process alone, the page cache can hold batches that the disk does not.
     DurableFiles.syncPath(file);
-    SegmentContent content = readSegment(file);
+    var content = BatchSegment.parseSegment(file, Files.readAllBytes(file), listBatches());
     gaps.addAll(content.gaps());
     if (content.batches().isEmpty() && content.gaps().isEmpty()) {
       Files.delete(file);
     } else {
       closedSegments.add(new Segment(file, BatchSet.collectRecords(content.batches())));
     }
-  }
-
-  private static SegmentContent readSegment(Path file) throws IOException {
-    byte[] bytes = Files.readAllBytes(file);
-    int dataEnd = bytes.length;
-    while (dataEnd > 0 && bytes[dataEnd - 1] == 0) {
-      dataEnd--;
-    }
-    var content = new SegmentContent(new ArrayList<>(), new ArrayList<>());
-    List<Gap> unwrittenGaps = new ArrayList<>();
-    long lastGroupOffset = 0;
-    int gapOffset = -1;
-    for (ByteBuffer input = ByteBuffer.wrap(bytes); input.position() < dataEnd; ) {
-      int frameOffset = input.position();
-      byte[] frame = Frames.readFrame(input);
-      if (frame == null) {
-        gapOffset = gapOffset < 0 ? input.position() : gapOffset;
-        input.position(input.position() + 1);
-        continue;
-      }
-      StoredBatch stored = CODEC.decode(frame);
-      content
-          .batches()
-          .add(new RecordBatch(stored.id(), stored.statementCount(), stored.records()));
-      lastGroupOffset = stored.groupOffset();
-      if (gapOffset >= 0) {
-        (TornWrites.lacksSector(bytes, gapOffset, frameOffset) ? unwrittenGaps : content.gaps())
-            .add(new Gap(file, gapOffset, stored.id()));
-      }
-      gapOffset = -1;
-    }
-    // The sectors of one write reach the disk in any order, but only the last write can be torn.
-    for (Gap gap : unwrittenGaps) {
-      if (gap.offset() < lastGroupOffset) {
-        content.gaps().add(gap);
-      } else {
-        LOGGER.warn("Ignoring an unfinished write at offset {} of {}", gap.offset(), file);
-      }
-    }
-    if (gapOffset >= 0 && Frames.isTorn(bytes, gapOffset)) {
-      LOGGER.warn("Ignoring an unfinished write at offset {} of {}", gapOffset, file);
-    } else if (gapOffset >= 0) {
-      content.gaps().add(new Gap(file, gapOffset, null));
-    }
-    return content;
   }
 
   /** Returns the damage that was found when the log was opened. */
@@ -168,7 +111,8 @@ public final class BatchLog implements Closeable {
     for (Segment segment : closedSegments) {
       if (!segment.batches().subtract(requested).equals(segment.batches())) {
         try {
-          List<RecordBatch> batches = readSegment(segment.file()).batches();
+          byte[] bytes = Files.readAllBytes(segment.file());
+List<RecordBatch> batches = BatchSegment.parseSegment(segment.file(), bytes, BatchSet.EMPTY).batches();
           if (!BatchSet.collectRecords(batches).equals(segment.batches())) {
             throw new IOException(segment.file() + " was damaged after it was opened");
           }
@@ -199,9 +143,7 @@ public final class BatchLog implements Closeable {
 
   private ByteBuffer[] createFrames(List<RecordBatch> batches) {
     return batches.stream()
-        .map(
-            batch -> new StoredBatch(batch.id(), batch.statementCount(), batch.records(), position))
-        .map(stored -> Frames.createFrame(CODEC.encode(stored)))
+.map(batch -> BatchSegment.createFrame(batch, position))
         .toArray(ByteBuffer[]::new);
   }
 

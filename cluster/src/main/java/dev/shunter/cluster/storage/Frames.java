@@ -1,6 +1,7 @@
 package dev.shunter.cluster.storage;
 
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -35,13 +36,36 @@ public final class Frames {
     return payload;
   }
 
-  /** Returns whether the unreadable frame at {@code start} can result from an interrupted write. */
-  static boolean isTorn(byte[] content, int start) {
+  /** Returns the offset of the first intact frame after {@code start}, or else {@code end}. */
+  static int findNextFrame(byte[] content, int start, int end) {
+    ByteBuffer input = ByteBuffer.wrap(content);
+    int offset = start + 1;
+    while (offset < end && readFrame(input.position(offset)) == null) {
+      offset++;
+    }
+    return offset;
+  }
+
+  /** Returns the payload of a frame that ends at {@code end}, or null if it fails its checksum. */
+  static byte @Nullable [] readFrameIgnoringLength(byte[] content, int start, int end) {
+    byte[] payload = copyPayload(content, start, end);
+    return payload.length > 0
+            && computeChecksum(payload) == ByteBuffer.wrap(content).getInt(start + Integer.BYTES)
+        ? payload
+        : null;
+  }
+
+  static byte[] copyPayload(byte[] content, int start, int end) {
+    return Arrays.copyOfRange(content, Math.min(start + HEADER_SIZE, end), end);
+  }
+
+  /** Returns the end of the frame at {@code start} according to its length. */
+  static long getDeclaredEnd(byte[] content, int start) {
     long length =
         content.length - start < HEADER_SIZE
             ? 0
             : Integer.toUnsignedLong(ByteBuffer.wrap(content).getInt(start));
-    return TornWrites.isIncomplete(content, start, start + HEADER_SIZE + length);
+    return start + HEADER_SIZE + length;
   }
 
   public static int computeChecksum(byte[] payload) {

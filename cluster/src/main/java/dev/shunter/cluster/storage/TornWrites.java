@@ -21,13 +21,26 @@ public final class TornWrites {
   /** Returns whether a disk sector from {@code start} to {@code end} was never written. */
   static boolean lacksSector(byte[] content, int start, int end) {
     for (int offset = start; offset < end; ) {
-      int sectorEnd = Math.min(content.length, (offset / SECTOR_SIZE + 1) * SECTOR_SIZE);
+      int sectorEnd = Math.min(content.length, getSectorStart(offset) + SECTOR_SIZE);
       if (isZero(content, offset, sectorEnd)) {
         return true;
       }
       offset = sectorEnd;
     }
     return false;
+  }
+
+  static int getSectorStart(int offset) {
+    return offset / SECTOR_SIZE * SECTOR_SIZE;
+  }
+
+  /** Returns the offset after the last byte that is not zero. */
+  static int findDataEnd(byte[] content) {
+    int dataEnd = content.length;
+    while (dataEnd > 0 && content[dataEnd - 1] == 0) {
+      dataEnd--;
+    }
+    return dataEnd;
   }
 
   public static boolean isZero(byte[] content, int start, int end) {

@@ -18,6 +18,8 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class BatchLogTest {
   @TempDir Path directory;
@@ -118,11 +120,97 @@ class BatchLogTest {
     }
     byte[] content = Files.readAllBytes(getFirstSegment());
     content[2] ^= 0x40;
+    content[100] ^= 0x40;
     Files.write(getFirstSegment(), content);
 
     openLog().close();
 
     assertThat(readSequences).containsExactly(1L);
+  }
+
+  /**
+   * CORE31: every bit of the last write, which begins {@code shareSize} bytes before the end of a
+   * sector. The leading bytes of a frame's length are zeros, as in a sector that was never written.
+   */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5, 100})
+  void readsOrReportsEveryBatchAfterOneInvertedBit(int shareSize) throws IOException {
+    int groupOffset = 512 - shareSize;
+    int overhead = BatchSegment.createFrame(createNonzeroBatch(0, 300), 0).remaining() - 300;
+    var output = ByteBuffer.allocate(2048);
+    output.put(BatchSegment.createFrame(createNonzeroBatch(0, groupOffset - overhead), 0));
+    assertThat(output.position()).isEqualTo(groupOffset);
+    output.put(BatchSegment.createFrame(createNonzeroBatch(1, 20), groupOffset));
+    output.put(BatchSegment.createFrame(createNonzeroBatch(2, 20), groupOffset));
+    byte[] content = output.array();
+
+    List<Integer> undetectedBits = new ArrayList<>();
+    for (int bit = 0; bit < 8 * output.position(); bit++) {
+      byte[] damaged = content.clone();
+      damaged[bit / 8] ^= (byte) (1 << (bit % 8));
+      BatchSegment segment = BatchSegment.parseSegment(directory, damaged, BatchSet.EMPTY);
+      if (segment.batches().size() < 3 && segment.gaps().isEmpty()) {
+        undetectedBits.add(bit);
+      }
+    }
+    assertThat(undetectedBits).isEmpty();
+  }
+
+  /** CORE31: the length suggests an unwritten end, and the checksum cannot confirm the payload. */
+  @Test
+  void reportsAnOverwrittenHeaderOfTheLastBatch() throws IOException {
+    byte[] content = Arrays.copyOf(BatchSegment.createFrame(createNonzeroBatch(0, 100), 0).array(), 2048);
+    Arrays.fill(content, 0, 8, (byte) 1);
+
+    assertThat(BatchSegment.parseSegment(directory, content, BatchSet.EMPTY).gaps()).hasSize(1);
+  }
+
+  /** CORE31: a crash leaves any subset of the last write's sectors, wherever its frames begin. */
+  @Test
+  void reportsNoDamageForAnySubsetOfTheLastSectors() throws IOException {
+    for (int firstSize = 420; firstSize < 450; firstSize++) {
+      var output = ByteBuffer.allocate(4096);
+      output.put(BatchSegment.createFrame(createNonzeroBatch(0, firstSize), 0));
+      int groupOffset = output.position();
+      output.put(BatchSegment.createFrame(createNonzeroBatch(1, 950), groupOffset));
+      output.put(BatchSegment.createFrame(createNonzeroBatch(2, 440), groupOffset));
+      for (int lostSectors = 0; lostSectors < 32; lostSectors++) {
+        byte[] torn = output.array().clone();
+        for (int offset = groupOffset; offset < output.position(); offset++) {
+          torn[offset] = (lostSectors >> (offset / 512)) % 2 == 1 ? 0 : torn[offset];
+        }
+        assertThat(BatchSegment.parseSegment(directory, torn, BatchSet.EMPTY).gaps())
+            .as("group at %d without the sectors %d", groupOffset, lostSectors)
+            .isEmpty();
+      }
+    }
+  }
+
+  /** CORE31: a restart copies untrained batches, and the next one trains the originals first. */
+  @Test
+  void takesNoCopyOfAnEarlierBatchAsTheSuccessorOfAGap() throws IOException {
+    try (BatchLog log = openLog()) {
+      log.appendBatches(List.of(createNonzeroBatch(0, 100)));
+    }
+    try (BatchLog log = openLog()) {
+      for (long sequence : List.of(1L, 0L, 2L)) {
+        log.appendBatches(List.of(createNonzeroBatch(sequence, 100)));
+      }
+    }
+    Path file = directory.resolve("%016d.segment".formatted(2));
+    byte[] content = Files.readAllBytes(file);
+    content[100] ^= 1;
+    Files.write(file, content);
+
+    try (BatchLog log = openLog()) {
+      assertThat(log.listGaps()).containsExactly(new BatchLog.Gap(file, 0, new BatchId(7, 2)));
+    }
+  }
+
+  private static RecordBatch createNonzeroBatch(long sequence, int size) {
+    RecordBatch batch = createBatch(sequence, size);
+    Arrays.fill(batch.records().getFirst(), (byte) 'x');
+    return batch;
   }
 
   @Test

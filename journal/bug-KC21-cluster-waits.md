@@ -1,15 +1,16 @@
-# KC21: the cluster can wait for a member, or for `force-recover` (open)
+# KC21: a leader that lost its disk during a change of members left a cluster that needed `force-recover`
 
-**Found by** a review of the documented limits.
+**Found by** a review of the documented limits. With real Ratis servers and a slow link to the remaining follower, it repeated in 2 of 2 runs.
 
-**After a majority was down, the cluster waits for every member.** No fix is possible while a minority may have old disks. Let A and B confirm a change while C is cut off,
+**Cause.** The entry that begins the change could reach only the node that was being added or removed. Ratis elects no such node, and its log
+may hold confirmed entries, so no other node could be elected either.
+
+**Fix.** `ReplicationOrder`: during a change, that node gets an entry only after a majority of the group without it. No commit needs it earlier.
+The removed node can then lead, which exposed [KC44](bug-KC44-leader-removes-itself.md). With both fixes, 5 of 5 of those runs recovered.
+
+**Cost.** A change can take one or two retries of 200 ms longer; not measured. Only the leader needs the new release.
+
+**After a majority was down, the cluster still waits for every member.** No fix is possible while a minority may have old disks. Let A and B confirm a change while C is cut off,
 restore B from a backup, and stop A. B and C are then byte for byte a cluster in which the change never happened. If they resume without A in one case, they do in the other, and lose the change.
 
-**A leader that loses its disk during a change of members** can leave the latest log on the node that is being removed. Ratis elects no such node, and the log may hold confirmed
-entries, so no other node may be elected either. It takes a majority that consists of the leader and that node, as in the step from three members to two while the third lags.
-None of 5,000 simulation seeds reaches it; a scripted schedule does.
-
-**Not fixed.** A fix must copy a log from a node that cannot lead. The only such mechanism is the forced recovery, which is unsafe without an operator, since it supersedes
-members that may be serving. It was not attempted. One misleading case was removed: a node advised `force-recover` while it was catching up with a leader.
-
-**Test.** `RemovalTest`, marked as expected to fail.
+**Tests.** `RemovalTest`, for a removal and an addition, and `FollowerProgressTest`.

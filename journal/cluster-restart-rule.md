@@ -128,5 +128,4 @@ compared versions and checksums. No observation was lost, no version was lower, 
 ## Limits
 
 - More old disks than the assumption allows cannot be detected. Neither can an old disk together with a configuration file from the same, smaller cluster.
-- If the leader loses its disk during a change of members, the added or removed node can be the only one with the latest log. The nodes say so, and need a forced recovery.
 - Batches that every member had trained are deleted, apart from 48 MB. A forced recovery from restored backups or removed members alone does not get them back.

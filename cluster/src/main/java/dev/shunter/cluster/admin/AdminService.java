@@ -50,7 +50,6 @@ import org.slf4j.LoggerFactory;
 /** Carries out operators' requests on a member. Repeating one does no harm. */
 public final class AdminService<M> {
   private static final Logger LOGGER = LoggerFactory.getLogger(AdminService.class);
-  private static final Duration TRANSFER_TIMEOUT = Duration.ofSeconds(2);
   private static final Duration VIEW_CHANGE_TIMEOUT = Duration.ofSeconds(15);
   private static final int MODEL_CHUNK_SIZE = 1 << 20;
 
@@ -130,11 +129,7 @@ public final class AdminService<M> {
     }
     // A random choice lets a repeated request avoid a successor that failed.
     String successor = successors.get(ThreadLocalRandom.current().nextInt(successors.size()));
-    try {
-      getRaftLog().transferLeadership(successor, TRANSFER_TIMEOUT);
-    } catch (IOException e) {
-      LOGGER.info("Leadership was not transferred to {}: {}", successor, e.toString());
-    }
+    getRaftLog().transferLeadership(successor);
   }
 
   private synchronized void addMember(Member member) throws IOException {

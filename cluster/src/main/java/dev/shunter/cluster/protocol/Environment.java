@@ -39,6 +39,9 @@ public interface Environment {
    */
   void setVoters(Set<String> names);
 
+  /** Makes {@code successor} start an election if this node is the leader. A failure is silent. */
+  void transferLeadership(String successor);
+
   void setRaftAdmission(RaftAdmission admission);
 
   /** Ends this incarnation. The next one has the same disk. */

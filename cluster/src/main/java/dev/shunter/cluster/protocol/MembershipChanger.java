@@ -5,6 +5,7 @@ import dev.shunter.cluster.protocol.Message.FenceResponse;
 import dev.shunter.cluster.state.BatchSet;
 import dev.shunter.cluster.state.Command.SetMembers;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
@@ -72,7 +73,30 @@ final class MembershipChanger {
     }
     if (!voterGroups.getFirst().equals(expectedVoters) && tick >= nextVoterChangeTick) {
       nextVoterChangeTick = tick + RETRY_TICKS;
-      environment.setVoters(expectedVoters);
+      if (expectedVoters.contains(peers.getLocalName())) {
+        environment.setVoters(expectedVoters);
+      } else {
+        // Ratis closes a leader that removes itself, which deadlocks with a pending append.
+        transferLeadership();
+      }
     }
+  }
+
+  /** Does nothing until a member has the whole log, and can campaign. */
+  private void transferLeadership() {
+    List<String> successors =
+        peers.getReachableMembers().entrySet().stream()
+            .filter(member -> canSucceed(member.getValue().raft()))
+            .map(Map.Entry::getKey)
+            .toList();
+    if (!successors.isEmpty()) {
+      environment.transferLeadership(
+          successors.get(Math.floorMod(environment.nextRandomLong(), successors.size())));
+    }
+  }
+
+  private boolean canSucceed(RaftStatus member) {
+    return member.matchesAdmission(RaftAdmission::canCampaign)
+        && member.lastEntry().equals(peers.getRaftStatus().lastEntry());
   }
 }

@@ -51,6 +51,7 @@ final class PeerRpc implements RaftServerRpc {
   private final Executor executor;
   private final RaftLog<?> log;
   private final Object snapshotLock = new Object();
+  private final FollowerProgress followerProgress = new FollowerProgress();
   private long electionTerm;
   private Map<String, Long> electionTokens = Map.of();
 
@@ -183,8 +184,17 @@ final class PeerRpc implements RaftServerRpc {
   @Override
   public AppendEntriesReplyProto appendEntries(AppendEntriesRequestProto request)
       throws IOException {
-    return AppendEntriesReplyProto.parseFrom(
-        callPeer(request.getServerRequest(), APPEND_ENTRIES, request));
+    if (!followerProgress.canSendRequest(request, log.getVoterGroups())) {
+      // Ratis repeats the request.
+      throw new IOException("the other voters have yet to store these entries");
+    }
+    var reply =
+        AppendEntriesReplyProto.parseFrom(
+            callPeer(request.getServerRequest(), APPEND_ENTRIES, request));
+    if (reply.getResult() == AppendEntriesReplyProto.AppendResult.SUCCESS) {
+      followerProgress.recordSuccess(request);
+    }
+    return reply;
   }
 
   @Override

@@ -46,10 +46,15 @@ import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
 import org.apache.ratis.util.ExitUtils;
 import org.apache.ratis.util.ProtoUtils;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** This node's Ratis server. Thread-safe; methods may block. */
 public final class RaftLog<M> implements Closeable {
   static final RaftGroupId GROUP_ID = RaftGroupId.valueOf(new UUID(0, 1));
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(RaftLog.class);
+  private static final Duration TRANSFER_TIMEOUT = Duration.ofSeconds(2);
 
   static {
     // ExitUtils installs a handler that ends the process on any thread's uncaught exception.
@@ -176,7 +181,7 @@ public final class RaftLog<M> implements Closeable {
         info.getCurrentTerm(),
         getLastEntry(),
         hasLeader ? leaderId.toString() : null,
-        listVoterGroups(division.getRaftConf()),
+        getVoterGroups(),
         current);
   }
 
@@ -185,7 +190,8 @@ public final class RaftLog<M> implements Closeable {
     return lastEntry == null ? getAppliedPosition() : PeerRpc.convertPosition(lastEntry.toProto());
   }
 
-  private static List<Set<String>> listVoterGroups(RaftConfiguration configuration) {
+  List<Set<String>> getVoterGroups() throws IOException {
+ RaftConfiguration configuration = server.getDivision(GROUP_ID).getRaftConf();
     return Stream.of(configuration.getCurrentPeers(), configuration.getPreviousPeers())
         .filter(group -> !group.isEmpty())
         .map(
@@ -278,9 +284,10 @@ public final class RaftLog<M> implements Closeable {
                 clientId, server.getId(), GROUP_ID, CallId.getAndIncrement(), createPeers(names))));
   }
 
-  /** Only on the leader. */
-  public void transferLeadership(String successor, Duration timeout) throws IOException {
-    throwIfFailed(
+  /** Only on the leader. A failure is logged. */
+  public void transferLeadership(String successor) {
+    try {
+      throwIfFailed(
         server.transferLeadership(
             new TransferLeadershipRequest(
                 clientId,
@@ -288,7 +295,10 @@ public final class RaftLog<M> implements Closeable {
                 GROUP_ID,
                 CallId.getAndIncrement(),
                 RaftPeerId.valueOf(successor),
-                timeout.toMillis())));
+                TRANSFER_TIMEOUT.toMillis())));
+    } catch (IOException e) {
+      LOGGER.info("Leadership was not transferred to {}: {}", successor, e.toString());
+    }
   }
 
   private static void throwIfFailed(RaftClientReply reply) throws IOException {

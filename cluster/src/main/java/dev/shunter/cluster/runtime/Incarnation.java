@@ -240,6 +240,11 @@ public final class Incarnation<M> implements Environment {
   }
 
   @Override
+  public void transferLeadership(String successor) {
+    executor.execute(() -> raftLog.transferLeadership(successor));
+  }
+
+  @Override
   public void restartReplication(String reason) {
     failure = new IOException(reason);
   }

@@ -411,7 +411,12 @@ public final class Transport implements AutoCloseable {
       }
       if (event instanceof IdleStateEvent idle) {
         switch (idle.state()) {
-          case WRITER_IDLE -> writeFrame(new byte[0]);
+          case WRITER_IDLE -> {
+            // Reading begins once the peer's user is verified.
+            if (channel.config().isAutoRead()) {
+              writeFrame(new byte[0]);
+            }
+          }
           case READER_IDLE, ALL_IDLE -> {
             closeReason = "it has not responded for %d seconds".formatted(READ_TIMEOUT_SECONDS);
             context.close();

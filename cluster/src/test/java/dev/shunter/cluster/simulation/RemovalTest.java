@@ -4,7 +4,6 @@ import static dev.shunter.cluster.simulation.Scheduler.SECOND;
 
 import dev.shunter.cluster.state.Command.SetMembers;
 import dev.shunter.cluster.state.View;
-import dev.shunter.testing.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
@@ -23,8 +22,8 @@ class RemovalTest {
     return simulation;
   }
 
+  /** KC21 */
   @Test
-  @KnownBug(id = "KC21", symptom = "only a node that was being added or removed has the latest log")
   void recoversIfTheLeaderLosesItsDiskWhileOnlyTheRemovedMemberIsCurrent() {
     Simulation simulation = startThreeNodes();
     SimulatedNode leader = simulation.findLeader();
@@ -35,14 +34,41 @@ class RemovalTest {
     View view = leader.replica.getStatus().view();
 
     lagging.isRaftStalled = true;
-    leader.replica.changeMembers(
-        new SetMembers(
-            view.epoch(),
-            view.members().stream()
-                .filter(member -> !member.name().equals(removed.name))
-                .toList()));
+leader.replica.changeMembers(createRemoval(view, removed));
+    loseLeaderDiskDuringChange(simulation, leader, lagging);
+  }
+
+  /** KC21 */
+  @Test
+  void recoversIfTheLeaderLosesItsDiskWhileOnlyTheAddedMemberIsCurrent() {
+    Simulation simulation = startThreeNodes();
+    SimulatedNode leader = simulation.findLeader();
+    List<SimulatedNode> followers = new ArrayList<>(simulation.nodes.values());
+    followers.remove(leader);
+    View view = leader.replica.getStatus().view();
+    leader.replica.changeMembers(createRemoval(view, followers.getFirst()));
     simulation.runUntilTrue(
-        "the change of voters", () -> removed.disk.lastEntry.voterGroups().size() == 2);
+        "the removal",
+        () -> simulation.listMemberNodes().size() == 2 && simulation.faults.isMembershipStable());
+    SimulatedNode lagging = followers.getLast();
+
+    lagging.isRaftStalled = true;
+    leader.replica.changeMembers(
+        new SetMembers(leader.replica.getStatus().view().epoch(), view.members()));
+    loseLeaderDiskDuringChange(simulation, leader, lagging);
+  }
+
+  private static SetMembers createRemoval(View view, SimulatedNode removed) {
+    return new SetMembers(
+        view.epoch(),
+        view.members().stream().filter(member -> !member.name().equals(removed.name)).toList());
+  }
+
+  private static void loseLeaderDiskDuringChange(
+      Simulation simulation, SimulatedNode leader, SimulatedNode lagging) {
+    simulation.runUntilTrue(
+        "the change of voters", () -> leader.disk.lastEntry.voterGroups().size() == 2);
+    simulation.scheduler.runUntil(simulation.scheduler.getNowNanos() + SECOND);
     leader.replaceDisk(new SimulatedDisk());
     simulation.scheduler.runUntil(simulation.scheduler.getNowNanos() + SECOND);
     lagging.isRaftStalled = false;

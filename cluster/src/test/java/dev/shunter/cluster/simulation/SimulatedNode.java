@@ -326,6 +326,11 @@ final class SimulatedNode implements Environment {
   }
 
   @Override
+  public void transferLeadership(String successor) {
+    raft.transferLeadership(successor);
+  }
+
+  @Override
   public void discardRaftState() {
     disk.replaceRaftState(LogEntry.NONE);
     restartReplication("a forced recovery");

@@ -5,6 +5,7 @@ import static dev.shunter.cluster.simulation.Scheduler.SECOND;
 import dev.shunter.cluster.protocol.LogPosition;
 import dev.shunter.cluster.protocol.RaftAdmission;
 import dev.shunter.cluster.protocol.RaftStatus;
+import dev.shunter.cluster.protocol.ReplicationOrder;
 import dev.shunter.cluster.state.Command;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -93,7 +94,26 @@ final class SimulatedRaft {
   }
 
   void setVoters(Set<String> voters) {
+    // KC44
+    if (!voters.contains(node.name)) {
+      throw new InvariantViolation(
+          InvariantViolation.Invariant.LIVENESS, "%s removes itself, which can hang Ratis", node.name);
+    }
     stagedVoters = isLeader() ? voters : Set.of();
+  }
+
+  void transferLeadership(String successor) {
+    if (isLeader()) {
+      callPeer(successor, SimulatedRaft::handleStartElection, () -> {});
+    }
+  }
+
+  private boolean handleStartElection() {
+    if (admission.canCampaign() && isVoter(node.name) && !isLeader()) {
+      leader = null;
+      requestVotes(false);
+    }
+    return true;
   }
 
   private void requestVotes(boolean isPreVote) {
@@ -184,17 +204,28 @@ final class SimulatedRaft {
           scheduler.drawEvent(0.1)
               ? disk.lastEntry.getPrefix(scheduler.random.nextLong(disk.lastEntry.index() + 1))
               : disk.lastEntry;
+      while (!canSendEntry(peer, last)) {
+        last = last.previous();
+      }
+      LogEntry sent = last;
       callPeer(
           peer,
-          follower -> follower.handleEntries(node, term, last, commitIndex),
+          follower -> follower.handleEntries(node, term, sent, commitIndex),
           () -> {
             if (isLeader() && disk.term == term) {
               replyNanos.put(peer, scheduler.getNowNanos());
-              matchIndexes.merge(peer, last.index(), Math::max);
+              matchIndexes.merge(peer, sent.index(), Math::max);
               advanceCommit();
             }
           });
     }
+  }
+
+  private boolean canSendEntry(String peer, LogEntry entry) {
+    return ReplicationOrder.canSendEntry(
+        getVoterGroups(),
+        peer,
+        name -> name.equals(node.name) || matchIndexes.getOrDefault(name, -1L) >= entry.index());
   }
 
   private boolean handleEntries(SimulatedNode sender, long term, LogEntry last, long commitIndex) {
@@ -233,8 +264,6 @@ final class SimulatedRaft {
     Set<String> voters = getVoterGroups().getFirst();
     if (getVoterGroups().size() > 1) {
       appendEntry(disk.lastEntry.appendVoters(disk.term, List.of(voters)));
-    } else if (!voters.contains(node.name)) {
-      leader = null;
     } else if (!stagedVoters.isEmpty()
         && stagedVoters.stream()
             .allMatch(name -> voters.contains(name) || matchIndexes.containsKey(name))) {

@@ -49,9 +49,10 @@ public record SchemaFacts(SortedMap<String, SortedSet<String>> factsByBackend) {
     changes.factsByBackend.forEach(
         (backend, texts) -> {
           additions.put(backend, texts.tailSet("\1"));
-          if (!texts.headSet("\1").isEmpty()) {
+          SortedSet<String> removals = texts.subSet(REMOVAL_MARK, "\1");
+          if (!removals.isEmpty()) {
             SortedSet<String> facts = new TreeSet<>(getFacts(backend));
-            for (String removal : texts.headSet("\1")) {
+            for (String removal : removals) {
               String prefix = removal.substring(REMOVAL_MARK.length());
               facts.tailSet(prefix).stream()
                   .takeWhile(fact -> fact.startsWith(prefix))

@@ -1,9 +1,17 @@
-# FILE44: wide Parquet scans get 53200 on a small heap (open)
+# FILE44: wide Parquet scans got 53200 on a small heap (partly fixed)
 
-**Found by** the work on FILE43, and by independent testing of its fix.
+**Found by** the work on FILE43, and by independent testing of its fix. On a 1 GB heap, 2 of 5 scans of 80 PyArrow text columns failed, and 5 of 5 of 150.
 
-**Symptom.** On a 1 GB heap, a scan of 80 PyArrow text columns gets 53200 in some runs. So did 3 of 6 queries of a file with one page
-of over 100 MB and 40 text columns, which 98c91eca answered.
+**Cause.** Each column held its decoded dictionary until the end of its row group, and a large page was copied whole before it was trimmed. The table's
+statistics probe and a second run of a race held as much again, at the same time.
 
-**Cause.** Decoded pages count towards the query's memory, so that they cannot end the planner. Why one client's queries held about
-470 MB together is not traced; runs of a race may overlap. No fix was attempted, and there is no test.
+**Fix.** A scan keeps 1/16 of the heap in dictionaries that exceed their column's share, and decodes the others again for each part of a page. A dictionary
+is released when plain pages begin. `PlainBinaryValues` copies only the part of a page that is kept. A probe's share shrinks with its run of rows.
+All 5 scans succeeded for 80 and for 150 columns, and for 40 columns beside a page of 108 MB that compresses well.
+
+**Open.** A page's stored and decompressed bytes are held together. Beside 40 columns, 3 of 5 scans failed with a page of 108 MB that does not compress. So did 3 of 5 of 300 columns,
+before the probe's share shrank. Snappy's block format cannot be streamed by the library, and each column needs about 0.7 MB.
+
+**Cost.** On an overloaded machine, 80 columns took 4 to 6 s instead of 3 s, and 150 took 14 to 20 s.
+
+**Tests.** `ScanMemoryTest.readsColumnsWhoseDictionariesExceedTheQueryMemory` and `decodesALargePageInParts`. Expected to fail: `readsALargePageThatIsNotCompressed`.

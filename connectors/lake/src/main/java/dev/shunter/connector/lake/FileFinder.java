@@ -6,6 +6,7 @@ import dev.shunter.connector.lake.snapshot.ListedObjects;
 import dev.shunter.connector.lake.snapshot.ListingKey;
 import dev.shunter.connector.lake.snapshot.ListingKey.Directory;
 import dev.shunter.connector.lake.store.ReadScope;
+import dev.shunter.connector.lake.table.SqlNames;
 import dev.shunter.connector.lake.table.DataFile;
 import dev.shunter.connector.lake.table.DataPaths;
 import dev.shunter.connector.lake.table.LogEntry;
@@ -48,7 +49,7 @@ final class FileFinder {
     fragments.forEach(fragment -> Plans.visitAll(fragment, nodes::add));
     for (PlanNode node : nodes) {
       if (node instanceof PlanNode.Scan scan
-          && scan.table().handle() instanceof TableHandle table) {
+          && SqlNames.getStoredTable(scan.table()).handle() instanceof TableHandle table) {
         if (table.log() != null) {
           keys.add(new ListingKey.Log(table.prefix(), table.log()));
         } else if (table.listingNames().isEmpty()) {

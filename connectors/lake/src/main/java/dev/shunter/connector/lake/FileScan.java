@@ -58,6 +58,10 @@ final class FileScan {
       return rowSubset != null ? rowSubset : selectAllRows(rowCount);
     }
 
+    int getStartRow() {
+      return rowSubset != null ? rowSubset.nextSetBit(0) : 0;
+    }
+
     /** Returns the index that follows the last selected row. */
     int getEndRow() {
       return rowSubset != null ? rowSubset.length() : rowCount;
@@ -208,8 +212,12 @@ final class FileScan {
     long equalShare = CONCURRENT_READER_BYTE_COUNT / 2 / Math.max(1, selection.byteRanges().size());
     double heldFraction =
         CONCURRENT_READER_BYTE_COUNT / 4.0 / sumUncompressedBytes(selection.rowGroupIndex());
+    // A sample or a look-up reads a short run of rows, for which a smaller share suffices.
+    double runFraction =
+        (double) (selection.getEndRow() - selection.getStartRow()) / selection.rowCount();
     return new MemoryCharge(
-        chunkByteCount -> Math.max(equalShare, (long) (heldFraction * chunkByteCount)));
+        chunkByteCount ->
+            (long) (runFraction * Math.max(equalShare, heldFraction * chunkByteCount)));
   }
 
   /** Returns false if {@code consumer} did. */

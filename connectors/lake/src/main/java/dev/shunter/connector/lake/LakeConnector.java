@@ -7,6 +7,7 @@ import dev.shunter.connector.lake.parquet.KeyIndex;
 import dev.shunter.connector.lake.snapshot.SharedListings;
 import dev.shunter.connector.lake.store.ChunkCopies;
 import dev.shunter.connector.lake.store.ObjectStore;
+import dev.shunter.connector.lake.table.SqlNames;
 import dev.shunter.connector.lake.table.FileSummaries;
 import dev.shunter.connector.lake.table.LakeLayout;
 import dev.shunter.connector.lake.table.MetadataFiles;
@@ -127,7 +128,7 @@ final class LakeConnector implements SplittingConnector, FactRecordingConnector 
 
   @Override
   public boolean canSplit(Table table) {
-    return table.handle() instanceof TableHandle handle && handle.isSplittable();
+    return SqlNames.getStoredTable(table).handle() instanceof TableHandle handle && handle.isSplittable();
   }
 
   @Override

@@ -2,6 +2,7 @@ package dev.shunter.connector.lake;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.shunter.connector.lake.table.SqlNames;
 import dev.shunter.connector.lake.table.DataFile;
 import dev.shunter.connector.lake.table.TableHandle;
 import dev.shunter.core.catalog.Table;
@@ -147,11 +148,12 @@ final class LakeFragment implements PreparedFragment {
   }
 
   TableHandle getHandle() {
-    return (TableHandle) requireNonNull(chain.scan().table().handle());
+    return (TableHandle) requireNonNull(getTable().handle());
   }
 
+  /** Returns the table with the column names of its files. */
   Table getTable() {
-    return chain.scan().table();
+    return SqlNames.getStoredTable(chain.scan().table());
   }
 
   List<TableColumn> getScannedColumns() {
@@ -170,7 +172,7 @@ final class LakeFragment implements PreparedFragment {
 
   TableColumn getTableColumn(Column column) {
     Scan scan = chain.scan();
-    return scan.table().columns().get(scan.columnIndexes().get(scan.columns().indexOf(column)));
+    return getTable().columns().get(scan.columnIndexes().get(scan.columns().indexOf(column)));
   }
 
   @Nullable Limit getLimit() {

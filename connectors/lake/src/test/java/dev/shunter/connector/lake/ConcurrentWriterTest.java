@@ -16,6 +16,7 @@ import dev.shunter.core.error.SqlException;
 import dev.shunter.core.expression.ComparisonOperator;
 import dev.shunter.core.plan.PlanNode.Filter;
 import dev.shunter.core.plan.PlanNode.Scan;
+import dev.shunter.testing.KnownBug;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -203,5 +204,27 @@ final class ConcurrentWriterTest {
             });
     Thread.ofPlatform().start(task);
     return task;
+  }
+
+  /** FILE41. Both versions have one layout, so their mixture is a valid file of other rows. */
+  @Test
+  @KnownBug(id = "FILE41", symptom = "values of one version")
+  void readsNoMixtureWhileAWriterInPlacePauses(@TempDir Path root) throws Exception {
+    Path file = root.resolve("t.parquet");
+    Path nextFile = root.resolve("_next.parquet");
+    String query = "SELECT range * 2 + %d AS v FROM range(10000)";
+    LakeFixture.writeQuery(file, query.formatted(0), "COMPRESSION uncompressed");
+    LakeFixture.writeQuery(nextFile, query.formatted(1), "COMPRESSION uncompressed");
+    byte[] next = Files.readAllBytes(nextFile);
+    try (Connector lake = LakeFixture.openDirectory(root);
+        var writer = Files.newOutputStream(file, StandardOpenOption.WRITE)) {
+      writer.write(next, 0, next.length / 2);
+      assertThat(
+              LakeFixture.readRows(lake, LakeFixture.createScan(lake, "t")).stream()
+                  .map(value -> Long.parseLong(value) % 2)
+                  .distinct())
+          .as("values of one version")
+          .hasSize(1);
+    }
   }
 }

@@ -371,11 +371,7 @@ final class IcebergTest {
     expireOldSnapshots();
     Path file = Path.of(table.currentSnapshot().manifestListLocation());
     byte[] content = Files.readAllBytes(file);
-    try (DataFileReader<Object> reader =
-            new DataFileReader<>(new SeekableByteArrayInput(content), new GenericDatumReader<>());
-        DataFileWriter<Object> writer = new DataFileWriter<>(new GenericDatumWriter<>())) {
-      writer.create(reader.getSchema(), file.toFile()).append(reader.next());
-    }
+    keepFirstManifest(file);
     assertThatThrownBy(() -> readRows(connector, scan)).hasMessageContaining("is truncated");
     Files.write(file, content);
     assertThat(readIds()).containsExactly("1", "2");
@@ -424,16 +420,59 @@ final class IcebergTest {
     assertThat(readIds()).containsExactly("2");
   }
 
-  /** FILE40. Nothing shows that the expired parent had the same deficit. */
+  /** FILE40. The parent's manifest list remains. */
   @Test
-  @KnownBug(id = "FILE40", symptom = "is truncated")
   void readsATableWithTooHighTotalsAndOrphanedManifestsButNoEarlierMetadata() throws Exception {
     Scan scan = createScan(connector, "silver_rates");
     inflateTotalsAndExpireSnapshots();
+    deleteEarlierMetadata();
+    assertThat(readRows(connector, scan)).hasSize(1);
+  }
+
+  /** FILE40. The files are those of a table whose manifest list has lost an entry. */
+  @Test
+  @KnownBug(id = "FILE40", symptom = "is truncated")
+  void readsATableWithTooHighTotalsAndOrphanedManifestsButNoEarlierManifestList() throws Exception {
+    Scan scan = createScan(connector, "silver_rates");
+    inflateTotalsAndExpireSnapshots();
+    deleteEarlierMetadata();
+    Path currentList = Path.of(table.currentSnapshot().manifestListLocation());
+    try (var lists = Files.newDirectoryStream(currentList.getParent(), "snap-*")) {
+      for (Path list : lists) {
+        if (!list.equals(currentList)) {
+          Files.delete(list);
+        }
+      }
+    }
+    assertThat(readRows(connector, scan)).hasSize(1);
+  }
+
+  /** FILE40. The parent's manifest list shows that the deficit has grown. */
+  @Test
+  void refusesACutManifestListOfATableWithTooHighTotals() throws Exception {
+    Scan scan = createScan(connector, "silver_rates");
+    appendRows(7, 8);
+    inflateTotalsAndExpireSnapshots();
+    deleteEarlierMetadata();
+    keepFirstManifest(Path.of(table.currentSnapshot().manifestListLocation()));
+    assertThatThrownBy(() -> readRows(connector, scan)).hasMessageContaining("is truncated");
+  }
+
+  private void deleteEarlierMetadata() throws Exception {
     for (TableMetadata.MetadataLogEntry entry : fixture.current().previousFiles()) {
       Files.delete(Path.of(entry.file()));
     }
-    assertThat(readRows(connector, scan)).hasSize(1);
+  }
+
+  /** Cuts a manifest list as if each entry had its own block. */
+  private static void keepFirstManifest(Path file) throws Exception {
+    byte[] content = Files.readAllBytes(file);
+    try (DataFileReader<Object> reader =
+            new DataFileReader<>(new SeekableByteArrayInput(content), new GenericDatumReader<>());
+        DataFileWriter<Object> writer = new DataFileWriter<>(new GenericDatumWriter<>())) {
+      writer.setMeta("parent-snapshot-id", reader.getMeta("parent-snapshot-id"));
+      writer.create(reader.getSchema(), file.toFile()).append(reader.next());
+    }
   }
 
   /** FILE6. */

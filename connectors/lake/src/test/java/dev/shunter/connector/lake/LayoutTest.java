@@ -1,5 +1,6 @@
 package dev.shunter.connector.lake;
 
+import dev.shunter.core.catalog.TableColumn;
 import static dev.shunter.connector.lake.LakeFixture.compareColumn;
 import static dev.shunter.connector.lake.LakeFixture.createScan;
 import static dev.shunter.connector.lake.LakeFixture.findReasons;
@@ -336,6 +337,58 @@ final class LayoutTest {
     assertThat(connector.discoverRelations(filter).tables()).isEmpty();
     Files.delete(directory.resolve("hr/sites.parquet"));
     assertThat(connector.discoverRelations(filter).tables()).isEmpty();
+  }
+
+  /** FILE46. */
+  @Test
+  void servesAnIncludedFileOfADirectoryThatIsNotIncluded() throws Exception {
+    RelationFilter filter = (_, name) -> name.endsWith("_sites");
+    writeQuery(directory.resolve("hr/salaries.parquet"), "SELECT 9000 AS pay");
+    writeQuery(directory.resolve("hr/sites.parquet"), "SELECT 'Hull' AS site");
+    writeFiles("other/sites.parquet", "other/more.parquet");
+    assertThat(connector.discoverRelations(filter).tables())
+        .extracting(Table::name)
+        .containsExactly("hr_sites");
+  }
+
+  /** FILE45. */
+  @Test
+  void truncatesLongTableNamesUnlessTheyCollide() throws Exception {
+    String unique = "a".repeat(70);
+    String shared = "b".repeat(70);
+    writeFiles(unique + "/x/0.parquet", shared + "/x/0.parquet", shared + "/y/0.parquet");
+    assertThat(connector.mayHaveRelation("lake", "a".repeat(63))).isTrue();
+    assertThat(readRows(connector, createScan(connector, "a".repeat(63)))).hasSize(1);
+    assertThat(findReasons(connector)).containsOnlyKeys(shared + "_x", shared + "_y");
+    for (String excludedName : List.of(unique + "_x", "a".repeat(63))) {
+      RelationFilter filter =
+          RelationFilter.createDifference(RelationFilter.ALL, (_, name) -> name.equals(excludedName));
+      assertThat(connector.discoverRelations(filter).tables()).isEmpty();
+    }
+  }
+
+  /** FILE45. */
+  @Test
+  void givesLongColumnsDistinctAndStableNamesOf63Bytes() throws Exception {
+    String prefix = "ü".repeat(32);
+    String partition = "p".repeat(70);
+    Path file = directory.resolve("t/%s=7/a.parquet".formatted(partition));
+    writeQuery(file, "SELECT 1 AS " + prefix + "a, 2 AS " + prefix + "b");
+    Scan scan = createScan(connector, "t");
+    List<String> names = scan.table().columns().stream().map(TableColumn::name).toList();
+    assertThat(names).doesNotHaveDuplicates().endsWith("p".repeat(63));
+    assertThat(names.subList(0, 2)).allMatch(name -> name.matches("ü{29}_[0-9a-f]{4}"));
+    assertThat(
+            readRows(
+                connector,
+                new Filter(scan, compareColumn(scan, names.getLast(), ComparisonOperator.EQUAL, 7L))))
+        .containsExactly("1|2|7");
+
+    writeQuery(file, "SELECT 3 AS " + prefix + "c, 2 AS " + prefix + "b");
+    assertThat(createScan(connector, "t").table().columns())
+        .extracting(TableColumn::name)
+        .doesNotContain(names.getFirst())
+        .endsWith(names.get(1), names.get(2));
   }
 
   /** ADM32. */

@@ -19,6 +19,23 @@ import dev.shunter.core.plan.PlanNode.Project;
 import dev.shunter.core.plan.PlanNode.Scan;
 import dev.shunter.core.plan.Plans;
 import dev.shunter.core.vector.BatchSink;
+import org.apache.parquet.conf.PlainParquetConfiguration;
+import org.apache.parquet.example.data.Group;
+import org.apache.parquet.example.data.simple.SimpleGroup;
+import org.apache.parquet.hadoop.ParquetWriter;
+import org.apache.parquet.hadoop.example.ExampleParquetWriter;
+import org.apache.parquet.io.LocalOutputFile;
+import org.apache.parquet.schema.MessageType;
+import org.apache.parquet.schema.MessageTypeParser;
+import org.apache.parquet.io.api.Binary;
+import org.apache.parquet.hadoop.metadata.CompressionCodecName;
+import org.apache.parquet.column.ParquetProperties.WriterVersion;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import dev.shunter.testing.KnownBug;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntFunction;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.ZoneOffset;
@@ -142,6 +159,103 @@ final class ScanMemoryTest {
     assertThat(meter.increases)
         .filteredOn(increase -> increase > textByteCount / 2)
         .hasSizeBetween(1, 3);
+  }
+
+  /** FILE44. The decoded dictionaries take over a quarter of the heap. */
+  @ParameterizedTest
+  @EnumSource(WriterVersion.class)
+  void readsColumnsWhoseDictionariesExceedTheQueryMemory(WriterVersion version) throws Exception {
+    int columnCount = (int) (Runtime.getRuntime().maxMemory() / 4 / (4 << 20));
+    // Each value recurs, so that the writer keeps the dictionary, until that exceeds 4 MB.
+    IntFunction<@Nullable String> values =
+        row -> row % 100 == 99 ? null : (row < 600 ? row / 2 : row) + "x".repeat(10_000);
+    writeTextColumns(version, columnCount, 800, values, 4 << 20, 150);
+
+    assertTextColumns(Runtime.getRuntime().maxMemory() / 5, 800, values);
+  }
+
+  /** FILE44. The page fits once into the query's memory, but not beside a copy of its values. */
+  @Test
+  void decodesALargePageInParts() throws Exception {
+    assertLargePageIsRead("zstd");
+  }
+
+  /** FILE44. A reader holds the stored and the decompressed bytes of a page together. */
+  @Test
+  @KnownBug(id = "FILE44", symptom = "out of memory")
+  void readsALargePageThatIsNotCompressed() throws Exception {
+    assertLargePageIsRead("uncompressed");
+  }
+
+  private void assertLargePageIsRead(String compression) throws Exception {
+    int rowCount = 8192;
+    long pageByteCount = Math.min(90 << 20, Runtime.getRuntime().maxMemory() / 10);
+    int length = (int) (pageByteCount / rowCount);
+    writeQuery(
+        directory.resolve("t.parquet"),
+        "SELECT nullif(range, 5000) || repeat('x', %d) AS v FROM range(%d)"
+            .formatted(length, rowCount),
+        "COMPRESSION " + compression);
+
+    assertTextColumns(
+        pageByteCount * 9 / 5, rowCount, row -> row == 5000 ? null : row + "x".repeat(length));
+  }
+
+  private void writeTextColumns(
+      WriterVersion version,
+      int columnCount,
+      int rowCount,
+      IntFunction<@Nullable String> values,
+      int dictionaryByteCount,
+      int pageRowCount)
+      throws Exception {
+    MessageType schema =
+        MessageTypeParser.parseMessageType(
+            IntStream.range(0, columnCount)
+                .mapToObj("optional binary c%d (STRING);"::formatted)
+                .collect(Collectors.joining("", "message rows {", "}")));
+    try (ParquetWriter<Group> writer =
+        ExampleParquetWriter.builder(new LocalOutputFile(directory.resolve("t.parquet")))
+            .withConf(new PlainParquetConfiguration())
+            .withType(schema)
+            .withWriterVersion(version)
+            .withCompressionCodec(CompressionCodecName.SNAPPY)
+            .withRowGroupSize(Long.MAX_VALUE)
+            .withDictionaryPageSize(dictionaryByteCount)
+            .withPageSize(dictionaryByteCount)
+            .withPageRowCountLimit(pageRowCount)
+            .build()) {
+      for (int row = 0; row < rowCount; row++) {
+        Group group = new SimpleGroup(schema);
+        if (values.apply(row) instanceof String value) {
+          Binary binary = Binary.fromString(value);
+          IntStream.range(0, columnCount).forEach(column -> group.add(column, binary));
+        }
+        writer.write(group);
+      }
+    }
+  }
+
+  /** Asserts that each column of table t has {@code values}, within {@code maximumByteCount}. */
+  private void assertTextColumns(
+      long maximumByteCount, int rowCount, IntFunction<@Nullable String> values) {
+    AtomicInteger readCount = new AtomicInteger();
+    try (Connector connector = LakeFixture.openDirectory(directory)) {
+      Scan scan = createScan(connector, "t");
+      new LimitedMeter(maximumByteCount)
+          .readBatches(
+              connector,
+              scan,
+              batch -> {
+                for (int row = 0; row < batch.rowCount(); row++) {
+                  String expected = values.apply(readCount.getAndIncrement());
+                  for (int column = 0; column < scan.columns().size(); column++) {
+                    assertThat(batch.getColumn(column).getValue(row)).isEqualTo(expected);
+                  }
+                }
+              });
+    }
+    assertThat(readCount).hasValue(rowCount);
   }
 
   /** STR3. The row bitmaps of all files would exceed the heap. */

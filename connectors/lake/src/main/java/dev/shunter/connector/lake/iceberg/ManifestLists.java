@@ -1,5 +1,13 @@
 package dev.shunter.connector.lake.iceberg;
 
+import static org.apache.iceberg.SnapshotSummary.ADDED_DELETE_FILES_PROP;
+import static org.apache.iceberg.SnapshotSummary.ADDED_FILES_PROP;
+import static org.apache.iceberg.SnapshotSummary.DELETED_DUPLICATE_FILES;
+import static org.apache.iceberg.SnapshotSummary.DELETED_FILES_PROP;
+import static org.apache.iceberg.SnapshotSummary.REMOVED_DELETE_FILES_PROP;
+import static org.apache.iceberg.SnapshotSummary.TOTAL_DATA_FILES_PROP;
+import static org.apache.iceberg.SnapshotSummary.TOTAL_DELETE_FILES_PROP;
+
 import dev.shunter.connector.lake.table.UnservedTableException;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
@@ -16,7 +24,13 @@ import org.apache.avro.file.SeekableByteArrayInput;
 import org.apache.avro.generic.GenericDatumReader;
 import org.apache.iceberg.ManifestFile;
 import org.apache.iceberg.Snapshot;
-import org.apache.iceberg.SnapshotSummary;
+import org.apache.iceberg.SnapshotParser;
+import org.apache.iceberg.util.JsonUtil;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import org.apache.avro.file.DataFileStream;
+import java.io.UncheckedIOException;
+import java.util.List;
+import dev.shunter.connector.lake.store.StoredObject;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.io.FileIO;
 import org.jspecify.annotations.Nullable;
@@ -67,12 +81,14 @@ final class ManifestLists {
     long unexplainedCount =
         missingCount
             - countRemovedDuplicates(snapshot, io)
-            - Long.parseLong(
-                snapshot.summary().getOrDefault(SnapshotSummary.DELETED_DUPLICATE_FILES, "0"));
+            - sumCounts(snapshot, DELETED_DUPLICATE_FILES);
     if (unexplainedCount <= 0) {
       return false;
     }
     if (countMissingFilesOfParent(metadata, io) instanceof Long inheritedCount) {
+      return unexplainedCount > inheritedCount;
+    }
+    if (countMissingFilesOfExpiredParent(snapshot, io) instanceof Long inheritedCount) {
       return unexplainedCount > inheritedCount;
     }
     boolean isFirst = snapshot.parentId() == null && snapshot.sequenceNumber() <= 1;
@@ -105,6 +121,53 @@ final class ManifestLists {
     }
   }
 
+  /**
+   * Returns null unless the manifest list of the parent of {@code snapshot} has outlived all
+   * metadata that names it. The parent's totals follow from the changes in its child's summary.
+   */
+  private static @Nullable Long countMissingFilesOfExpiredParent(Snapshot snapshot, IcebergTable io) {
+    String location = snapshot.manifestListLocation();
+    String path = io.resolvePath(location);
+    String parentPrefix = "snap-" + readParentId(location, io) + "-";
+    List<String> parentNames =
+        io.listDirectory(getDirectory(path)).stream()
+            .map(StoredObject::getFileName)
+            .filter(name -> name.startsWith(parentPrefix) && name.endsWith(".avro"))
+            .toList();
+    if (parentNames.size() != 1) {
+      return null;
+    }
+    ObjectNode parent = JsonUtil.mapper().createObjectNode();
+    parent.put("snapshot-id", 0).put("timestamp-ms", 0);
+    parent.put("manifest-list", getDirectory(location) + parentNames.getFirst());
+    long parentTotal =
+        sumCounts(snapshot, TOTAL_DATA_FILES_PROP, TOTAL_DELETE_FILES_PROP)
+            - sumCounts(snapshot, ADDED_FILES_PROP, ADDED_DELETE_FILES_PROP)
+            + sumCounts(snapshot, DELETED_FILES_PROP, REMOVED_DELETE_FILES_PROP);
+    return countMissingFiles(parentTotal, SnapshotParser.fromJson(parent.toString()), io);
+  }
+
+  /** A manifest list's header keeps the parent's id, which an expiration removes elsewhere. */
+  private static @Nullable String readParentId(String location, IcebergTable io) {
+    try (var reader =
+        new DataFileStream<>(io.newInputFile(location).newStream(), new GenericDatumReader<>())) {
+      return reader.getMetaString("parent-snapshot-id");
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static String getDirectory(String path) {
+    return path.substring(0, path.lastIndexOf('/') + 1);
+  }
+
+  private static long sumCounts(Snapshot snapshot, String... properties) {
+    Map<String, String> summary = Objects.requireNonNullElse(snapshot.summary(), Map.of());
+    return Arrays.stream(properties)
+        .mapToLong(property -> Long.parseLong(summary.getOrDefault(property, "0")))
+        .sum();
+  }
+
   private static @Nullable Snapshot findParent(TableMetadata metadata, long snapshotId) {
     Long parentId = metadata.snapshot(snapshotId).parentId();
     return parentId == null ? null : metadata.snapshot(parentId);
@@ -122,7 +185,7 @@ final class ManifestLists {
             .map(io::resolvePath)
             .collect(Collectors.toSet());
     return knownPaths.stream()
-        .map(path -> path.substring(0, path.lastIndexOf('/') + 1))
+        .map(ManifestLists::getDirectory)
         .distinct()
         .flatMap(directory -> io.listDirectory(directory).stream())
         .anyMatch(
@@ -142,16 +205,17 @@ final class ManifestLists {
     return Math.max(
         0,
         entryCount
-            - Long.parseLong(
-                snapshot.summary().getOrDefault(SnapshotSummary.DELETED_FILES_PROP, "0")));
+            - sumCounts(snapshot, DELETED_FILES_PROP));
   }
 
   /** Returns 0 if the summary or the manifest list omits its optional counts. */
   private static long countMissingFiles(Snapshot snapshot, FileIO io) {
-    Map<String, String> summary = Objects.requireNonNullElse(snapshot.summary(), Map.of());
-    long missingCount =
-        Long.parseLong(summary.getOrDefault(SnapshotSummary.TOTAL_DATA_FILES_PROP, "0"))
-            + Long.parseLong(summary.getOrDefault(SnapshotSummary.TOTAL_DELETE_FILES_PROP, "0"));
+    return countMissingFiles(
+        sumCounts(snapshot, TOTAL_DATA_FILES_PROP, TOTAL_DELETE_FILES_PROP), snapshot, io);
+  }
+
+  private static long countMissingFiles(long totalCount, Snapshot snapshot, FileIO io) {
+    long missingCount = totalCount;
     for (ManifestFile manifest : snapshot.allManifests(io)) {
       if (manifest.addedFilesCount() == null || manifest.existingFilesCount() == null) {
         return 0;

@@ -5,9 +5,12 @@ import java.util.function.LongUnaryOperator;
 
 /** Bytes that are charged to the creating thread's meter until {@link #close}. Not thread-safe. */
 public final class MemoryCharge implements AutoCloseable {
+  private static final long MAXIMUM_RETAINED_BYTE_COUNT = Runtime.getRuntime().maxMemory() / 16;
+
   private final WorkMeter meter = WorkMeter.getCurrent();
   private final LongUnaryOperator pageByteLimit;
   private long byteCount;
+  private long retainedByteCount;
 
   public MemoryCharge() {
     this(_ -> Long.MAX_VALUE);
@@ -23,6 +26,22 @@ public final class MemoryCharge implements AutoCloseable {
 
   long computePageByteLimit(long chunkByteCount) {
     return pageByteLimit.applyAsLong(chunkByteCount);
+  }
+
+  /**
+   * Returns whether a reader may keep a dictionary that exceeds its column's share. Otherwise it
+   * decodes the dictionary again for each part of a page.
+   */
+  boolean tryRetainDictionary(long dictionaryByteCount) {
+    if (retainedByteCount >= MAXIMUM_RETAINED_BYTE_COUNT) {
+      return false;
+    }
+    retainedByteCount += dictionaryByteCount;
+    return true;
+  }
+
+  void releaseDictionary(long dictionaryByteCount) {
+    retainedByteCount -= dictionaryByteCount;
   }
 
   /** Raises 53200 if the statement has no memory left. A negative count releases bytes. */

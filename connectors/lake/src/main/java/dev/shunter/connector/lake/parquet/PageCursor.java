@@ -56,11 +56,19 @@ final class PageCursor {
   private final MemoryCharge memory;
   private long windowByteCount;
   private long dictionaryByteCount;
+
+  /** {@code dictionaryByteCount} if the dictionary exceeds this column's share, and is kept. */
+  private long retainedByteCount;
+
   private long pageByteCount;
   private long derivedByteCount;
   private ByteBuffer remainingBytes = ByteBuffer.allocate(0);
   private @Nullable PageHeader dictionaryHeader;
+  private ByteRange dictionaryRange = new ByteRange(0, 0);
+
+  /** Null once a copy of them has been decoded. */
   private @Nullable ByteBuffer dictionaryBytes;
+
   private @Nullable Dictionary dictionary;
   private @Nullable Page page;
 
@@ -190,6 +198,7 @@ final class PageCursor {
       case DICTIONARY_PAGE -> {
         dictionaryHeader = header;
         dictionaryBytes = pageBytes.slice(headerReader.getBytesRead(), header.compressedPageSize());
+        dictionaryRange = new ByteRange(offset - header.compressedPageSize(), offset);
         if (!buffers.isInMemory()) {
           // A slice would retain the whole window.
           dictionaryByteCount = updateCharge(dictionaryByteCount, dictionaryBytes.remaining());
@@ -281,55 +290,93 @@ final class PageCursor {
     pageStart = pageEnd;
     pageEnd += valueCount;
     heldEnd = pageEnd;
-    if (targetIndex < pageEnd) {
-      isDictionaryEncoded =
-          encoding == Encoding.RLE_DICTIONARY || encoding == Encoding.PLAIN_DICTIONARY;
-      if (isDictionaryEncoded && dictionary == null && dictionaryHeader != null) {
-        dictionary = readDictionary(dictionaryHeader, requireNonNull(dictionaryBytes));
-        dictionaryBytes = null;
+    if (targetIndex >= pageEnd) {
+      return;
+    }
+    // The previous page can be large, so it must be collectable meanwhile.
+    page = null;
+    isDictionaryEncoded =
+        encoding == Encoding.RLE_DICTIONARY || encoding == Encoding.PLAIN_DICTIONARY;
+    if (isDictionaryEncoded && dictionary == null && dictionaryHeader != null) {
+      loadDictionary(dictionaryHeader);
+    } else if (!isDictionaryEncoded && dictionary != null) {
+      releaseDictionary();
+    }
+    long levelByteCount =
+        (long) valueCount
+            * Integer.BYTES
+            * (Math.min(1, schema.maxDefinitionLevel()) + Math.min(1, schema.maxRepetitionLevel()));
+    long byteLimit =
+        Math.max(MINIMUM_PART_BYTE_COUNT, memory.computePageByteLimit(chunk.totalUncompressedSize()));
+    int contentByteCount = isDictionaryEncoded ? 0 : header.uncompressedPageSize();
+    boolean isDecodedInParts =
+        contentByteCount > byteLimit && PlainBinaryValues.canDecode(header, schema, encoding);
+    pageByteCount =
+        updateCharge(
+            pageByteCount,
+            levelByteCount
+                + estimateDecodedByteCount(
+                    valueCount, isDecodedInParts ? byteLimit : contentByteCount));
+    WorkMeter.requireTemporaryBytes(header.uncompressedPageSize());
+    if (isDecodedInParts) {
+      var values = new PlainBinaryValues(DECOMPRESSORS, header, schema, valueCount);
+      page = new PageDecoder(chunk, schema, values).decodePage(pageBytes, null);
+      values.restoreValues(
+          (Page.ByteArrayPage) page, targetIndex - pageStart, byteLimit, ARRAY_OVERHEAD_BYTE_COUNT);
+    } else {
+      page = new PageDecoder(chunk, schema, DECOMPRESSORS).decodePage(pageBytes, dictionary);
+    }
+    if (encoding == Encoding.DELTA_BYTE_ARRAY && page instanceof Page.ByteArrayPage binaryPage) {
+      // The page stores a common prefix once, but each decoded value repeats it.
+      long contentLength =
+          Arrays.stream(binaryPage.values())
+              .filter(Objects::nonNull)
+              .mapToLong(value -> value.length)
+              .sum();
+      pageByteCount =
+          updateCharge(
+              pageByteCount, levelByteCount + estimateDecodedByteCount(valueCount, contentLength));
+    }
+    boolean isTrimmed = !isDictionaryEncoded && pageByteCount > byteLimit;
+    if (dictionary != null && retainedByteCount == 0 && dictionaryByteCount > byteLimit) {
+      if (memory.tryRetainDictionary(dictionaryByteCount)) {
+        retainedByteCount = dictionaryByteCount;
+      } else {
+        releaseDictionary();
+        isDictionaryEncoded = false;
+        isTrimmed = true;
       }
-      // The previous page can be large, so it must be collectable meanwhile.
-      page = null;
-      long levelByteCount =
-          (long) valueCount
-              * Integer.BYTES
-              * (Math.min(1, schema.maxDefinitionLevel())
-                  + Math.min(1, schema.maxRepetitionLevel()));
+    }
+    if (isTrimmed && page instanceof Page.ByteArrayPage binaryPage) {
+      long heldByteCount = trimPage(binaryPage.values(), valueCount, targetIndex, byteLimit);
       pageByteCount =
           updateCharge(
               pageByteCount,
-              levelByteCount
-                  + estimateDecodedByteCount(
-                      valueCount, isDictionaryEncoded ? 0 : header.uncompressedPageSize()));
-      WorkMeter.requireTemporaryBytes(header.uncompressedPageSize());
-      page = new PageDecoder(chunk, schema, DECOMPRESSORS).decodePage(pageBytes, dictionary);
-      if (encoding == Encoding.DELTA_BYTE_ARRAY && page instanceof Page.ByteArrayPage binaryPage) {
-        // The page stores a common prefix once, but each decoded value repeats it.
-        long contentLength =
-            Arrays.stream(binaryPage.values())
-                .filter(Objects::nonNull)
-                .mapToLong(value -> value.length)
-                .sum();
-        pageByteCount =
-            updateCharge(
-                pageByteCount,
-                levelByteCount + estimateDecodedByteCount(valueCount, contentLength));
-      }
-      long byteLimit =
-          Math.max(
-              MINIMUM_PART_BYTE_COUNT, memory.computePageByteLimit(chunk.totalUncompressedSize()));
-      if (!isDictionaryEncoded
-          && pageByteCount > byteLimit
-          && page instanceof Page.ByteArrayPage binaryPage) {
-        long heldByteCount = trimPage(binaryPage.values(), valueCount, targetIndex, byteLimit);
-        pageByteCount =
-            updateCharge(
-                pageByteCount,
-                levelByteCount + estimateDecodedByteCount(valueCount, 0) + heldByteCount);
-        remainingBytes = ByteBuffer.allocate(0);
-        windowByteCount = updateCharge(windowByteCount, 0);
-      }
+              levelByteCount + estimateDecodedByteCount(valueCount, 0) + heldByteCount);
     }
+    if (heldEnd < pageEnd || windowByteCount > byteLimit) {
+      remainingBytes = ByteBuffer.allocate(0);
+      windowByteCount = updateCharge(windowByteCount, 0);
+    }
+  }
+
+  private void loadDictionary(PageHeader header) throws IOException {
+    ByteBuffer bytes = dictionaryBytes;
+    if (bytes == null) {
+      dictionaryByteCount = updateCharge(dictionaryByteCount, dictionaryRange.length());
+      bytes = buffers.readPrefix(dictionaryRange, dictionaryRange.length());
+    } else if (!buffers.isInMemory()) {
+      dictionaryBytes = null;
+    }
+    dictionary = readDictionary(header, bytes.duplicate());
+  }
+
+  /** A later page that needs the dictionary loads it again. */
+  private void releaseDictionary() {
+    dictionary = null;
+    dictionaryByteCount = updateCharge(dictionaryByteCount, 0);
+    memory.releaseDictionary(retainedByteCount);
+    retainedByteCount = 0;
   }
 
   /** Keeps {@code byteLimit} bytes of values from {@code targetIndex}, and returns their size. */

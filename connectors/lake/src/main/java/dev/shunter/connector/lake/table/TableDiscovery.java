@@ -2,7 +2,10 @@ package dev.shunter.connector.lake.table;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import com.google.common.collect.Sets;
+import dev.shunter.core.text.Texts;
 import dev.shunter.connector.lake.store.ObjectStore;
 import dev.shunter.connector.lake.store.ReadScope;
 import dev.shunter.connector.lake.store.StoredObject;
@@ -87,7 +90,26 @@ public final class TableDiscovery {
         addUnserved(name, "its declared path holds no Parquet file");
       }
     }
-    return new Discovery(tables, List.copyOf(unservedRelations));
+    List<Table> exposedTables = exposeTables();
+    return new Discovery(exposedTables, List.copyOf(unservedRelations));
+  }
+
+  /** Truncates the names of the tables and their columns, as SQL does with identifiers. */
+  private List<Table> exposeTables() {
+    Multiset<String> names = HashMultiset.create();
+    prefixesByName.keySet().forEach(name -> names.add(Texts.truncateName(name)));
+    List<Table> exposedTables = new ArrayList<>();
+    for (Table table : tables) {
+      String name = Texts.truncateName(table.name());
+      if (!name.equals(table.name()) && names.count(name) > 1) {
+        addUnserved(
+            table.name(),
+            "another table has the same first 63 bytes; declare its path under tables with a shorter name");
+      } else if (!filter.isExcluded(backendName, name)) {
+        exposedTables.add(SqlNames.truncateNames(table));
+      }
+    }
+    return exposedTables;
   }
 
   /** Orders the prefixes for their claims to names: declared ones first, then the least nested. */
@@ -130,8 +152,12 @@ public final class TableDiscovery {
 
   private void addStoredRelation(String prefix) {
     String root = findFormatRoot(prefix);
+    String tableName = layout.getTableName(prefix).isEmpty() ? backendName : layout.getTableName(prefix);
+    if (root == null && includesOnlyFiles(tableName, prefix)) {
+      String _ = runAdder(tableName, _ -> addSeparateTables(prefix, selectFiles(prefix)));
+    }
     addRelation(
-        layout.getTableName(prefix).isEmpty() ? backendName : layout.getTableName(prefix),
+        tableName,
         prefix,
         name -> {
           if (root == null) {
@@ -149,6 +175,38 @@ public final class TableDiscovery {
             prefixesByName.remove(name, prefix);
           }
         });
+  }
+
+  /** Tests whether {@code include} omits a directory, and has the name of one of its files. */
+  private boolean includesOnlyFiles(String name, String prefix) {
+    return !filter.isIncluded(backendName, name)
+        && !filter.isExcluded(backendName, name)
+        && listCoveredObjects(prefix).stream()
+            .anyMatch(
+                object ->
+                    object.path().equals(prefix + object.getFileName())
+                        && !object.isDirectory()
+                        && filter.isIncluded(backendName, layout.getTableName(object.path())));
+  }
+
+  private List<StoredObject> listCoveredObjects(String prefix) {
+    return objects.tailMap(prefix).values().stream()
+        .takeWhile(object -> DataPaths.isCovered(object.path(), prefix))
+        .toList();
+  }
+
+  private Map<DataFile, Summary> selectFiles(String prefix) {
+    return tableFiles.selectFiles(
+        prefix,
+        DataPaths.removePendingReplacements(listCoveredObjects(prefix)),
+        ReadScope.createWithoutDeadline());
+  }
+
+  private void addSeparateTables(String prefix, Map<DataFile, Summary> files) {
+    if (tableFiles.hasFilePerTable(prefix, files)) {
+      files.keySet().forEach(file -> addStoredRelation(file.object().path()));
+    }
+    tableFiles.rejectSeparateTables(prefix, files);
   }
 
   /**
@@ -225,10 +283,7 @@ public final class TableDiscovery {
   }
 
   private void addParquetTable(String name, String prefix) {
-    List<StoredObject> listed =
-        objects.tailMap(prefix).values().stream()
-            .takeWhile(object -> DataPaths.isCovered(object.path(), prefix))
-            .toList();
+    List<StoredObject> listed = listCoveredObjects(prefix);
     List<StoredObject> covered = DataPaths.removePendingReplacements(listed);
     Set<StoredObject> unusedObjects =
         covered.stream()
@@ -242,7 +297,7 @@ public final class TableDiscovery {
                 && unusedObjects.stream().allMatch(DataPaths::hasTextName)
                 && !layout.isDeclared(prefix)
             ? Map.of()
-            : tableFiles.selectFiles(prefix, covered, ReadScope.createWithoutDeadline());
+            : selectFiles(prefix);
     if (files.isEmpty()) {
       prefixesByName.remove(name, prefix);
       if (!layout.isDeclared(prefix)) {
@@ -264,10 +319,7 @@ public final class TableDiscovery {
           prefix + object.getFileName().replaceFirst(".*\\.", "*."),
           "it is not Parquet, so it is no part of table " + name);
     }
-    if (tableFiles.hasFilePerTable(prefix, files)) {
-      files.keySet().forEach(file -> addStoredRelation(file.object().path()));
-    }
-    tableFiles.rejectSeparateTables(prefix, files);
+    addSeparateTables(prefix, files);
     for (StoredObject object : Sets.difference(new LinkedHashSet<>(listed), Set.copyOf(covered))) {
       addUnserved(
           object.path(),

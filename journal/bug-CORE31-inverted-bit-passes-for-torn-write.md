@@ -11,7 +11,7 @@ That run's file was not kept. Inverting every bit of a segment, at several align
 **Fix.** `BatchSegment` reads a frame whose checksum holds up to the next frame, whatever its length says. The leading zeros of a length that
 fits are no evidence. A last frame whose payload decodes is complete. Copies are not taken as successors. The format is unchanged.
 
-**Other files.** 540 random bits were inverted in all files of a killed single node, one per start. The node refused 269 times, and otherwise had every record and definition.
+**Other files.** 520 random bits were inverted in all files of a killed single node, one per start. The node refused 269 times, and otherwise had every record and definition.
 
 **Limit and cost.** Zeros over a whole sector of the last write equal a crash. Damage that only copies follow stops a single node even if it was trained.
 

@@ -191,7 +191,7 @@ public final class RaftLog<M> implements Closeable {
   }
 
   List<Set<String>> getVoterGroups() throws IOException {
- RaftConfiguration configuration = server.getDivision(GROUP_ID).getRaftConf();
+    RaftConfiguration configuration = server.getDivision(GROUP_ID).getRaftConf();
     return Stream.of(configuration.getCurrentPeers(), configuration.getPreviousPeers())
         .filter(group -> !group.isEmpty())
         .map(
@@ -288,14 +288,14 @@ public final class RaftLog<M> implements Closeable {
   public void transferLeadership(String successor) {
     try {
       throwIfFailed(
-        server.transferLeadership(
-            new TransferLeadershipRequest(
-                clientId,
-                server.getId(),
-                GROUP_ID,
-                CallId.getAndIncrement(),
-                RaftPeerId.valueOf(successor),
-                TRANSFER_TIMEOUT.toMillis())));
+          server.transferLeadership(
+              new TransferLeadershipRequest(
+                  clientId,
+                  server.getId(),
+                  GROUP_ID,
+                  CallId.getAndIncrement(),
+                  RaftPeerId.valueOf(successor),
+                  TRANSFER_TIMEOUT.toMillis())));
     } catch (IOException e) {
       LOGGER.info("Leadership was not transferred to {}: {}", successor, e.toString());
     }

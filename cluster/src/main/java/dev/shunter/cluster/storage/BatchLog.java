@@ -112,7 +112,8 @@ public final class BatchLog implements Closeable {
       if (!segment.batches().subtract(requested).equals(segment.batches())) {
         try {
           byte[] bytes = Files.readAllBytes(segment.file());
-List<RecordBatch> batches = BatchSegment.parseSegment(segment.file(), bytes, BatchSet.EMPTY).batches();
+          List<RecordBatch> batches =
+              BatchSegment.parseSegment(segment.file(), bytes, BatchSet.EMPTY).batches();
           if (!BatchSet.collectRecords(batches).equals(segment.batches())) {
             throw new IOException(segment.file() + " was damaged after it was opened");
           }
@@ -143,7 +144,7 @@ List<RecordBatch> batches = BatchSegment.parseSegment(segment.file(), bytes, Bat
 
   private ByteBuffer[] createFrames(List<RecordBatch> batches) {
     return batches.stream()
-.map(batch -> BatchSegment.createFrame(batch, position))
+        .map(batch -> BatchSegment.createFrame(batch, position))
         .toArray(ByteBuffer[]::new);
   }
 

@@ -32,7 +32,9 @@ record BatchSegment(List<RecordBatch> batches, List<Gap> gaps) {
       BatchId id, int statementCount, List<byte[]> records, long groupOffset) {}
 
   static ByteBuffer createFrame(RecordBatch batch, long groupOffset) {
-    return Frames.createFrame(CODEC.encode(new StoredBatch(batch.id(), batch.statementCount(), batch.records(), groupOffset)));
+    return Frames.createFrame(
+        CODEC.encode(
+            new StoredBatch(batch.id(), batch.statementCount(), batch.records(), groupOffset)));
   }
 
   /**
@@ -55,7 +57,8 @@ record BatchSegment(List<RecordBatch> batches, List<Gap> gaps) {
           gapEnds.put(start, end);
           continue;
         }
-        LOGGER.warn("Reading the intact batch after a wrong length at offset {} of {}", start, file);
+        LOGGER.warn(
+            "Reading the intact batch after a wrong length at offset {} of {}", start, file);
       }
       batchesByOffset.put(start, CODEC.decode(payload));
     }

@@ -34,7 +34,7 @@ class RemovalTest {
     View view = leader.replica.getStatus().view();
 
     lagging.isRaftStalled = true;
-leader.replica.changeMembers(createRemoval(view, removed));
+    leader.replica.changeMembers(createRemoval(view, removed));
     loseLeaderDiskDuringChange(simulation, leader, lagging);
   }
 

@@ -97,7 +97,9 @@ final class SimulatedRaft {
     // KC44
     if (!voters.contains(node.name)) {
       throw new InvariantViolation(
-          InvariantViolation.Invariant.LIVENESS, "%s removes itself, which can hang Ratis", node.name);
+          InvariantViolation.Invariant.LIVENESS,
+          "%s removes itself, which can hang Ratis",
+          node.name);
     }
     stagedVoters = isLeader() ? voters : Set.of();
   }

@@ -159,7 +159,8 @@ class BatchLogTest {
   /** CORE31: the length suggests an unwritten end, and the checksum cannot confirm the payload. */
   @Test
   void reportsAnOverwrittenHeaderOfTheLastBatch() throws IOException {
-    byte[] content = Arrays.copyOf(BatchSegment.createFrame(createNonzeroBatch(0, 100), 0).array(), 2048);
+    byte[] content =
+        Arrays.copyOf(BatchSegment.createFrame(createNonzeroBatch(0, 100), 0).array(), 2048);
     Arrays.fill(content, 0, 8, (byte) 1);
 
     assertThat(BatchSegment.parseSegment(directory, content, BatchSet.EMPTY).gaps()).hasSize(1);

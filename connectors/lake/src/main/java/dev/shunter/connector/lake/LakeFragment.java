@@ -2,8 +2,8 @@ package dev.shunter.connector.lake;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.shunter.connector.lake.table.SqlNames;
 import dev.shunter.connector.lake.table.DataFile;
+import dev.shunter.connector.lake.table.SqlNames;
 import dev.shunter.connector.lake.table.TableHandle;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.catalog.TableColumn;

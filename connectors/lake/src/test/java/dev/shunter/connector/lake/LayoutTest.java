@@ -1,6 +1,5 @@
 package dev.shunter.connector.lake;
 
-import dev.shunter.core.catalog.TableColumn;
 import static dev.shunter.connector.lake.LakeFixture.compareColumn;
 import static dev.shunter.connector.lake.LakeFixture.createScan;
 import static dev.shunter.connector.lake.LakeFixture.findReasons;
@@ -16,6 +15,7 @@ import dev.shunter.connector.lake.LakeConfiguration.TableDeclaration;
 import dev.shunter.connector.lake.snapshot.ListingKey;
 import dev.shunter.connector.lake.store.DirectoryStore;
 import dev.shunter.core.catalog.Table;
+import dev.shunter.core.catalog.TableColumn;
 import dev.shunter.core.connector.Connector;
 import dev.shunter.core.connector.FactRecordingConnector;
 import dev.shunter.core.connector.RelationFilter;
@@ -362,7 +362,8 @@ final class LayoutTest {
     assertThat(findReasons(connector)).containsOnlyKeys(shared + "_x", shared + "_y");
     for (String excludedName : List.of(unique + "_x", "a".repeat(63))) {
       RelationFilter filter =
-          RelationFilter.createDifference(RelationFilter.ALL, (_, name) -> name.equals(excludedName));
+          RelationFilter.createDifference(
+              RelationFilter.ALL, (_, name) -> name.equals(excludedName));
       assertThat(connector.discoverRelations(filter).tables()).isEmpty();
     }
   }
@@ -381,7 +382,8 @@ final class LayoutTest {
     assertThat(
             readRows(
                 connector,
-                new Filter(scan, compareColumn(scan, names.getLast(), ComparisonOperator.EQUAL, 7L))))
+                new Filter(
+                    scan, compareColumn(scan, names.getLast(), ComparisonOperator.EQUAL, 7L))))
         .containsExactly("1|2|7");
 
     writeQuery(file, "SELECT 3 AS " + prefix + "c, 2 AS " + prefix + "b");

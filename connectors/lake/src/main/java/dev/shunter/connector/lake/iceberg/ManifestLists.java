@@ -8,11 +8,15 @@ import static org.apache.iceberg.SnapshotSummary.REMOVED_DELETE_FILES_PROP;
 import static org.apache.iceberg.SnapshotSummary.TOTAL_DATA_FILES_PROP;
 import static org.apache.iceberg.SnapshotSummary.TOTAL_DELETE_FILES_PROP;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.shunter.connector.lake.store.StoredObject;
 import dev.shunter.connector.lake.table.UnservedTableException;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -20,19 +24,15 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.avro.file.DataFileConstants;
 import org.apache.avro.file.DataFileReader;
+import org.apache.avro.file.DataFileStream;
 import org.apache.avro.file.SeekableByteArrayInput;
 import org.apache.avro.generic.GenericDatumReader;
 import org.apache.iceberg.ManifestFile;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.SnapshotParser;
-import org.apache.iceberg.util.JsonUtil;
-import com.fasterxml.jackson.databind.node.ObjectNode;
-import org.apache.avro.file.DataFileStream;
-import java.io.UncheckedIOException;
-import java.util.List;
-import dev.shunter.connector.lake.store.StoredObject;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.io.FileIO;
+import org.apache.iceberg.util.JsonUtil;
 import org.jspecify.annotations.Nullable;
 
 /** Detects a truncated manifest list, which Avro's reader takes for a shorter one. */
@@ -125,7 +125,8 @@ final class ManifestLists {
    * Returns null unless the manifest list of the parent of {@code snapshot} has outlived all
    * metadata that names it. The parent's totals follow from the changes in its child's summary.
    */
-  private static @Nullable Long countMissingFilesOfExpiredParent(Snapshot snapshot, IcebergTable io) {
+  private static @Nullable Long countMissingFilesOfExpiredParent(
+      Snapshot snapshot, IcebergTable io) {
     String location = snapshot.manifestListLocation();
     String path = io.resolvePath(location);
     String parentPrefix = "snap-" + readParentId(location, io) + "-";
@@ -202,10 +203,7 @@ final class ManifestLists {
             .filter(manifest -> Objects.equals(manifest.snapshotId(), snapshot.snapshotId()))
             .mapToLong(manifest -> Objects.requireNonNullElse(manifest.deletedFilesCount(), 0))
             .sum();
-    return Math.max(
-        0,
-        entryCount
-            - sumCounts(snapshot, DELETED_FILES_PROP));
+    return Math.max(0, entryCount - sumCounts(snapshot, DELETED_FILES_PROP));
   }
 
   /** Returns 0 if the summary or the manifest list omits its optional counts. */

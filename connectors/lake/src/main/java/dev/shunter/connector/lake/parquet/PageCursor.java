@@ -307,7 +307,8 @@ final class PageCursor {
             * Integer.BYTES
             * (Math.min(1, schema.maxDefinitionLevel()) + Math.min(1, schema.maxRepetitionLevel()));
     long byteLimit =
-        Math.max(MINIMUM_PART_BYTE_COUNT, memory.computePageByteLimit(chunk.totalUncompressedSize()));
+        Math.max(
+            MINIMUM_PART_BYTE_COUNT, memory.computePageByteLimit(chunk.totalUncompressedSize()));
     int contentByteCount = isDictionaryEncoded ? 0 : header.uncompressedPageSize();
     boolean isDecodedInParts =
         contentByteCount > byteLimit && PlainBinaryValues.canDecode(header, schema, encoding);

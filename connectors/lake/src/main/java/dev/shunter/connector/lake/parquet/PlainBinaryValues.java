@@ -53,7 +53,8 @@ final class PlainBinaryValues extends DecompressorFactory {
     return new Decompressor() {
       @Override
       public byte[] decompress(ByteBuffer input, int outputLength) throws IOException {
-        return removeValues(decompressors.getDecompressor(codec).decompress(input, outputLength), outputLength);
+        return removeValues(
+            decompressors.getDecompressor(codec).decompress(input, outputLength), outputLength);
       }
 
       @Override

@@ -11,7 +11,9 @@ import dev.shunter.core.text.Texts;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Truncates the names of a table and its columns to the 63 bytes that SQL keeps of an identifier. */
+/**
+ * Truncates the names of a table and its columns to the 63 bytes that SQL keeps of an identifier.
+ */
 public final class SqlNames {
   /** The handle of a table that clients see under other names. */
   private record RenamedHandle(Table storedTable) {}
@@ -24,8 +26,8 @@ public final class SqlNames {
   }
 
   /**
-   * Returns {@code table} with the names that clients see. Column names that would be equal end in a hash
-   * of the whole name, so that none passes to another column when one is added or dropped.
+   * Returns {@code table} with the names that clients see. Column names that would be equal end in
+   * a hash of the whole name, so that none passes to another column when one is added or dropped.
    */
   static Table truncateNames(Table table) {
     Multiset<String> usedNames = HashMultiset.create();

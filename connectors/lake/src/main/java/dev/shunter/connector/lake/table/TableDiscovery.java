@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.Sets;
-import dev.shunter.core.text.Texts;
 import dev.shunter.connector.lake.store.ObjectStore;
 import dev.shunter.connector.lake.store.ReadScope;
 import dev.shunter.connector.lake.store.StoredObject;
@@ -18,6 +17,7 @@ import dev.shunter.core.connector.Discovery;
 import dev.shunter.core.connector.RelationFilter;
 import dev.shunter.core.connector.SnapshotChangedException;
 import dev.shunter.core.error.SqlException;
+import dev.shunter.core.text.Texts;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -152,7 +152,8 @@ public final class TableDiscovery {
 
   private void addStoredRelation(String prefix) {
     String root = findFormatRoot(prefix);
-    String tableName = layout.getTableName(prefix).isEmpty() ? backendName : layout.getTableName(prefix);
+    String tableName =
+        layout.getTableName(prefix).isEmpty() ? backendName : layout.getTableName(prefix);
     if (root == null && includesOnlyFiles(tableName, prefix)) {
       String _ = runAdder(tableName, _ -> addSeparateTables(prefix, selectFiles(prefix)));
     }

@@ -12,5 +12,8 @@
 | Trained observations are deleted beyond 48 MB, or below 1 GB of free space | They are in a model on a majority. Only a forced recovery from a stale member needs them, and keeping them would let an absent member fill every disk |
 | The restart rule holds only once no member runs 0.1.0 | That release cannot be changed |
 
+Raising the version from the clock at every restart of a majority was considered, and not built. It needs a correct clock, and would hide the restore:
+the views and observations since the backup would still be missing, under a higher version than the one that confirmed them.
+
 **Test.** `BackupTest` runs the procedure with two and three members. It documents behavior that needed no change, and so never failed.
 Its `keepsTheVersionIfEveryMemberStartsFromABackup` is expected to fail.

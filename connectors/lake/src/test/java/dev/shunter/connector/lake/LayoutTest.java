@@ -377,6 +377,13 @@ final class LayoutTest {
     writeQuery(file, "SELECT 1 AS " + prefix + "a, 2 AS " + prefix + "b");
     Scan scan = createScan(connector, "t");
     List<String> names = scan.table().columns().stream().map(TableColumn::name).toList();
+    assertThat(scan.table().handle())
+        .isInstanceOfSatisfying(
+            Table.Stored.class,
+            handle -> {
+              assertThat(handle.isStored()).isTrue();
+              assertThat(handle.canDecodingFail(scan.columns().getFirst().type())).isTrue();
+            });
     assertThat(names).doesNotHaveDuplicates().endsWith("p".repeat(63));
     assertThat(names.subList(0, 2)).allMatch(name -> name.matches("ü{29}_[0-9a-f]{4}"));
     assertThat(

@@ -1,6 +1,7 @@
 package dev.shunter.connector.lake.table;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
@@ -8,6 +9,7 @@ import com.google.common.hash.Hashing;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.catalog.TableColumn;
 import dev.shunter.core.text.Texts;
+import dev.shunter.core.type.Type;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -16,7 +18,21 @@ import java.util.List;
  */
 public final class SqlNames {
   /** The handle of a table that clients see under other names. */
-  private record RenamedHandle(Table storedTable) {}
+  private record RenamedHandle(Table storedTable) implements Table.Stored {
+    private TableHandle getHandle() {
+      return (TableHandle) requireNonNull(storedTable.handle());
+    }
+
+    @Override
+    public boolean isStored() {
+      return getHandle().isStored();
+    }
+
+    @Override
+    public boolean canDecodingFail(Type type) {
+      return getHandle().canDecodingFail(type);
+    }
+  }
 
   private SqlNames() {}
 

@@ -39,4 +39,10 @@ public record TableHandle(
   public boolean isStored() {
     return true;
   }
+
+  /** One file can hold any column with another type. */
+  @Override
+  public boolean canDecodingFail(Type type) {
+    return true;
+  }
 }

@@ -16,6 +16,6 @@ Such a view's error is the same for all of the reader's conditions. PostgreSQL's
 push leakproof comparisons beside the view's own conditions, whose errors then depend on them.
 
 **Cost.** In the second run, one statement per visible row of a table with a primary key. Readers without table grants read a view of the second kind whole,
-which includes every filtered view of MongoDB, Neo4j or Parquet, and one bad value in its conditions fails all their queries. Not measured.
+which includes every filtered view of MongoDB, Neo4j or Parquet, and one bad value in its conditions fails all their queries. [USER80](bug-USER80-fallible-views-are-read-whole.md) has the times.
 
 **Test.** `HiddenValuesTest`, above all `revealsNoHiddenRowThroughAnErrorThatNoSecondRunAvoids`, and `HiddenRowsTest.revealsNoHiddenRowThroughAnErrorBelowTheBarrier`.

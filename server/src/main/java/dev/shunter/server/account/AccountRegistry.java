@@ -18,6 +18,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -223,14 +224,16 @@ public final class AccountRegistry implements AutoCloseable {
     }
   }
 
-  /** Asks the peers for their histories if one of them has connected since the last call. */
+  /** Asks the peers for their histories if one of them has not answered since it connected. */
   private void mergePeerHistories() {
     synchronized (peerCall) {
       Set<String> peers = Set.copyOf(cluster.listReachablePeers());
+      List<String> warnings = new ArrayList<>();
       if (!queriedPeers.containsAll(peers)) {
-        peerCall.gatherRows("", LOGGER::debug).forEach(this::mergeHistory);
+        peerCall.gatherRows("", warnings::add).forEach(this::mergeHistory);
       }
-      queriedPeers = peers;
+      warnings.forEach(LOGGER::debug);
+      queriedPeers = warnings.isEmpty() ? peers : Set.of();
     }
   }
 

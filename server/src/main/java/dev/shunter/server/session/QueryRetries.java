@@ -41,7 +41,9 @@ final class QueryRetries implements RequestSource {
       EnumSet.of(
           SqlState.FEATURE_NOT_SUPPORTED,
           SqlState.FDW_INVALID_DATA_TYPE,
-          SqlState.CHARACTER_NOT_IN_REPERTOIRE);
+          SqlState.CHARACTER_NOT_IN_REPERTOIRE,
+          SqlState.DATETIME_FIELD_OVERFLOW,
+          SqlState.STATEMENT_TOO_COMPLEX);
 
   private final ClientSession session;
   private final QueryHandle handle;

@@ -23,6 +23,7 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -50,6 +51,7 @@ public final class ViewOwnerGroups implements AutoCloseable {
   private final Set<String> ownerNames = new HashSet<>();
   private final Set<String> loadedNames = new HashSet<>();
   private final Supplier<Set<String>> reachablePeers;
+  private final AtomicBoolean hasMissingAnswer = new AtomicBoolean();
   private Set<String> queriedPeers = Set.of();
   private Map<String, Membership> storedMemberships = Map.of();
 
@@ -72,7 +74,7 @@ public final class ViewOwnerGroups implements AutoCloseable {
             name -> Stream.ofNullable(ldapUsers.findLastKnownMembership(name)).toList());
     ldapUsers.setPeerSearch(
         name ->
-            call.gatherRows(name, LOGGER::warn).stream()
+            call.gatherRows(name, this::recordMissingAnswer).stream()
                 .reduce(Membership::mergeWith)
                 .orElse(null));
     this.createdViews = createdViews;
@@ -89,9 +91,14 @@ public final class ViewOwnerGroups implements AutoCloseable {
     task.start(Duration.ofSeconds(1), this::updateGroups);
   }
 
+  private void recordMissingAnswer(String warning) {
+    LOGGER.warn(warning);
+    hasMissingAnswer.set(true);
+  }
+
   private void updateGroups() {
     Set<String> peers = reachablePeers.get();
-    if (!queriedPeers.containsAll(peers)) {
+    if (hasMissingAnswer.getAndSet(false) || !queriedPeers.containsAll(peers)) {
       ldapUsers.updateStoredMemberships();
     }
     queriedPeers = peers;

@@ -2,7 +2,12 @@ package dev.shunter.sql.algebra;
 
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.connector.InferredSchema;
+import dev.shunter.core.expression.Expression;
+import dev.shunter.core.expression.Expression.Call;
+import dev.shunter.core.expression.Expression.Cast;
+import dev.shunter.core.expression.Expression.Literal;
 import dev.shunter.core.expression.ExpressionProperties;
+import dev.shunter.core.expression.Expressions;
 import dev.shunter.core.function.FailureMode;
 import dev.shunter.core.plan.AggregateCall;
 import dev.shunter.core.plan.JoinKind;
@@ -12,6 +17,7 @@ import dev.shunter.core.plan.PlanNode.Apply;
 import dev.shunter.core.plan.PlanNode.Expand;
 import dev.shunter.core.plan.PlanNode.Filter;
 import dev.shunter.core.plan.PlanNode.Join;
+import dev.shunter.core.plan.PlanNode.Project;
 import dev.shunter.core.plan.PlanNode.Reference;
 import dev.shunter.core.plan.PlanNode.Scan;
 import dev.shunter.core.plan.PlanNode.Window;
@@ -19,6 +25,7 @@ import dev.shunter.core.plan.Plans;
 import dev.shunter.core.type.Type;
 import dev.shunter.core.type.TypeKind;
 import dev.shunter.core.type.Types;
+import java.math.BigDecimal;
 import java.util.Set;
 
 /** Tests whether a view can fail on a row that it hides. */
@@ -35,6 +42,8 @@ public final class HiddenRowErrors {
           "rank",
           "dense_rank");
 
+  private static final int MAXIMUM_DECLARED_PRECISION = 1000;
+
   private HiddenRowErrors() {}
 
   /** Tests whether a scan of {@code view} can fail on a row that a condition above it rejects. */
@@ -47,7 +56,11 @@ public final class HiddenRowErrors {
       return false;
     }
     boolean seesHiddenRows =
-        isBelowCondition || node instanceof Filter || node instanceof Join || node instanceof Apply;
+        isBelowCondition
+            || node instanceof Filter
+            || node instanceof Join
+            || node instanceof Apply
+            || node instanceof Expand;
     return switch (node) {
       case Scan scan -> isBelowCondition && !isInfallible(scan);
       // Conditions that all references have can move into the common table's scans.
@@ -62,7 +75,16 @@ public final class HiddenRowErrors {
     return scan.table().handle() instanceof Table.Stored handle
         && handle.isStored()
         && !(handle instanceof InferredSchema.Handle)
+        && !readsGeneratedColumn(scan)
         && scan.columns().stream().noneMatch(column -> handle.canDecodingFail(column.type()));
+  }
+
+  /** The expression of a virtual column can raise any error, so no second run follows it. */
+  public static boolean readsGeneratedColumn(Scan scan) {
+    return scan.table().handle() instanceof Table.InheritanceMember handle
+        && scan.columnIndexes().stream()
+            .map(index -> scan.table().columns().get(index).name())
+            .anyMatch(handle.generatedColumnNames()::contains);
   }
 
   /** Tests whether an operator of {@code view} can fail on a row that a condition rejects. */
@@ -74,6 +96,7 @@ public final class HiddenRowErrors {
     boolean seesHiddenRows =
         isBelowCondition
             || node instanceof Filter
+            || node instanceof Expand
             || (node instanceof Join join && rejectsRows(join.kind()))
             || (node instanceof Apply apply && rejectsRows(apply.kind()));
     boolean canOperatorFail =
@@ -83,10 +106,16 @@ public final class HiddenRowErrors {
                   && join.kind() == JoinKind.SINGLE
                   && !PlanProperties.matchesAtMostOnce(join.right(), join.condition());
           case Apply apply -> isBelowCondition && apply.kind() == JoinKind.SINGLE;
-          // The planner can aggregate an input of a join.
           case Aggregate aggregate ->
-              (isBelowCondition || containsJoin(aggregate))
-                  && aggregate.calls().stream().anyMatch(HiddenRowErrors::canAggregateFail);
+              aggregate.calls().stream()
+                  // The planner can aggregate an input of a join, except into a list.
+                  .filter(
+                      call ->
+                          isBelowCondition
+                              || (containsJoin(aggregate)
+                                  && !call.function().getName().endsWith("_agg")))
+                  .anyMatch(
+                      call -> canAggregateFail(call) && !isBoundedSum(call, aggregate.input()));
           case Window window ->
               isBelowCondition
                   && !window.calls().stream()
@@ -96,10 +125,42 @@ public final class HiddenRowErrors {
         };
     return canOperatorFail
         || (seesHiddenRows
-            && PlanExpressions.getOwn(node).stream()
-                .anyMatch(each -> ExpressionProperties.getFailureMode(each) != FailureMode.NEVER))
+            && PlanExpressions.getOwn(node).stream().anyMatch(HiddenRowErrors::canExpressionFail))
         || Plans.getChildren(node).stream()
             .anyMatch(child -> canEvaluationFail(child, seesHiddenRows));
+  }
+
+  private static boolean canExpressionFail(Expression expression) {
+    if (ExpressionProperties.getFailureMode(expression) == FailureMode.NEVER
+        || isBoundedNumeric(expression)) {
+      return false;
+    }
+    return expression instanceof Call
+        || expression instanceof Cast
+        || Expressions.getChildren(expression).stream()
+            .anyMatch(HiddenRowErrors::canExpressionFail);
+  }
+
+  /** Tests for sums and products of numbers with a precision, which stay in numeric's range. */
+  private static boolean isBoundedNumeric(Expression expression) {
+    Type type = expression.type();
+    return switch (expression) {
+      case Literal(BigDecimal value, _) ->
+          value.precision() + Math.abs(value.scale()) <= MAXIMUM_DECLARED_PRECISION;
+      case Cast cast -> type.equals(Type.NUMERIC) && isBoundedNumeric(cast.operand());
+      case Call call ->
+          type.equals(Type.NUMERIC)
+              && Set.of("+", "-", "*").contains(call.function().getName())
+              && call.arguments().stream().allMatch(HiddenRowErrors::isBoundedNumeric);
+      default -> Expressions.getChildren(expression).isEmpty() && hasBoundedPrecision(type);
+    };
+  }
+
+  private static boolean isBoundedSum(AggregateCall call, PlanNode input) {
+    return isSum(call)
+        && input instanceof Project project
+        && Nodes.getDefinitions(project).get(call.arguments().getFirst()) instanceof Expression term
+        && isBoundedNumeric(term);
   }
 
   private static boolean rejectsRows(JoinKind kind) {
@@ -112,12 +173,17 @@ public final class HiddenRowErrors {
   }
 
   static boolean canAggregateFail(AggregateCall call) {
-    String name = call.function().getName();
-    if (!name.equals("sum") && !name.equals("avg")) {
-      return !INFALLIBLE_FUNCTIONS.contains(name);
-    }
-    Type type = call.arguments().getFirst().type();
-    return !Types.isInteger(type)
-        && !(type.kind() == TypeKind.NUMERIC && type.precision() != Type.UNCONSTRAINED);
+    return isSum(call)
+        ? !hasBoundedPrecision(call.arguments().getFirst().type())
+        : !INFALLIBLE_FUNCTIONS.contains(call.function().getName());
+  }
+
+  private static boolean isSum(AggregateCall call) {
+    return Set.of("sum", "avg").contains(call.function().getName());
+  }
+
+  private static boolean hasBoundedPrecision(Type type) {
+    return Types.isInteger(type)
+        || (type.kind() == TypeKind.NUMERIC && type.precision() != Type.UNCONSTRAINED);
   }
 }

@@ -143,7 +143,8 @@ final class LateColumnReads {
    */
   private PlanNode narrowScans(PlanNode node, boolean isPadded, boolean countsRows) {
     return switch (node) {
-      case Scan scan when PlanProperties.isRepeatable(scan) ->
+      case Scan scan
+          when PlanProperties.isRepeatable(scan) && !HiddenRowErrors.readsGeneratedColumn(scan) ->
           narrowScan(scan, isPadded, countsRows);
       case Filter _, Sort _, Limit _, Window _ -> {
         boolean isCounting =

@@ -51,12 +51,14 @@ public final class PlanNormalizer {
     plan = liftExpressions(new ColumnPruner(false).pruneColumns(plan), factory);
     checkDepth(plan, 1);
     if (ViewBarriers.containsBarrier(plan)) {
-      if (PlanProperties.hasSideEffects(plan)) {
+      // A second run has no side effects, although its deferred constants count as volatile.
+      boolean isSecondRun = factory.getLaziness() == Laziness.HIDDEN_ROWS;
+      if (!isSecondRun && PlanProperties.hasSideEffects(plan)) {
         // Such a query gets no second run, so its filters must not decide which rows are decoded.
         plan = ViewBarriers.closeBarriers(plan);
       } else {
         plan = LateColumnReads.closeFallibleViews(plan, factory);
-        if (factory.getLaziness() == Laziness.HIDDEN_ROWS) {
+        if (isSecondRun) {
           plan = LateColumnReads.deferReads(plan, factory);
         }
       }

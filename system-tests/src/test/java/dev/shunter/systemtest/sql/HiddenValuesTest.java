@@ -58,6 +58,10 @@ class HiddenValuesTest {
       INSERT INTO billing.shown VALUES ('eu', 1), ('us', 2), (NULL, 1), ('us', NULL);
       CREATE TYPE sales.priority AS ENUM ('low', 'high');
       CREATE TABLE sales.tasks (priority sales.priority, validity daterange);
+      CREATE TABLE sales.details (id integer PRIMARY KEY, team integer, salary integer, document jsonb, due timestamp,
+        rate integer GENERATED ALWAYS AS (salary / (id - 9)) VIRTUAL);
+      INSERT INTO sales.details VALUES (1, 1, 10, '[]', '2020-01-01'),
+        (9, 3, 90, (repeat('[', 600) || repeat(']', 600))::jsonb, '294276-12-31 23:00');
       CREATE COLLATION sales.ignoring_case (provider = icu, locale = 'und-u-ks-level2', deterministic = false);
       CREATE TABLE sales.people (id integer PRIMARY KEY, name text COLLATE sales.ignoring_case,
         nickname text COLLATE sales.ignoring_case);
@@ -207,6 +211,29 @@ class HiddenValuesTest {
       assertThat(Queries.readRows(viewer, "SELECT id, grades FROM reports.posts ORDER BY id"))
           .map(List::getFirst)
           .containsExactly("1", "1", "2", "3", "4");
+    }
+  }
+
+  /** USER81. The second run defers the merged constant, which is no side effect. */
+  @Test
+  void revealsNoHiddenRowToAComparisonWithAMergedConstant() throws SQLException {
+    try (Connection viewer = connectViewer()) {
+      String text =
+          "SELECT grades FROM reports.joined_staff, (SELECT 89 AS bound) b WHERE salary > bound + 0";
+      assertThat(Queries.readRows(viewer, text)).isEmpty();
+    }
+  }
+
+  @Test
+  @KnownBug(id = "USER82", symptom = "datetime field overflow")
+  void revealsNoHiddenRowThroughALateTimestampInACondition() throws SQLException {
+    TwoBackendFixture.runScript(
+        SharedFixtures.openConnection(sandbox, 0),
+        "CREATE VIEW reports.due AS SELECT id, salary FROM sales.details d"
+            + " JOIN billing.teams t ON t.team = d.team AND (is_open OR due::text = name)");
+    try (Connection viewer = connectViewer()) {
+      assertThat(Queries.readRows(viewer, "SELECT id FROM reports.due WHERE salary > 89"))
+          .isEmpty();
     }
   }
 
@@ -376,6 +403,12 @@ class HiddenValuesTest {
             columns + "(TABLE sales.staff UNION ALL TABLE sales.keyless) s" + open,
             "WITH s AS MATERIALIZED (TABLE sales.staff) " + columns + "s" + open,
             columns + "sales.staff_view" + open,
+            // USER82.
+            "SELECT id, salary, document AS grades FROM sales.details" + open,
+            "SELECT id, salary, due AS grades FROM sales.details" + open,
+            "SELECT id, salary, rate AS grades FROM sales.details" + open,
+            // USER83.
+            "SELECT id, salary, grades, generate_series(id, 5) FROM sales.staff",
             // USER73.
             columns + "(SELECT DISTINCT * FROM sales.staff) s" + open,
             columns + "sales.keyless s JOIN billing.teams t ON s.team = t.team::float8 AND is_open",

@@ -62,6 +62,8 @@ record PostgresTable(
   @Override
   public boolean canDecodingFail(Type type) {
     return type.containsKind(TypeKind.ARRAY)
+        || type.containsKind(TypeKind.JSON)
+        || type.containsKind(TypeKind.JSONB)
         || (!isUtf8 && Table.Stored.super.canDecodingFail(type));
   }
 

@@ -1,0 +1,54 @@
+package dev.shunter.sql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.shunter.core.plan.PlanNode;
+import dev.shunter.core.plan.Plans;
+import dev.shunter.sql.algebra.ViewBarriers;
+import dev.shunter.testing.KnownBug;
+import java.time.ZoneOffset;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** USER80. A reader's comparison enters a view that cannot fail on a hidden row. */
+class HiddenRowErrorsTest {
+  private static final String JOIN = " from orders o join customers c on c.id = customer";
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "select id from orders where quantity * 1.2 - customer > 10",
+        "select o.id, sum(quantity * 1.2) as n" + JOIN + " group by 1",
+        "select o.id, string_agg(quantity::text, ',') as n" + JOIN + " group by 1"
+      })
+  void admitsAFilter(String definition) {
+    assertThat(hasFilterAboveBarrier(definition)).isFalse();
+  }
+
+  @Test
+  @KnownBug(id = "USER80", symptom = "the filter is outside the view")
+  void admitsAFilterBesideAConditionThatCanFail() {
+    assertThat(hasFilterAboveBarrier("select id from orders where quantity + 1 > 10"))
+        .as("the filter is outside the view")
+        .isFalse();
+  }
+
+  private static boolean hasFilterAboveBarrier(String definition) {
+    TestDatabase database = new TestDatabase();
+    database.defineView("visible", definition);
+    AnalysisContext context =
+        new AnalysisContext(database, List.of("sales"), ZoneOffset.UTC, List.of(), _ -> true);
+    PlanNode node =
+        database
+            .analyzer
+            .refreshQuery(database.prepareQuery("select * from visible where id = 3"), context)
+            .getTemplate()
+            .getPlan();
+    while (!ViewBarriers.isBarrier(node) && !(node instanceof PlanNode.Filter)) {
+      node = Plans.getChildren(node).getFirst();
+    }
+    return node instanceof PlanNode.Filter;
+  }
+}

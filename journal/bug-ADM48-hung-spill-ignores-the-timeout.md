@@ -1,12 +1,17 @@
-# ADM48: a spill to a hung file system ignores the timeout (open)
+# ADM48: a spill to a hung file system ignored the timeout (partly open)
 
 **Found by** independent testing of the operator's tools, with a stopped FUSE mount.
 
-**Symptom.** Queries that spill get no response, and the planner stays `READY` unless it leads. Other queries work.
+**Symptom.** Queries that spill got no response. Other queries worked.
 
-**Cause.** `SpillFile` reads and writes on the query's thread, and such a call cannot be interrupted.
+**Cause.** `SpillFile` read and wrote on the query's thread, and such a call cannot be interrupted.
 
-**Why it is open.** The audit log's fixed timeout (ADM43) does not fit, because truncating a large spill file can take longer on a
-healthy disk. The wait must end with the query's cancellation, and its buffers must outlive it. That was not attempted.
+**Fix.** Each file has a thread that makes its calls in order, and a query waits for it only until it is cancelled. There is no fixed timeout,
+because truncating a large file can be slow on a healthy disk. A first version waited for every block, and made a spilled `DISTINCT` of
+8 million texts 1.4 to 1.9 times slower. So blocks below 128 KB are written in the background and read ahead.
 
-**Test**, expected to fail: `LargeInputTest.cancelsAQueryWhoseSpillHangs`.
+**Cost.** On a busy machine, that query took 6.5 to 11.5 s, against 6.2 to 12.3 s without the fix. A stream that is being read reserves 128 KB if it can.
+
+**Open.** If the disk hangs only while a spilled result is sent, the client waits. The planner stays `READY` unless it leads.
+
+**Tests.** `LargeInputTest.cancelsAQueryWhoseSpillHangs` and `NodeResourcesTest`.

@@ -28,7 +28,6 @@ import dev.shunter.core.plan.WindowCall.Exclusion;
 import dev.shunter.core.plan.WindowCall.Frame;
 import dev.shunter.core.plan.WindowCall.Unit;
 import dev.shunter.core.type.Type;
-import dev.shunter.testing.KnownBug;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.nio.file.Files;
@@ -240,9 +239,8 @@ class LargeInputTest {
     }
   }
 
-  /** Every access to the spill directory blocks, as on a file system that hangs. */
+  /** ADM48. Every access to the spill directory blocks, as on a file system that hangs. */
   @Test
-  @KnownBug(id = "ADM48", symptom = "the end of the cancelled query")
   void cancelsAQueryWhoseSpillHangs() throws Exception {
     CountDownLatch access = new CountDownLatch(1);
     CompletableFuture<Boolean> repair = new CompletableFuture<>();

@@ -81,6 +81,9 @@ public class WorkMeter {
   /** Throws if the statement must end, and lets other statements use the CPU. */
   public void checkLimits() {}
 
+  /** Throws if the statement must end. Never waits, so the caller may hold a lock. */
+  public void throwIfCancelled() {}
+
   /** Runs {@code action}, which mostly waits, without occupying the CPU's queue. */
   public void runBlocking(Runnable action) {
     action.run();

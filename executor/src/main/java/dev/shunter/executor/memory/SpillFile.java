@@ -1,5 +1,8 @@
 package dev.shunter.executor.memory;
 
+import com.google.common.base.Throwables;
+import com.google.common.util.concurrent.Uninterruptibles;
+import dev.shunter.core.concurrent.WorkMeter;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
 import it.unimi.dsi.fastutil.ints.IntList;
@@ -8,7 +11,16 @@ import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.BitSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -16,6 +28,9 @@ import org.slf4j.LoggerFactory;
 /**
  * A temporary file whose pages any number of queries share. It is open only while a page is in use,
  * and unlinked when it is opened, so not even a crash leaves it behind. Thread-safe.
+ *
+ * <p>A call to a hung file system cannot be interrupted, so one thread per file makes all calls, in
+ * the order of their submission. An abandoned write thus precedes those of its pages' next owner.
  */
 final class SpillFile {
   static final int PAGE_BYTE_COUNT = 4096;
@@ -23,36 +38,39 @@ final class SpillFile {
   /** The observation log shares the disk, and a node that cannot write it leaves the cluster. */
   private static final long MAXIMUM_RESERVED_BYTE_COUNT = 512 << 20;
 
+  private static final Duration CANCELLATION_POLL_INTERVAL = Duration.ofMillis(10);
+
   private static final Logger LOGGER = LoggerFactory.getLogger(SpillFile.class);
 
+  /** The {@code length} bytes at {@code position} of the file, and at {@code offset} of a block. */
+  record Extent(long position, int offset, int length) {}
+
+  private interface Operation {
+    void accessFile(RandomAccessFile file) throws IOException;
+  }
+
+  private final ThreadPoolExecutor executor =
+      new ThreadPoolExecutor(
+          1,
+          1,
+          10,
+          TimeUnit.SECONDS,
+          new LinkedBlockingQueue<>(),
+          Thread.ofPlatform().name("spill-file").daemon().factory());
   private final Path directory;
   private final BitSet usedPages = new BitSet();
   private int firstFreePage;
 
-  /** Not a channel, which one interrupted thread would close for all queries. */
+  /** Confined to the thread of {@link #executor}. */
   private @Nullable RandomAccessFile file;
 
   SpillFile(Path directory) {
     this.directory = directory;
+    executor.allowCoreThreadTimeOut(true);
   }
 
   /** Appends the numbers of {@code count} free pages to {@code pages}. */
   synchronized void allocatePages(int count, IntList pages) {
-    try {
-      openFile();
-    } catch (IOException exception) {
-      throw createError(SqlState.IO_ERROR, "create", exception);
-    }
-    File disk = directory.toFile();
-    long remainingByteCount = disk.getUsableSpace() - (long) count * PAGE_BYTE_COUNT;
-    if (remainingByteCount < MAXIMUM_RESERVED_BYTE_COUNT
-        && remainingByteCount < disk.getTotalSpace() / 4) {
-      throw new SqlException(
-          SqlState.DISK_FULL,
-          "could not write to a temporary file in "
-              + directory
-              + ": the rest of the disk is reserved for observations");
-    }
     for (int index = 0; index < count; index++) {
       int page = usedPages.nextClearBit(firstFreePage);
       usedPages.set(page);
@@ -61,51 +79,118 @@ final class SpillFile {
     }
   }
 
-  /** Frees {@code pages}, and returns the space after the last used page to the file system. */
+  /**
+   * Frees {@code pages}. The space after the last used page returns to the file system in the
+   * background.
+   */
   synchronized void freePages(IntList pages) {
     int oldPageCount = usedPages.length();
     for (int index = 0; index < pages.size(); index++) {
       usedPages.clear(pages.getInt(index));
       firstFreePage = Math.min(firstFreePage, pages.getInt(index));
     }
+    if (usedPages.isEmpty() || usedPages.length() < oldPageCount) {
+      executor.execute(this::shrinkFile);
+    }
+  }
+
+  /** Starts a write that fails unless the disk has space for {@code addedPageCount} more pages. */
+  Future<?> startWrite(List<Extent> extents, byte[] bytes, int addedPageCount) {
+    return startOperation(
+        SqlState.DISK_FULL,
+        "write to",
+        target -> {
+          if (addedPageCount > 0) {
+            requireDiskSpace(addedPageCount);
+          }
+          for (Extent extent : extents) {
+            target.seek(extent.position());
+            target.write(bytes, extent.offset(), extent.length());
+          }
+        });
+  }
+
+  Future<?> startRead(List<Extent> extents, byte[] bytes) {
+    return startOperation(
+        SqlState.IO_ERROR,
+        "read from",
+        source -> {
+          for (Extent extent : extents) {
+            source.seek(extent.position());
+            source.readFully(bytes, extent.offset(), extent.length());
+          }
+        });
+  }
+
+  /** Waits until {@code operation} has ended, or the current thread's statement must end. */
+  static void awaitOperation(Future<?> operation) {
+    while (true) {
+      try {
+        Uninterruptibles.getUninterruptibly(operation, CANCELLATION_POLL_INTERVAL);
+        return;
+      } catch (TimeoutException _) {
+        WorkMeter.getCurrent().throwIfCancelled();
+      } catch (ExecutionException exception) {
+        Throwables.throwIfUnchecked(Objects.requireNonNull(exception.getCause()));
+        throw new IllegalStateException(exception);
+      }
+    }
+  }
+
+  private Future<?> startOperation(SqlState errorState, String action, Operation operation) {
+    return executor.submit(
+        () -> {
+          try {
+            operation.accessFile(openFile());
+          } catch (IOException exception) {
+            throw createError(errorState, action, exception);
+          }
+        });
+  }
+
+  private void requireDiskSpace(int pageCount) {
+    File disk = directory.toFile();
+    long remainingByteCount = disk.getUsableSpace() - (long) pageCount * PAGE_BYTE_COUNT;
+    if (remainingByteCount < MAXIMUM_RESERVED_BYTE_COUNT
+        && remainingByteCount < disk.getTotalSpace() / 4) {
+      throw new SqlException(
+          SqlState.DISK_FULL,
+          "could not write to a temporary file in "
+              + directory
+              + ": the rest of the disk is reserved for observations");
+    }
+  }
+
+  /** A page that is allocated during this call is written after it. */
+  private void shrinkFile() {
+    long usedByteCount;
+    synchronized (this) {
+      usedByteCount = (long) usedPages.length() * PAGE_BYTE_COUNT;
+    }
     RandomAccessFile openFile = file;
     try {
-      if (openFile != null && usedPages.isEmpty()) {
+      if (openFile != null && usedByteCount == 0) {
         file = null;
         openFile.close();
-      } else if (openFile != null && usedPages.length() < oldPageCount) {
-        openFile.setLength((long) usedPages.length() * PAGE_BYTE_COUNT);
+      } else if (openFile != null) {
+        openFile.setLength(usedByteCount);
       }
     } catch (IOException exception) {
       LOGGER.warn("Could not shrink a spill file", exception);
     }
   }
 
-  synchronized void writeBytes(long position, byte[] bytes, int offset, int length) {
-    try {
-      openFile().seek(position);
-      openFile().write(bytes, offset, length);
-    } catch (IOException exception) {
-      throw createError(SqlState.DISK_FULL, "write to", exception);
-    }
-  }
-
-  synchronized void readBytes(long position, byte[] bytes, int offset, int length) {
-    try {
-      openFile().seek(position);
-      openFile().readFully(bytes, offset, length);
-    } catch (IOException exception) {
-      throw createError(SqlState.IO_ERROR, "read from", exception);
-    }
-  }
-
-  private RandomAccessFile openFile() throws IOException {
+  private RandomAccessFile openFile() {
     if (file == null) {
-      Path path = Files.createTempFile(Files.createDirectories(directory), "spill", null);
       try {
-        file = new RandomAccessFile(path.toFile(), "rw");
-      } finally {
-        Files.delete(path);
+        Path path = Files.createTempFile(Files.createDirectories(directory), "spill", null);
+        try {
+          file = new RandomAccessFile(path.toFile(), "rw");
+        } finally {
+          Files.delete(path);
+        }
+      } catch (IOException exception) {
+        throw createError(SqlState.IO_ERROR, "create", exception);
       }
     }
     return file;

@@ -2,8 +2,14 @@ package dev.shunter.executor.memory;
 
 import static dev.shunter.executor.memory.SpillFile.PAGE_BYTE_COUNT;
 
+import dev.shunter.executor.memory.SpillFile.Extent;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 
 /** An append-only sequence of bytes in the pages of a {@link SpillFile}. Thread-safe. */
 final class SpillStream implements AutoCloseable {
@@ -13,61 +19,104 @@ final class SpillStream implements AutoCloseable {
   /** Bounds the native buffer of one system call. */
   private static final int MAXIMUM_TRANSFER_PAGE_COUNT = 64;
 
-  private interface Transfer {
-    void copyBytes(long position, byte[] bytes, int offset, int length);
-  }
+  /**
+   * A wait for the file's thread costs more than the transfer of this many bytes, so shorter blocks
+   * are written in the background and read ahead.
+   */
+  private static final int MINIMUM_TRANSFER_BYTE_COUNT = 128 << 10;
+
+  private static final byte[] NO_BYTES = {};
 
   private final QueryResources resources;
   private final SpillFile file;
   private final Reservation indexReservation;
   private final IntArrayList pages = new IntArrayList();
+  private final Reservation readAheadReservation;
   private long size;
+  private Future<?> lastWrite = CompletableFuture.completedFuture(true);
+  private byte[] readAheadBytes = NO_BYTES;
+  private long readAheadOffset;
 
   SpillStream(QueryResources resources) {
     this.resources = resources;
     file = resources.getNode().chooseSpillFile();
     indexReservation = resources.createSeparateReservation();
+    readAheadReservation = resources.createSeparateReservation();
   }
 
-  /** Writes {@code block} from its start to its limit, and returns its offset. */
+  /**
+   * Writes {@code block}, which must not change afterwards, from its start to its limit, and returns
+   * its offset. If the write fails, this call or all later appends and reads throw.
+   */
   synchronized long appendBlock(ByteBuffer block) {
+    SpillFile.awaitOperation(lastWrite);
     long offset = size;
     int addedPageCount =
         (int) (Math.ceilDiv(offset + block.limit(), PAGE_BYTE_COUNT) - pages.size());
     indexReservation.grow(
         BLOCK_INDEX_BYTE_COUNT + 6L * addedPageCount, "the index of spilled rows");
     if (addedPageCount > 0) {
-      long addedByteCount = (long) addedPageCount * PAGE_BYTE_COUNT;
-      resources.reserveSpillSpace(addedByteCount);
-      try {
-        file.allocatePages(addedPageCount, pages);
-      } catch (RuntimeException exception) {
-        resources.releaseSpillSpace(addedByteCount);
-        throw exception;
-      }
+      resources.reserveSpillSpace((long) addedPageCount * PAGE_BYTE_COUNT);
+      file.allocatePages(addedPageCount, pages);
     }
     size += block.limit();
-    transferBlock(offset, block, file::writeBytes);
+    lastWrite = file.startWrite(findExtents(offset, block.limit()), block.array(), addedPageCount);
+    if (offset == 0 || block.limit() >= MINIMUM_TRANSFER_BYTE_COUNT) {
+      SpillFile.awaitOperation(lastWrite);
+    }
     return offset;
   }
 
   synchronized ByteBuffer readBlock(long offset, int length) {
-    ByteBuffer block = ByteBuffer.allocate(length);
-    transferBlock(offset, block, file::readBytes);
-    return block;
+    long end = offset + length;
+    if (offset < readAheadOffset || end > readAheadOffset + readAheadBytes.length) {
+      discardReadAhead();
+      int transferLength = (int) Math.min(MINIMUM_TRANSFER_BYTE_COUNT, size - offset);
+      if (transferLength < 2L * length || !readAheadReservation.tryGrow(transferLength)) {
+        return ByteBuffer.wrap(readBytes(offset, length));
+      }
+      readAheadBytes = readBytes(offset, transferLength);
+      readAheadOffset = offset;
+    }
+    int start = (int) (offset - readAheadOffset);
+    byte[] bytes = Arrays.copyOfRange(readAheadBytes, start, start + length);
+    if (end == size) {
+      discardReadAhead();
+    }
+    return ByteBuffer.wrap(bytes);
   }
 
   @Override
   public synchronized void close() {
+    lastWrite.cancel(false);
+    discardReadAhead();
     file.freePages(pages);
     resources.releaseSpillSpace((long) pages.size() * PAGE_BYTE_COUNT);
     pages.clear();
     indexReservation.close();
   }
 
-  /** Calls {@code transfer} for each run of adjacent pages. */
-  private void transferBlock(long offset, ByteBuffer block, Transfer transfer) {
-    for (int copiedCount = 0; copiedCount < block.limit(); ) {
+  private byte[] readBytes(long offset, int length) {
+    SpillFile.awaitOperation(lastWrite);
+    byte[] bytes = new byte[length];
+    Future<?> read = file.startRead(findExtents(offset, length), bytes);
+    try {
+      SpillFile.awaitOperation(read);
+    } finally {
+      read.cancel(false);
+    }
+    return bytes;
+  }
+
+  private void discardReadAhead() {
+    readAheadBytes = NO_BYTES;
+    readAheadReservation.close();
+  }
+
+  /** Returns one extent for each run of adjacent pages. */
+  private List<Extent> findExtents(long offset, int byteCount) {
+    List<Extent> extents = new ArrayList<>();
+    for (int copiedCount = 0; copiedCount < byteCount; ) {
       int index = (int) ((offset + copiedCount) / PAGE_BYTE_COUNT);
       int pageOffset = (int) ((offset + copiedCount) % PAGE_BYTE_COUNT);
       int pageCount = 1;
@@ -75,13 +124,10 @@ final class SpillStream implements AutoCloseable {
           && pages.getInt(index + pageCount) == pages.getInt(index) + pageCount) {
         pageCount++;
       }
-      int length = Math.min(block.limit() - copiedCount, pageCount * PAGE_BYTE_COUNT - pageOffset);
-      transfer.copyBytes(
-          (long) pages.getInt(index) * PAGE_BYTE_COUNT + pageOffset,
-          block.array(),
-          copiedCount,
-          length);
+      int length = Math.min(byteCount - copiedCount, pageCount * PAGE_BYTE_COUNT - pageOffset);
+      extents.add(new Extent((long) pages.getInt(index) * PAGE_BYTE_COUNT + pageOffset, copiedCount, length));
       copiedCount += length;
     }
+    return extents;
   }
 }

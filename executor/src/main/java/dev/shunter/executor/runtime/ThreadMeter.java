@@ -48,6 +48,11 @@ final class ThreadMeter extends WorkMeter {
   }
 
   @Override
+  public void throwIfCancelled() {
+    account.checkRunning(System.nanoTime());
+  }
+
+  @Override
   public void runBlocking(Runnable action) {
     boolean wasBlocking = isBlocking;
     endSlice();

@@ -34,9 +34,12 @@ final class NodeResourcesTest {
     SpillFile file = new SpillFile(directory);
     IntArrayList pages = new IntArrayList();
     file.allocatePages(1, pages);
-    assertThatThrownBy(() -> file.allocatePages(Integer.MAX_VALUE, pages))
+    SpillFile.awaitOperation(file.startWrite(List.of(new SpillFile.Extent(0, 0, 1)), new byte[] {1}, 1));
+    assertThatThrownBy(() -> SpillFile.awaitOperation(file.startWrite(List.of(new SpillFile.Extent(0, 0, 1)), new byte[] {2}, Integer.MAX_VALUE)))
         .hasFieldOrPropertyWithValue("state", SqlState.DISK_FULL);
-    assertThat(pages.size()).isEqualTo(1);
+    byte[] content = new byte[1];
+    SpillFile.awaitOperation(file.startRead(List.of(new SpillFile.Extent(0, 0, 1)), content));
+    assertThat(content).containsExactly(1);
     file.freePages(pages);
   }
 

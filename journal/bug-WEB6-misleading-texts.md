@@ -11,4 +11,4 @@ probes.
 **Fix.** A text at the limit gets a mark, the status 401 or 403 has its own message, and the note says that the time
 includes probes. Cost: none.
 
-**Test.** None for the texts themselves; the browser test loads the changed pages.
+**Test.** `ClientTest.showsTheConsoleInABrowser` checks the three texts.

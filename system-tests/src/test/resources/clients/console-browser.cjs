@@ -36,6 +36,8 @@ test("shows traffic, plans, templates and costs", async (context) => {
 
   await page.goto(consoleUrl);
   await verifyPage("overview", "Queries per second", "warehouse", "planner3", "Exploration budget", "Drift");
+  // WEB6: the count of experiments omits probes, but their time does not.
+  await verifyPage("overview", /\d experiments were allowed/, "The time spent includes probes");
 
   await page.getByRole("link", { name: "Queries" }).click();
   await verifyPage("queries", queryMarker, "to_cancel", "executing");
@@ -85,6 +87,18 @@ test("shows traffic, plans, templates and costs", async (context) => {
 
   await page.evaluate(() => (location.hash = "#queries/1"));
   await verifyPage("missing", "No reachable planner has this entry");
+
+  // WEB6: a text at the planner's length limit is marked as truncated.
+  await page.getByRole("link", { name: "Queries", exact: true }).click();
+  await search.fill("long_text_marker");
+  await search.press("Enter");
+  await verifyPage("long-query", /long_text_marker.*\[at most 2048 characters are kept]/);
+
+  // WEB6: a refused sign-in is not reported as a planner that does not answer.
+  await page.route("**/api/**", (route) => route.fulfill({ status: 401, body: "wrong password." }));
+  await page.getByRole("alert").getByText("The planner refuses this sign-in: wrong password.").waitFor();
+  assert.equal(await page.getByText("The planner does not answer").count(), 0);
+  await page.unroute("**/api/**");
 
   // A route that never responds resembles a paused planner.
   await page.route("**/api/**", () => {});

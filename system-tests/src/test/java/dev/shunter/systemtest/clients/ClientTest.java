@@ -73,6 +73,7 @@ class ClientTest {
     assertThat(runNodeScript("node-client.cjs", planner.psqlUrl())).contains("# pass 3");
   }
 
+  /** Covers WEB6. */
   @Test
   void showsTheConsoleInABrowser() throws Exception {
     Path chromium = ClientPrograms.installChromium();
@@ -89,6 +90,9 @@ class ClientTest {
             FROM sales.customers JOIN warehouse.shipments USING (customer_id)"""
                 .formatted(markup));
       }
+      // The console lists every failed query.
+      assertThatThrownBy(() -> Queries.readRows(connection, "SELECT 1 / 0, 'long_text_marker %s'".formatted("x ".repeat(1500))))
+          .hasMessageContaining("division by zero");
       FutureTask<?> sleep =
           new FutureTask<>(() -> Queries.readRows(connection, "SELECT pg_sleep(300) AS to_cancel"));
       Thread.startVirtualThread(sleep);
